@@ -1,0 +1,18 @@
+"""Builds each `_name.c` in the package as a native module. The rest is in pyproject.toml."""
+
+from pathlib import Path
+
+from setuptools import Extension, setup
+
+setup(
+    ext_modules=[
+        Extension(
+            ".".join(source.relative_to("src").with_suffix("").parts),
+            [str(source)],
+            depends=[str(header) for header in source.parent.glob("*.h")],
+            # Fused multiply-add would make results differ between processors.
+            extra_compile_args=["-O3", "-ffp-contract=off"],
+        )
+        for source in sorted(Path("src").rglob("_*.c"))
+    ]
+)

@@ -1,0 +1,3 @@
+from concordance.cli.main import main
+
+main()

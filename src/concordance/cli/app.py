@@ -1,0 +1,22 @@
+"""The command tree. Modules in `commands/` hang their commands on it."""
+
+import typer
+
+app = typer.Typer(
+    help="Small answer sets with a coverage guarantee, from hospitals that cannot pool records.",
+    no_args_is_help=True,
+    add_completion=False,
+    pretty_exceptions_enable=False,
+    rich_markup_mode=None,
+)
+
+
+def group(name: str, summary: str) -> typer.Typer:
+    """Add a command that has commands of its own."""
+    commands = typer.Typer(help=summary, no_args_is_help=True, rich_markup_mode=None)
+    app.add_typer(commands, name=name)
+    return commands
+
+
+hub_app = group("hub", "Run and look after a hub replica.")
+node_app = group("node", "Run and look after a hospital's node.")

@@ -1,0 +1,1 @@
+"""The epoch record, the majority protocol that saves it, and its store."""

@@ -1,0 +1,5 @@
+"""The root of every error that is meant for a user."""
+
+
+class ConcordanceError(Exception):
+    """A failure with a cause that the user can act on. The message is one clear line."""

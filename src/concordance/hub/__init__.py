@@ -1,0 +1,1 @@
+"""A hub replica: fan-out, answering, calibration, muting and HTTP."""

@@ -1,0 +1,1 @@
+"""Synthetic data, scripted liars, rival rules, local clusters, load and fault checks."""

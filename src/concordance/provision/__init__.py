@@ -1,0 +1,1 @@
+"""Setting up a consortium: its authority, the kits, and checks on them."""

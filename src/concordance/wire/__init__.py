@@ -1,0 +1,1 @@
+"""What travels between processes: messages, API types, activations, frames and TLS."""
