@@ -51,10 +51,21 @@ class Mute(msgspec.Struct, frozen=True):
     strikes: int = 1
 
 
+class Membership(msgspec.Struct, frozen=True):
+    """The nodes and the budget that epochs up to `last_epoch` were served with."""
+
+    names: tuple[str, ...]
+    budget: int
+    last_epoch: int
+
+
 class EpochRecord(msgspec.Struct, frozen=True, kw_only=True):
     format_version: int = FORMAT_VERSION
     number: int  # 0 in a draft: the majority protocol gives the number
     parent: int  # 0 for the first epoch
+    # The majority protocol fills in these two as well.
+    parent_digest: bytes = b""
+    earlier: tuple[Membership, ...] = ()  # other memberships that must pin this before it serves
     members: tuple[Member, ...]
     budget: int
     alpha: float

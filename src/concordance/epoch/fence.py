@@ -1,0 +1,41 @@
+"""The nodes as a fence: when replies prove that no newer epoch has been served.
+
+An answer in a newer epoch needed K - A nodes to pin it. After that, the only confirmed nodes that
+can reply in an older epoch are the A that were left out and the A that lie. So 2A + 1 confirmed
+replies prove the epoch current. The count only works within one membership, so an epoch that
+changes the members or the budget must first be pinned by K - A of each earlier one.
+"""
+
+from collections.abc import Set
+
+from concordance.epoch.record import EpochRecord, Membership
+
+
+def enough(replies: int, confirmed: int, members: int, budget: int) -> bool:
+    """Whether `replies` in an epoch, `confirmed` of them from confirmed nodes, allow an answer."""
+    return replies >= members - budget and confirmed >= 2 * budget + 1
+
+
+def membership(record: EpochRecord) -> Membership:
+    names = tuple(sorted(member.name for member in record.members))
+    return Membership(names, record.budget, record.number)
+
+
+def closed(members: Membership, pinned: Set[str]) -> bool:
+    """Whether so many have pinned an epoch that these members can serve none before it."""
+    return sum(name in pinned for name in members.names) >= len(members.names) - members.budget
+
+
+def still_open(record: EpochRecord, fenced: int) -> tuple[Membership, ...]:
+    """The earlier memberships that may still serve, given that epoch `fenced` closed its own."""
+    return tuple(earlier for earlier in record.earlier if earlier.last_epoch >= fenced)
+
+
+def inherited(draft: EpochRecord, parent: EpochRecord, fenced: int) -> tuple[Membership, ...]:
+    """The memberships that a child of `parent` must close. Its own is closed by its answers."""
+    own = membership(draft)
+    return tuple(
+        earlier
+        for earlier in (*still_open(parent, fenced), membership(parent))
+        if (earlier.names, earlier.budget) != (own.names, own.budget)
+    )
