@@ -15,7 +15,7 @@ from pathlib import Path
 from concordance.errors import ConcordanceError
 from concordance.files.documents import Document, read_documents, source_files
 from concordance.node.search.index import write_index
-from concordance.node.search.manifest import FORMAT, write_manifest
+from concordance.node.search.manifest import FILE_NAME, FORMAT, read_manifest, write_manifest
 
 _PROGRESS_STEP = 10_000
 
@@ -45,13 +45,19 @@ def build(
 
 
 def ensure(data_dir: Path, corpus: Path) -> None:
-    """Serve this corpus alone, unless the snapshots here already descend from it."""
+    """Serve this corpus alone, unless the snapshots here already descend from it.
+
+    The corpus is a source of documents, or a snapshot that was built elsewhere.
+    """
     marker, digest = data_dir / "snapshots" / "corpus.sha256", _corpus_digest(corpus)
     older = listed(data_dir)
     if older and marker.exists() and marker.read_text() == digest:
         return
     marker.unlink(missing_ok=True)
-    build(data_dir, [corpus])
+    if _is_snapshot(corpus):
+        _adopt(data_dir, corpus)
+    else:
+        build(data_dir, [corpus])
     for snapshot in older:
         retire(snapshot)
     marker.write_text(digest)
@@ -77,7 +83,21 @@ def write_snapshot(
     progress(count)
 
 
+def _is_snapshot(corpus: Path) -> bool:
+    return (corpus / FILE_NAME).is_file()
+
+
+def _adopt(data_dir: Path, snapshot: Path) -> None:
+    """Snapshots never change, so on one file system a copy can share the original's blocks."""
+    with _new_snapshot(data_dir) as directory:
+        same_disk = snapshot.stat().st_dev == directory.stat().st_dev
+        for path in snapshot.iterdir():
+            (os.link if same_disk else shutil.copyfile)(path, directory / path.name)
+
+
 def _corpus_digest(corpus: Path) -> str:
+    if _is_snapshot(corpus):
+        return f"{FORMAT} {read_manifest(corpus).digest}"
     digest = hashlib.sha256(f"format {FORMAT}".encode())
     for path in source_files(corpus):
         with path.open("rb") as file:

@@ -1,0 +1,43 @@
+"""`concordance synth`."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from concordance.cli.app import app
+from concordance.lab.synth.sizes import DEFAULT_DOCUMENTS, DEFAULT_HELDOUT
+
+
+@app.command()
+def synth(
+    directory: Annotated[Path, typer.Argument(help="A new or empty folder.")],
+    hospitals: int = 40,
+    documents: Annotated[int, typer.Option(help="The mean for one hospital.")] = DEFAULT_DOCUMENTS,
+    seed: int = 0,
+    heldout: Annotated[int, typer.Option(help="Distinct held-out questions.")] = DEFAULT_HELDOUT,
+    indexed: Annotated[
+        bool, typer.Option("--indexed", help="Write finished snapshots in place of the notes.")
+    ] = False,
+    jobs: Annotated[int, typer.Option(help="Hospitals to write at once.")] = 1,
+) -> None:
+    """Write a seeded workload of clinical-like notes and labelled questions."""
+    from rich.console import Console
+    from rich.progress import Progress
+
+    from concordance.lab.synth.workload import write_workload
+
+    console = Console(stderr=True)
+    with Progress(console=console, transient=True, disable=not console.is_terminal) as bar:
+        task = bar.add_task("Writing hospitals", total=hospitals)
+        write_workload(
+            directory,
+            hospitals,
+            documents,
+            seed,
+            heldout=heldout,
+            indexed=indexed,
+            jobs=jobs,
+            progress=lambda hospital: bar.advance(task),
+        )
+    typer.echo(f"Wrote {hospitals} hospitals of about {documents:,} documents to {directory}")

@@ -1,0 +1,77 @@
+"""Writes a synthetic workload folder."""
+
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
+from itertools import islice
+from multiprocessing import get_context
+from pathlib import Path
+
+import msgspec
+
+from concordance.errors import ConcordanceError
+from concordance.lab.synth.notes import notes
+from concordance.lab.synth.questions import questions, traffic
+from concordance.lab.synth.sizes import (
+    CALIBRATION_QUESTIONS,
+    DEFAULT_DOCUMENTS,
+    DEFAULT_HELDOUT,
+    check_limits,
+)
+from concordance.lab.synth.world import World, make_world
+from concordance.node.snapshots import write_snapshot
+
+
+def write_workload(
+    directory: Path,
+    hospitals: int = 40,
+    documents: int = DEFAULT_DOCUMENTS,
+    seed: int = 0,
+    *,
+    heldout: int = DEFAULT_HELDOUT,
+    indexed: bool = False,
+    jobs: int = 1,
+    progress: Callable[[str], None] = lambda hospital: None,
+) -> None:
+    """Hospitals hold from half to one and a half times `documents`, which is their mean.
+
+    The same arguments give the same bytes. More held-out questions only lengthen that list.
+    With `indexed`, notes stream into a `hospital-00.snapshot` folder in place of each file.
+    """
+    check_limits(hospitals=hospitals, documents=documents, seed=seed, heldout=heldout, jobs=jobs)
+    if directory.exists() and any(directory.iterdir()):
+        raise ConcordanceError(f"{directory} is not empty; name a new folder")
+    directory.mkdir(parents=True, exist_ok=True)
+    world = make_world(hospitals, documents, seed)
+    write = partial(_write_hospital, directory, world, indexed)
+    for name in _mapped(write, range(hospitals), jobs):
+        progress(name)
+    stream = questions(world)
+    _write_lines(directory / "calibration.jsonl", islice(stream, CALIBRATION_QUESTIONS))
+    _write_lines(directory / "heldout.jsonl", islice(stream, heldout))
+    _write_lines(directory / "traffic.jsonl", traffic(heldout, seed))
+
+
+def _mapped(write: Callable[[int], str], hospitals: range, jobs: int) -> Iterator[str]:
+    if jobs == 1:
+        yield from map(write, hospitals)
+    else:
+        with ProcessPoolExecutor(jobs, get_context("spawn")) as pool:
+            yield from pool.map(write, hospitals)
+
+
+def _write_hospital(directory: Path, world: World, indexed: bool, hospital: int) -> str:
+    name = f"hospital-{hospital:02}"
+    if indexed:
+        snapshot = directory / f"{name}.snapshot"
+        snapshot.mkdir()
+        write_snapshot(snapshot, notes(world, hospital))
+    else:
+        _write_lines(directory / f"{name}.jsonl", notes(world, hospital))
+    return name
+
+
+def _write_lines(path: Path, rows: Iterable[object]) -> None:
+    encode = msgspec.json.Encoder().encode
+    with path.open("wb") as file:
+        file.writelines(encode(row) + b"\n" for row in rows)
