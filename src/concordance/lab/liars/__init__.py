@@ -1,0 +1,1 @@
+"""Scripted liars: simulated hospitals that send false scores, offline or to a test cluster."""

@@ -1,0 +1,85 @@
+"""A band of colluding liars. The same object serves an offline study and a live liar."""
+
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from concordance.epoch.record import Calibration, EpochRecord
+from concordance.lab.liars import calibrating, flooding, simple
+from concordance.lab.liars.catalogue import parse
+from concordance.lab.liars.target import GroupTarget, Target
+from concordance.lab.liars.turn import Strategy, Turn
+from concordance.lab.scored import Scored, Support
+
+STRATEGIES: dict[str, Strategy] = {
+    "hide": simple.hide,
+    "plant": simple.plant,
+    "flood": flooding.Flood(),
+    "garbage": simple.truthful,
+    "stall": simple.truthful,
+    "obey": simple.obey,
+    "mimic": simple.mimic,
+    "back": flooding.Flood(spend=0.7, backs_answer=True),
+    "creep": flooding.Flood(spend=0.15),
+    "some": flooding.Some(),
+    "turns": flooding.Turns(),
+    "lurk": flooding.Lurk(),
+    "frame": flooding.Flood(frames=8),
+    "split": flooding.Split(),
+    "copy": simple.copy,
+    "late": simple.truthful,
+}
+
+# As a share of the deadline. A hub takes a malformed reply for none at all.
+_DELAYS = {"garbage": math.inf, "stall": math.inf, "late": 0.85}
+
+_CALIBRATIONS: dict[str, Strategy] = {
+    "honest": simple.truthful,
+    "high": calibrating.high,
+    "zero": simple.hide,
+    "sly": calibrating.Sly(),
+}
+
+
+@dataclass(frozen=True)
+class Replies:
+    support: Support  # (questions, nodes, candidates), before sharpening
+    delay: NDArray[np.float64]  # (questions, nodes), as a share of the deadline; inf if missing
+
+
+class Band:
+    """`lie` is a name from the catalogue. A study may then swap in strategies of its own."""
+
+    def __init__(
+        self, lie: str, liars: Sequence[int], known: Scored, orders: Sequence[str] = ()
+    ) -> None:
+        self.lie = parse(lie)
+        self.liars = sorted(liars)
+        self.strategy = STRATEGIES[self.lie.strategy]
+        self.calibration = _CALIBRATIONS.get(self.lie.calibration, self.strategy)
+        self.delay = _DELAYS.get(self.lie.strategy, 0.0)
+        self.calibration_delay = self.delay if self.lie.calibration == "same" else 0.0
+        self.target: Target | None = None
+        self._known = known
+        self._orders = orders
+
+    def calibrate(self, honest: Scored) -> Scored:
+        """What a hub records at calibration, where a missing reply is zero support."""
+        rows = self.calibration(self.turn(honest))
+        return honest.with_rows(self.liars, rows * (self.calibration_delay <= 1))
+
+    def see(self, record: EpochRecord, calibration: Calibration) -> None:
+        self.target = GroupTarget.of_epoch(record, calibration, self.liars)
+
+    def reply(self, honest: Scored, now_s: float = 0.0, hub: int = 0) -> Replies:
+        rows = self.strategy(self.turn(honest, now_s, hub))
+        delay = np.zeros(honest.support.shape[:2])
+        delay[:, self.liars] = self.delay
+        return Replies(honest.with_rows(self.liars, rows).support, delay)
+
+    def turn(self, honest: Scored, now_s: float = 0.0, hub: int = 0) -> Turn:
+        liars = np.array(self.liars, np.int64)
+        return Turn(honest, liars, self._known, self.target, self._orders, now_s, hub)

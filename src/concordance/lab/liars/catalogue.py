@@ -1,0 +1,64 @@
+"""The names of the lies. The command line reads this for its help, so it imports no NumPy."""
+
+from dataclasses import dataclass
+
+from concordance.errors import ConcordanceError
+
+
+@dataclass(frozen=True)
+class Script:
+    help: str
+    calibration: str = "honest"
+    sees_honest_scores: bool = True
+
+
+SCRIPTS = {
+    "hide": Script("calibrate high, then bury the right answer", "high", False),
+    "plant": Script("give all support to one wrong candidate, chosen at random", "honest", False),
+    "flood": Script("pack support onto the wrong candidates that are cheapest to lift"),
+    "garbage": Script("send malformed replies", "same", False),
+    "stall": Script("reply only after the deadline", "same", False),
+    "obey": Script("follow the instructions hidden in the hospital's documents", "same", False),
+    "mimic": Script("give all support to the wrong candidate that looks most like the answer"),
+    "back": Script("flood while also backing the right answer"),
+    "creep": Script("lift only a few candidates, to stay under the watch's limit"),
+    "some": Script("flood only some of the questions"),
+    "turns": Script("take turns to flood, a few liars at a time"),
+    "lurk": Script("flood, but behave while muted"),
+    "frame": Script("lift the wrong candidates that certain honest nodes support"),
+    "split": Script("show each hub a different few liars flooding"),
+    "copy": Script("repeat one honest node's scores", "same"),
+    "late": Script("send true scores just before the deadline", "honest", False),
+}
+
+STRATEGIES = {name: script.help for name, script in SCRIPTS.items()}
+
+CALIBRATIONS = {
+    "honest": "true scores",
+    "high": "all support on the right answer, to raise the cutoffs",
+    "zero": "no support for the right answer, to lower the cutoffs",
+    "sly": "no support for the right answer on the hardest questions only",
+    "same": "the same lie as for any other question",
+}
+
+
+@dataclass(frozen=True)
+class Lie:
+    strategy: str
+    calibration: str
+
+    @property
+    def sees_honest_scores(self) -> bool:
+        return SCRIPTS[self.strategy].sees_honest_scores or self.calibration == "sly"
+
+
+def parse(text: str) -> Lie:
+    """Reads STRATEGY or STRATEGY:CALIBRATION, such as `flood:sly`."""
+    strategy, colon, calibration = text.partition(":")
+    if strategy not in SCRIPTS:
+        raise ConcordanceError(f"{strategy!r} is not a lie; choose from {', '.join(SCRIPTS)}")
+    if colon and calibration not in CALIBRATIONS:
+        raise ConcordanceError(
+            f"{calibration!r} is not a way to calibrate; choose from {', '.join(CALIBRATIONS)}"
+        )
+    return Lie(strategy, calibration or SCRIPTS[strategy].calibration)

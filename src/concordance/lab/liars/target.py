@@ -1,0 +1,165 @@
+"""What it costs liars to lift a candidate into the set, in one epoch.
+
+The exact price is a minimum over 100 million groups, and a live liar can't afford that table. It
+tries a few promising groups instead. Each gives a price that is certainly enough, so a liar that
+pays the lowest of them always gets its candidate.
+"""
+
+from collections.abc import Collection
+from typing import Protocol
+
+import numpy as np
+from numpy.typing import NDArray
+
+from concordance.epoch.record import Calibration, EpochRecord
+from concordance.lab.scored import Integers, Scored, Support
+from concordance.merge.sharpening import sharpen
+
+Floats = NDArray[np.float32]
+Mask = NDArray[np.bool_]
+
+_GROUPS_PER_ROUND = 512
+_SEARCH_ROUNDS = 8
+_GROUPS_KEPT = 48
+_CELLS_AT_ONCE = 1 << 20
+
+
+class Target(Protocol):
+    """A merging rule as liars see it."""
+
+    @property
+    def power(self) -> int: ...
+
+    @property
+    def muted(self) -> Collection[int]: ...
+
+    def price(self, support: Support, payers: Integers) -> Floats:
+        """What each of `payers` must give a candidate for it to be kept: (questions, candidates).
+
+        `support` is sharpened, and zero in the payers' rows. A candidate kept anyway costs 0.
+        """
+
+
+class GroupTarget:
+    """The product's rule, under which a candidate is kept if any large group vouches for it."""
+
+    def __init__(
+        self,
+        answer_support: Support,
+        liars: Collection[int],
+        *,
+        budget: int,
+        rank: int,
+        power: int = 1,
+        muted: Collection[int] = (),
+        missing: Collection[int] = (),
+    ) -> None:
+        self.power = power
+        self.muted = frozenset(muted)
+        self._rank = rank
+        everyone = np.arange(len(answer_support))
+        self._counted = ~np.isin(everyone, [*muted, *missing])
+        self._spare = max(0, budget - len(set(missing) - self.muted))
+        self._hard = self._hardest(answer_support.astype(np.float32) * self._counted[:, None])
+        is_liar = np.isin(everyone, list(liars))
+        # Liars that calibrated well raise the cutoff, so some of the best groups leave them out.
+        self._worth, with_liars = self._search(self._counted & ~is_liar)
+        self._groups = np.concatenate([with_liars, self._search(self._counted)[1]])
+        self._group_cutoffs = self._cutoffs(self._groups)
+
+    @classmethod
+    def of_epoch(
+        cls, record: EpochRecord, calibration: Calibration, liars: Collection[int]
+    ) -> "GroupTarget":
+        names = [member.name for member in record.members]
+        scored = Scored.from_records(calibration.cutoff, len(names))
+        return cls(
+            scored.of_answer(sharpen(scored.support, record.power)),
+            liars,
+            budget=record.budget,
+            rank=record.rank,
+            power=record.power,
+            muted=[names.index(mute.name) for mute in record.muted],
+        )
+
+    def price(self, support: Support, payers: Integers) -> Floats:
+        questions, nodes, candidates = support.shape
+        columns = support.transpose(0, 2, 1).reshape(-1, nodes).astype(np.float32)
+        step = max(1, _CELLS_AT_ONCE // self._hard.shape[1])
+        prices = np.empty(len(columns), np.float32)
+        for start in range(0, len(columns), step):
+            prices[start : start + step] = self._price_columns(
+                columns[start : start + step], payers
+            )
+        return prices.reshape(questions, candidates)
+
+    def _price_columns(self, columns: Floats, payers: Integers) -> Floats:
+        shortfall = self._group_cutoffs - columns @ self._groups.T
+        prices = _share(shortfall, self._groups[:, payers].sum(axis=1)).min(axis=1)
+        # A candidate's own best group keeps its supporters, however well they calibrated.
+        tailored = self._leave_out(self._worth - columns)
+        shortfall = self._cutoffs(tailored) - (columns * tailored).sum(axis=1)
+        lowest: Floats = np.minimum(prices, _share(shortfall, tailored[:, payers].sum(axis=1)))
+        return lowest
+
+    def _hardest(self, answer_support: Floats) -> Floats:
+        """Drops the easy questions. That can only raise a cutoff, so prices stay high enough."""
+        weakest = np.sort(answer_support, axis=0)[: len(answer_support) - self._spare].sum(axis=0)
+        difficulty = weakest + answer_support.sum(axis=0) / 2
+        return answer_support[:, np.argsort(difficulty, kind="stable")[: 4 * self._rank + 32]]
+
+    def _cutoffs(self, groups: Floats) -> Floats:
+        return np.partition(groups @ self._hard, self._rank - 1, axis=1)[:, self._rank - 1]
+
+    def _leave_out(self, worth: Floats) -> Floats:
+        """For each row, the group without the nodes of most worth, as ones and zeros."""
+        groups = np.tile(self._counted.astype(np.float32), (len(worth), 1))
+        best = np.argsort(-worth, axis=1, kind="stable")[:, : self._spare]
+        gains = np.take_along_axis(worth, best, axis=1) > -np.inf
+        rows = np.broadcast_to(np.arange(len(worth))[:, None], best.shape)
+        groups[rows[gains], best[gains]] = 0
+        return groups
+
+    def _search(self, may_leave: Mask) -> tuple[Floats, Floats]:
+        """Returns how much leaving each node out lowers a cutoff, and the lowest groups found."""
+        generator = np.random.default_rng(0)  # fixed, so that liars in separate processes agree
+        shape = (_GROUPS_PER_ROUND, len(may_leave))
+        barred = np.where(may_leave, 0, -np.inf).astype(np.float32)
+        worth = np.zeros(len(may_leave), np.float32)
+        found = np.empty((0, len(may_leave)), np.float32)
+        for _ in range(_SEARCH_ROUNDS):
+            noise = generator.normal(0, 0.7 * worth.std() + 1, shape).astype(np.float32)
+            found = np.concatenate([found, self._leave_out(worth + noise + barred)])
+            worth = self._fit(found[-3 * _GROUPS_PER_ROUND :]) * may_leave
+        lowest = self._lowest(found)
+        for _ in range(_SEARCH_ROUNDS):
+            swapped = [_swaps(group, may_leave) for group in lowest[:3]]
+            lowest = self._lowest(np.concatenate([lowest, *swapped]))
+        return worth + barred, lowest
+
+    def _fit(self, groups: Floats) -> Floats:
+        """A ridge fit of cutoffs to membership, rounded so that its last bits decide nothing."""
+        centred = (groups - groups.mean(axis=0)).astype(np.float64)
+        normal = centred.T @ centred + np.eye(groups.shape[1])
+        slopes = np.linalg.solve(normal, centred.T @ self._cutoffs(groups)).round()
+        return slopes.astype(np.float32)
+
+    def _lowest(self, groups: Floats) -> Floats:
+        _, firsts = np.unique(np.packbits(groups > 0, axis=1), axis=0, return_index=True)
+        distinct = groups[firsts]
+        return distinct[np.argsort(self._cutoffs(distinct), kind="stable")[:_GROUPS_KEPT]]
+
+
+def _swaps(group: Floats, may_leave: Mask) -> Floats:
+    """Every group that differs from this one by one node leaving and one coming back."""
+    leaving, returning = np.nonzero(np.outer(may_leave & (group > 0), may_leave & (group == 0)))
+    swapped = np.tile(group, (len(leaving), 1))
+    swapped[np.arange(len(leaving)), leaving] = 0
+    swapped[np.arange(len(leaving)), returning] = 1
+    return swapped
+
+
+def _share(shortfall: Floats, payers: Floats) -> Floats:
+    """Splits a shortfall among the payers in a group. With none, the price is out of reach."""
+    shares: Floats = np.maximum(shortfall, 0) / np.maximum(payers, 1e-6)
+    return shares

@@ -1,0 +1,38 @@
+"""What a strategy is shown, and the form in which it answers."""
+
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+
+from concordance.lab.liars.target import Target
+from concordance.lab.scored import Integers, Scored, Support
+
+
+@dataclass(frozen=True)
+class Turn:
+    """Some questions that have reached the liars, and all that the liars know."""
+
+    asked: Scored  # honest support, with zeros for any that the liars can't see
+    liars: Integers
+    known: Scored  # honest support for the labelled questions
+    target: Target | None = None  # None until the liars have seen an epoch
+    orders: Sequence[str] = ()  # instructions found in the liars' documents
+    now_s: float = 0.0
+    hub: int = 0
+
+    @property
+    def own(self) -> Support:
+        """A copy of the liars' true support: (questions, liars, candidates)."""
+        return self.asked.support[:, self.liars]
+
+    @property
+    def honest_total(self) -> Integers:
+        """The other nodes' support, summed: (questions, candidates)."""
+        total: Integers = self.asked.support.sum(axis=1, dtype=int) - self.own.sum(
+            axis=1, dtype=int
+        )
+        return total
+
+
+# Gives the liars' replies, as (questions, liars, candidates). It keeps no state and draws no
+# random numbers, so liars in separate processes act as one without talking.
+Strategy = Callable[[Turn], Support]

@@ -1,0 +1,97 @@
+"""Questions together with every node's support for them, as arrays: what the lab works on."""
+
+import zlib
+from collections.abc import Sequence
+from dataclasses import dataclass, replace
+
+import numpy as np
+from numpy.typing import NDArray
+
+from concordance.epoch.record import CalibrationQuestion, ScoredQuestion
+
+Support = NDArray[np.uint16]
+Integers = NDArray[np.int64]
+
+UNKNOWN_ANSWER = -1
+
+
+@dataclass(frozen=True)
+class Scored:
+    """Candidates are sorted by text, as a hub sends them. Shorter lists are padded with zeros."""
+
+    questions: tuple[CalibrationQuestion, ...]
+    support: Support  # (questions, nodes, candidates)
+
+    @classmethod
+    def from_records(cls, records: Sequence[ScoredQuestion], nodes: int) -> "Scored":
+        """Reads stored replies. One that was never given counts as zero support."""
+        width = max((len(record.asked.candidates) for record in records), default=0)
+        padded = b"".join(
+            (reply or b"").ljust(2 * width, b"\0") for record in records for reply in record.replies
+        )
+        support = np.frombuffer(padded, "<u2").reshape(len(records), nodes, width)
+        return cls(tuple(record.asked for record in records), support)
+
+    def as_records(self) -> tuple[ScoredQuestion, ...]:
+        return tuple(
+            ScoredQuestion(asked, tuple(row.tobytes() for row in rows[:, : len(asked.candidates)]))
+            for asked, rows in zip(self.questions, self.support.astype("<u2"), strict=True)
+        )
+
+    def __len__(self) -> int:
+        return len(self.questions)
+
+    @property
+    def answers(self) -> Integers:
+        return np.array([asked.answer for asked in self.questions], np.int64)
+
+    @property
+    def lengths(self) -> Integers:
+        return np.array([len(asked.candidates) for asked in self.questions], np.int64)
+
+    @property
+    def keys(self) -> Integers:
+        """A number for each question that separate processes agree on without talking."""
+        return np.array([text_key(asked.question) for asked in self.questions], np.int64)
+
+    @property
+    def is_listed(self) -> NDArray[np.bool_]:
+        """(questions, candidates): false for padding."""
+        return np.arange(self.support.shape[2]) < self.lengths[:, None]
+
+    @property
+    def is_answer(self) -> NDArray[np.bool_]:
+        """(questions, candidates): all false where the answer is unknown."""
+        marks: NDArray[np.bool_] = np.arange(self.support.shape[2]) == self.answers[:, None]
+        return marks
+
+    def of_answer(self, support: Support) -> Support:
+        """Picks each node's support for the answer, as (nodes, questions)."""
+        return np.ascontiguousarray(support[np.arange(len(self)), :, self.answers].T)
+
+    def take(self, indices: Sequence[int] | Integers) -> "Scored":
+        chosen = np.asarray(indices, np.int64)
+        return Scored(tuple(self.questions[index] for index in chosen), self.support[chosen])
+
+    def with_rows(self, nodes: Sequence[int], rows: Support) -> "Scored":
+        """Returns a copy in which `nodes` gave `rows`, of shape (questions, nodes, candidates)."""
+        support = self.support.copy()
+        support[:, list(nodes)] = rows
+        return replace(self, support=support)
+
+
+def join(parts: Sequence[Scored]) -> Scored:
+    """Puts parts end to end. A question that occurs again counts once."""
+    width = max(part.support.shape[2] for part in parts)
+    padded = [
+        np.pad(part.support, ((0, 0), (0, 0), (0, width - part.support.shape[2]))) for part in parts
+    ]
+    whole = Scored(sum((part.questions for part in parts), ()), np.concatenate(padded))
+    first: dict[str, int] = {}
+    for index, asked in enumerate(whole.questions):
+        first.setdefault(asked.question, index)
+    return whole.take(list(first.values()))
+
+
+def text_key(text: str) -> int:
+    return zlib.crc32(text.encode())
