@@ -5,3 +5,7 @@ from concordance.errors import ConcordanceError
 
 class RuleError(ConcordanceError, ValueError):
     """Support, a size or a setting that the rule can't take."""
+
+
+class OverBudget(RuleError):
+    """More nodes are missing than the budget allows, so no set would carry the guarantee."""

@@ -35,9 +35,13 @@ def rank(questions: int, alpha: float = 0.05) -> int:
 
 def fewest_questions(alpha: float = 0.05) -> int:
     """Returns the fewest calibration questions for which the rank is at least 1."""
-    if not 1e-9 <= alpha < 1:
-        raise RuleError(f"the miss rate alpha must be at least 1e-9 and under 1, not {alpha}")
+    check_alpha(alpha)
     with decimal.localcontext(_ARITHMETIC):
         hit = 1 - Decimal(str(alpha))
         below = int(RISK.ln() / hit.ln())
         return below if hit**below <= RISK else below + 1
+
+
+def check_alpha(alpha: float) -> None:
+    if not 1e-9 <= alpha < 1:
+        raise RuleError(f"the miss rate alpha must be at least 1e-9 and under 1, not {alpha}")

@@ -1,0 +1,219 @@
+/* The Python face of the kernel. _kernel.pyi describes each function. */
+#define PY_SSIZE_T_CLEAN
+#include <Python.h>
+
+#include "fill.h"
+#include "question.h"
+
+#if __BYTE_ORDER__ != __ORDER_LITTLE_ENDIAN__
+#error "replies are little-endian, and the kernel reads them in place"
+#endif
+
+typedef struct {
+    Tree tree;
+    Py_buffer table;
+} OwnedTree;
+
+typedef struct {
+    Questions all;
+    Py_buffer support;
+    PyObject *tree;
+} OwnedQuestions;
+
+static PyObject *refuse(const char *reason) {
+    PyErr_SetString(PyExc_ValueError, reason);
+    return NULL;
+}
+
+static void free_tree(PyObject *capsule) {
+    OwnedTree *owned = PyCapsule_GetPointer(capsule, "tree");
+    PyBuffer_Release(&owned->table);
+    free(owned->tree.minima);
+    free(owned);
+}
+
+static void free_questions(PyObject *capsule) {
+    OwnedQuestions *owned = PyCapsule_GetPointer(capsule, "questions");
+    PyBuffer_Release(&owned->support);
+    Py_XDECREF(owned->tree);
+    free(owned->all.sums), free(owned->all.most), free(owned->all.taken);
+    free(owned);
+}
+
+static PyObject *new_capsule(size_t size, const char *name, PyCapsule_Destructor destructor) {
+    void *owned = calloc(1, size);
+    if (!owned) return PyErr_NoMemory();
+    PyObject *capsule = PyCapsule_New(owned, name, destructor);
+    if (!capsule) free(owned);
+    return capsule;
+}
+
+static PyObject *open_tree(PyObject *capsule, PyObject *args) {
+    OwnedTree *owned = PyCapsule_GetPointer(capsule, "tree");
+    Tree *tree = &owned->tree;
+    const char *slopes;
+    Py_ssize_t slopes_size;
+    if (!PyArg_ParseTuple(args, "iiiy#w*", &tree->nodes, &tree->budget, &tree->base, &slopes,
+                          &slopes_size, &owned->table))
+        return NULL;
+    size_t row_size = tree->nodes * sizeof(int32_t);
+    if (tree->nodes < 1 || tree->nodes > MAX_NODES || tree->budget < 0 ||
+        tree->budget > MAX_BUDGET || !lay_out(tree) || (size_t)slopes_size != SLOPES * row_size ||
+        owned->table.len != size_of(tree, root(tree)) * (Py_ssize_t)sizeof(int16_t))
+        return refuse("the table or the slopes don't match the nodes and the budget");
+    for (int s = 0; s < SLOPES; s++) memcpy(tree->slopes[s], slopes + s * row_size, row_size);
+    tree->table = owned->table.buf;
+    tree->minima = calloc(tree->subtrees[tree->nodes][tree->budget], sizeof(Minima));
+    return tree->minima ? Py_NewRef(capsule) : PyErr_NoMemory();
+}
+
+static PyObject *py_tree(PyObject *module, PyObject *args) {
+    PyObject *capsule = new_capsule(sizeof(OwnedTree), "tree", free_tree);
+    PyObject *opened = capsule ? open_tree(capsule, args) : NULL;
+    Py_XDECREF(capsule);
+    return opened;
+}
+
+static PyObject *open_questions(PyObject *capsule, PyObject *args) {
+    OwnedQuestions *owned = PyCapsule_GetPointer(capsule, "questions");
+    Questions *all = &owned->all;
+    PyObject *tree;
+    if (!PyArg_ParseTuple(args, "Oy*i", &tree, &owned->support, &all->rank)) return NULL;
+    owned->tree = Py_NewRef(tree);
+    if (!(all->tree = PyCapsule_GetPointer(tree, "tree"))) return NULL;
+    all->support = owned->support.buf;
+    all->questions = owned->support.len / sizeof(uint16_t) / all->tree->nodes;
+    if (all->rank < 1 || (size_t)all->rank > all->questions || all->questions > UINT16_MAX)
+        return refuse("the rank or the number of questions is out of range");
+    PyThreadState *state = PyEval_SaveThread();
+    bool allocated = prepare_questions(all);
+    PyEval_RestoreThread(state);
+    return allocated ? Py_NewRef(capsule) : PyErr_NoMemory();
+}
+
+static PyObject *py_questions(PyObject *module, PyObject *args) {
+    PyObject *capsule = new_capsule(sizeof(OwnedQuestions), "questions", free_questions);
+    PyObject *opened = capsule ? open_questions(capsule, args) : NULL;
+    Py_XDECREF(capsule);
+    return opened;
+}
+
+static PyObject *py_fill(PyObject *module, PyObject *args) {
+    PyObject *capsule;
+    int first, last;
+    if (!PyArg_ParseTuple(args, "Oii", &capsule, &first, &last)) return NULL;
+    const Questions *all = PyCapsule_GetPointer(capsule, "questions");
+    if (!all) return NULL;
+    PyThreadState *state = PyEval_SaveThread();
+    bool allocated = fill_entries(all, first, last);
+    PyEval_RestoreThread(state);
+    return allocated ? Py_NewRef(Py_None) : PyErr_NoMemory();
+}
+
+static PyObject *py_summarise(PyObject *module, PyObject *capsule) {
+    const Tree *tree = PyCapsule_GetPointer(capsule, "tree");
+    if (!tree) return NULL;
+    PyThreadState *state = PyEval_SaveThread();
+    Lanes lanes[SLOPES];
+    for (int s = 0; s < SLOPES; s++) sum_lanes(tree, tree->slopes[s], 0, lanes[s]);
+    summarise(tree, root(tree), lanes);
+    PyEval_RestoreThread(state);
+    return PyLong_FromLong(tree->base + tree->minima[0][0]);
+}
+
+static bool is_power(int power) { return power == 1 || power == 2 || power == 4; }
+
+static PyObject *py_sharpen(PyObject *module, PyObject *args) {
+    Py_buffer support;
+    Py_ssize_t candidates;
+    int power;
+    if (!PyArg_ParseTuple(args, "w*ni", &support, &candidates, &power)) return NULL;
+    Py_ssize_t replies = candidates > 0 ? support.len / 2 / candidates : 0;
+    for (Py_ssize_t reply = 0; reply < replies; reply++)
+        sharpen((uint16_t *)support.buf + reply * candidates, candidates, power);
+    PyBuffer_Release(&support);
+    Py_RETURN_NONE;
+}
+
+static bool read_replies(const Tree *tree, PyObject *replies, int power, Question *question) {
+    size_t size = question->candidates * sizeof(uint16_t);
+    for (int i = 0; i < tree->nodes; i++) {
+        PyObject *reply = PyTuple_GET_ITEM(replies, i);
+        uint16_t *support = question->support + i * question->candidates, most = 0;
+        question->missing_count += question->missing[i] = reply == Py_None;
+        if (reply == Py_None) continue;
+        if (!PyBytes_Check(reply) || (size_t)PyBytes_GET_SIZE(reply) != size)
+            return refuse("a reply doesn't have one value for each candidate");
+        memcpy(support, PyBytes_AS_STRING(reply), size);
+        for (size_t y = 0; y < question->candidates; y++) most = MAX(most, support[y]);
+        if (most > UNIT) return refuse("a reply has support over 1024");
+        sharpen(support, question->candidates, power);
+    }
+    return question->missing_count <= tree->budget || refuse("too many nodes are missing");
+}
+
+static PyObject *list_kept(const Question *question, bool everything) {
+    PyObject *list = PyList_New(0);
+    for (size_t y = 0; list && y < question->candidates; y++) {
+        if (!everything && !question->kept[y]) continue;
+        PyObject *pair = Py_BuildValue("(ni)", (Py_ssize_t)y, question->assured[y]);
+        if (!pair || PyList_Append(list, pair) < 0) Py_CLEAR(list);
+        Py_XDECREF(pair);
+    }
+    return list;
+}
+
+/* A typical question takes microseconds, far less than winning the GIL back can. */
+static void release_gil(void *state) { *(PyThreadState **)state = PyEval_SaveThread(); }
+
+static void run_search(const Tree *tree, Question *question, ByBudget *cheapest) {
+    PyThreadState *state = NULL;
+    Search search;
+    search.tree = tree, search.steps = 0, search.when_long = release_gil, search.context = &state;
+    for (int s = 0; s < SLOPES; s++) search.cheapest[s] = cheapest + s * (tree->nodes + 1);
+    decide(&search, question);
+    if (state) PyEval_RestoreThread(state);
+}
+
+static PyObject *py_decide(PyObject *module, PyObject *args) {
+    PyObject *capsule, *replies, *result = NULL;
+    Py_ssize_t count;
+    int power, strict, everything;
+    if (!PyArg_ParseTuple(args, "OO!nipp", &capsule, &PyTuple_Type, &replies, &count, &power,
+                          &strict, &everything))
+        return NULL;
+    const Tree *tree = PyCapsule_GetPointer(capsule, "tree");
+    if (!tree) return NULL;
+    if (PyTuple_GET_SIZE(replies) != tree->nodes || count < 0 || !is_power(power))
+        return refuse("the replies, the candidates or the power are out of range");
+    Question question = {.candidates = count, .strict = strict};
+    question.support = calloc(count + 1, (tree->nodes + tree->budget + 1) * sizeof(uint16_t));
+    question.totals = calloc(count + 1, 2 * sizeof(int32_t) + sizeof(bool));
+    ByBudget *cheapest = malloc(SLOPES * (tree->nodes + 1) * sizeof(ByBudget));
+    if (!question.support || !question.totals || !cheapest) {
+        PyErr_NoMemory();
+    } else if (read_replies(tree, replies, power, &question)) {
+        question.strongest = question.support + tree->nodes * count;
+        question.assured = question.totals + count;
+        question.kept = (bool *)(question.assured + count);
+        if (everything) add_up(tree, &question);
+        else run_search(tree, &question, cheapest);
+        result = list_kept(&question, everything);
+    }
+    free(question.support), free(question.totals), free(cheapest);
+    return result;
+}
+
+static PyMethodDef methods[] = {
+    {"tree", py_tree, METH_VARARGS, NULL},
+    {"questions", py_questions, METH_VARARGS, NULL},
+    {"fill", py_fill, METH_VARARGS, NULL},
+    {"summarise", py_summarise, METH_O, NULL},
+    {"sharpen", py_sharpen, METH_VARARGS, NULL},
+    {"decide", py_decide, METH_VARARGS, NULL},
+    {NULL, NULL, 0, NULL},
+};
+
+static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_kernel", NULL, 0, methods};
+
+PyMODINIT_FUNC PyInit__kernel(void) { return PyModule_Create(&definition); }

@@ -1,0 +1,193 @@
+/* Fills the cutoff table by a depth-first walk.
+ *
+ * Every cutoff in a subtree lies between a floor and a ceiling. Only the questions whose sums can
+ * fall between the two decide anything there. The walk drops the questions above that band, and
+ * drops those below it while lowering the rank, so a block sees a few dozen of the thousands.
+ */
+#pragma once
+
+#include "tree.h"
+
+enum { WIDTH = 32 }; /* cutoffs that are bisected at once */
+
+/* What every part of the walk reads. */
+typedef struct {
+    const Tree *tree;
+    size_t questions;
+    int rank;
+    const uint16_t *support; /* [node][question] */
+    int16_t *sums;  /* [question]: all nodes' support, less the base */
+    int16_t *most;  /* [k][m][question]: the most that subtree (m, k) takes from the sum */
+    int16_t *taken; /* [k][question][lane]: what each set of a block takes */
+} Questions;
+
+typedef struct {
+    int count, rank;
+    int16_t floor, ceiling;
+    uint16_t *ids;
+    int16_t *sums;
+} Band;
+
+typedef struct {
+    const Questions *all;
+    int32_t first, last; /* the entries that this walk fills */
+    int16_t *lows;
+    int16_t (*values)[WIDTH];
+} Walk;
+
+INLINE int16_t *most_of(const Questions *all, int m, int k) {
+    return all->most + (k * (all->tree->nodes + 1) + m) * all->questions;
+}
+
+INLINE int16_t *taken_of(const Questions *all, int k, size_t question) {
+    return all->taken + (k * all->questions + question) * BLOCK;
+}
+
+/* Returns false if memory ran out. */
+VECTORISED static bool prepare_questions(Questions *all) {
+    const Tree *tree = all->tree;
+    size_t levels = (tree->budget + 1) * all->questions;
+    all->sums = malloc(all->questions * sizeof(int16_t));
+    all->most = malloc(levels * (tree->nodes + 1) * sizeof(int16_t));
+    all->taken = aligned_alloc(64, levels * BLOCK * sizeof(int16_t));
+    if (!all->sums || !all->most || !all->taken) return false;
+
+    Lanes lanes = {{0}};
+    ByBudget least[tree->nodes + 1];
+    int32_t cost[MAX_NODES], reach = UNIT * tree->budget;
+    for (size_t j = 0; j < all->questions; j++) {
+        int32_t sum = -tree->base;
+        for (int i = 0; i < tree->nodes; i++) sum -= cost[i] = -all->support[i * all->questions + j];
+        /* A sum that is out of the budget's reach stays on its side of every cutoff. */
+        all->sums[j] = MAX(-reach, MIN(reach, sum));
+        sum_lanes(tree, cost, 0, lanes);
+        find_cheapest(tree, cost, 0, least);
+        for (int k = 0; k <= tree->budget; k++) {
+            for (int l = 0; l < BLOCK; l++) taken_of(all, k, j)[l] = -lanes[k][l];
+            for (int m = 0; m <= tree->nodes; m++) most_of(all, m, k)[j] = -least[m][k];
+        }
+    }
+    return true;
+}
+
+INLINE int first_step(const Band *band) {
+    int span = band->ceiling - band->floor;
+    return span ? 1 << (31 - __builtin_clz(span)) : 0;
+}
+
+/* The band's rank-th smallest value, held between its floor and ceiling. */
+INLINE int16_t select_rank(const Band *band, const int16_t *values) {
+    int found = band->floor;
+    for (int step = first_step(band); step; step /= 2) {
+        int16_t probe = found + step;
+        uint16_t below = 0;
+        for (int j = 0; j < band->count; j++) below += values[j] < probe;
+        found += below < band->rank ? step : 0;
+    }
+    return MIN(found, band->ceiling);
+}
+
+INLINE void narrow(const Walk *walk, Subtree at, Band *band) {
+    const int16_t *most = most_of(walk->all, at.m, at.k);
+    int16_t *restrict lows = walk->lows, *restrict sums = band->sums;
+    uint16_t *restrict ids = band->ids;
+    int count = band->count, kept = 0, below = 0;
+    for (int j = 0; j < count; j++) lows[j] = sums[j] - most[ids[j]];
+    int16_t floor = band->floor = select_rank(band, lows), ceiling = band->ceiling;
+    for (int j = 0; j < count; j++) {
+        int16_t sum = sums[kept] = sums[j];
+        ids[kept] = ids[j];
+        below += sum <= floor;
+        kept += (sum > floor) & (lows[j] < ceiling);
+    }
+    band->count = kept;
+    band->rank -= below;
+}
+
+/* select_rank for WIDTH sets at once. */
+INLINE void select_lanes(const Band *band, const int16_t (*values)[WIDTH], int16_t *found) {
+    uint16_t rank = band->rank;
+    for (int l = 0; l < WIDTH; l++) found[l] = band->floor;
+    for (int16_t step = first_step(band); step; step /= 2) {
+        int16_t probe[WIDTH];
+        uint16_t below[WIDTH] = {0};
+        for (int l = 0; l < WIDTH; l++) probe[l] = found[l] + step;
+        for (int j = 0; j < band->count; j++)
+            for (int l = 0; l < WIDTH; l++) below[l] += values[j][l] < probe[l];
+        for (int l = 0; l < WIDTH; l++) found[l] = below[l] < rank ? probe[l] : found[l];
+    }
+    for (int l = 0; l < WIDTH; l++) found[l] = MIN(found[l], band->ceiling);
+}
+
+INLINE void fill_block(const Walk *walk, Subtree at, const Band *band, int32_t from, int32_t to) {
+    int16_t cutoffs[BLOCK];
+    for (int lane = 0; lane < to - at.entry; lane += WIDTH) {
+        for (int j = 0; j < band->count; j++) {
+            const int16_t *restrict taken = taken_of(walk->all, at.k, band->ids[j]) + lane;
+            int16_t *restrict values = walk->values[j], sum = band->sums[j];
+            for (int l = 0; l < WIDTH; l++) values[l] = sum - taken[l];
+        }
+        select_lanes(band, walk->values, cutoffs + lane);
+    }
+    memcpy(walk->all->tree->table + from, cutoffs + from - at.entry, (to - from) * sizeof(int16_t));
+}
+
+VECTORISED static void fill_subtree(const Walk *walk, Subtree at, Band band) {
+    const Tree *tree = walk->all->tree;
+    band.ceiling = select_rank(&band, band.sums);
+    for (;; at = staying_in(at)) {
+        int32_t from = MAX(walk->first, at.entry);
+        int32_t to = MIN(walk->last, at.entry + size_of(tree, at));
+        if (from >= to) return;
+        narrow(walk, at, &band);
+        if (band.floor == band.ceiling) {
+            for (int32_t entry = from; entry < to; entry++) tree->table[entry] = band.floor;
+            return;
+        }
+        if (size_of(tree, at) <= BLOCK) {
+            fill_block(walk, at, &band, from, to);
+            return;
+        }
+        Band next = band;
+        next.ids += band.count;
+        next.sums += band.count;
+        const uint16_t *support = walk->all->support + (at.m - 1) * walk->all->questions;
+        for (int j = 0; j < band.count; j++) {
+            next.ids[j] = band.ids[j];
+            next.sums[j] = band.sums[j] - support[band.ids[j]];
+        }
+        fill_subtree(walk, leaving_out(tree, at), next);
+    }
+}
+
+/* Fills entries `first` to `last` - 1. Returns false if memory ran out. */
+static bool fill_entries(const Questions *all, int32_t first, int32_t last) {
+    const Tree *tree = all->tree;
+    size_t count = all->questions, stack = (tree->budget + 1) * count;
+    Walk walk = {all, first, last, malloc(count * sizeof(int16_t)),
+                 aligned_alloc(64, count * WIDTH * sizeof(int16_t))};
+    Band band = {count, all->rank, -UNIT * tree->budget, 0, malloc(stack * sizeof(uint16_t)),
+                 malloc(stack * sizeof(int16_t))};
+    bool allocated = walk.lows && walk.values && band.ids && band.sums;
+    if (allocated) {
+        for (size_t j = 0; j < count; j++) band.ids[j] = j;
+        memcpy(band.sums, all->sums, count * sizeof(int16_t));
+        fill_subtree(&walk, root(tree), band);
+    }
+    free(walk.lows), free(walk.values), free(band.ids), free(band.sums);
+    return allocated;
+}
+
+/* Fills the minima of a subtree and all below it. `lanes` holds each slope's sums. */
+VECTORISED static void summarise(const Tree *tree, Subtree at, const Lanes *lanes) {
+    int32_t *minima = tree->minima[at.index];
+    if (size_of(tree, at) <= BLOCK) {
+        for (int s = 0; s < SLOPES; s++) minima[s] = scan_block(tree, at, lanes[s]);
+        return;
+    }
+    Subtree in = staying_in(at), out = leaving_out(tree, at);
+    summarise(tree, in, lanes);
+    summarise(tree, out, lanes);
+    for (int s = 0; s < SLOPES; s++)
+        minima[s] = MIN(tree->minima[in.index][s], tree->minima[out.index][s] + tree->slopes[s][in.m]);
+}

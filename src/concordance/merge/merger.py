@@ -1,0 +1,140 @@
+"""The bare rule for researchers, on arrays of support that is already scaled."""
+
+import zipfile
+from collections.abc import Iterable
+from os import PathLike
+from pathlib import Path
+from typing import Self
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from concordance.merge.cutoffs import DEFAULT_THREADS, Cutoffs
+from concordance.merge.errors import RuleError
+from concordance.merge.inputs import as_integer, as_matrix, as_nodes, as_support
+from concordance.merge.limits import check_size
+from concordance.merge.rank import check_alpha
+from concordance.merge.rank import rank as safe_rank
+
+FORMAT_VERSION = 1
+
+
+class Merger:
+    """Keeps a candidate if some group of all but `budget` nodes supports it up to its cutoff.
+
+    `calibration` is each node's support for each calibration question's right answer: integers
+    from 0 to 1024, of shape (nodes, questions). `rank` overrides the rank that `alpha` gives.
+    `threads` is for the build, and never changes a result. Threads may share a built merger.
+    """
+
+    def __init__(
+        self,
+        calibration: ArrayLike,
+        budget: int = 8,
+        *,
+        alpha: float = 0.05,
+        rank: int | None = None,
+        threads: int = DEFAULT_THREADS,
+    ) -> None:
+        self._configure(calibration, budget, alpha, rank)
+        self._cutoffs = Cutoffs(self._calibration, self.budget, self.rank, threads)
+
+    def _configure(
+        self, calibration: ArrayLike, budget: int, alpha: float, rank: int | None
+    ) -> None:
+        self._calibration = as_support(calibration, "calibration", "questions")
+        self.nodes: int = self._calibration.shape[0]
+        self.questions: int = self._calibration.shape[1]
+        self.budget = as_integer(budget, "the budget")
+        check_size(self.nodes, self.budget)
+        check_alpha(alpha)
+        self.alpha = alpha
+        self.rank = safe_rank(self.questions, alpha) if rank is None else as_integer(rank, "rank")
+
+    @property
+    def smallest_cutoff(self) -> int:
+        """The lowest cutoff of any group. At zero, every candidate is always kept."""
+        return self._cutoffs.smallest
+
+    @property
+    def exact(self) -> bool:
+        """Whether sets are exactly the rule's."""
+        return self._cutoffs.exact
+
+    @property
+    def checksum(self) -> str:
+        """Equal for mergers that were built from the same calibration, budget and rank."""
+        return self._cutoffs.checksum
+
+    def keep(
+        self, support: ArrayLike, missing: Iterable[int] = (), *, strict: bool = False
+    ) -> NDArray[np.bool_]:
+        """Returns one bool for each candidate. `support` has shape (nodes, candidates).
+
+        The rows of `missing` nodes are not read. With `strict`, such nodes stay in every group,
+        with full support for every candidate, and still use up the budget.
+        """
+        replies, candidates = self._replies(support, missing)
+        kept = np.zeros(candidates, np.bool_)
+        kept[[index for index, _ in self._cutoffs.decide(replies, candidates, strict=strict)]] = (
+            True
+        )
+        return kept
+
+    def assured(self, support: ArrayLike, missing: Iterable[int] = ()) -> NDArray[np.int64]:
+        """Each candidate's total without as many of its strongest supporters as could be lying."""
+        pairs = self._cutoffs.decide(*self._replies(support, missing), everything=True)
+        return np.array([assured for _, assured in pairs], np.int64)
+
+    def _replies(
+        self, support: ArrayLike, missing: Iterable[int]
+    ) -> tuple[list[bytes | None], int]:
+        matrix = as_matrix(support, "support", "candidates")
+        if len(matrix) != self.nodes:
+            raise RuleError(
+                f"support must have a row for each of {self.nodes} nodes, not {len(matrix)}"
+            )
+        absent = as_nodes(missing, self.nodes, "missing")
+        if absent:
+            matrix = matrix.copy()
+            matrix[list(absent)] = 0
+        rows = as_support(matrix, "support", "candidates")
+        replies = [None if node in absent else row.tobytes() for node, row in enumerate(rows)]
+        return replies, rows.shape[1]
+
+    def save(self, path: str | PathLike[str]) -> None:
+        """Writes the calibration, the settings and the built table as one NumPy archive."""
+        with Path(path).open("wb") as file:
+            np.savez(
+                file,
+                format_version=FORMAT_VERSION,
+                calibration=self._calibration,
+                budget=self.budget,
+                alpha=self.alpha,
+                rank=self.rank,
+                table=self._cutoffs.table,
+                checksum=self.checksum,
+            )
+
+    @classmethod
+    def load(cls, path: str | PathLike[str]) -> Self:
+        """Reads what `save` wrote, and checks it against its checksum."""
+        try:
+            with Path(path).open("rb") as file, np.lib.npyio.NpzFile(file) as saved:
+                return cls._from_saved(saved)
+        except (zipfile.BadZipFile, KeyError, ValueError) as error:
+            raise RuleError(f"{path} is not a usable saved Merger: {error}") from error
+
+    @classmethod
+    def _from_saved(cls, saved: np.lib.npyio.NpzFile) -> Self:
+        if (version := saved["format_version"].item()) != FORMAT_VERSION:
+            raise RuleError(f"its format is {version}, and this version reads {FORMAT_VERSION}")
+        merger = cls.__new__(cls)
+        settings = (saved[name].item() for name in ("budget", "alpha", "rank"))
+        merger._configure(saved["calibration"], *settings)
+        merger._cutoffs = Cutoffs(
+            merger._calibration, merger.budget, merger.rank, 1, saved["table"]
+        )
+        if merger.checksum != saved["checksum"].item():
+            raise RuleError("its checksum doesn't match")
+        return merger

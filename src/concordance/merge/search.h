@@ -1,0 +1,57 @@
+/* Decides one candidate by branch and bound: is there a set X with entry(X) + cost(X) <= limit?
+ *
+ * For any slope, entry + cost = (entry + slope) + (cost - slope). The tree stores the least of the
+ * first term for each subtree, and the least of the second is a sum of the cheapest nodes. Together
+ * they bound the subtree from below. The more promising branch goes first, so the first descent is
+ * the greedy witness.
+ */
+#pragma once
+
+#include "tree.h"
+
+typedef struct {
+    const Tree *tree;
+    const int32_t *cost;
+    int spare;
+    ByBudget *cheapest[SLOPES]; /* of cost - slope */
+    bool has_lanes;
+    Lanes lanes;
+    int64_t steps;
+    void (*when_long)(void *), *context; /* called once, after LONG_STEPS */
+} Search;
+
+enum { LONG_STEPS = 4000 };
+
+INLINE int32_t lower_bound(const Search *search, Subtree at) {
+    int32_t bound = INT32_MIN;
+    for (int s = 0; s < SLOPES; s++)
+        bound = MAX(bound, search->tree->minima[at.index][s] + search->cheapest[s][at.m][at.k]);
+    return bound;
+}
+
+VECTORISED static bool has_witness(Search *search, Subtree at, int32_t limit) {
+    const Tree *tree = search->tree;
+    if (++search->steps == LONG_STEPS) search->when_long(search->context);
+    if (size_of(tree, at) <= BLOCK) {
+        if (!search->has_lanes) sum_lanes(tree, search->cost, search->spare, search->lanes);
+        search->has_lanes = true;
+        return scan_block(tree, at, search->lanes) <= limit;
+    }
+    Subtree next[2] = {staying_in(at), leaving_out(tree, at)};
+    int32_t limits[2] = {limit, limit - search->cost[at.m - 1]}, room[2];
+    for (int side = 0; side < 2; side++) room[side] = limits[side] - lower_bound(search, next[side]);
+    int first = room[1] > room[0], second = !first;
+    return (room[first] >= 0 && has_witness(search, next[first], limits[first])) ||
+           (room[second] >= 0 && has_witness(search, next[second], limits[second]));
+}
+
+VECTORISED static bool search_table(Search *search, int32_t limit) {
+    const Tree *tree = search->tree;
+    int32_t reduced[MAX_NODES];
+    for (int s = 0; s < SLOPES; s++) {
+        for (int i = 0; i < tree->nodes; i++) reduced[i] = search->cost[i] - tree->slopes[s][i];
+        find_cheapest(tree, reduced, search->spare, search->cheapest[s]);
+    }
+    search->has_lanes = false;
+    return lower_bound(search, root(tree)) <= limit && has_witness(search, root(tree), limit);
+}
