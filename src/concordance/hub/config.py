@@ -1,0 +1,52 @@
+"""A hub replica's configuration file."""
+
+from pathlib import Path
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+from concordance.wire.api import DeadlineMs, Name, Role
+from concordance.wire.consortium import Address, Consortium
+from concordance.wire.tls import TlsFiles
+
+
+class TokenEntry(Struct, frozen=True, forbid_unknown_fields=True):
+    name: Name
+    role: Role
+    sha256: str  # of the token's text, in hexadecimal
+    rate_per_s: Annotated[float, Meta(gt=0)] = 1_000
+
+
+class AuditConfig(Struct, frozen=True, forbid_unknown_fields=True):
+    folder: Path
+    file_bytes: Annotated[int, Meta(gt=0)] = 64 << 20
+    files: Annotated[int, Meta(gt=0)] | None = None  # the oldest beyond this many are deleted
+
+
+class SpotCheckConfig(Struct, frozen=True, forbid_unknown_fields=True):
+    questions: Path  # labelled, and not used for calibration
+    interval_s: Annotated[float, Meta(gt=0)] = 10
+
+
+class HubConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    name: Name
+    data_dir: Path
+    link_listen: Address
+    http_listen: Address  # plain HTTP on a loopback address, TLS on any other
+    # For HTTPS, if clients should see another certificate than the link's.
+    http_certificate: Path | None = None
+    http_key: Path | None = None
+    signing_key: Path  # Ed25519, PEM
+    # The same bytes on every replica. They key the audit hashes and the choice of set-aside
+    # questions.
+    secret: Path
+    members: tuple[Name, ...] = ()  # before any `member add` or `member remove`
+    budget: Annotated[int, Meta(ge=0)] | None = None  # None: a fifth of the members
+    deadline_ms: DeadlineMs = 400
+    alpha: Annotated[float, Meta(gt=0, lt=1)] = 0.05
+    automatic_muting: bool = True
+    tls: TlsFiles
+    consortium: Consortium
+    tokens: tuple[TokenEntry, ...] = ()
+    audit: AuditConfig | None = None
+    spot_checks: SpotCheckConfig | None = None

@@ -1,0 +1,31 @@
+"""A hospital node's configuration file."""
+
+from pathlib import Path
+from typing import Annotated, Any
+
+from msgspec import Meta, Struct
+
+from concordance.wire.api import Name
+from concordance.wire.consortium import Consortium
+from concordance.wire.tls import TlsFiles
+
+BUILT_IN_SCORER = "concordance.node.search.scorer:open_scorer"
+
+
+class ScorerConfig(Struct, frozen=True, forbid_unknown_fields=True):
+    factory: Annotated[str, Meta(pattern=r"^[\w.]+:[\w.]+$")] = BUILT_IN_SCORER
+    concurrency: Annotated[int, Meta(ge=1, le=1024)] = 1  # calls that may run at once
+    batch_size: Annotated[int, Meta(ge=1)] = 32  # the most requests in one `score_batch`
+    options: dict[str, Any] = {}
+
+
+class NodeConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    name: Name
+    data_dir: Path
+    corpus: Path | None = None  # indexed at start, unless a snapshot was built from it
+    min_patients: Annotated[int, Meta(ge=1)] = 5
+    support_step: Annotated[int, Meta(ge=1, le=16)] = 8  # support is rounded down to a multiple
+    proxy: Annotated[str, Meta(pattern=r"^http://.")] | None = None
+    scorer: ScorerConfig = ScorerConfig()
+    tls: TlsFiles
+    consortium: Consortium

@@ -1,0 +1,265 @@
+"""The HTTP API's bodies and limits, shared by the hub and the client."""
+
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct
+
+MAX_QUESTION_CHARACTERS = 20_000
+MAX_CANDIDATES = 1_000
+MAX_CANDIDATE_CHARACTERS = 1_000
+MAX_REQUEST_BYTES = 1 << 20
+MAX_CALIBRATION_QUESTIONS = 50_000
+MAX_CALIBRATION_BYTES = 256 << 20
+
+NAME_PATTERN = r"^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$"
+
+Name = Annotated[str, Meta(pattern=NAME_PATTERN)]
+QuestionText = Annotated[str, Meta(min_length=1, max_length=MAX_QUESTION_CHARACTERS)]
+CandidateText = Annotated[str, Meta(min_length=1, max_length=MAX_CANDIDATE_CHARACTERS)]
+CandidateTexts = Annotated[list[CandidateText], Meta(min_length=1, max_length=MAX_CANDIDATES)]
+DeadlineMs = Annotated[int, Meta(ge=5, le=60_000)]
+Role = Literal["ask", "admin"]
+
+# Each problem code, with its HTTP status.
+STATUSES = {
+    "unauthorized": 401,
+    "forbidden": 403,
+    "not_found": 404,
+    "method_not_allowed": 405,
+    "conflict": 409,
+    "too_large": 413,
+    "invalid_request": 422,
+    "calibration_failed": 422,
+    "rate_limited": 429,
+    "too_many_missing": 503,
+    "epoch_not_ready": 503,
+    "not_calibrated": 503,
+    "overloaded": 503,
+    "not_saved": 503,
+}
+
+
+class Problem(Struct, omit_defaults=True):
+    """An RFC 9457 problem document."""
+
+    type: str
+    title: str
+    status: int
+    code: str
+    detail: str
+    epoch: int | None = None
+    missing: list[str] | None = None
+
+
+class Candidate(Struct, forbid_unknown_fields=True, omit_defaults=True):
+    text: CandidateText
+    id: Annotated[str, Meta(max_length=MAX_CANDIDATE_CHARACTERS)] | None = None
+
+
+class AskRequest(Struct, forbid_unknown_fields=True, omit_defaults=True):
+    """POST /v1/answers. Without `candidates`, the epoch's default list is used."""
+
+    question: QuestionText
+    candidates: (
+        Annotated[list[CandidateText | Candidate], Meta(min_length=1, max_length=MAX_CANDIDATES)]
+        | None
+    ) = None
+    min_epoch: Annotated[int, Meta(ge=0)] | None = None
+    trace: bool = False  # needs the admin role
+
+
+class KeptCandidate(Struct, omit_defaults=True):
+    text: str
+    assured_support: float  # the floor on the honest nodes' mean support, from 0 to 1
+    id: str | None = None
+
+
+class Trace(Struct):
+    """What the members replied, before sharpening. A member that gave no valid reply is absent."""
+
+    candidates: list[str]  # sorted, as the nodes saw them
+    support: dict[str, list[int]]
+    waits_ms: dict[str, float]
+
+
+class Answer(Struct, omit_defaults=True):
+    answer_id: str
+    epoch: int
+    coverage: float
+    exact: bool
+    answers: list[KeptCandidate]
+    missing: list[str]
+    muted: list[str]
+    trace: Trace | None = None
+
+
+class LabelledQuestion(Struct, omit_defaults=True):
+    question: QuestionText
+    answer: CandidateText
+    candidates: CandidateTexts | None = None  # None: the default list
+    group: str | None = None
+
+
+class CalibrationRequest(Struct, forbid_unknown_fields=True, omit_defaults=True):
+    """POST /v1/calibrations. It returns when the calibration ends; status shows its progress.
+
+    A setting left out stays as in the newest epoch, or else as in the hub's configuration.
+    """
+
+    questions: (
+        Annotated[list[LabelledQuestion], Meta(max_length=MAX_CALIBRATION_QUESTIONS)] | None
+    ) = None  # None: the stored ones
+    default_candidates: CandidateTexts | None = None
+    budget: Annotated[int, Meta(ge=0)] | None = None
+    deadline_ms: DeadlineMs | None = None
+    strict: bool | None = None
+    rate_per_s: Annotated[float, Meta(ge=0.1, le=100_000)] = 500
+    force: bool = False  # save even if the smallest cutoff is zero
+    trial: bool = False  # report, but save nothing
+    if_changed: bool = False  # do nothing unless a member or a fingerprint has changed
+
+
+class NodeCalibration(Struct):
+    name: str
+    answered: float  # share of the questions answered in time
+    usefulness: float  # mean support for the right answer, from 0 to 1
+    muted: str | None  # why
+
+
+class CalibrationReport(Struct, kw_only=True):
+    # "saved": on a majority of hubs, but too few nodes have pinned it yet.
+    outcome: Literal["acknowledged", "saved", "trial", "unchanged"]
+    epoch: int | None  # None after a trial
+    questions: int = 0
+    repeats: int = 0
+    set_aside: int = 0
+    rank: int = 0
+    budget: int = 0
+    power: int = 1
+    exact: bool = True
+    smallest_cutoff: int = 0
+    expected_set_size: float | None = None
+    nodes: list[NodeCalibration] = []
+    notes: list[str] = []
+
+
+class EpochSummary(Struct, kw_only=True):
+    number: int
+    parent: int
+    digest: str
+    members: list[str]
+    muted: list[str]
+    budget: int
+    alpha: float
+    rank: int
+    deadline_ms: int
+    power: int
+    strict: bool
+    questions: int  # those that set the cutoffs
+    longest_list: int
+    default_candidates: list[str]
+
+
+class EpochDetail(Struct):
+    """GET /v1/epochs/{number}: all that is needed to recompute a set from a trace."""
+
+    summary: EpochSummary
+    support: list[list[int]]  # sharpened support for the answer: members by cutoff questions
+
+
+class NodeStatus(Struct, kw_only=True):
+    name: str
+    connected: bool
+    member: bool  # of the active epoch
+    next_member: bool  # of the next calibration
+    missing: str | None = None  # why it would not count on a question asked now
+    muted: str | None = None  # why
+    quarantined: bool = False
+    confirmed: bool = False
+    pinned: int = 0
+    new_snapshot: bool = False  # it offers a fingerprint that the epoch does not name
+    version: str | None = None
+    certificate_expires_s: int | None = None  # Unix time
+
+
+class ReplicaStatus(Struct):
+    name: str
+    connected: bool
+    version: str | None
+
+
+class Progress(Struct):
+    done: int
+    total: int
+
+
+class Status(Struct, kw_only=True):
+    """GET /v1/status: one hub's view."""
+
+    hub: str
+    version: str
+    voting: bool
+    epoch: EpochSummary | None
+    exact: bool | None
+    table_checksum: str | None
+    budget_in_use: int  # members that would give no reply now, muted ones too
+    automatic_muting: bool
+    certificate_expires_s: int
+    calibrating: Progress | None
+    replicas: list[ReplicaStatus]
+    nodes: list[NodeStatus]
+    alerts: list[str]
+
+
+class Done(Struct):
+    """The reply to an operator's action.
+
+    PUT and DELETE  /v1/quarantines/{name}   (PUT takes ?force=true; without, 409 past the budget)
+    PUT and DELETE  /v1/mutes/{name}
+    PUT and DELETE  /v1/automatic-muting
+    PUT and DELETE  /v1/members/{name}
+    PUT             /v1/revocations/{serial}   (a certificate's serial number, in hexadecimal)
+    DELETE          /v1/tokens/{name}
+    """
+
+    message: str
+
+
+class TokenRequest(Struct, forbid_unknown_fields=True):
+    """POST /v1/tokens."""
+
+    name: Name
+    role: Role = "ask"
+    rate_per_s: Annotated[float, Meta(gt=0, le=1_000_000)] = 1_000
+
+
+class TokenInfo(Struct, omit_defaults=True):
+    """GET /v1/tokens lists these. `token` is shown only once, when it is issued."""
+
+    name: str
+    role: Role
+    rate_per_s: float
+    token: str | None = None
+
+
+class AuditEntry(Struct):
+    """GET /v1/answers/{id}, on the hub that gave the answer. POST /v1/explanations takes it."""
+
+    answer_id: str
+    time_ms: int
+    caller: str
+    epoch: int
+    epoch_digest: str
+    question_hash: str
+    candidates: list[str]
+    replies: list[bytes | None]  # by member: little-endian uint16 support
+    kept: list[int]  # indices into `candidates`, in the order served
+
+
+class Explanation(Struct):
+    entry: AuditEntry
+    matches: bool  # whether this replica computes the recorded set
+    answers: list[KeptCandidate]
+    supporters: dict[str, dict[str, int]]  # candidate, then node: its support, if not zero
+    missing: list[str]
+    muted: list[str]

@@ -1,0 +1,178 @@
+"""One mutual-TLS connection: its handshake, heartbeats, bounds and coalesced writes."""
+
+import asyncio
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Any, Protocol, cast
+
+import msgspec
+
+from concordance import __version__
+from concordance.wire import messages
+from concordance.wire.frames import FrameReader, Violation, frame, frames_of
+from concordance.wire.messages import Heartbeat, Hello, Message
+from concordance.wire.tls import Identity, identify
+
+# Silence is counted in ticks, not seconds, so that a process that was itself paused does not
+# blame its peers.
+TICK_S = 0.25
+QUIET_TICKS = 4
+DEAD_TICKS = 16
+
+# A metered peer spends an allowance of bytes, which it earns with time and with each question.
+_MESSAGE_COST_BYTES = 128
+_ALLOWANCE_PER_TICK_BYTES = 8 << 10
+_FIRST_ALLOWANCE_BYTES = 64 << 10
+_MAX_ALLOWANCE_BYTES = 16 << 20
+
+
+@dataclass(frozen=True)
+class Terms:
+    """What may travel on one kind of link."""
+
+    decoder: msgspec.msgpack.Decoder[Any]
+    receive_limit_bytes: int
+    send_limit_bytes: int
+    backlog_limit_bytes: int
+    metered: bool = False
+
+
+_NODE, _HUB = messages.MAX_NODE_FRAME_BYTES, messages.MAX_HUB_FRAME_BYTES
+WITH_NODE = Terms(msgspec.msgpack.Decoder(list[messages.FromNode]), _NODE, _HUB, 8 << 20, True)
+WITH_HUB = Terms(msgspec.msgpack.Decoder(list[messages.ToNode]), _HUB, _NODE, 8 << 20)
+BETWEEN_HUBS = Terms(msgspec.msgpack.Decoder(list[messages.BetweenHubs]), _HUB, _HUB, 32 << 20)
+
+
+class Handler(Protocol):
+    """The owner of one kind of link. Its methods may raise `Violation`."""
+
+    terms: Terms
+
+    def opened(self, channel: "Channel") -> None: ...
+
+    def received(self, channel: "Channel", batch: list[Any]) -> None: ...
+
+    def closed(self, channel: "Channel") -> None:
+        """Called for each channel that was routed here, even one that never opened."""
+
+
+class Channel(asyncio.Protocol):
+    """`route` picks the handler for a verified peer, or raises `Violation` to turn it away."""
+
+    peer: Identity
+
+    def __init__(self, route: Callable[[Identity], Handler], *, dialled: bool) -> None:
+        self._route = route
+        self._dialled = dialled
+        self._loop = asyncio.get_running_loop()
+        self._handler: Handler | None = None
+        self._outbox: list[Message] = []
+        self._silent_ticks = 0
+        self._allowance_bytes = _FIRST_ALLOWANCE_BYTES
+        self.version: str | None = None  # the peer's, once it has said hello
+        self.close_reason: str | None = None
+        self.ended = asyncio.Event()
+
+    @property
+    def responsive(self) -> bool:
+        return self.close_reason is None and self._silent_ticks <= QUIET_TICKS
+
+    def send(self, message: Message) -> None:
+        """Queue a message. All that are queued in one turn of the loop leave in one write."""
+        if not self._outbox:
+            self._loop.call_soon(self.flush)
+        self._outbox.append(message)
+
+    def send_now(self, message: Message) -> None:
+        self._outbox.append(message)
+        self.flush()
+
+    def flush(self) -> None:
+        if self._outbox:
+            outbox, self._outbox = self._outbox, []
+            self.write(frames_of(outbox, self._terms.send_limit_bytes))
+
+    def write(self, data: bytes) -> None:
+        if self.close_reason is not None or self._transport.is_closing():
+            return
+        self._transport.write(data)
+        if self._transport.get_write_buffer_size() > self._terms.backlog_limit_bytes:
+            self.close("stopped reading")
+
+    def allow(self, replies: int, support_bytes: int) -> None:
+        """Let a metered peer send these replies, with as much again to spare."""
+        self._allowance_bytes += 4 * _MESSAGE_COST_BYTES * replies + 2 * support_bytes
+
+    def close(self, reason: str) -> None:
+        if self.close_reason is None:
+            self.close_reason = reason
+            self._transport.abort()
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        self.peer = identify(transport.get_extra_info("peercert"))
+        try:
+            self._handler = self._route(self.peer)
+        except Violation as violation:
+            self.close(str(violation))
+            return
+        self._terms = self._handler.terms
+        self._reader = FrameReader(self._terms.receive_limit_bytes)
+        self.write(frame(msgspec.msgpack.encode(Hello(messages.PROTOCOL, __version__))))
+        self._loop.call_later(TICK_S, self._tick)
+
+    def data_received(self, data: bytes) -> None:
+        if self._handler is None or self.close_reason is not None:
+            return
+        try:
+            for payload in self._reader.feed(data):
+                self._silent_ticks = 0
+                if self.version is None:
+                    self._greet(self._handler, payload)
+                else:
+                    self._deliver(self._handler, payload)
+        except Violation as violation:
+            self.close(str(violation))
+        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
+            # The decoder's own message can quote the peer's text, which must stay out of logs.
+            self.close("sent a malformed message")
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self.close_reason = self.close_reason or "closed the connection"
+        self.ended.set()
+        if self._handler is not None:
+            self._handler.closed(self)
+
+    def _greet(self, handler: Handler, payload: bytearray) -> None:
+        hello = msgspec.msgpack.decode(payload, type=Hello)
+        if hello.protocol != messages.PROTOCOL:
+            raise Violation(
+                f"runs version {hello.version} (protocol {hello.protocol}), which cannot talk "
+                f"to version {__version__} (protocol {messages.PROTOCOL})"
+            )
+        self.version = hello.version
+        handler.opened(self)
+
+    def _deliver(self, handler: Handler, payload: bytearray) -> None:
+        batch = self._terms.decoder.decode(payload)
+        if self._terms.metered:
+            self._allowance_bytes -= len(payload) + _MESSAGE_COST_BYTES * max(len(batch), 1)
+            if self._allowance_bytes < 0:
+                raise Violation("sent far more than it was asked for")
+        if self._dialled and any(type(message) is Heartbeat for message in batch):
+            self.send(Heartbeat())
+        handler.received(self, batch)
+
+    def _tick(self) -> None:
+        if self.close_reason is not None:
+            return
+        self._silent_ticks += 1
+        if self._silent_ticks > DEAD_TICKS:
+            self.close("stopped sending heartbeats")
+            return
+        self._allowance_bytes = min(
+            self._allowance_bytes + _ALLOWANCE_PER_TICK_BYTES, _MAX_ALLOWANCE_BYTES
+        )
+        if not self._dialled:
+            self.send(Heartbeat())
+        self._loop.call_later(TICK_S, self._tick)

@@ -1,0 +1,48 @@
+"""Length-prefixed frames, free of I/O."""
+
+from collections.abc import Sequence
+
+import msgspec
+
+_HEADER_BYTES = 4
+_encode = msgspec.msgpack.Encoder().encode
+
+
+class Violation(Exception):
+    """The peer broke the protocol. It loses its link, and nobody else is affected."""
+
+
+def frame(payload: bytes) -> bytes:
+    return len(payload).to_bytes(_HEADER_BYTES) + payload
+
+
+def frames_of(messages: Sequence[object], limit_bytes: int) -> bytes:
+    """Encode messages as one frame, or as several if one would pass the peer's limit."""
+    payload = _encode(messages)
+    if len(payload) <= limit_bytes or len(messages) == 1:
+        return frame(payload)
+    half = len(messages) // 2
+    return frames_of(messages[:half], limit_bytes) + frames_of(messages[half:], limit_bytes)
+
+
+class FrameReader:
+    """Cuts a byte stream into payloads. It refuses a long frame on its header, before its body."""
+
+    def __init__(self, limit_bytes: int) -> None:
+        self._limit_bytes = limit_bytes
+        self._buffer = bytearray()
+
+    def feed(self, data: bytes) -> list[bytearray]:
+        buffer = self._buffer
+        buffer += data
+        payloads = []
+        while len(buffer) >= _HEADER_BYTES:
+            length = int.from_bytes(buffer[:_HEADER_BYTES])
+            if not 0 < length <= self._limit_bytes:
+                raise Violation(f"sent a frame of {length} bytes; the limit is {self._limit_bytes}")
+            end = _HEADER_BYTES + length
+            if len(buffer) < end:
+                break
+            payloads.append(buffer[_HEADER_BYTES:end])
+            del buffer[:end]
+        return payloads

@@ -1,0 +1,103 @@
+"""What hubs and nodes say to each other. A frame holds a MessagePack list of these messages.
+
+The first frame each way is a `Hello`, whose shape never changes. A later release may add fields
+with defaults at the end of a message without raising `PROTOCOL`: older peers skip them.
+"""
+
+from typing import Annotated, Literal
+
+from msgspec import Meta, Raw, Struct
+
+from concordance.wire.activation import Activation
+
+PROTOCOL = 1
+MAX_NODE_FRAME_BYTES = 64 << 10
+MAX_HUB_FRAME_BYTES = 4 << 20
+MAX_FINGERPRINTS = 16
+UNFENCED = 0  # the epoch of calibration questions and replays, whose replies make no answer
+
+Fingerprint = Annotated[str, Meta(pattern=r"\A[0-9a-f]{32}\Z")]
+
+
+class Hello(Struct):
+    protocol: int
+    version: Annotated[str, Meta(pattern=r"\A[0-9A-Za-z.+!-]{1,40}\Z")]
+
+
+class Message(Struct, array_like=True, gc=False):
+    pass
+
+
+class Heartbeat(Message, tag=0):
+    """Sent by the side that accepted the link, and echoed by the side that dialled."""
+
+
+class Announcement(Message, tag=1):
+    """Hub to node, before any question: its highest activation."""
+
+    activation: Activation | None
+    vouches: bool  # whether this counts towards the node's confirmation
+    fingerprint: str  # the one that this activation's epoch names for the node, if known
+
+
+class Question(Struct, array_like=True, gc=False):
+    id: int
+    text: str
+    candidates: list[str]
+
+
+class Questions(Message, tag=2):
+    """Hub to node. `questions` is a list of `Question`, encoded once for all the nodes."""
+
+    epoch: int
+    fingerprint: str  # empty: the newest
+    sent_ms: int  # on the hub's monotonic clock
+    deadline_ms: int
+    questions: Raw
+
+
+class Standing(Message, tag=3):
+    """Node to hub, at the start and after each change."""
+
+    activation: Activation | None
+    confirmed: bool
+    # What it can serve, oldest first.
+    fingerprints: Annotated[tuple[Fingerprint, ...], Meta(max_length=MAX_FINGERPRINTS)]
+
+
+class Reply(Message, tag=4):
+    id: int
+    confirmed: bool
+    support: bytes
+
+
+DeclineReason = Literal["failed", "changed", "other_epoch"]
+
+
+class Decline(Message, tag=5):
+    """Node to hub, in place of scores. With `other_epoch`, a `Standing` has shown the pin."""
+
+    id: int
+    reason: DeclineReason
+
+
+class Consensus(Message, tag=6):
+    """Hub to hub: a step of the majority protocol."""
+
+    payload: bytes
+
+
+class Directive(Struct, frozen=True, array_like=True):
+    version: int
+    value: str | None  # None: withdrawn
+
+
+class Directives(Message, tag=7):
+    """Hub to hub: all the operator's standing orders that the sender knows."""
+
+    entries: dict[str, Directive]
+
+
+ToNode = Heartbeat | Announcement | Questions
+FromNode = Heartbeat | Standing | Reply | Decline
+BetweenHubs = Heartbeat | Consensus | Directives

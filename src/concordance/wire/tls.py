@@ -1,0 +1,85 @@
+"""Mutual TLS. The certificate is the identity: its common name is the name, its unit the role."""
+
+import logging
+import ssl
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from msgspec import Struct
+
+from concordance.errors import ConcordanceError
+
+log = logging.getLogger(__name__)
+
+
+class TlsFiles(Struct, frozen=True, forbid_unknown_fields=True):
+    authority: Path
+    certificate: Path
+    key: Path
+
+
+@dataclass(frozen=True)
+class Identity:
+    name: str
+    role: str  # "hub" or "node"
+    serial: int
+    expires_s: int
+
+
+def identify(certificate: dict[str, Any]) -> Identity:
+    """Read a verified peer certificate, as `ssl` gives it."""
+    subject = dict(pair for part in certificate["subject"] for pair in part)
+    return Identity(
+        name=subject.get("commonName", ""),
+        role=subject.get("organizationalUnitName", ""),
+        serial=int(certificate["serialNumber"], 16),
+        expires_s=int(ssl.cert_time_to_seconds(certificate["notAfter"])),
+    )
+
+
+class Credentials:
+    """One process's TLS contexts, which follow its files so that a renewal needs no restart."""
+
+    def __init__(self, files: TlsFiles) -> None:
+        self._files = files
+        try:
+            self._load()
+        except OSError as error:
+            raise ConcordanceError(
+                f"cannot load {files.certificate} with {files.key} and {files.authority}: {error}"
+            ) from error
+
+    def refresh(self) -> bool:
+        """Take up changed files, and say whether there were any."""
+        try:
+            if self._read_stamp() == self._stamp:
+                return False
+            self._load()
+        except OSError as error:
+            # A certificate may be copied in a moment before its key.
+            log.warning("keeping the old certificate, as the new one does not load: %s", error)
+            return False
+        log.info("loaded a new certificate")
+        return True
+
+    def _load(self) -> None:
+        self._stamp = self._read_stamp()
+        self.server, self.client = (
+            self._context(ssl.PROTOCOL_TLS_SERVER),
+            self._context(ssl.PROTOCOL_TLS_CLIENT),
+        )
+        self.server.num_tickets = 0  # a resumed session would skip the certificate check
+
+    def _read_stamp(self) -> list[int]:
+        files = self._files
+        return [path.stat().st_mtime_ns for path in (files.authority, files.certificate, files.key)]
+
+    def _context(self, side: "ssl._SSLMethod") -> ssl.SSLContext:
+        context = ssl.SSLContext(side)
+        context.minimum_version = ssl.TLSVersion.TLSv1_3
+        context.check_hostname = False  # a link checks the name and role instead, not the address
+        context.verify_mode = ssl.CERT_REQUIRED
+        context.load_verify_locations(self._files.authority)
+        context.load_cert_chain(self._files.certificate, self._files.key)
+        return context
