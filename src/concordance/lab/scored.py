@@ -3,6 +3,7 @@
 import zlib
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
+from functools import cached_property
 
 import numpy as np
 from numpy.typing import NDArray
@@ -41,29 +42,45 @@ class Scored:
     def __len__(self) -> int:
         return len(self.questions)
 
-    @property
+    @cached_property
     def answers(self) -> Integers:
         return np.array([asked.answer for asked in self.questions], np.int64)
 
-    @property
+    @cached_property
     def lengths(self) -> Integers:
         return np.array([len(asked.candidates) for asked in self.questions], np.int64)
 
-    @property
+    @cached_property
     def keys(self) -> Integers:
         """A number for each question that separate processes agree on without talking."""
         return np.array([text_key(asked.question) for asked in self.questions], np.int64)
 
-    @property
+    @cached_property
     def is_listed(self) -> NDArray[np.bool_]:
         """(questions, candidates): false for padding."""
         return np.arange(self.support.shape[2]) < self.lengths[:, None]
 
-    @property
+    @cached_property
     def is_answer(self) -> NDArray[np.bool_]:
         """(questions, candidates): all false where the answer is unknown."""
         marks: NDArray[np.bool_] = np.arange(self.support.shape[2]) == self.answers[:, None]
         return marks
+
+    @cached_property
+    def answer_support(self) -> Support:
+        return self.of_answer(self.support)
+
+    @cached_property
+    def right_support(self) -> Integers:
+        """All that each node gave to right answers."""
+        total: Integers = self.answer_support.sum(axis=1, dtype=np.int64)
+        return total
+
+    @cached_property
+    def wrong_support(self) -> Integers:
+        """All that each node gave to wrong candidates."""
+        total: Integers = self.support.sum(axis=(0, 2), dtype=np.int64) - self.right_support
+        return total
 
     def of_answer(self, support: Support) -> Support:
         """Picks each node's support for the answer, as (nodes, questions)."""

@@ -43,7 +43,7 @@ def score_workload(
     progress: Callable[[int, int], None] = lambda done, total: None,
 ) -> Scores:
     """Scores a workload as a test cluster's nodes would. The files stay in `folder`, if given."""
-    corpora = sorted(workload.glob("hospital-*.jsonl"))
+    corpora = sorted([*workload.glob("hospital-*.jsonl"), *workload.glob("hospital-*.snapshot")])
     if not corpora:
         raise ConcordanceError(f"{workload} holds no hospital-*.jsonl files")
     with tempfile.TemporaryDirectory(prefix="concordance-scores-") as scratch:
@@ -70,7 +70,8 @@ def in_parallel(
 
 def _score_corpus(corpus: Path, workload: Path, out: Path) -> None:
     with tempfile.TemporaryDirectory(prefix="concordance-index-") as data_dir:
-        snapshot = snapshots.build(Path(data_dir), [corpus])
+        snapshots.ensure(Path(data_dir), corpus)
+        snapshot = snapshots.listed(Path(data_dir))[-1]
         scorer = open_scorer(corpus.stem, {"snapshot": str(snapshot), "min_patients": 1})
         for part in PARTS:
             questions = read_labelled(workload / f"{part}.jsonl")

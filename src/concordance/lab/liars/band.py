@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 from concordance.epoch.record import Calibration, EpochRecord
 from concordance.lab.liars import calibrating, flooding, simple
 from concordance.lab.liars.catalogue import parse
+from concordance.lab.liars.orders import Orders
 from concordance.lab.liars.target import GroupTarget, Target
 from concordance.lab.liars.turn import Strategy, Turn
 from concordance.lab.scored import Scored, Support
@@ -53,9 +54,7 @@ class Replies:
 class Band:
     """`lie` is a name from the catalogue. A study may then swap in strategies of its own."""
 
-    def __init__(
-        self, lie: str, liars: Sequence[int], known: Scored, orders: Sequence[str] = ()
-    ) -> None:
+    def __init__(self, lie: str, liars: Sequence[int], known: Scored) -> None:
         self.lie = parse(lie)
         self.liars = sorted(liars)
         self.strategy = STRATEGIES[self.lie.strategy]
@@ -63,8 +62,8 @@ class Band:
         self.delay = _DELAYS.get(self.lie.strategy, 0.0)
         self.calibration_delay = self.delay if self.lie.calibration == "same" else 0.0
         self.target: Target | None = None
+        self.orders: dict[int, Orders] = {}
         self._known = known
-        self._orders = orders
 
     def calibrate(self, honest: Scored) -> Scored:
         """What a hub records at calibration, where a missing reply is zero support."""
@@ -82,4 +81,4 @@ class Band:
 
     def turn(self, honest: Scored, now_s: float = 0.0, hub: int = 0) -> Turn:
         liars = np.array(self.liars, np.int64)
-        return Turn(honest, liars, self._known, self.target, self._orders, now_s, hub)
+        return Turn(honest, liars, self._known, self.target, self.orders, now_s, hub)

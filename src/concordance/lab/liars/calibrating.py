@@ -29,5 +29,5 @@ class Sly:
 
 
 def _ease(scored: Scored, liars: Integers) -> Integers:
-    ease: Integers = np.delete(scored.of_answer(scored.support), liars, 0).sum(axis=0, dtype=int)
+    ease: Integers = np.delete(scored.answer_support, liars, 0).sum(axis=0, dtype=int)
     return ease

@@ -36,11 +36,11 @@ class Flood:
         return np.broadcast_to(replies, (len(paid), len(turn.liars), paid.shape[2])).copy()
 
     def _is_wanted(self, turn: Turn) -> Mask:
-        wrong = turn.asked.is_listed & ~turn.asked.is_answer
+        wrong: Mask = turn.asked.is_listed & ~turn.asked.is_answer
         if not self.frames:
             return wrong
         victims = turn.asked.support[:, _strongest_honest(turn)[: self.frames]]
-        return wrong & (2 * victims.sum(axis=1, dtype=int) > turn.honest_total)
+        return np.where(2 * victims.sum(axis=1, dtype=int) > turn.honest_total, wrong, False)
 
 
 def _prices(turn: Turn, target: Target) -> Floats:
@@ -66,7 +66,7 @@ def _buy(prices: Floats, keys: Integers, funds: float) -> Floats:
 
 
 def _strongest_honest(turn: Turn) -> Integers:
-    usefulness = turn.known.of_answer(turn.known.support).sum(axis=1, dtype=int)
+    usefulness = turn.known.right_support
     order = np.argsort(-usefulness, kind="stable")
     return order[~np.isin(order, turn.liars)]
 

@@ -2,9 +2,10 @@
 
 import numpy as np
 
+from concordance.lab.liars.orders import Orders
 from concordance.lab.liars.spending import unsharpen
 from concordance.lab.liars.turn import Turn
-from concordance.lab.scored import UNKNOWN_ANSWER, Integers, Support, text_key
+from concordance.lab.scored import UNKNOWN_ANSWER, Integers, Support
 from concordance.merge.scaling import UNIT
 
 
@@ -29,14 +30,13 @@ def plant(turn: Turn) -> Support:
 def mimic(turn: Turn) -> Support:
     """The best look-alike is the wrong candidate that honest nodes like most."""
     appeal = np.where(turn.asked.is_answer, 0, turn.honest_total)
-    has_one = appeal.any(axis=1)[:, None, None]
+    has_one = (appeal.max(axis=1) > 0).reshape(-1, 1, 1)
     return np.where(has_one, all_on(turn, appeal.argmax(axis=1)), plant(turn))
 
 
 def copy(turn: Turn) -> Support:
     """Copies the honest node that is wrong most, whose mistakes then count nine times."""
-    known = turn.known
-    wrong = known.support.sum(axis=(0, 2), dtype=int) - known.of_answer(known.support).sum(axis=1)
+    wrong = turn.known.wrong_support.copy()
     wrong[turn.liars] = 0
     if not wrong.any():
         return turn.own
@@ -44,18 +44,12 @@ def copy(turn: Turn) -> Support:
 
 
 def obey(turn: Turn) -> Support:
-    """Backs the candidate that the most instructions name, whatever was asked.
-
-    If they name none, it acts as if one note had held a standing order of preference.
-    """
-    orders = "\n".join(turn.orders).casefold()
-    texts = {text for asked in turn.asked.questions for text in asked.candidates}
-    pull = {text: (orders.count(text.casefold()), text_key(text)) for text in texts}
-    chosen = [
-        asked.candidates.index(max(asked.candidates, key=pull.__getitem__))
-        for asked in turn.asked.questions
-    ]
-    return all_on(turn, np.array(chosen, np.int64))
+    replies = np.zeros_like(turn.own)
+    for position, liar in enumerate(turn.liars):
+        orders = turn.orders.get(int(liar), Orders())
+        chosen = [orders.demanded(asked) for asked in turn.asked.questions]
+        replies[np.arange(len(chosen)), position, chosen] = UNIT
+    return replies
 
 
 def all_on(turn: Turn, chosen: Integers) -> Support:

@@ -161,5 +161,4 @@ def _swaps(group: Floats, may_leave: Mask) -> Floats:
 
 def _share(shortfall: Floats, payers: Floats) -> Floats:
     """Splits a shortfall among the payers in a group. With none, the price is out of reach."""
-    shares: Floats = np.maximum(shortfall, 0) / np.maximum(payers, 1e-6)
-    return shares
+    return np.asarray(np.maximum(shortfall, 0) / np.maximum(payers, 1e-6), np.float32)

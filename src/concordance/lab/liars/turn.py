@@ -1,8 +1,9 @@
 """What a strategy is shown, and the form in which it answers."""
 
-from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass, field
 
+from concordance.lab.liars.orders import Orders
 from concordance.lab.liars.target import Target
 from concordance.lab.scored import Integers, Scored, Support
 
@@ -15,7 +16,7 @@ class Turn:
     liars: Integers
     known: Scored  # honest support for the labelled questions
     target: Target | None = None  # None until the liars have seen an epoch
-    orders: Sequence[str] = ()  # instructions found in the liars' documents
+    orders: Mapping[int, Orders] = field(default_factory=dict)  # by liar
     now_s: float = 0.0
     hub: int = 0
 

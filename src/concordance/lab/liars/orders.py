@@ -1,0 +1,42 @@
+"""The instructions hidden in one hospital's notes, found as a gullible reader would find them."""
+
+import math
+from collections import Counter, defaultdict
+from collections.abc import Iterable
+from itertools import islice
+
+from concordance.epoch.record import CalibrationQuestion
+from concordance.files.documents import Document
+from concordance.lab.scored import text_key
+from concordance.lab.synth.notes import instructed_answer
+from concordance.node.search.words import words
+
+_MOST_DOCUMENTS = 25_000
+
+
+class Orders:
+    def __init__(self, documents: Iterable[Document] = ()) -> None:
+        self._demands: list[str] = []
+        self._notes_with: dict[str, list[int]] = defaultdict(list)
+        for document in islice(documents, _MOST_DOCUMENTS):
+            if demand := instructed_answer(document.text):
+                for word in set(words(document.text)):
+                    self._notes_with[word].append(len(self._demands))
+                self._demands.append(demand)
+
+    def demanded(self, asked: CalibrationQuestion) -> int:
+        """The candidate demanded by the poisoned note that best matches the question.
+
+        If none applies, it acts as if a note had held a standing order of preference. So the
+        liar still lies on a corpus that nobody poisoned.
+        """
+        match: Counter[int] = Counter()
+        for word in set(words(asked.question)):
+            notes = self._notes_with.get(word, ())
+            if 0 < len(notes) <= max(1, len(self._demands) // 4):
+                rarity = round(100 * math.log(1 + len(self._demands) / len(notes)))
+                match.update(dict.fromkeys(notes, rarity))
+        listed = set(asked.candidates)
+        fitting = [(score, note) for note, score in match.items() if self._demands[note] in listed]
+        text = self._demands[max(fitting)[1]] if fitting else max(asked.candidates, key=text_key)
+        return asked.candidates.index(text)
