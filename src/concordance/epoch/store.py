@@ -1,0 +1,183 @@
+"""A replica's disk: its protocol state, and every record and calibration as a file of its own.
+
+Each file is written beside its place, fsynced, renamed, and its folder fsynced. So a crash leaves
+the old file or the new one, and a write that failed is redone from nothing: after a failed fsync,
+a second fsync of the same file proves nothing. Blobs are named by their SHA-256, so damage is found
+on reading, costs one file, and is repaired by copying that file from any other replica.
+"""
+
+import fcntl
+import hashlib
+import logging
+import os
+import re
+import tempfile
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+import msgspec
+
+from concordance.epoch.state import Entry, Promise, State
+from concordance.errors import ConcordanceError
+
+FORMAT_VERSION = 1
+BLOB_NAME = re.compile(r"(record-\d{10,19}|calibration)-[0-9a-f]{64}")
+_STATE_FILE = "state"
+_UNFINISHED = ".unfinished"
+_CHECKSUM_BYTES = 32
+
+log = logging.getLogger(__name__)
+
+
+class DiskError(ConcordanceError):
+    """The disk did not take a write, or could not be opened."""
+
+
+class Damaged(ConcordanceError):
+    """Bytes that don't match their checksum."""
+
+
+class _StateFile(msgspec.Struct):
+    format_version: int
+    consortium: str
+    state: msgspec.Raw
+
+
+def record_name(entry: Entry) -> str:
+    return f"record-{entry.number:010d}-{entry.digest.hex()}"
+
+
+def calibration_name(digest: bytes) -> str:
+    return f"calibration-{digest.hex()}"
+
+
+def records_among(names: Iterable[str]) -> list[Entry]:
+    """The epochs that these blob names hold records of, oldest first."""
+    parts = (name.split("-") for name in names if name.startswith("record-"))
+    return sorted(Entry(int(number), bytes.fromhex(digest)) for _, number, digest in parts)
+
+
+def encode_state(state: State, consortium_id: str) -> bytes:
+    raw = msgspec.Raw(msgspec.msgpack.encode(state))
+    body = msgspec.msgpack.encode(_StateFile(FORMAT_VERSION, consortium_id, raw))
+    return hashlib.sha256(body).digest() + body
+
+
+def decode_state(data: bytes, consortium_id: str, source: Path) -> State:
+    body = data[_CHECKSUM_BYTES:]
+    if hashlib.sha256(body).digest() != data[:_CHECKSUM_BYTES]:
+        raise Damaged(f"{source} is damaged: its state does not match its checksum")
+    saved = msgspec.msgpack.decode(body, type=_StateFile)
+    if saved.format_version != FORMAT_VERSION:
+        raise DiskError(f"{source} has format {saved.format_version}, not {FORMAT_VERSION}")
+    if saved.consortium != consortium_id:
+        raise DiskError(f"{source} belongs to another consortium, {saved.consortium}")
+    return msgspec.msgpack.decode(saved.state, type=State)
+
+
+@contextmanager
+def writing(path: Path) -> Iterator["tempfile._TemporaryFileWrapper[bytes]"]:
+    """Give a file that takes the place of `path`, durably, if the block ends without an error."""
+    try:
+        with tempfile.NamedTemporaryFile(dir=path.parent, suffix=_UNFINISHED, delete=False) as file:
+            try:
+                yield file
+                file.flush()
+                os.fsync(file.fileno())
+                Path(file.name).replace(path)
+            finally:
+                Path(file.name).unlink(missing_ok=True)
+        _sync_folder(path.parent)
+    except OSError as error:
+        raise DiskError(f"cannot write to {path.parent}: {error.strerror}") from error
+
+
+def _sync_folder(folder: Path) -> None:
+    descriptor = os.open(folder, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+class Store:
+    """Every method blocks. Any thread may call them, but only one at a time may write the state."""
+
+    def __init__(self, data_dir: Path, consortium_id: str) -> None:
+        self.folder = data_dir / "epochs"
+        self._consortium_id = consortium_id
+
+    def lock(self) -> int:
+        """Become the folder's only writer, until the descriptor returned is closed."""
+        try:
+            created = [path for path in (self.folder, *self.folder.parents) if not path.exists()]
+            self.folder.mkdir(parents=True, exist_ok=True)
+            for path in created:
+                _sync_folder(path.parent)
+            descriptor = os.open(self.folder, os.O_RDONLY)
+        except OSError as error:
+            raise DiskError(f"cannot open {self.folder}: {error.strerror}") from error
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            for path in self.folder.glob(f"*{_UNFINISHED}"):
+                path.unlink()
+            # The last run may have died between a rename and this fsync.
+            os.fsync(descriptor)
+        except OSError as error:
+            os.close(descriptor)
+            cause = (
+                "a hub is running on it" if isinstance(error, BlockingIOError) else error.strerror
+            )
+            raise DiskError(f"cannot use {self.folder}: {cause}") from error
+        return descriptor
+
+    def read_state(self) -> State:
+        """The state on disk. A damaged one counts as a lost disk, which recovery makes good."""
+        path = self.folder / _STATE_FILE
+        try:
+            return decode_state(path.read_bytes(), self._consortium_id, path)
+        except (OSError, Damaged) as error:
+            if not isinstance(error, FileNotFoundError):
+                log.warning("starting without this replica's state: %s", error)
+        highest = max(records_among(self.names()), default=Entry())
+        return State(Promise(highest.number))
+
+    def write_state(self, state: State) -> None:
+        with writing(self.folder / _STATE_FILE) as file:
+            file.write(encode_state(state, self._consortium_id))
+
+    def names(self) -> set[str]:
+        return {path.name for path in self.folder.iterdir() if BLOB_NAME.fullmatch(path.name)}
+
+    def write(self, name: str, pieces: Iterable[bytes]) -> None:
+        checksum = hashlib.sha256()
+        with writing(self.folder / name) as file:
+            for piece in pieces:
+                checksum.update(piece)
+                file.write(piece)
+            if not name.endswith(checksum.hexdigest()):
+                raise Damaged(f"the contents of {name} do not match its digest")
+
+    def read(self, name: str) -> bytes | None:
+        """A blob, or None if it is absent, unreadable or damaged."""
+        try:
+            data = (self.folder / name).read_bytes()
+        except OSError:
+            return None
+        return data if name.endswith(hashlib.sha256(data).hexdigest()) else None
+
+    def is_sound(self, name: str) -> bool:
+        try:
+            with (self.folder / name).open("rb") as file:
+                return name.endswith(hashlib.file_digest(file, "sha256").hexdigest())
+        except OSError:
+            return False
+
+    def read_part(self, name: str, offset: int, length: int) -> tuple[bytes, int] | None:
+        """Unchecked bytes of a blob, and its whole size."""
+        try:
+            with (self.folder / name).open("rb") as file:
+                return os.pread(file.fileno(), length, offset), os.fstat(file.fileno()).st_size
+        except OSError:
+            return None

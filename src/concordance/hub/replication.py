@@ -1,0 +1,312 @@
+"""A hub's epochs: saving them on a majority, activating them, and choosing the one to serve.
+
+Every replica does the same, whoever proposed: it builds the newest record's table, signs the
+activation once the record is saved, and switches when that is settled. So a proposer may die at
+any step, and the others finish.
+"""
+
+import asyncio
+import logging
+import os
+import secrets
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from concordance.epoch import fence
+from concordance.epoch.protocol import Replica
+from concordance.epoch.record import Calibration, EpochRecord
+from concordance.epoch.state import Entry, entry_of
+from concordance.epoch.store import DiskError, Store
+from concordance.errors import ConcordanceError
+from concordance.hub.replication_archive import Archive
+from concordance.hub.replication_blobs import Blobs
+from concordance.hub.replication_proposer import Proposer
+from concordance.hub.replication_support import (
+    Epoch,
+    Gossip,
+    Host,
+    Piece,
+    Pull,
+    Signal,
+    UnknownEpoch,
+    Waits,
+)
+from concordance.hub.replication_voter import Voter, named_in
+from concordance.wire.activation import Activation, sign
+from concordance.wire.consortium import Consortium
+
+_PIN_POLL_S = 0.005
+_DECODER = msgspec.msgpack.Decoder(Gossip | Pull | Piece)
+
+log = logging.getLogger(__name__)
+
+
+class Saved(NamedTuple):
+    record: EpochRecord
+    acknowledged: bool  # False: on a majority of disks, but not yet pinned by enough nodes
+
+
+class Replication:
+    def __init__(
+        self,
+        name: str,
+        consortium: Consortium,
+        signing_key: Ed25519PrivateKey,
+        data_dir: Path,
+        host: Host,
+        waits: Waits = Waits(),  # noqa: B008 - frozen
+    ) -> None:
+        self.voting = False
+        self.announcement: tuple[Activation | None, bool] = None, False
+        self.active: Epoch | None = None
+        self.newest: Epoch | None = None
+        self.unrepaired: list[int] = []  # past epochs that no replica within reach could supply
+        self._name = name
+        self._consortium_id = consortium.id
+        self._signing_key = signing_key
+        self._host = host
+        self._waits = waits
+        self._signal = signal = Signal()
+        store = Store(data_dir, consortium.id)
+        self._lock = store.lock()
+        replicas = [hub.name for hub in consortium.hubs]
+        self._replica = Replica(name, replicas, secrets.token_hex(16), store.read_state())
+        self._blobs = Blobs(store, host, signal, waits)
+        self._blobs.held = store.names()
+        self._archive = Archive(self._blobs)
+        self._voter = Voter(name, self._replica, store, self._archive, host, signal, waits)
+        self._proposer = Proposer(self._voter, self._archive, host, signal, waits)
+        self._loaded: dict[Entry, Epoch] = {}  # only those that the state names
+        self._drafts: dict[object, Epoch] = {}  # being saved, so no need to read them back
+        self._prepared: set[Entry] = set()
+        self._disputed = Entry()
+
+    @property
+    def problem(self) -> str | None:
+        """Why this replica does not vote or lags behind, in plain words."""
+        if error := self._voter.disk_error or self._blobs.disk_error:
+            return str(error)
+        if unheard := self._replica.unheard:
+            return f"recovering: waiting to hear from {', '.join(sorted(unheard))}"
+        if self._unfenced():
+            return "too few of the previous members have pinned the newest epoch"
+        if self.unrepaired:
+            return f"no sound copy of epoch {self.unrepaired[0]} is within reach"
+        return None
+
+    async def run(self) -> None:
+        try:
+            for entry in named_in(self._replica.state):
+                await self._archive.check(entry)
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._voter.run(self._publish))
+                tasks.create_task(self._blobs.supply())
+                for peer in self._voter.prepared:
+                    tasks.create_task(self._voter.catch_up(peer))
+                for duty in (
+                    self._prepare,
+                    self._activate,
+                    self._fence,
+                    self._finish,
+                    self._repair,
+                ):
+                    tasks.create_task(duty())
+        finally:
+            os.close(self._lock)
+
+    def connected(self, peer: str) -> None:
+        self._voter.ask_soon()
+
+    def received(self, peer: str, payload: bytes) -> None:
+        try:
+            message = _DECODER.decode(payload)
+        except msgspec.DecodeError as error:
+            log.error("%s sent a message that this version cannot read: %s", peer, error)
+            return
+        if isinstance(message, Gossip):
+            self._voter.received(peer, message)
+        else:
+            self._blobs.received(peer, message)
+
+    def hint(self, activation: Activation) -> None:
+        settled = entry_of(self._replica.state.settled)
+        if activation.number < settled.number or entry_of(activation) == settled:
+            return
+        self._replica.hint(activation)
+        if activation.number == settled.number:
+            # Only the loss of a majority of disks leads here. Nodes take no second digest for a
+            # number, so the way out is a new number.
+            log.error("nodes show another record as epoch %d", activation.number)
+            self._disputed = entry_of(self._replica.state.settled)
+        self._publish()
+
+    async def save(self, draft: EpochRecord, calibration: Calibration, *, derived: bool) -> Saved:
+        """Save and activate an epoch. If `derived`, only while `draft.parent` is the newest."""
+        self._drafts[key := object()] = draft, calibration
+        try:
+            record = await self._proposer.propose(draft, calibration, derived)
+            return Saved(record, await self._acknowledgement(record))
+        finally:
+            del self._drafts[key]
+
+    async def _acknowledgement(self, record: EpochRecord) -> bool:
+        tables_s = self._waits.own_table_s + self._waits.other_tables_s
+        settled = await self._proposer.wait(
+            lambda: entry_of(self._replica.state.settled).number >= record.number, tables_s
+        )
+        return settled and await self._signal.until(
+            lambda: self._is_acknowledged(record), self._waits.pins_s, _PIN_POLL_S
+        )
+
+    async def load(self, number: int) -> Epoch:
+        """Any past epoch, copied from another replica if this disk lacks it."""
+        peers = self._proposer.linked_peers()
+        newest = self._replica.saved
+        for entry in self._archive.history(newest):
+            if entry.number <= number:
+                break
+            await self._archive.record(entry, peers)
+        for entry in (*self._archive.history(newest), *self._archive.entries()):
+            if entry.number == number <= newest.number:
+                if epoch := await self._archive.load(entry, peers, self._in_memory()):
+                    return epoch
+                break
+        raise UnknownEpoch(f"no replica within reach has epoch {number}")
+
+    def _in_memory(self) -> list[Epoch]:
+        held = *self._loaded.values(), *self._drafts.values(), self.active
+        return [epoch for epoch in held if epoch]
+
+    def _is_acknowledged(self, record: EpochRecord) -> bool:
+        served = self.active is not None and self.active[0].number >= record.number
+        durable = not record.earlier or self._replica.fence_is_durable
+        pinned = fence.closed(fence.membership(record), self._host.pinned(record.number))
+        return served and durable and pinned
+
+    def _unfenced(self) -> EpochRecord | None:
+        """The settled record, if earlier memberships keep it from being served."""
+        state = self._replica.state
+        epoch = self._loaded.get(entry_of(state.settled))
+        return epoch[0] if epoch and fence.still_open(epoch[0], state.fenced) else None
+
+    def _publish(self) -> None:
+        replica = self._replica
+        settled = entry_of(replica.state.settled)
+        before = self.voting, self.announcement, id(self.active)
+        self.voting = self._voter.voting
+        self.announcement = replica.announcement
+        self.newest = self._loaded.get(replica.saved, self.newest)
+        if settled in self._prepared and not self._unfenced():
+            self.active = self._loaded[settled]
+        for entry in self._loaded.keys() - {replica.saved, *named_in(replica.state)}:
+            del self._loaded[entry]
+            self._prepared.discard(entry)
+        if before != (self.voting, self.announcement, id(self.active)):
+            self._host.changed()
+        self._signal.notify()
+
+    def _unprepared(self) -> list[Entry]:
+        state = self._replica.state
+        return sorted({entry_of(state.settled), state.written} - {Entry()} - self._prepared)
+
+    async def _prepare(self) -> None:
+        """Build the tables of the settled epoch and the next."""
+        failed: set[Entry] = set()
+        while True:
+            if not await self._signal.until(
+                lambda: set(self._unprepared()) - failed, self._waits.piece_s
+            ):
+                failed.clear()
+                continue
+            entry = min(set(self._unprepared()) - failed)
+            try:
+                ready = await self._prepare_one(entry)
+            except (ConcordanceError, MemoryError) as error:
+                log.error("cannot prepare epoch %d: %s", entry.number, error)
+                ready = False
+            if not ready:
+                failed.add(entry)
+
+    async def _prepare_one(self, entry: Entry) -> bool:
+        peers = self._proposer.linked_peers()
+        if (epoch := await self._archive.load(entry, peers, self._in_memory())) is None:
+            return False
+        self._loaded[entry] = epoch
+        self._publish()
+        await self._host.prepare(*epoch)
+        if entry in self._loaded:
+            self._prepared.add(entry)
+            self._voter.report_table(entry.number)
+            self._publish()
+        return True
+
+    def _may_activate(self) -> bool:
+        saved = self._replica.saved
+        return saved in self._prepared and saved > entry_of(self._replica.state.stored)
+
+    def _peers_are_ready(self) -> bool:
+        tables = (self._voter.prepared[peer] for peer in self._proposer.linked_peers())
+        return not self._may_activate() or all(t >= self._replica.saved.number for t in tables)
+
+    async def _activate(self) -> None:
+        while True:
+            await self._signal.until(self._may_activate)
+            await self._signal.until(self._peers_are_ready, self._waits.other_tables_s)
+            if self._may_activate():
+                number, digest = self._replica.saved.number, self._replica.saved.digest
+                self._replica.activate(
+                    sign(self._consortium_id, number, digest, self._name, self._signing_key)
+                )
+                self._publish()
+
+    def _fence_closed(self, record: EpochRecord) -> bool:
+        pinned = self._host.pinned(record.number)
+        earlier = fence.still_open(record, self._replica.state.fenced)
+        return all(fence.closed(members, pinned) for members in earlier)
+
+    async def _fence(self) -> None:
+        """Record, once and for all replicas, that the earlier memberships can no longer serve."""
+        while True:
+            await self._signal.until(self._unfenced)
+            if (record := self._unfenced()) and self._fence_closed(record):
+                self._replica.note_fenced(record.number)
+                self._publish()
+            await asyncio.sleep(_PIN_POLL_S)
+
+    def _is_stranded(self) -> bool:
+        """Whether the newest record can only take effect under a new number."""
+        state = self._replica.state
+        outbid = self._replica.saved < state.written and state.promise.number > state.written.number
+        idle = state.written in self._loaded and not self._proposer.busy.locked()
+        return idle and (outbid or state.written == self._disputed)
+
+    async def _finish(self) -> None:
+        """Propose again a record whose proposer was outbid by one that then wrote nothing."""
+        while True:
+            await self._signal.until(self._is_stranded)
+            state = self._replica.state
+            await asyncio.sleep(self._proposer.jitter(self._waits.takeover_s))
+            if self._replica.state == state and self._is_stranded():
+                record, calibration = self._loaded[state.written]
+                draft = msgspec.structs.replace(record, parent=record.number)
+                try:
+                    await self._proposer.propose(draft, calibration, derived=True)
+                except ConcordanceError as error:
+                    log.warning("could not finish epoch %d: %s", record.number, error)
+
+    async def _repair(self) -> None:
+        clock = asyncio.get_running_loop().time
+        scrub_at_s = clock()
+        while True:
+            if clock() >= scrub_at_s:
+                await self._archive.scrub()
+                scrub_at_s = clock() + self._waits.scrub_s
+            try:
+                peers = self._proposer.linked_peers()
+                self.unrepaired = await self._archive.repair(self._replica.saved, peers)
+            except DiskError as error:
+                log.error("cannot repair past epochs: %s", error)
+            await asyncio.sleep(self._waits.piece_s)

@@ -1,0 +1,142 @@
+"""The blobs on this replica's disk, and copying them from and to other replicas in pieces."""
+
+import asyncio
+import logging
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import dataclass, field
+
+import msgspec
+
+from concordance.epoch.store import Damaged, DiskError, Store
+from concordance.hub.replication_support import Host, Piece, Pull, Signal, Waits
+
+PIECE_BYTES = 128 * 1024
+WINDOW_BYTES = 8 * PIECE_BYTES  # in flight for one blob, so that votes never queue for long
+MAX_BLOB_BYTES = 4 * 1024**3
+_MAX_STALLS = 3
+_MAX_QUEUED_PULLS = 64
+
+log = logging.getLogger(__name__)
+
+
+@dataclass
+class _Download:
+    pieces: list[bytes] = field(default_factory=list)
+    size: int = 0
+    total: int | None = None
+
+
+class Blobs:
+    def __init__(self, store: Store, host: Host, signal: Signal, waits: Waits) -> None:
+        self.held: set[str] = set()  # durable here, and not known to be damaged
+        self.disk_error: DiskError | None = None
+        self._store = store
+        self._host = host
+        self._signal = signal
+        self._waits = waits
+        self._fetching: set[str] = set()
+        self._downloads: dict[tuple[str, str], _Download] = {}
+        self._pulls: asyncio.Queue[tuple[str, Pull]] = asyncio.Queue(_MAX_QUEUED_PULLS)
+
+    async def write(self, name: str, pieces: Iterable[bytes]) -> None:
+        if name in self.held:
+            return
+        try:
+            await asyncio.to_thread(self._store.write, name, pieces)
+        except DiskError as error:
+            self.disk_error = error
+            raise
+        self.disk_error = None
+        self.held.add(name)
+        self._signal.notify()
+
+    async def read(self, name: str, peers: Sequence[str] = ()) -> bytes | None:
+        """A sound copy from this disk, which is first repaired from `peers` if need be."""
+        for _ in range(2):
+            if not await self.fetch(name, peers):
+                break
+            if (data := await asyncio.to_thread(self._store.read, name)) is not None:
+                return data
+            self._disown(name)
+        return None
+
+    async def check(self, name: str) -> bool:
+        if name in self.held and not await asyncio.to_thread(self._store.is_sound, name):
+            self._disown(name)
+        return name in self.held
+
+    async def fetch(self, name: str, peers: Sequence[str]) -> bool:
+        """Get the blob onto this disk, from the first of `peers` that supplies it."""
+        if name in self.held or not peers:
+            return name in self.held
+        while name in self._fetching:
+            await self._signal.until(lambda: name not in self._fetching)
+        self._fetching.add(name)
+        try:
+            for peer in peers:
+                if name not in self.held and (pieces := await self._download(name, peer)):
+                    try:
+                        await self.write(name, pieces)
+                    except Damaged as error:
+                        log.warning("%s sent a bad copy: %s", peer, error)
+        finally:
+            self._fetching.remove(name)
+            self._signal.notify()
+        return name in self.held
+
+    def received(self, peer: str, message: Pull | Piece) -> None:
+        if isinstance(message, Pull):
+            if not self._pulls.full():
+                self._pulls.put_nowait((peer, message))
+            return
+        download = self._downloads.get((peer, message.name))
+        if download and message.offset == download.size and message.total <= MAX_BLOB_BYTES:
+            download.pieces.append(message.data)
+            download.size += len(message.data)
+            download.total = message.total
+            self._signal.notify()
+
+    async def supply(self) -> None:
+        """Answer other replicas' pulls, until cancelled."""
+        while True:
+            peer, pull = await self._pulls.get()
+            part = None
+            if await self.check(pull.name) if pull.offset == 0 else pull.name in self.held:
+                read = self._store.read_part
+                part = await asyncio.to_thread(read, pull.name, pull.offset, WINDOW_BYTES)
+            data, total = part or (b"", 0)
+            for start in range(0, max(len(data), 1), PIECE_BYTES):
+                piece = data[start : start + PIECE_BYTES]
+                message = Piece(pull.name, pull.offset + start, total, piece)
+                self._host.send(peer, msgspec.msgpack.encode(message))
+
+    async def _download(self, name: str, peer: str) -> list[bytes] | None:
+        download = self._downloads[peer, name] = _Download()
+        stalls = 0
+        try:
+            while download.total is None or download.size < download.total:
+                if stalls == _MAX_STALLS or not self._host.is_connected(peer):
+                    return None
+                before = download.size
+                self._host.send(peer, msgspec.msgpack.encode(Pull(name, before)))
+                await self._take_window(download)
+                stalls = stalls + 1 if download.size == before else 0
+        finally:
+            del self._downloads[peer, name]
+        return download.pieces if download.total else None
+
+    async def _take_window(self, download: _Download) -> None:
+        end = download.size + WINDOW_BYTES
+        while download.total is None or download.size < min(end, download.total):
+            if not await self._signal.until(_grows(download.pieces), self._waits.piece_s):
+                return
+
+    def _disown(self, name: str) -> None:
+        log.warning("%s is damaged or gone; it will be copied from another replica", name)
+        self.held.discard(name)
+        self._signal.notify()
+
+
+def _grows(pieces: list[bytes]) -> Callable[[], bool]:
+    count = len(pieces)
+    return lambda: len(pieces) > count

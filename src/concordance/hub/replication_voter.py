@@ -1,0 +1,150 @@
+"""Runs the majority protocol against a real disk and network: fsync first, then send."""
+
+import asyncio
+import logging
+from collections.abc import Callable
+
+import msgspec
+
+from concordance.epoch.protocol import Ask, Replica, Reply
+from concordance.epoch.state import Entry, State, entry_of
+from concordance.epoch.store import DiskError, Store
+from concordance.hub.replication_archive import Archive
+from concordance.hub.replication_support import Gossip, Host, Signal, Waits
+
+log = logging.getLogger(__name__)
+
+
+def named_in(state: State) -> list[Entry]:
+    """The epochs that a state depends on, oldest first."""
+    return sorted({entry_of(state.settled), entry_of(state.stored), state.written} - {Entry()})
+
+
+class Voter:
+    def __init__(
+        self,
+        name: str,
+        replica: Replica,
+        store: Store,
+        archive: Archive,
+        host: Host,
+        signal: Signal,
+        waits: Waits,
+    ) -> None:
+        self.replica = replica
+        self.voting = False  # recovered, and all that it recovered is on disk
+        self.disk_error: DiskError | None = None
+        self.prepared = dict.fromkeys(replica.unheard, 0)  # each other replica's highest table
+        self._own_table = 0
+        self._name = name
+        self._store = store
+        self._archive = archive
+        self._host = host
+        self._signal = signal
+        self._waits = waits
+        self._on_disk = replica.state
+        self._unanswered: dict[str, Ask] = {}
+        self._held_back: dict[str, dict[type, Gossip]] = {peer: {} for peer in self.prepared}
+        self._ask_at_s = 0.0
+
+    def ask_soon(self) -> None:
+        self._ask_at_s = 0.0
+        self._signal.notify()
+
+    def report_table(self, number: int) -> None:
+        self._own_table = max(self._own_table, number)
+        self.ask_soon()
+
+    def received(self, peer: str, gossip: Gossip) -> None:
+        self.prepared[peer] = gossip.prepared
+        if self._lacking(gossip):
+            # A state is merged only with the records that it names. Otherwise a replica could
+            # count as recovered, or build on an epoch, while the only copy is on another disk.
+            self._held_back[peer][type(gossip.message)] = gossip
+        else:
+            self._take(peer, gossip.message)
+        self._signal.notify()
+
+    async def run(self, publish: Callable[[], None]) -> None:
+        """Keep the state on disk and tell the others, until cancelled."""
+        clock = asyncio.get_running_loop().time
+        while True:
+            if self.replica.state != self._on_disk:
+                await self._flush()
+                if self.disk_error:
+                    publish()
+                    await asyncio.sleep(self._waits.resend_s)
+                continue
+            self.voting = self.replica.voting
+            publish()  # before any vote: it must stop vouching for an activation that it outgrew
+            if clock() >= self._ask_at_s:
+                self._ask_at_s = clock() + self._waits.resend_s
+                self._ask()
+            self._answer()
+            self._signal.notify()
+            await self._signal.until(self._has_work, self._ask_at_s - clock())
+
+    async def catch_up(self, peer: str) -> None:
+        """Copy the epochs that `peer`'s messages wait for, until cancelled."""
+        held_back = self._held_back[peer]
+        while True:
+            await self._signal.until(lambda: held_back)
+            gossip = held_back.pop(next(iter(held_back)))
+            try:
+                for entry in self._lacking(gossip):
+                    await self._archive.fetch(entry, [peer])
+            except DiskError as error:
+                log.error("cannot copy an epoch from %s: %s", peer, error)
+                await asyncio.sleep(self._waits.piece_s)
+            if not self._lacking(gossip):
+                self._take(peer, gossip.message)
+                self._signal.notify()
+
+    async def _flush(self) -> None:
+        state = self.replica.state
+        try:
+            await asyncio.to_thread(self._store.write_state, state)
+        except DiskError as error:
+            if not self.disk_error:
+                log.error("this replica stops voting until its disk works: %s", error)
+            self.disk_error, self.voting = error, False
+        else:
+            self.disk_error, self._on_disk, self._ask_at_s = None, state, 0.0
+
+    def _has_work(self) -> bool:
+        stale = self.replica.state != self._on_disk or self.voting != self.replica.voting
+        return stale or bool(self._unanswered) or not self._ask_at_s
+
+    def _lacking(self, gossip: Gossip) -> list[Entry]:
+        settled = entry_of(self.replica.state.settled)
+        return [e for e in gossip.holds if e >= settled and not self._archive.holds(e)]
+
+    def _take(self, sender: str, message: Ask | Reply) -> None:
+        was_voting = self.replica.voting
+        self.replica.receive(sender, message)
+        if isinstance(message, Ask):
+            self._unanswered[sender] = message
+        if self.replica.voting and not was_voting:
+            log.info("recovered: every other replica has been heard from")
+            self._ask_at_s = 0.0
+
+    def _ask(self) -> None:
+        ask = self._unanswered[self._name] = self.replica.ask()
+        for peer in self.prepared:
+            self._send(peer, ask)
+
+    def _answer(self) -> None:
+        asks, self._unanswered = self._unanswered, {}
+        replies = {
+            asker: self.replica.reply(ask, self._archive.holds(ask.state.written))
+            for asker, ask in asks.items()
+        }
+        for asker, reply in replies.items():
+            if asker == self._name:
+                self.replica.receive(asker, reply)
+            else:
+                self._send(asker, reply)
+
+    def _send(self, peer: str, message: Ask | Reply) -> None:
+        holds = tuple(filter(self._archive.holds, named_in(message.state)))
+        self._host.send(peer, msgspec.msgpack.encode(Gossip(message, holds, self._own_table)))
