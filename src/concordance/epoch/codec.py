@@ -5,6 +5,7 @@ calibration that would stall every answer, so the work is cut into calls of a fe
 The bytes are exactly those of `msgspec.msgpack.encode(calibration)`.
 """
 
+import hashlib
 from collections.abc import Iterator
 
 import msgspec
@@ -28,6 +29,13 @@ def encode_calibration(calibration: Calibration) -> Iterator[bytes]:
         yield encode(name) + _header(encode([None] * len(values)), len(values))
         for start in range(0, len(values), _QUESTIONS_PER_PIECE):
             yield b"".join(map(encode, values[start : start + _QUESTIONS_PER_PIECE]))
+
+
+def calibration_digest(calibration: Calibration) -> bytes:
+    checksum = hashlib.sha256()
+    for piece in encode_calibration(calibration):
+        checksum.update(piece)
+    return checksum.digest()
 
 
 def decode_calibration(data: bytes) -> Calibration:
