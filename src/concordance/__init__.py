@@ -6,12 +6,11 @@ Names load on first use, so that importing the client loads neither NumPy nor th
 from importlib import import_module
 from typing import TYPE_CHECKING, Any
 
-from concordance.errors import ConcordanceError
+from concordance.errors import ConcordanceError, TooManyMissing
 
 if TYPE_CHECKING:
     from concordance.client.asynchronous import AsyncClient
     from concordance.client.blocking import Client
-    from concordance.client.errors import TooManyMissing
     from concordance.merge.merger import Merger
     from concordance.merge.scaling import scale
 
@@ -21,7 +20,6 @@ __all__ = ["AsyncClient", "Client", "ConcordanceError", "Merger", "TooManyMissin
 _HOMES = {
     "AsyncClient": "client.asynchronous",
     "Client": "client.blocking",
-    "TooManyMissing": "client.errors",
     "Merger": "merge.merger",
     "scale": "merge.scaling",
 }

@@ -1,0 +1,123 @@
+"""The node's end of its links: it pins activations, and turns admitted questions into jobs."""
+
+import logging
+import time
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+import msgspec
+
+from concordance.node.job import HubClock, Job
+from concordance.node.pin import Pin
+from concordance.node.shelf import Shelf
+from concordance.wire.activation import verify
+from concordance.wire.channel import WITH_HUB, Channel
+from concordance.wire.consortium import Consortium
+from concordance.wire.frames import Violation
+from concordance.wire.messages import (
+    CALIBRATION,
+    Announcement,
+    Decline,
+    DeclineReason,
+    Question,
+    Questions,
+    Standing,
+    ToNode,
+)
+
+log = logging.getLogger(__name__)
+
+_decode_questions = msgspec.msgpack.Decoder(list[Question]).decode
+
+
+@dataclass
+class _Link:
+    digest: bytes | None = None  # of the activation that the hub last announced
+    clock: HubClock = field(default_factory=HubClock)
+
+
+class HubLinks:
+    terms = WITH_HUB
+
+    def __init__(self, consortium: Consortium, shelf: Shelf, handle: Callable[[Job], None]) -> None:
+        self._consortium = consortium
+        self._shelf = shelf
+        self._handle = handle
+        self._pin = Pin(len(consortium.hubs))
+        self._links: dict[Channel, _Link] = {}
+
+    def opened(self, channel: Channel) -> None:
+        log.info("linked to %s, version %s", channel.peer.name, channel.version)
+        self._links[channel] = _Link()
+        channel.send(self._standing())
+
+    def received(self, channel: Channel, batch: list[ToNode]) -> None:
+        for message in batch:
+            if type(message) is Questions:
+                self._take_questions(channel, message)
+            elif type(message) is Announcement:
+                self._take_announcement(channel, message)
+        channel.flush()
+
+    def closed(self, channel: Channel) -> None:
+        self._links.pop(channel, None)
+
+    def tell_standing(self) -> None:
+        for channel in self._links:
+            channel.send(self._standing())
+
+    def close_all(self, reason: str) -> None:
+        for channel in list(self._links):
+            channel.close(reason)
+
+    def _standing(self) -> Standing:
+        return Standing(self._pin.activation, self._pin.confirmed, self._shelf.fingerprints)
+
+    def _take_announcement(self, channel: Channel, announcement: Announcement) -> None:
+        activation = announcement.activation
+        if activation is not None and not verify(activation, self._consortium):
+            raise Violation("announced an activation that this consortium did not sign")
+        before = self._standing()
+        self._pin.take(channel.peer.name, activation, announcement.vouches)
+        self._links[channel].digest = activation and activation.digest
+        if announcement.fingerprint and self._agrees(channel):
+            self._shelf.in_use = announcement.fingerprint
+        if self._standing() != before:
+            log.info("pinned epoch %d, confirmed: %s", self._pin.number, self._pin.confirmed)
+            self.tell_standing()
+
+    def _agrees(self, channel: Channel) -> bool:
+        pinned = self._pin.activation
+        return pinned is not None and pinned.digest == self._links[channel].digest
+
+    def _take_questions(self, channel: Channel, batch: Questions) -> None:
+        now_s = time.monotonic()
+        left_ms = batch.deadline_ms - self._links[channel].clock.queued_ms(
+            batch.sent_ms, now_s * 1000
+        )
+        if left_ms <= 0:
+            return
+        questions = _decode_questions(batch.questions)
+        scorer = self._shelf.find(batch.fingerprint)
+        fenced = batch.epoch > CALIBRATION and not (
+            batch.epoch == self._pin.number and self._agrees(channel)
+        )
+        if fenced or scorer is None:
+            reason: DeclineReason = "other_epoch" if fenced else "changed"
+            for question in questions:
+                channel.send(Decline(question.id, reason))
+            return
+        confirmed, expires_s = self._pin.confirmed, now_s + left_ms / 1000
+        for each in questions:
+            self._handle(
+                Job(
+                    channel,
+                    each.id,
+                    batch.epoch,
+                    confirmed,
+                    scorer,
+                    each.text,
+                    each.candidates,
+                    expires_s,
+                )
+            )

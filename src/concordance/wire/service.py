@@ -1,0 +1,32 @@
+"""Running a hub or a node as a long-lived process."""
+
+import asyncio
+import gc
+import logging
+import signal
+import sys
+from collections.abc import Awaitable, Callable
+
+import uvloop
+
+# Each TLS read and write gives up the GIL. At the default of 5 ms, one busy thread would make
+# the event loop wait that long for every one of them.
+_SWITCH_INTERVAL_S = 0.00005
+
+
+def start_logging() -> None:
+    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
+
+
+def run_service(run: Callable[[asyncio.Event], Awaitable[None]]) -> None:
+    """Call `run` with an event that SIGTERM and SIGINT set, and wait for it to return."""
+
+    async def main() -> None:
+        stopping = asyncio.Event()
+        for number in (signal.SIGTERM, signal.SIGINT):
+            asyncio.get_running_loop().add_signal_handler(number, stopping.set)
+        await run(stopping)
+
+    sys.setswitchinterval(_SWITCH_INTERVAL_S)
+    gc.freeze()  # or every full collection would stall the loop to walk the imported modules
+    uvloop.run(main())
