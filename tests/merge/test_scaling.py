@@ -1,0 +1,73 @@
+import struct
+import subprocess
+import sys
+
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from concordance import scale
+from concordance.merge.scaling import fits, pack
+from concordance.merge.sharpening import sharpen
+
+seeded = settings(derandomize=True, deadline=None, database=None)
+
+
+@seeded
+@given(st.lists(st.floats(0, allow_infinity=False), min_size=1, max_size=60), st.randoms())
+def test_p5_support_is_at_most_one_unit_and_ignores_order(weights, dice):
+    order = dice.sample(range(len(weights)), len(weights))
+    support = scale(weights)
+    assert scale([weights[index] for index in order]) == [support[index] for index in order]
+    assert 1024 - len(weights) <= sum(support) <= 1024 or not any(weights)
+    assert fits(pack(weights), len(weights))
+
+
+@seeded
+@given(st.lists(st.integers(0, 10**6), min_size=1, max_size=60).filter(any))
+def test_whole_weights_scale_to_the_exact_floor(weights):
+    assert scale(weights) == [1024 * weight // sum(weights) for weight in weights]
+
+
+def test_extreme_weights():
+    assert scale([0, 0]) == [0, 0]
+    assert scale([1.7e308, 1.7e308]) == scale([5e-324, 5e-324]) == [512, 512]
+    assert scale(np.array([1, 3], np.float32)) == [256, 768]
+
+
+@pytest.mark.parametrize("bad", [float("nan"), float("inf"), -1e-300])
+def test_a_bad_weight_is_refused(bad):
+    with pytest.raises(ValueError, match="finite and not negative"):
+        scale([1.0, bad])
+
+
+def test_pack_rounds_down_to_a_step():
+    assert pack([1, 2], step=64) == struct.pack("<2H", 320, 640)
+
+
+@pytest.mark.parametrize("values", [(1024, 1), (65_535, 1), (1,), (1, 1, 1)])
+def test_a_reply_of_the_wrong_length_or_total_does_not_fit(values):
+    assert not fits(struct.pack(f"<{len(values)}H", *values), 2)
+
+
+@pytest.mark.parametrize("power", [2, 4])
+def test_sharpening_equals_its_definition(power):
+    dice = np.random.default_rng(power)
+    support = (1024 * dice.dirichlet(np.full(7, 0.2), (30, 20))).astype(np.uint16)
+    support[0, :2] = [[0] * 7, [1024] + [0] * 6]
+    raised = support.astype(object) ** power
+    expected = 1024 * raised // np.maximum(raised.sum(axis=-1, keepdims=True), 1)
+    assert sharpen(support, power).tolist() == expected.tolist()
+    assert sharpen(support[::2, ::-1], power).tolist() == expected[::2, ::-1].tolist()
+    assert sharpen(support, 1).tolist() == support.tolist()
+
+
+def test_another_power_is_refused():
+    with pytest.raises(ValueError, match="power"):
+        sharpen(np.ones((1, 2), np.uint16), 3)
+
+
+def test_scaling_loads_no_numpy():
+    code = "import sys; from concordance import scale; sys.exit('numpy' in sys.modules)"
+    assert subprocess.run([sys.executable, "-c", code]).returncode == 0
