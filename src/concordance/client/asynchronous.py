@@ -1,0 +1,230 @@
+"""The client: a typed method for each endpoint, and the promise never to go back an epoch."""
+
+import asyncio
+import os
+import time
+import weakref
+from collections.abc import Callable, Iterable, Mapping
+from contextlib import suppress
+from typing import Self, TypeVar
+from urllib.parse import quote
+
+import msgspec
+
+from concordance.client.errors import EpochNotReady, Refusal, Unreachable
+from concordance.client.hub import Hub
+from concordance.client.hubs import Hubs
+from concordance.client.profile import Profile, ProfileError, read_profile
+from concordance.client.racing import Failure
+from concordance.client.transport import Dropped, Request
+from concordance.errors import ConcordanceError
+from concordance.wire import api
+
+Body = TypeVar("Body")
+Candidates = Iterable[str | api.Candidate | Mapping[str, str]]
+
+_EPOCH_WAIT_S = 10.0  # for some hub to build the table of an epoch that the nodes have pinned
+_RETRY_PAUSE_S = 0.05
+_PROGRESS_EVERY_S = 0.5
+_CALIBRATION_LIMIT_S = 7 * 86_400.0
+
+
+class AsyncClient:
+    """Spreads calls over the hubs and fails over. Use it from one event loop at a time."""
+
+    def __init__(self, profile: Profile) -> None:
+        self.profile = profile
+        self.highest_epoch = 0  # of the answers and calibrations that this client has returned
+        self._hubs = Hubs(profile)
+        self._slowest_answer_s = 2.0
+        weakref.finalize(self, self._hubs.transport.close_soon)
+
+    @classmethod
+    def from_profile(cls, path: str | os.PathLike[str] | None = None) -> Self:
+        """With no path, reads the file that CONCORDANCE_PROFILE names."""
+        return cls(read_profile(path))
+
+    async def close(self) -> None:
+        await self._hubs.close()
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+    async def ask(
+        self,
+        question: str,
+        candidates: Candidates | None = None,
+        *,
+        min_epoch: int = 0,
+        trace: bool = False,
+    ) -> api.Answer:
+        """The set for one question. With no candidates, the epoch's default list is used.
+
+        `trace` adds every node's reply, and needs the admin token.
+        """
+        if isinstance(candidates, str):
+            raise TypeError("candidates must be a list, not one string")
+        listed = None if candidates is None else list(candidates)
+        token = self._admin_token if trace else self._any_token
+        give_up_s = time.monotonic() + _EPOCH_WAIT_S
+        may_drop = True
+        while True:
+            wanted = max(min_epoch, self.highest_epoch)
+            body = {"question": question, "candidates": listed, "min_epoch": wanted, "trace": trace}
+            try:
+                answer = await self._answer(Request("POST", "/v1/answers", token, _encode(body)))
+            except EpochNotReady:
+                if time.monotonic() > give_up_s:
+                    raise
+                await asyncio.sleep(_RETRY_PAUSE_S)
+                continue
+            except Dropped:
+                if not may_drop:
+                    raise
+                may_drop = False  # once, since a pooled connection may just have been closed
+                continue
+            if answer.epoch < wanted:
+                raise Unreachable(f"a hub answered in epoch {answer.epoch}, below {wanted}")
+            # An overlapping call may have returned a newer epoch meanwhile: then ask again.
+            if answer.epoch >= self.highest_epoch:
+                self.highest_epoch = answer.epoch
+                return answer
+
+    async def _answer(self, request: Request) -> api.Answer:
+        started_s = time.monotonic()
+        body = await self._hubs.any(request, hedge_after_s=1 + 2 * self._slowest_answer_s)
+        self._slowest_answer_s = max(time.monotonic() - started_s, 0.98 * self._slowest_answer_s)
+        return _decode(body, api.Answer)
+
+    async def status(self) -> api.Status:
+        """One hub's view."""
+        return await self._read("/v1/status", self._any_token, api.Status)
+
+    async def statuses(self) -> dict[str, api.Status | Failure]:
+        """Every hub's view, or why it gave none, by URL."""
+        return await self._every(Request("GET", "/v1/status", self._any_token), api.Status)
+
+    async def epoch(self, number: int) -> api.EpochDetail:
+        return await self._read(f"/v1/epochs/{number}", self._admin_token, api.EpochDetail)
+
+    async def calibrate(
+        self,
+        request: api.CalibrationRequest,
+        on_progress: Callable[[api.Progress], None] | None = None,
+    ) -> api.CalibrationReport:
+        """Runs on one hub, and is never sent to a second."""
+        call = Request("POST", "/v1/calibrations", self._admin_token, _encode(request))
+        hub = await self._hubs.choose()
+        follower = asyncio.create_task(self._follow(hub, on_progress)) if on_progress else None
+        try:
+            body = await self._hubs.once(hub, call, _CALIBRATION_LIMIT_S)
+        finally:
+            if follower:
+                follower.cancel()
+        report = _decode(body, api.CalibrationReport)
+        if report.outcome == "acknowledged" and report.epoch:
+            self.highest_epoch = max(self.highest_epoch, report.epoch)
+        return report
+
+    async def _follow(self, hub: Hub, on_progress: Callable[[api.Progress], None]) -> None:
+        request = Request("GET", "/v1/status", self._admin_token)
+        while True:
+            await asyncio.sleep(_PROGRESS_EVERY_S)
+            with suppress(Refusal, Unreachable):
+                if progress := _decode(await self._hubs.once(hub, request), api.Status).calibrating:
+                    on_progress(progress)
+
+    async def quarantine(
+        self, name: str, *, lift: bool = False, force: bool = False
+    ) -> dict[str, api.Done | Failure]:
+        """Cuts a node off on every reachable hub at once. Returns each hub's outcome, by URL.
+
+        Without `force`, a hub refuses if more nodes than the budget would then be missing.
+        """
+        path = f"/v1/quarantines/{_segment(name)}" + ("?force=true" if force and not lift else "")
+        request = Request("DELETE" if lift else "PUT", path, self._admin_token)
+        return await self._every(request, api.Done)
+
+    async def mute(self, name: str, *, lift: bool = False) -> api.Done:
+        return await self._act("DELETE" if lift else "PUT", f"/v1/mutes/{_segment(name)}")
+
+    async def set_automatic_muting(self, on: bool) -> api.Done:
+        return await self._act("PUT" if on else "DELETE", "/v1/automatic-muting")
+
+    async def add_member(self, name: str) -> api.Done:
+        return await self._act("PUT", f"/v1/members/{_segment(name)}")
+
+    async def remove_member(self, name: str) -> api.Done:
+        return await self._act("DELETE", f"/v1/members/{_segment(name)}")
+
+    async def revoke_certificate(self, serial: str) -> api.Done:
+        """`serial` is the certificate's serial number, in hexadecimal."""
+        return await self._act("PUT", f"/v1/revocations/{_segment(serial)}")
+
+    async def issue_token(self, request: api.TokenRequest) -> api.TokenInfo:
+        call = Request("POST", "/v1/tokens", self._admin_token, _encode(request))
+        return _decode(await self._hubs.once(await self._hubs.choose(), call), api.TokenInfo)
+
+    async def revoke_token(self, name: str) -> api.Done:
+        return await self._act("DELETE", f"/v1/tokens/{_segment(name)}")
+
+    async def tokens(self) -> list[api.TokenInfo]:
+        return await self._read("/v1/tokens", self._admin_token, list[api.TokenInfo])
+
+    async def audit_entry(self, answer_id: str) -> api.AuditEntry:
+        """From whichever hub gave the answer."""
+        path = f"/v1/answers/{_segment(answer_id)}"
+        return await self._read(path, self._admin_token, api.AuditEntry)
+
+    async def recompute(self, entry: api.AuditEntry) -> api.Explanation:
+        """Has any replica work out the entry's set again."""
+        request = Request("POST", "/v1/explanations", self._admin_token, _encode(entry))
+        # Building an old epoch's table takes seconds, which is no reason to ask a second replica.
+        return _decode(await self._hubs.any(request, hedge_after_s=60), api.Explanation)
+
+    async def explain(self, answer_id: str) -> api.Explanation:
+        return await self.recompute(await self.audit_entry(answer_id))
+
+    @property
+    def _any_token(self) -> str | None:
+        return self.profile.token or self.profile.admin_token
+
+    @property
+    def _admin_token(self) -> str:
+        if not self.profile.admin_token:
+            raise ProfileError("this needs the admin role, and the profile has no `admin_token`")
+        return self.profile.admin_token
+
+    async def _read(self, path: str, token: str | None, kind: type[Body]) -> Body:
+        return _decode(await self._hubs.any(Request("GET", path, token)), kind)
+
+    async def _act(self, method: str, path: str) -> api.Done:
+        request = Request(method, path, self._admin_token)
+        return _decode(await self._hubs.once(await self._hubs.choose(), request), api.Done)
+
+    async def _every(self, request: Request, kind: type[Body]) -> dict[str, Body | Failure]:
+        return {
+            url: _decode(outcome, kind) if isinstance(outcome, bytes) else outcome
+            for url, outcome in (await self._hubs.every(request)).items()
+        }
+
+
+def _segment(name: str) -> str:
+    return quote(name, safe="", errors="replace")
+
+
+def _encode(body: object) -> bytes:
+    try:
+        return msgspec.json.encode(body)
+    except UnicodeEncodeError:
+        raise ConcordanceError("the request holds text that is not valid Unicode") from None
+
+
+def _decode(body: bytes, kind: type[Body]) -> Body:
+    try:
+        return msgspec.json.decode(body, type=kind)
+    except msgspec.DecodeError as error:
+        raise Unreachable(f"the reply is not a Concordance hub's: {error}") from None

@@ -1,0 +1,139 @@
+"""The client for code without an event loop: `AsyncClient`, run on a thread of its own."""
+
+import asyncio
+import functools
+import os
+import threading
+import weakref
+from collections.abc import Callable, Coroutine
+from concurrent.futures import Future
+from typing import Any, Concatenate, ParamSpec, Self, TypeVar
+
+from concordance.client.asynchronous import AsyncClient, Candidates
+from concordance.client.profile import Profile, read_profile
+from concordance.errors import ConcordanceError
+from concordance.wire.api import Answer
+
+Arguments = ParamSpec("Arguments")
+Result = TypeVar("Result")
+
+_STOP_WAIT_S = 2.0
+
+
+class _LoopThread:
+    """An event loop on a daemon thread. Stopping it cancels its tasks, which closes the pool."""
+
+    def __init__(self) -> None:
+        self._process = os.getpid()
+        self._stopping = asyncio.Event()
+        started: Future[asyncio.AbstractEventLoop] = Future()
+        self._thread = threading.Thread(
+            target=lambda: asyncio.run(self._serve(started)), name="concordance", daemon=True
+        )
+        self._thread.start()
+        self._loop = started.result()
+
+    async def _serve(self, started: Future[asyncio.AbstractEventLoop]) -> None:
+        started.set_result(asyncio.get_running_loop())
+        await self._stopping.wait()
+
+    def submit(self, work: Coroutine[Any, Any, Result]) -> Future[Result]:
+        if self._process != os.getpid():
+            work.close()
+            raise ConcordanceError("this Client was in use before a fork: make a new one")
+        return asyncio.run_coroutine_threadsafe(work, self._loop)
+
+    def stop(self) -> None:
+        if self._process == os.getpid():
+            self._loop.call_soon_threadsafe(self._stopping.set)
+            if threading.current_thread() is not self._thread:
+                self._thread.join(_STOP_WAIT_S)
+
+
+def _blocking(
+    method: Callable[Concatenate[AsyncClient, Arguments], Coroutine[Any, Any, Result]],
+) -> Callable[Concatenate["Client", Arguments], Result]:
+    @functools.wraps(method)
+    def call(self: "Client", /, *args: Arguments.args, **kwargs: Arguments.kwargs) -> Result:
+        return self._run(method(self._client, *args, **kwargs))
+
+    return call
+
+
+class Client:
+    """Has `AsyncClient`'s methods. Threads may share one, and closing it is optional."""
+
+    def __init__(self, profile: Profile) -> None:
+        self.profile = profile
+        self._client = AsyncClient(profile)
+        self._lock = threading.Lock()
+        # Started on first use, so that a server may make its client before it forks.
+        self._running: tuple[_LoopThread, Callable[[], object]] | None = None
+
+    @classmethod
+    def from_profile(cls, path: str | os.PathLike[str] | None = None) -> Self:
+        """With no path, reads the file that CONCORDANCE_PROFILE names."""
+        return cls(read_profile(path))
+
+    @property
+    def highest_epoch(self) -> int:
+        return self._client.highest_epoch
+
+    def close(self) -> None:
+        """Cancels calls in progress and closes the connections. A later call opens new ones."""
+        with self._lock:
+            if self._running:
+                (_, stop), self._running = self._running, None
+                stop()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def _run(self, work: Coroutine[Any, Any, Result]) -> Result:
+        with self._lock:
+            if self._running is None:
+                thread = _LoopThread()
+                self._running = thread, weakref.finalize(self, thread.stop)
+            future = self._running[0].submit(work)
+        try:
+            return future.result()
+        finally:
+            future.cancel()  # after Ctrl-C
+
+    def ask(
+        self,
+        question: str,
+        candidates: Candidates | None = None,
+        *,
+        min_epoch: int = 0,
+        trace: bool = False,
+    ) -> Answer:
+        """The set for one question. See `AsyncClient.ask`."""
+        if candidates is not None and not isinstance(candidates, str):
+            candidates = list(candidates)
+        while True:
+            asking = self._client.ask(question, candidates, min_epoch=min_epoch, trace=trace)
+            answer = self._run(asking)
+            # Another thread may have been handed a newer epoch while this one was waking.
+            if answer.epoch >= self.highest_epoch:
+                return answer
+
+    status = _blocking(AsyncClient.status)
+    statuses = _blocking(AsyncClient.statuses)
+    epoch = _blocking(AsyncClient.epoch)
+    calibrate = _blocking(AsyncClient.calibrate)
+    quarantine = _blocking(AsyncClient.quarantine)
+    mute = _blocking(AsyncClient.mute)
+    set_automatic_muting = _blocking(AsyncClient.set_automatic_muting)
+    add_member = _blocking(AsyncClient.add_member)
+    remove_member = _blocking(AsyncClient.remove_member)
+    revoke_certificate = _blocking(AsyncClient.revoke_certificate)
+    issue_token = _blocking(AsyncClient.issue_token)
+    revoke_token = _blocking(AsyncClient.revoke_token)
+    tokens = _blocking(AsyncClient.tokens)
+    audit_entry = _blocking(AsyncClient.audit_entry)
+    recompute = _blocking(AsyncClient.recompute)
+    explain = _blocking(AsyncClient.explain)

@@ -1,0 +1,85 @@
+"""A profile's hubs, and the three ways to reach them: any one, exactly one, or all."""
+
+import asyncio
+import random
+
+from concordance.client.errors import Refusal, Unreachable
+from concordance.client.hub import Hub
+from concordance.client.profile import Profile
+from concordance.client.racing import Failure, Race
+from concordance.client.transport import NotSent, Request, Transport
+
+SILENCE_S = 10.0  # how long a call outlasts a hub that answers no probe, with no other to ask
+_BRIEF_SILENCE_S = 2.0  # the same, when other hubs have their own replies to give
+_HEDGE_AFTER_S = 5.0
+_CALL_LIMIT_S = 120.0
+_NEVER_S = 365 * 86_400.0
+
+_READY = Request("GET", "/health/ready")
+_LIVE = Request("GET", "/health/live")
+
+
+class Hubs:
+    def __init__(self, profile: Profile) -> None:
+        self.transport = Transport(profile.ca_file)
+        self._hubs = [Hub(url, self.transport) for url in dict.fromkeys(profile.hubs)]
+        self._turn = random.randrange(len(self._hubs))  # or short-lived clients share one hub
+
+    async def close(self) -> None:
+        for hub in self._hubs:
+            await hub.close()
+        await self.transport.close()
+
+    def _in_order(self) -> list[Hub]:
+        """The best hubs take turns at the front."""
+        standings = [hub.standing() for hub in self._hubs]
+        ranked = [self._hubs[i] for i in sorted(range(len(standings)), key=standings.__getitem__)]
+        best = standings.count(min(standings))
+        self._turn += 1
+        first = self._turn % best
+        return ranked[first:best] + ranked[:first] + ranked[best:]
+
+    async def any(self, request: Request, hedge_after_s: float = _HEDGE_AFTER_S) -> bytes:
+        """For a request that is safe to repeat."""
+        race = Race(self._in_order(), request, SILENCE_S, hedge_after_s)
+        return (await _limited(race, _CALL_LIMIT_S))[1]
+
+    async def choose(self) -> Hub:
+        """A hub that is replying now, and that votes if any does."""
+        try:
+            return await self._first_to_reply(_READY, _BRIEF_SILENCE_S)
+        except (Refusal, Unreachable):
+            return await self._first_to_reply(_LIVE, SILENCE_S)
+
+    async def _first_to_reply(self, probe: Request, silence_s: float) -> Hub:
+        race = Race(self._in_order(), probe, silence_s, _HEDGE_AFTER_S)
+        return (await _limited(race, _CALL_LIMIT_S))[0]
+
+    async def once(self, hub: Hub, request: Request, limit_s: float = _CALL_LIMIT_S) -> bytes:
+        """For a request that must not run twice: it goes to no second hub."""
+        try:
+            return (await _limited(Race([hub], request, SILENCE_S, _NEVER_S), limit_s))[1]
+        except NotSent:
+            raise
+        except Unreachable as error:
+            raise Unreachable(f"{error}; it may still have acted, so check `status`") from error
+
+    async def every(self, request: Request) -> dict[str, bytes | Failure]:
+        """Each hub's reply or failure, by URL."""
+        outcomes = await asyncio.gather(*(_outcome(hub, request) for hub in self._hubs))
+        return {hub.url: outcome for hub, outcome in zip(self._hubs, outcomes, strict=True)}
+
+
+async def _outcome(hub: Hub, request: Request) -> bytes | Failure:
+    try:
+        return (await _limited(Race([hub], request, _BRIEF_SILENCE_S, _NEVER_S), _CALL_LIMIT_S))[1]
+    except (Refusal, Unreachable) as failure:
+        return failure
+
+
+async def _limited(race: Race, limit_s: float) -> tuple[Hub, bytes]:
+    try:
+        async with asyncio.timeout(limit_s):
+            return await race.run()
+    except TimeoutError:
+        raise Unreachable(f"no hub replied within {limit_s:.0f} s") from None

@@ -1,0 +1,65 @@
+"""A client's profile: where the hubs are, and the tokens to show them."""
+
+import os
+from ipaddress import ip_address
+from pathlib import Path
+from urllib.parse import urlsplit
+
+from msgspec import Struct
+
+from concordance.errors import ConcordanceError
+from concordance.files.settings import read_settings
+
+PROFILE_VARIABLE = "CONCORDANCE_PROFILE"
+
+
+class ProfileError(ConcordanceError, ValueError):
+    """The profile can't be used as it is."""
+
+
+class Profile(Struct, frozen=True, forbid_unknown_fields=True):
+    hubs: list[str]
+    token: str | None = None
+    admin_token: str | None = None
+    ca_file: Path | None = None  # None: the system's authorities
+
+    def __post_init__(self) -> None:
+        if not self.hubs:
+            raise ProfileError("`hubs` must list at least one URL")
+        for url in self.hubs:
+            _check_url(url)
+        tokens = [token for token in (self.token, self.admin_token) if token]
+        if not tokens:
+            raise ProfileError("a profile needs `token` or `admin_token`")
+        if not all(token.isascii() and token.isprintable() for token in tokens):
+            raise ProfileError("a token holds only printable ASCII characters")
+
+    def __repr__(self) -> str:
+        """Leaves out the tokens, which would otherwise reach logs and tracebacks."""
+        return f"Profile(hubs={self.hubs!r})"
+
+
+def read_profile(path: str | os.PathLike[str] | None = None) -> Profile:
+    """With no path, reads the file that CONCORDANCE_PROFILE names."""
+    path = path or os.environ.get(PROFILE_VARIABLE)
+    if not path:
+        raise ProfileError(f"no profile: pass --profile FILE, or set {PROFILE_VARIABLE}")
+    try:
+        return read_settings(Path(path), Profile)
+    except OSError as error:
+        raise ProfileError(f"can't read the profile {path}: {error.strerror}") from None
+
+
+def _check_url(url: str) -> None:
+    parts = urlsplit(url)
+    if parts.scheme not in ("http", "https") or not parts.hostname:
+        raise ProfileError(f"{url!r} is not a hub's URL, such as https://hub-0.example.org:8443")
+    if parts.scheme == "http" and not _is_loopback(parts.hostname):
+        raise ProfileError(f"{url} would send tokens and questions unencrypted: use https")
+
+
+def _is_loopback(host: str) -> bool:
+    try:
+        return ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"

@@ -1,0 +1,120 @@
+"""One HTTP exchange with one hub, over a pool of connections that closes itself."""
+
+import asyncio
+import ssl
+from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
+
+import aiohttp
+import msgspec
+
+from concordance.client.errors import Unreachable, refusal_for
+from concordance.client.profile import ProfileError
+from concordance.wire.api import Problem
+
+# Under the 5 s after which many servers close an idle connection.
+_KEEP_ALIVE_S = 4
+
+# The event loop holds its tasks only weakly.
+_keepers: set[asyncio.Task[None]] = set()
+
+
+@dataclass(frozen=True, slots=True)
+class Request:
+    method: str
+    path: str
+    token: str | None = None
+    body: bytes | None = None
+
+
+class NotSent(Unreachable):
+    """No connection was made, so the hub can't have acted."""
+
+
+class Dropped(Unreachable):
+    """The connection broke after the request may have been sent."""
+
+
+class Transport:
+    """Serves one event loop at a time. The pool closes with that loop, or on `close`."""
+
+    def __init__(self, ca_file: Path | None) -> None:
+        try:
+            self._tls = ssl.create_default_context(cafile=ca_file) if ca_file else True
+        except OSError as error:
+            raise ProfileError(f"can't use ca_file {ca_file}: {error.strerror}") from None
+        self._open: tuple[aiohttp.ClientSession, asyncio.Task[None]] | None = None
+
+    async def exchange(self, url: str, request: Request) -> tuple[int, bytes]:
+        """The reply's status and body. It sets no time limit: callers watch the hub instead."""
+        headers = {"Content-Type": "application/json"}
+        if request.token:
+            headers["Authorization"] = f"Bearer {request.token}"
+        try:
+            async with self._session().request(
+                request.method,
+                url + request.path,
+                data=request.body,
+                headers=headers,
+                allow_redirects=False,
+            ) as response:
+                return response.status, await response.read()
+        except aiohttp.ClientConnectorError as error:
+            raise NotSent(f"{url}: {_cause(error.os_error)}") from error
+        except aiohttp.ClientError as error:
+            raise Dropped(f"{url}: the connection broke ({error})") from error
+
+    def _session(self) -> aiohttp.ClientSession:
+        if self._open is None or self._open[1].done():
+            session = aiohttp.ClientSession(
+                # No limit, since a probe must never queue behind the questions that it watches.
+                connector=aiohttp.TCPConnector(
+                    limit=0, ssl=self._tls, keepalive_timeout=_KEEP_ALIVE_S
+                ),
+                timeout=aiohttp.ClientTimeout(),
+                cookie_jar=aiohttp.DummyCookieJar(),
+            )
+            keeper = asyncio.create_task(_keep(session))
+            _keepers.add(keeper)
+            keeper.add_done_callback(_keepers.discard)
+            self._open = session, keeper
+        return self._open[0]
+
+    async def close(self) -> None:
+        if self._open:
+            (session, keeper), self._open = self._open, None
+            await session.close()
+            keeper.cancel()
+
+    def close_soon(self) -> None:
+        """For a finalizer: safe from any thread, and after the loop has closed."""
+        if self._open:
+            keeper = self._open[1]
+            with suppress(RuntimeError):
+                keeper.get_loop().call_soon_threadsafe(keeper.cancel)
+
+
+async def _keep(session: aiohttp.ClientSession) -> None:
+    """`asyncio.run` cancels every task as it ends, which closes a pool that its user forgot."""
+    async with session:
+        await asyncio.Event().wait()
+
+
+def body_of(url: str, status: int, body: bytes) -> bytes:
+    """The body of a successful reply. Any other raises its refusal."""
+    if 200 <= status < 300:
+        return body
+    try:
+        problem = msgspec.json.decode(body, type=Problem)
+    except (msgspec.DecodeError, UnicodeDecodeError):
+        raise Unreachable(f"{url}: HTTP status {status}, with no problem document") from None
+    raise refusal_for(problem)
+
+
+def _cause(error: OSError) -> str:
+    if isinstance(error, ssl.SSLCertVerificationError):
+        return f"its certificate is not trusted ({error.verify_message}); check ca_file"
+    if isinstance(error, ConnectionRefusedError):
+        return "connection refused"
+    return error.strerror or str(error) or "no connection"

@@ -1,0 +1,187 @@
+"""Reads labelled questions, and lists of candidates, from files as people save them."""
+
+import csv
+import io
+import re
+from collections import Counter
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from itertools import islice
+from pathlib import Path
+
+import msgspec
+
+from concordance.errors import ConcordanceError
+from concordance.wire.api import (
+    MAX_CANDIDATE_CHARACTERS,
+    MAX_CANDIDATES,
+    MAX_QUESTION_CHARACTERS,
+    LabelledQuestion,
+)
+
+MAX_FILE_BYTES = 1 << 30
+_HEADER_ROWS = 20
+_COLUMNS = ("question", "answer", "candidates", "group")
+_CANDIDATE_COLUMN = re.compile(r"candidate[ _-]?\d*")
+
+
+class UnreadableQuestions(ConcordanceError):
+    """The message names the file, the line and the cause."""
+
+
+@dataclass(frozen=True)
+class QuestionFile:
+    questions: list[LabelledQuestion]  # distinct, in the order of their first lines
+    repeats: int
+    rows: list[int]  # for each row of the file, repeats too: its index in `questions`
+
+
+class _Row(msgspec.Struct):
+    question: str
+    answer: str
+    candidates: list[str] | None = None
+    group: str | int | None = None
+
+
+def read_questions(path: Path, default_candidates: Sequence[str] = ()) -> QuestionFile:
+    """Reads JSON Lines or CSV. A row with no candidates is checked against the default list.
+
+    A row that repeats an earlier question and its answer counts once.
+    """
+    text = _read_text(path)
+    is_json = path.suffix.lower() in (".jsonl", ".ndjson", ".json") or text.lstrip()[:1] == "{"
+    indices: dict[tuple[str, str], int] = {}
+    questions, rows = [], []
+    for line, row in _json_rows(path, text) if is_json else _csv_rows(path, text):
+        try:
+            question = _checked(row, default_candidates)
+        except ValueError as error:
+            raise _at(path, line, error) from None
+        rows.append(indices.setdefault((question.question, question.answer), len(indices)))
+        if len(indices) > len(questions):
+            questions.append(question)
+    if not questions:
+        raise UnreadableQuestions(f"{path}: the file holds no questions")
+    return QuestionFile(questions, len(rows) - len(questions), rows)
+
+
+def read_candidates(path: Path) -> list[str]:
+    """One candidate on each line."""
+    try:
+        return _checked_candidates([line for line in _read_text(path).split("\n") if line.strip()])
+    except ValueError as error:
+        raise UnreadableQuestions(f"{path}: {error}") from None
+
+
+def _at(path: Path, line: int, cause: object) -> UnreadableQuestions:
+    return UnreadableQuestions(f"{path}, line {line}: {cause}")
+
+
+def _read_text(path: Path) -> str:
+    try:
+        if path.stat().st_size > MAX_FILE_BYTES:
+            raise UnreadableQuestions(f"{path}: the file is over {MAX_FILE_BYTES >> 20:,} MiB")
+        return path.read_text(encoding="utf-8-sig")
+    except UnicodeDecodeError as error:
+        line = error.object.count(b"\n", 0, error.start) + 1
+        raise _at(path, line, "not UTF-8 text; save the file as UTF-8") from None
+    except OSError as error:
+        raise UnreadableQuestions(f"{path}: {error.strerror}") from None
+
+
+def _checked(row: _Row, default_candidates: Sequence[str]) -> LabelledQuestion:
+    question, answer = row.question.strip(), row.answer.strip()
+    if not question or not answer:
+        raise ValueError(f"the {'answer' if question else 'question'} is empty")
+    if len(question) > MAX_QUESTION_CHARACTERS:
+        raise ValueError(f"the question is over {MAX_QUESTION_CHARACTERS:,} characters")
+    candidates = _checked_candidates(row.candidates) if row.candidates else None
+    if not (candidates or default_candidates):
+        raise ValueError("the question has no candidates, and there is no default list")
+    if answer not in (candidates or default_candidates):
+        place = "its" if candidates else "the default"
+        raise ValueError(f"the answer {answer[:80]!r} is not among {place} candidates")
+    group = "" if row.group is None else str(row.group).strip()
+    return LabelledQuestion(question, answer, candidates, group or None)
+
+
+def _checked_candidates(texts: list[str]) -> list[str]:
+    candidates = list(map(str.strip, texts))
+    if not 0 < len(candidates) <= MAX_CANDIDATES:
+        raise ValueError(f"{len(candidates):,} candidates; a list holds 1 to {MAX_CANDIDATES:,}")
+    if not all(candidates):
+        raise ValueError("a candidate is empty")
+    if max(map(len, candidates)) > MAX_CANDIDATE_CHARACTERS:
+        raise ValueError(f"a candidate is over {MAX_CANDIDATE_CHARACTERS:,} characters")
+    if len(set(candidates)) < len(candidates):
+        repeated, _ = Counter(candidates).most_common(1)[0]
+        raise ValueError(f"the candidate {repeated[:80]!r} is listed twice")
+    return candidates
+
+
+def _json_rows(path: Path, text: str) -> Iterator[tuple[int, _Row]]:
+    for number, line in enumerate(text.split("\n"), 1):
+        if not line.strip():
+            continue
+        try:
+            fields = msgspec.json.decode(line, type=dict[str, object])
+            named = {name.strip().casefold(): value for name, value in fields.items()}
+            yield number, msgspec.convert(named, _Row)
+        except msgspec.ValidationError as error:
+            raise _at(path, number, error) from None
+        except (msgspec.DecodeError, RecursionError) as error:
+            raise _at(path, number, f"expected one JSON object on each line ({error})") from None
+
+
+def _find_header(path: Path, text: str) -> tuple[int, str, list[str]]:
+    """The first line that names the columns, its delimiter and those names. Titles may precede."""
+    for number, line in enumerate(islice(io.StringIO(text), _HEADER_ROWS), 1):
+        for delimiter in ",;\t|":
+            cells = next(csv.reader([line], delimiter=delimiter, skipinitialspace=True))
+            names = [cell.strip().casefold() for cell in cells]
+            if "question" in names and "answer" in names:
+                if any(names.count(column) > 1 for column in _COLUMNS):
+                    raise _at(path, number, "a column is named twice")
+                return number, delimiter, names
+    raise UnreadableQuestions(f"{path}: no header row with the columns question and answer")
+
+
+def _csv_rows(path: Path, text: str) -> Iterator[tuple[int, _Row]]:
+    csv.field_size_limit(max(csv.field_size_limit(), MAX_FILE_BYTES))
+    header, delimiter, names = _find_header(path, text)
+    body = islice(io.StringIO(text), header, None)
+    reader = csv.reader(body, delimiter=delimiter, skipinitialspace=True, strict=True)
+    line = header + 1
+    try:
+        for cells in reader:
+            is_header = [cell.strip().casefold() for cell in cells] == names
+            if any(map(str.strip, cells)) and not is_header:
+                yield line, _csv_row(names, cells)
+            line = header + reader.line_num + 1
+    except (csv.Error, ValueError) as error:
+        raise _at(path, line, error) from None
+
+
+def _csv_row(names: list[str], cells: list[str]) -> _Row:
+    pairs = list(zip(names, cells, strict=False))
+    named = dict(pairs)
+    if "question" not in named or "answer" not in named or any(cells[len(names) :]):
+        raise ValueError(f"{len(cells)} cells, but the header has {len(names)}")
+    candidates = _split_candidates(named.get("candidates", "").strip(), named["answer"].strip())
+    candidates += [
+        cell for name, cell in pairs if _CANDIDATE_COLUMN.fullmatch(name) and cell.strip()
+    ]
+    return _Row(named["question"], named["answer"], candidates, named.get("group"))
+
+
+def _split_candidates(cell: str, answer: str) -> list[str]:
+    """A JSON array, or texts between line breaks, bars or semicolons: the first kind present."""
+    if cell.startswith('["'):
+        return msgspec.json.decode(cell, type=list[str])
+    for separator in "\n|;":
+        if separator in cell:
+            return [text for text in cell.split(separator) if text.strip()]
+    if "," in cell and cell != answer:
+        # Diagnoses hold commas, so splitting on them could silently cut candidates in two.
+        raise ValueError("separate the candidates with | and not with commas")
+    return [cell] if cell else []
