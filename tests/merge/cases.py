@@ -1,7 +1,5 @@
 """Seeded calibrations of several awkward kinds."""
 
-import numpy as np
-
 KINDS = ("uniform", "ties", "sparse", "extremes", "realistic", "copies")
 
 

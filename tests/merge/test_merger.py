@@ -6,9 +6,8 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from concordance import ConcordanceError, Merger
+from concordance import ConcordanceError, Merger, TooManyMissing
 from concordance.lab.boundary import straddle
-from concordance.merge.errors import OverBudget
 from tests.merge import specification
 from tests.merge.cases import support_of
 
@@ -73,7 +72,7 @@ def test_bad_support_is_refused_with_its_cause(merger, support, missing, cause):
 
 
 def test_p2_more_missing_than_the_budget_is_refused(merger):
-    with pytest.raises(OverBudget, match="4 nodes are missing"):
+    with pytest.raises(TooManyMissing, match="4 nodes are missing"):
         merger.keep(SUPPORT, missing=[0, 1, 2, 3])
 
 
