@@ -1,0 +1,74 @@
+"""`concordance cluster`: a test consortium on this machine."""
+
+import signal
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from concordance.cli.app import group
+from concordance.lab.liars.catalogue import CALIBRATIONS, STRATEGIES
+
+cluster_app = group("cluster", "Run a test consortium as processes on this machine.")
+
+Directory = Annotated[Path, typer.Argument(metavar="DIR", help="The cluster's folder.")]
+
+
+def _listing(title: str, entries: dict[str, str]) -> str:
+    """A paragraph that starts with a backspace keeps its lines in the help."""
+    return "\n".join(["\b", title, *(f"  {name:9}{text}" for name, text in entries.items())])
+
+
+_LIES = "\n\n".join(
+    [
+        _listing("Lies, for `cluster restart --lie`:", STRATEGIES),
+        _listing("A suffix, as in flood:sly, sets what a liar sends at calibration:", CALIBRATIONS),
+    ]
+)
+cluster_app.info.epilog = _LIES
+
+
+@cluster_app.command(epilog=_LIES)
+def up(
+    directory: Directory,
+    workload: Annotated[Path, typer.Option(help="A folder of hospital-*.jsonl files.")],
+    hubs: Annotated[int, typer.Option(min=1, max=9)] = 3,
+    budget: Annotated[int | None, typer.Option(help="[default: a fifth of the hospitals]")] = None,
+    deadline_ms: Annotated[int, typer.Option(min=5, max=60_000)] = 400,
+    scorer: Annotated[
+        str | None,
+        typer.Option(metavar="MODULE:FACTORY", help="From this folder, or from PYTHONPATH."),
+    ] = None,
+) -> None:
+    """Start the hubs and a node for each hospital, and leave them running, uncalibrated."""
+    from concordance.lab.cluster.cluster import bring_up
+    from concordance.lab.cluster.layout import Recipe
+
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    cluster = bring_up(directory, Recipe(workload, hubs, budget, deadline_ms, scorer))
+    typer.echo(f"Hubs ready: {len(cluster.hubs)}. Nodes ready: {len(cluster.nodes)}.")
+    typer.echo(f"Client commands take --profile {cluster.profile}")
+
+
+@cluster_app.command(epilog=_LIES)
+def restart(
+    directory: Directory,
+    names: Annotated[list[str], typer.Argument(metavar="NAME...", help="Hubs or nodes.")],
+    lie: Annotated[
+        str | None, typer.Option(metavar="STRATEGY", help="Without it, nodes come back honest.")
+    ] = None,
+) -> None:
+    """Restart processes, running or not. Fails if they are not ready within 30 s."""
+    from concordance.lab.cluster.cluster import Cluster
+
+    Cluster(directory).restart(*names, lie=lie)
+    typer.echo(f"Restarted {', '.join(names)}")
+
+
+@cluster_app.command()
+def down(directory: Directory) -> None:
+    """Stop every process. The folder keeps their data and logs."""
+    from concordance.lab.cluster.cluster import Cluster
+
+    Cluster(directory).down()
+    typer.echo(f"Stopped the cluster in {directory}")

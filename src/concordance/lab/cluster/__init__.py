@@ -1,0 +1,1 @@
+"""A whole consortium as processes on this machine, for tests and demonstrations."""

@@ -1,0 +1,269 @@
+"""Starting, breaking and stopping the processes of a test cluster."""
+
+import fcntl
+import http.client
+import os
+import signal
+import socket
+import sys
+import time
+import tomllib
+from collections.abc import Callable, Collection, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any, Self
+
+import msgspec
+from msgspec.structs import replace
+
+from concordance.errors import ConcordanceError
+from concordance.files.settings import read_settings
+from concordance.hub.config import HubConfig
+from concordance.lab.cluster import readiness
+from concordance.lab.cluster.layout import (
+    LAYOUT_FILE,
+    PROCESSES_FILE,
+    Recipe,
+    erase_cluster,
+    read_layout,
+    write_cluster,
+)
+from concordance.lab.cluster.ports import claim_port
+from concordance.lab.cluster.process import Process, kill_all, stop_all
+from concordance.node.config import NodeConfig
+from concordance.provision.founding import HUB_CONFIG, PROFILE
+from concordance.provision.joining import NODE_CONFIG
+from concordance.provision.storage import write_file, write_settings
+from concordance.wire.api import Status
+
+RESTART_LIMIT_S = 30.0
+_UP_LIMIT_S = 3600.0  # nodes may have millions of documents to index
+_STATUS_TIMEOUT_S = 2.0
+_BYSTANDER_WAIT_S = 3.0
+_POLL_S = 0.1
+# With dozens of processes on one machine, a thread for each core in each only wastes memory.
+_THREAD_LIMITS = dict.fromkeys(
+    ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS", "RAYON_NUM_THREADS"), "1"
+)
+
+
+class Cluster:
+    """Opens a cluster's folder. As a context manager, it stops every process at the end."""
+
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory.resolve()
+        self._layout = read_layout(self.directory)
+        self.workload = self._layout.recipe.workload
+        self.hubs, self.nodes = self._layout.hubs, self._layout.nodes
+        self.processes = {name: Process(self.directory, name) for name in self.hubs + self.nodes}
+        self.profile = self.directory / PROFILE
+        profile = tomllib.loads(self.profile.read_text())
+        self.urls: dict[str, str] = dict(zip(self.hubs, profile["hubs"], strict=True))
+        self.token: str = profile["token"]
+        self.admin_token: str = profile["admin_token"]
+        self._port_markers: list[socket.socket] = []
+
+    @classmethod
+    def create(cls, directory: Path, recipe: Recipe) -> Self:
+        """Write the files and start nothing, so that `configure` and `route` can come first."""
+        markers = [claim_port() for _ in range(2 * recipe.hubs)]
+        recipe = replace(recipe, workload=recipe.workload.resolve())
+        write_cluster(directory.resolve(), recipe, [each.getsockname()[1] for each in markers])
+        cluster = cls(directory)
+        cluster._port_markers = markers
+        return cluster
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.down()
+
+    def config_path(self, name: str) -> Path:
+        self._select([name])
+        return self.directory / "kits" / name / (HUB_CONFIG if name in self.hubs else NODE_CONFIG)
+
+    def config(self, name: str) -> HubConfig | NodeConfig:
+        if name in self.hubs:
+            return read_settings(self.config_path(name), HubConfig)
+        return read_settings(self.config_path(name), NodeConfig)
+
+    def configure(self, name: str, **changes: Any) -> None:
+        """Change fields of a process's configuration, from its next start."""
+        write_settings(self.config_path(name), replace(self.config(name), **changes))
+
+    def route(self, name: str, hub: str, address: str) -> None:
+        """Make `name` dial `hub` at another address, such as a relay's, from its next start."""
+        consortium = self.config(name).consortium
+        hubs = [
+            replace(each, link_address=address) if each.name == hub else each
+            for each in consortium.hubs
+        ]
+        self.configure(name, consortium=replace(consortium, hubs=tuple(hubs)))
+
+    def up(self) -> None:
+        """Start every process and wait until all are ready, or leave none running."""
+        try:
+            self.restart(*self.processes, wait=False)
+            self.wait_ready(*self.processes, limit_s=_UP_LIMIT_S)
+        except BaseException:
+            self.down()
+            raise
+
+    def down(self) -> None:
+        self.stop(*self.processes)
+        while self._port_markers:
+            self._port_markers.pop().close()
+
+    def restart(self, *names: str, lie: str | None = None, wait: bool = True) -> None:
+        """Stop those that run, and start all. Nodes come back honest unless given a `lie`."""
+        names = tuple(dict.fromkeys(names))
+        commands = self._commands(names, lie)
+        self.stop(*names)
+        _uninterrupted(lambda: self._start(commands))
+        if wait:
+            self.wait_ready(*names)
+
+    def stop(self, *names: str) -> None:
+        _uninterrupted(lambda: stop_all(self._select(names)))
+
+    def kill(self, *names: str) -> None:
+        kill_all(self._select(names))
+
+    def pause(self, *names: str) -> None:
+        for process in self._select(names):
+            process.send(signal.SIGSTOP)
+
+    def resume(self, *names: str) -> None:
+        for process in self._select(names):
+            process.send(signal.SIGCONT)
+
+    def status(self, hub: str) -> Status:
+        """One hub's view. Raises OSError if it gives none."""
+        address = self.urls[hub].removeprefix("http://")
+        connection = http.client.HTTPConnection(address, timeout=_STATUS_TIMEOUT_S)
+        try:
+            headers = {"Authorization": f"Bearer {self.admin_token}"}
+            connection.request("GET", "/v1/status", headers=headers)
+            return msgspec.json.decode(connection.getresponse().read(), type=Status)
+        except (http.client.HTTPException, msgspec.DecodeError) as error:
+            raise ConnectionError(f"{hub} gave no status: {error}") from error
+        finally:
+            connection.close()
+
+    def wait_ready(self, *names: str, limit_s: float = RESTART_LIMIT_S) -> None:
+        """Wait until these hubs vote, these nodes are connected, and a question would count them.
+
+        Any other process may be dead or paused, so none of them can make this fail.
+        """
+        deadline_s = time.monotonic() + limit_s
+        hubs = [name for name in names if name in self.hubs]
+        nodes = [name for name in names if name in self.nodes]
+        silent: set[str] = set()
+
+        def look() -> dict[str, Status]:
+            self._check_running(names)
+            return self._statuses(hubs, silent)
+
+        def unmet(nodes: Collection[str]) -> str | None:
+            return next(readiness.unmet(look(), hubs, nodes), None)
+
+        if reason := _poll(lambda: unmet(nodes), deadline_s):
+            raise ConcordanceError(f"not ready after {limit_s:.0f} s: {reason}")
+        deadline_s = min(deadline_s, time.monotonic() + RESTART_LIMIT_S)
+        if hubs:
+            running = [name for name in self.nodes if self.processes[name].running]
+            _poll(lambda: unmet(running), min(deadline_s, time.monotonic() + _BYSTANDER_WAIT_S))
+        _poll(lambda: readiness.unsettled(look(), len(self.hubs)), deadline_s)
+
+    def _statuses(self, started: Collection[str], silent: set[str]) -> dict[str, Status]:
+        """A hub that was not just started and times out is taken as paused, and joins `silent`."""
+        statuses = {}
+        for hub in self.hubs:
+            try:
+                if hub not in silent:
+                    statuses[hub] = self.status(hub)
+            except TimeoutError:
+                if hub not in started:
+                    silent.add(hub)
+            except OSError:
+                pass
+        return statuses
+
+    def _check_running(self, names: Collection[str]) -> None:
+        for process in self._select(names):
+            if not process.running:
+                raise ConcordanceError(
+                    f"{process.name} stopped: {process.last_words()} (see {process.log})"
+                )
+
+    def _select(self, names: Collection[str]) -> list[Process]:
+        for name in names:
+            if name not in self.processes:
+                raise ConcordanceError(f"{self.directory} has no process named {name!r}")
+        return [self.processes[name] for name in names]
+
+    def _commands(self, names: Sequence[str], lie: str | None) -> dict[str, list[str]]:
+        program = [sys.executable, "-P", "-m", "concordance"]
+        commands = {
+            name: [*program, "hub" if name in self.hubs else "node", "run", str(path)]
+            for name, path in zip(names, map(self.config_path, names), strict=True)
+        }
+        if lie:
+            raise ConcordanceError("this build has no scripted liars")
+        return commands
+
+    def _start(self, commands: Mapping[str, Sequence[str]]) -> None:
+        import_path = filter(None, [*self._layout.import_path, os.environ.get("PYTHONPATH")])
+        environment = {**_THREAD_LIMITS, **os.environ, "PYTHONPATH": os.pathsep.join(import_path)}
+        folder = Path(self._layout.folder)
+        folder = folder if folder.is_dir() else self.directory
+        markers = [marker.fileno() for marker in self._port_markers]
+        for name, command in commands.items():
+            self.processes[name].start(command, folder, environment, markers)
+        with (self.directory / LAYOUT_FILE).open() as lock:  # restarts may run side by side
+            fcntl.flock(lock, fcntl.LOCK_EX)
+            listing = msgspec.json.encode({name: self._describe(name) for name in self.processes})
+            write_file(self.directory / PROCESSES_FILE, msgspec.json.format(listing) + b"\n")
+
+    def _describe(self, name: str) -> dict[str, object]:
+        process = self.processes[name]
+        return {
+            "pid": process.pid,
+            "data_dir": str(process.data_dir),
+            **({"url": self.urls[name]} if name in self.hubs else {}),
+            "config": str(self.config_path(name)),
+            "log": str(process.log),
+        }
+
+
+def bring_up(directory: Path, recipe: Recipe) -> Cluster:
+    """Make a cluster and start it, or start a stopped one again with its data."""
+    if (directory / LAYOUT_FILE).exists():
+        cluster = Cluster(directory)
+        if any(process.running for process in cluster.processes.values()):
+            raise ConcordanceError(f"the cluster in {directory} is running; use `cluster down`")
+        if read_layout(directory).recipe != replace(recipe, workload=recipe.workload.resolve()):
+            raise ConcordanceError(f"{directory} holds a different cluster; name a new folder")
+        cluster.up()
+        return cluster
+    cluster = Cluster.create(directory, recipe)
+    try:
+        cluster.up()
+    except BaseException:
+        erase_cluster(directory)  # so that the corrected command can name the same folder
+        raise
+    return cluster
+
+
+def _poll(obstacle: Callable[[], object], deadline_s: float) -> object:
+    """Return the obstacle that remains at the deadline, if any."""
+    while (found := obstacle()) and time.monotonic() < deadline_s:
+        time.sleep(_POLL_S)
+    return found
+
+
+def _uninterrupted(work: Callable[[], None]) -> None:
+    """Signals interrupt only the main thread, so Ctrl-C cannot leave a process unaccounted for."""
+    with ThreadPoolExecutor(1) as thread:
+        thread.submit(work).result()

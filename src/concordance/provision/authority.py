@@ -1,0 +1,120 @@
+"""The operator's folder: the certificate authority, and a ledger of what it has signed.
+
+authority/consortium.toml            the public facts
+authority/authority.crt, .key
+authority/issued/NAME/SERIAL.crt     every certificate, so that it can be renewed or revoked
+authority/revoked/NAME/SERIAL.crt    its key is never signed again
+kits/NAME/                           what is sent to a hub's or a hospital's host
+"""
+
+from pathlib import Path
+from typing import Literal
+from urllib.parse import urlsplit
+
+from cryptography import x509
+from cryptography.hazmat.primitives.asymmetric import ec, rsa
+from cryptography.hazmat.primitives.asymmetric.types import PublicKeyTypes
+from msgspec import Struct
+
+from concordance.errors import ConcordanceError
+from concordance.files.settings import read_settings
+from concordance.provision import certificates
+from concordance.provision.plan import check_name
+from concordance.provision.storage import read_certificate, read_key, write_file, write_settings
+from concordance.wire.consortium import Consortium
+from concordance.wire.tls import TlsFiles
+
+KIT_FILES = TlsFiles(Path("authority.crt"), Path("tls.crt"), Path("tls.key"))
+_MIN_RSA_BITS = 2048
+
+
+class _Facts(Struct, forbid_unknown_fields=True):
+    format: Literal[1]
+    consortium: Consortium
+
+
+class Authority:
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+        self._folder = directory / "authority"
+        if not (self._folder / "consortium.toml").is_file():
+            raise ConcordanceError(f"{directory} is not a folder that `consortium init` made")
+        self.consortium = read_settings(self._folder / "consortium.toml", _Facts).consortium
+        self.certificate_path = self._folder / "authority.crt"
+
+    @classmethod
+    def create(cls, directory: Path, consortium: Consortium) -> "Authority":
+        folder = directory / "authority"
+        folder.mkdir(mode=0o700, parents=True)
+        key = certificates.new_key()
+        certificate = certificates.new_authority(consortium.id, key)
+        write_file(folder / "authority.key", certificates.key_pem(key), private=True)
+        write_file(folder / "authority.crt", certificates.pem(certificate))
+        write_settings(folder / "consortium.toml", _Facts(1, consortium))
+        return cls(directory)
+
+    def kit(self, name: str) -> Path:
+        return self.directory / "kits" / check_name(name)
+
+    def role(self, name: str) -> str:
+        return "hub" if any(hub.name == name for hub in self.consortium.hubs) else "node"
+
+    def issue(self, name: str, key: PublicKeyTypes, days: int) -> x509.Certificate:
+        """Sign a key, enter the certificate in the ledger, and put it in the kit."""
+        if not isinstance(key, ec.EllipticCurvePublicKey | rsa.RSAPublicKey):
+            raise ConcordanceError(f"the key of {name} must be ECDSA or RSA")
+        if isinstance(key, rsa.RSAPublicKey) and key.key_size < _MIN_RSA_BITS:
+            raise ConcordanceError(f"the RSA key of {name} has under {_MIN_RSA_BITS} bits")
+        if any(revoked.public_key() == key for revoked in self.revoked("*")):
+            raise ConcordanceError(f"this key was revoked; {name} must make a new one")
+        authority = read_certificate(self.certificate_path)
+        urls = [urlsplit(hub.url) for hub in self.consortium.hubs if hub.name == name]
+        certificate = certificates.new_certificate(
+            authority,
+            self._read_key(),
+            name=name,
+            role=self.role(name),
+            key=key,
+            hosts=[url.hostname for url in urls if url.hostname],
+            days=days,
+        )
+        kit = self.kit(name)
+        write_file(self._entry("issued", name, certificate), certificates.pem(certificate))
+        write_file(kit / KIT_FILES.authority, certificates.pem(authority))
+        write_file(kit / KIT_FILES.certificate, certificates.pem(certificate))
+        return certificate
+
+    def renew(self, name: str, days: int) -> x509.Certificate:
+        """Sign the newest key again, so that only a public file has to travel."""
+        issued = self.issued(check_name(name))
+        if not issued:
+            raise ConcordanceError(f"{name} has no certificate to renew, or it was revoked")
+        return self.issue(name, issued[-1].public_key(), days)
+
+    def revoke(self, name: str) -> list[x509.Certificate]:
+        """Enter every certificate of `name` as revoked, and return all that ever were."""
+        for certificate in self.issued(check_name(name)):
+            write_file(self._entry("revoked", name, certificate), certificates.pem(certificate))
+            self._entry("issued", name, certificate).unlink()
+        return self.revoked(name)
+
+    def issued(self, name: str) -> list[x509.Certificate]:
+        """Those not revoked, oldest first. `name` may be `*`."""
+        return self._ledger("issued", name)
+
+    def revoked(self, name: str) -> list[x509.Certificate]:
+        return self._ledger("revoked", name)
+
+    def _ledger(self, part: str, name: str) -> list[x509.Certificate]:
+        paths = sorted(self._folder.glob(f"{part}/{name}/*.crt"), key=lambda p: p.stat().st_mtime)
+        return sorted(map(read_certificate, paths), key=lambda each: each.not_valid_before_utc)
+
+    def _entry(self, part: str, name: str, certificate: x509.Certificate) -> Path:
+        return self._folder / part / name / f"{certificate.serial_number:x}.crt"
+
+    def _read_key(self) -> certificates.Key:
+        path = self._folder / "authority.key"
+        key = read_key(path)
+        if not isinstance(key, ec.EllipticCurvePrivateKey):
+            raise ConcordanceError(f"{path} is not the key that `consortium init` made")
+        return key

@@ -1,0 +1,136 @@
+"""Keys, signing requests and certificates, with no files involved."""
+
+import hashlib
+import ipaddress
+from collections.abc import Iterable
+from datetime import UTC, datetime, timedelta
+
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.hazmat.primitives.asymmetric.types import (
+    CertificateIssuerPublicKeyTypes,
+    PrivateKeyTypes,
+    PublicKeyTypes,
+)
+from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
+
+DEFAULT_DAYS = 365
+_AUTHORITY_DAYS = 20 * 365
+_BACKDATING = timedelta(hours=1)  # a peer whose clock is behind accepts a fresh certificate
+_PURPOSES = {
+    "hub": [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH],
+    "node": [ExtendedKeyUsageOID.CLIENT_AUTH],  # so that a hospital cannot pose as a hub's HTTPS
+}
+
+Key = ec.EllipticCurvePrivateKey
+
+
+def new_key() -> Key:
+    """P-256, as browsers do not accept Ed25519 certificates."""
+    return ec.generate_private_key(ec.SECP256R1())
+
+
+def key_pem(key: PrivateKeyTypes) -> bytes:
+    return key.private_bytes(
+        serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
+    )
+
+
+def pem(signed: x509.Certificate | x509.CertificateSigningRequest) -> bytes:
+    return signed.public_bytes(serialization.Encoding.PEM)
+
+
+def key_digest(key: PublicKeyTypes) -> str:
+    """Short enough to compare over the telephone."""
+    encoded = key.public_bytes(
+        serialization.Encoding.DER, serialization.PublicFormat.SubjectPublicKeyInfo
+    )
+    return hashlib.sha256(encoded).digest()[:16].hex("-", 2)
+
+
+def name_and_role(signed: x509.Certificate | x509.CertificateSigningRequest) -> tuple[str, str]:
+    subject = {part.oid: str(part.value) for part in signed.subject}
+    return subject.get(NameOID.COMMON_NAME, ""), subject.get(NameOID.ORGANIZATIONAL_UNIT_NAME, "")
+
+
+def new_request(name: str, key: Key) -> x509.CertificateSigningRequest:
+    builder = x509.CertificateSigningRequestBuilder().subject_name(_subject(name, "node"))
+    return builder.sign(key, hashes.SHA256())
+
+
+def new_authority(consortium_id: str, key: Key) -> x509.Certificate:
+    subject = _subject(f"Concordance {consortium_id}", "authority")
+    return (
+        _builder(subject, key.public_key(), _AUTHORITY_DAYS, signs_certificates=True)
+        .issuer_name(subject)
+        .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
+        .sign(key, hashes.SHA256())
+    )
+
+
+def new_certificate(
+    authority: x509.Certificate,
+    authority_key: Key,
+    *,
+    name: str,
+    role: str,
+    key: CertificateIssuerPublicKeyTypes,
+    hosts: Iterable[str],
+    days: int,
+) -> x509.Certificate:
+    issuer = x509.AuthorityKeyIdentifier.from_issuer_public_key(authority_key.public_key())
+    builder = (
+        _builder(_subject(name, role), key, days, signs_certificates=False)
+        .issuer_name(authority.subject)
+        .add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)
+        .add_extension(x509.ExtendedKeyUsage(_PURPOSES[role]), critical=False)
+        .add_extension(issuer, critical=False)
+    )
+    if names := [_host_name(host) for host in hosts]:
+        builder = builder.add_extension(x509.SubjectAlternativeName(names), critical=False)
+    return builder.sign(authority_key, hashes.SHA256())
+
+
+def _builder(
+    subject: x509.Name, key: CertificateIssuerPublicKeyTypes, days: int, signs_certificates: bool
+) -> x509.CertificateBuilder:
+    """Strict verification, the default since Python 3.13, wants key usage and key identifiers."""
+    now = datetime.now(UTC)
+    usage = x509.KeyUsage(
+        digital_signature=not signs_certificates,
+        content_commitment=False,
+        key_encipherment=False,
+        data_encipherment=False,
+        key_agreement=False,
+        key_cert_sign=signs_certificates,
+        crl_sign=signs_certificates,
+        encipher_only=False,
+        decipher_only=False,
+    )
+    return (
+        x509.CertificateBuilder()
+        .subject_name(subject)
+        .public_key(key)
+        .serial_number(x509.random_serial_number())
+        .not_valid_before(now - _BACKDATING)
+        .not_valid_after(now + timedelta(days=days))
+        .add_extension(usage, critical=True)
+        .add_extension(x509.SubjectKeyIdentifier.from_public_key(key), critical=False)
+    )
+
+
+def _subject(name: str, role: str) -> x509.Name:
+    return x509.Name(
+        [
+            x509.NameAttribute(NameOID.ORGANIZATIONAL_UNIT_NAME, role),
+            x509.NameAttribute(NameOID.COMMON_NAME, name),
+        ]
+    )
+
+
+def _host_name(host: str) -> x509.GeneralName:
+    try:
+        return x509.IPAddress(ipaddress.ip_address(host))
+    except ValueError:
+        return x509.DNSName(host.encode("idna").decode())

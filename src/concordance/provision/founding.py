@@ -1,0 +1,90 @@
+"""Founding a consortium: its authority, a kit for each hub, and the first two tokens."""
+
+import hashlib
+import secrets
+from collections.abc import Sequence
+from pathlib import Path
+
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from concordance.errors import ConcordanceError
+from concordance.hub.config import AuditConfig, HubConfig, TokenEntry
+from concordance.provision import certificates
+from concordance.provision.authority import KIT_FILES, Authority
+from concordance.provision.plan import HubPlan
+from concordance.provision.storage import write_file, write_settings
+from concordance.wire.api import Role
+from concordance.wire.consortium import Consortium, HubEntry
+
+PROFILE = "client.toml"
+HUB_CONFIG = "hub.toml"
+SECRET = Path("secret")
+MAX_HUBS = 9
+_SIGNING_KEY = Path("signing.key")
+
+
+def found(
+    directory: Path, hubs: Sequence[HubPlan], days: int = certificates.DEFAULT_DAYS
+) -> Authority:
+    _check(directory, hubs)
+    signing_keys = {hub.name: Ed25519PrivateKey.generate() for hub in hubs}
+    entries = tuple(_entry(hub, signing_keys[hub.name]) for hub in hubs)
+    authority = Authority.create(directory, Consortium(secrets.token_hex(16), entries))
+    tokens = _write_profile(authority)
+    secret = secrets.token_hex(32).encode()
+    for hub in hubs:
+        kit, key = authority.kit(hub.name), certificates.new_key()
+        authority.issue(hub.name, key.public_key(), days)
+        write_file(kit / KIT_FILES.key, certificates.key_pem(key), private=True)
+        write_file(kit / _SIGNING_KEY, certificates.key_pem(signing_keys[hub.name]), private=True)
+        write_file(kit / SECRET, secret, private=True)
+        write_settings(kit / HUB_CONFIG, _config(hub, authority.consortium, tokens))
+    return authority
+
+
+def _check(directory: Path, hubs: Sequence[HubPlan]) -> None:
+    if not 1 <= len(hubs) <= MAX_HUBS:
+        raise ConcordanceError(f"a consortium has 1 to {MAX_HUBS} hubs, not {len(hubs)}")
+    for field in ("name", "link_address", "url"):
+        if len({getattr(hub, field) for hub in hubs}) < len(hubs):
+            raise ConcordanceError(f"two hubs have the same {field}")
+    for name in ("authority", "kits", PROFILE):
+        if (directory / name).exists():
+            raise ConcordanceError(f"{directory / name} already exists; name a new folder")
+
+
+def _entry(hub: HubPlan, key: Ed25519PrivateKey) -> HubEntry:
+    return HubEntry(hub.name, hub.link_address, hub.url, key.public_key().public_bytes_raw().hex())
+
+
+def _write_profile(authority: Authority) -> tuple[TokenEntry, ...]:
+    """The profile is the only place that holds the tokens' text. Hubs get their hashes."""
+    tokens: dict[Role, str] = {"ask": secrets.token_hex(24), "admin": secrets.token_hex(24)}
+    urls = [hub.url for hub in authority.consortium.hubs]
+    uses_tls = any(url.startswith("https:") for url in urls)
+    profile = {
+        "hubs": urls,
+        "token": tokens["ask"],
+        "admin_token": tokens["admin"],
+        "ca_file": authority.certificate_path.resolve() if uses_tls else None,
+    }
+    write_settings(authority.directory / PROFILE, profile, private=True)
+    return tuple(
+        TokenEntry(role, role, hashlib.sha256(token.encode()).hexdigest())
+        for role, token in tokens.items()
+    )
+
+
+def _config(hub: HubPlan, consortium: Consortium, tokens: tuple[TokenEntry, ...]) -> HubConfig:
+    return HubConfig(
+        name=hub.name,
+        data_dir=Path("data"),
+        link_listen=hub.link_listen,
+        http_listen=hub.http_listen,
+        signing_key=_SIGNING_KEY,
+        secret=SECRET,
+        tls=KIT_FILES,
+        consortium=consortium,
+        tokens=tokens,
+        audit=AuditConfig(Path("data/audit")),
+    )

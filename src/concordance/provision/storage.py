@@ -1,0 +1,71 @@
+"""Reading and writing the files of a kit. A running process never sees one half written."""
+
+import os
+import tempfile
+from collections.abc import Callable, Mapping
+from pathlib import Path
+from typing import Any, TypeVar
+
+import msgspec
+import tomli_w
+from cryptography import x509
+from cryptography.hazmat.primitives import serialization
+from cryptography.hazmat.primitives.asymmetric.types import PrivateKeyTypes
+
+from concordance.errors import ConcordanceError
+
+Loaded = TypeVar("Loaded")
+
+
+def write_file(path: Path, content: bytes, *, private: bool = False) -> None:
+    path.parent.mkdir(parents=True, exist_ok=True)
+    with tempfile.NamedTemporaryFile(dir=path.parent, delete=False) as draft:  # born with mode 600
+        draft.write(content)
+        if not private:
+            os.fchmod(draft.fileno(), 0o644)
+    Path(draft.name).replace(path)
+
+
+def write_settings(
+    path: Path, settings: msgspec.Struct | Mapping[str, Any], *, private: bool = False
+) -> None:
+    """Write TOML. A path inside the file's folder is made relative, so that a kit can be moved."""
+    folder = path.resolve().parent
+
+    def shortened(value: Path) -> str:
+        return str(value.relative_to(folder) if value.is_relative_to(folder) else value)
+
+    table = _without_none(msgspec.to_builtins(settings, enc_hook=shortened))
+    write_file(path, tomli_w.dumps(table).encode(), private=private)
+
+
+def read_key(path: Path) -> PrivateKeyTypes:
+    return _read_pem(
+        path,
+        "an unencrypted private key",
+        lambda pem: serialization.load_pem_private_key(pem, None),
+    )
+
+
+def read_certificate(path: Path) -> x509.Certificate:
+    return _read_pem(path, "a certificate", x509.load_pem_x509_certificate)
+
+
+def read_request(path: Path) -> x509.CertificateSigningRequest:
+    return _read_pem(path, "a signing request", x509.load_pem_x509_csr)
+
+
+def _read_pem(path: Path, kind: str, load: Callable[[bytes], Loaded]) -> Loaded:
+    try:
+        return load(path.read_bytes())
+    except (ValueError, TypeError) as error:
+        raise ConcordanceError(f"{path} is not {kind} in PEM form") from error
+
+
+def _without_none(table: dict[str, Any]) -> dict[str, Any]:
+    """TOML has no null: an unset value is left out."""
+    return {
+        key: _without_none(value) if isinstance(value, dict) else value
+        for key, value in table.items()
+        if value is not None
+    }

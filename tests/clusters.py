@@ -1,0 +1,47 @@
+"""Helpers for tests that run real processes. The fixtures are in conftest.py."""
+
+import os
+import subprocess
+import sys
+import time
+
+from concordance.client.blocking import Client
+from concordance.files.questions import read_questions
+from concordance.wire.api import CalibrationRequest
+
+# Long enough that a busy machine makes no honest node late. A paused node costs this much.
+PATIENT_DEADLINE_MS = 2000
+
+
+def labelled(cluster, part="heldout"):
+    """The workload's `heldout` or `calibration` questions."""
+    return read_questions(cluster.workload / f"{part}.jsonl").questions
+
+
+def calibrate(cluster, questions=500, **settings):
+    """Calibrate on the first few questions that some hospital can answer."""
+    known = [each for each in labelled(cluster, "calibration") if each.group != "rare"]
+    with Client.from_profile(cluster.profile) as client:
+        return client.calibrate(CalibrationRequest(questions=known[:questions], **settings))
+
+
+def concordance(*arguments, check=True, cwd=None, env=None):
+    """Run the command as a user would."""
+    command = [sys.executable, "-P", "-m", "concordance", *map(str, arguments)]
+    environment = {**os.environ, **(env or {})}
+    done = subprocess.run(command, capture_output=True, text=True, cwd=cwd, env=environment)
+    assert not check or done.returncode == 0, done.stderr
+    return done
+
+
+def eventually(condition, limit_s=30):
+    """Return the first true result of `condition()`."""
+    deadline_s = time.monotonic() + limit_s
+    while not (result := condition()):
+        assert time.monotonic() < deadline_s, f"still false after {limit_s} s"
+        time.sleep(0.05)
+    return result
+
+
+def node_status(cluster, name, hub="hub-0"):
+    return next(node for node in cluster.status(hub).nodes if node.name == name)
