@@ -1,5 +1,8 @@
 """The command tree. Modules in `commands/` hang their commands on it."""
 
+from pathlib import Path
+from typing import Annotated
+
 import typer
 
 app = typer.Typer(
@@ -20,3 +23,9 @@ def group(name: str, summary: str) -> typer.Typer:
 
 hub_app = group("hub", "Run and look after a hub replica.")
 node_app = group("node", "Run and look after a hospital's node.")
+
+ProfileOption = Annotated[
+    Path | None,
+    typer.Option("--profile", metavar="FILE", help="Default: the file in CONCORDANCE_PROFILE."),
+]
+JsonOption = Annotated[bool, typer.Option("--json", help="Print one JSON object.")]

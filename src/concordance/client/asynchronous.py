@@ -107,6 +107,11 @@ class AsyncClient:
         """Every hub's view, or why it gave none, by URL."""
         return await self._every(Request("GET", "/v1/status", self._any_token), api.Status)
 
+    async def default_candidates(self) -> list[str]:
+        """The list that the active epoch uses when a question comes with none."""
+        epoch = (await self.status()).epoch
+        return epoch.default_candidates if epoch else []
+
     async def epoch(self, number: int) -> api.EpochDetail:
         return await self._read(f"/v1/epochs/{number}", self._admin_token, api.EpochDetail)
 

@@ -1,5 +1,6 @@
 """What a call to the hubs can raise. Each refusal is named for its problem document's code."""
 
+from concordance import errors
 from concordance.errors import ConcordanceError
 from concordance.wire.api import Problem
 
@@ -23,7 +24,7 @@ class Refusal(ConcordanceError):
         return f"{self.code}: {self.problem.detail}"
 
 
-class TooManyMissing(Refusal):
+class TooManyMissing(Refusal, errors.TooManyMissing):
     """More nodes were missing than the budget allows, so no set would carry the guarantee."""
 
     @property

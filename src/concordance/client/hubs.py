@@ -2,12 +2,16 @@
 
 import asyncio
 import random
+from collections.abc import Mapping
+from typing import TypeVar
 
 from concordance.client.errors import Refusal, Unreachable
 from concordance.client.hub import Hub
 from concordance.client.profile import Profile
-from concordance.client.racing import Failure, Race
+from concordance.client.racing import Failure, Race, most_telling
 from concordance.client.transport import NotSent, Request, Transport
+
+Body = TypeVar("Body")
 
 SILENCE_S = 10.0  # how long a call outlasts a hub that answers no probe, with no other to ask
 _BRIEF_SILENCE_S = 2.0  # the same, when other hubs have their own replies to give
@@ -68,6 +72,14 @@ class Hubs:
         """Each hub's reply or failure, by URL."""
         outcomes = await asyncio.gather(*(_outcome(hub, request) for hub in self._hubs))
         return {hub.url: outcome for hub, outcome in zip(self._hubs, outcomes, strict=True)}
+
+
+def successes(outcomes: Mapping[str, Body | Failure]) -> dict[str, Body]:
+    """What the hubs that succeeded replied. If none did, raises the most telling failure."""
+    replies = {url: each for url, each in outcomes.items() if not isinstance(each, Failure)}
+    if not replies:
+        raise most_telling([each for each in outcomes.values() if isinstance(each, Failure)])
+    return replies
 
 
 async def _outcome(hub: Hub, request: Request) -> bytes | Failure:

@@ -49,7 +49,8 @@ class Race:
                 while self._untried and (self._overdue or self._all_silent()):
                     self._try_next()
                 if not self._untried and self._hopeless():
-                    raise self._verdict()
+                    silent = [Unreachable(f"{hub.url}: silent") for hub in self._running.values()]
+                    raise most_telling([*self._failures.values(), *silent])
                 await self._wake.wait()
                 self._wake.clear()
                 if won := self._collect():
@@ -99,22 +100,21 @@ class Race:
         limit_s = min(self._silence_s, _SILENCE_AFTER_REFUSAL_S) if refused else self._silence_s
         return all(hub.silent_for_s > limit_s for hub in self._running.values())
 
-    def _verdict(self) -> Failure:
-        failures = list(self._failures.values())
-        if refusals := [failure for failure in failures if isinstance(failure, Refusal)]:
-            return min(refusals, key=_precedence)
-        causes = [str(failure) for failure in failures]
-        causes += [f"{hub.url}: silent" for hub in self._running.values()]
-        kind = Dropped if any(isinstance(each, Dropped) for each in failures) else Unreachable
-        if len(causes) == 1 and failures:
-            return failures[0]
-        return kind("no hub replied: " + "; ".join(sorted(causes)))
-
     def _stop(self) -> None:
         if self._timer:
             self._timer.cancel()
         for task in self._running:
             task.cancel()
+
+
+def most_telling(failures: Sequence[Failure]) -> Failure:
+    """One error to stand for several hubs' failures."""
+    if refusals := [failure for failure in failures if isinstance(failure, Refusal)]:
+        return min(refusals, key=_precedence)
+    if len(failures) == 1:
+        return failures[0]
+    kind = Dropped if any(isinstance(each, Dropped) for each in failures) else Unreachable
+    return kind("no hub replied: " + "; ".join(sorted(map(str, failures))))
 
 
 def _is_local(refusal: Refusal) -> bool:

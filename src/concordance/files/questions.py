@@ -51,7 +51,8 @@ def read_questions(path: Path, default_candidates: Sequence[str] = ()) -> Questi
     text = _read_text(path)
     is_json = path.suffix.lower() in (".jsonl", ".ndjson", ".json") or text.lstrip()[:1] == "{"
     indices: dict[tuple[str, str], int] = {}
-    questions, rows = [], []
+    questions: list[LabelledQuestion] = []
+    rows = []
     for line, row in _json_rows(path, text) if is_json else _csv_rows(path, text):
         try:
             question = _checked(row, default_candidates)

@@ -1,0 +1,96 @@
+"""`concordance ask` and `concordance explain`."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from concordance.cli.app import JsonOption, ProfileOption, app
+from concordance.cli.terminal import say, say_json, say_table
+from concordance.errors import ConcordanceError
+
+_SUPPORTERS_SHOWN = 6
+
+
+@app.command()
+def ask(
+    question: str,
+    candidate: Annotated[
+        list[str] | None,
+        typer.Option("--candidate", "-c", help="Repeat it. Default: the epoch's default list."),
+    ] = None,
+    candidates: Annotated[
+        Path | None, typer.Option(metavar="FILE", help="More candidates, one on each line.")
+    ] = None,
+    as_json: JsonOption = False,
+    profile: ProfileOption = None,
+) -> None:
+    """Ask one question, and print the set of candidates that may be its answer."""
+    from concordance.client.blocking import Client
+    from concordance.files.questions import read_candidates
+
+    listed = (candidate or []) + (read_candidates(candidates) if candidates else [])
+    with Client.from_profile(profile) as client:
+        answer = client.ask(question, listed or None)
+    if as_json:
+        return say_json(answer)
+    if answer.answers:
+        rows = [(f"{kept.assured_support:.3f}", kept.text) for kept in answer.answers]
+        say_table([("Assured support", "Candidate"), *rows])
+    else:
+        say("The set is empty: no candidate has enough support. This is not a refusal.")
+    say()
+    say(f"Sets hold the right answer on at least {answer.coverage * 100:g}% of questions,")
+    say("if it is among the candidates. The order carries no guarantee.")
+    say(f"Epoch {answer.epoch}, answer {answer.answer_id}")
+    _say_absent(answer.missing, answer.muted)
+    return None
+
+
+@app.command()
+def explain(
+    answer_id: Annotated[str, typer.Argument(metavar="ID")],
+    as_json: JsonOption = False,
+    profile: ProfileOption = None,
+) -> None:
+    """Recompute a past answer from the audit record, and show who supported what."""
+    from datetime import UTC, datetime
+
+    from concordance.client.blocking import Client
+
+    with Client.from_profile(profile) as client:
+        explanation = client.explain(answer_id)
+    entry = explanation.entry
+    if as_json:
+        say_json(explanation)
+    else:
+        time = datetime.fromtimestamp(entry.time_ms / 1000, UTC)
+        say(f"Answer {entry.answer_id}, given to {entry.caller} at {time:%Y-%m-%d %H:%M:%S} UTC")
+        verdict = "equals" if explanation.matches else "DIFFERS FROM"
+        say(f"Epoch {entry.epoch}. The recomputed set {verdict} the recorded one.")
+        _say_absent(explanation.missing, explanation.muted)
+        say()
+        assured = {kept.text: f"{kept.assured_support:.3f}" for kept in explanation.answers}
+        supporters = explanation.supporters
+        dropped = [text for text in supporters if supporters[text] and text not in assured]
+        dropped.sort(key=lambda text: -sum(supporters[text].values()))
+        rows = [
+            (text, assured.get(text, "dropped"), _strongest(supporters.get(text, {})))
+            for text in [*assured, *dropped]
+        ]
+        say_table([("Candidate", "Assured", "Support, of 1024 a node"), *rows])
+    if not explanation.matches:
+        raise ConcordanceError(f"the recomputed set of {answer_id} differs from the recorded one")
+
+
+def _strongest(support: dict[str, int]) -> str:
+    ranked = sorted(support, key=lambda node: -support[node])
+    shown = ", ".join(f"{node} {support[node]}" for node in ranked[:_SUPPORTERS_SHOWN])
+    rest = len(ranked) - _SUPPORTERS_SHOWN
+    return f"{shown} and {rest} more" if rest > 0 else shown
+
+
+def _say_absent(missing: list[str], muted: list[str]) -> None:
+    for label, names in (("Missing", missing), ("Muted", muted)):
+        if names:
+            say(f"{label}: {', '.join(names)}")

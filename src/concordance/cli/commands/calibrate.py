@@ -1,0 +1,112 @@
+"""`concordance calibrate`."""
+
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from concordance.cli.app import JsonOption, ProfileOption, app
+from concordance.cli.terminal import progress, say, say_json, say_table
+from concordance.errors import ConcordanceError
+
+if TYPE_CHECKING:
+    from concordance.wire.api import CalibrationReport
+
+_HEADLINES = {
+    "acknowledged": "Epoch {} is saved and active.",
+    "saved": "Epoch {} is saved on a majority of hubs, but not yet active.",
+    "unchanged": "No member or fingerprint has changed: epoch {} stays.",
+    "trial": "This was a trial: nothing was saved.",
+}
+
+
+@app.command()
+def calibrate(
+    file: Annotated[
+        Path | None,
+        typer.Argument(help="Labelled questions, JSON Lines or CSV. Default: the stored ones."),
+    ] = None,
+    force: Annotated[
+        bool, typer.Option("--force", help="Save even if every candidate would always be kept.")
+    ] = False,
+    trial: Annotated[bool, typer.Option("--trial", help="Report, but save nothing.")] = False,
+    if_changed: Annotated[
+        bool, typer.Option("--if-changed", help="Only if a member or a fingerprint has changed.")
+    ] = False,
+    strict: Annotated[
+        bool | None, typer.Option(help="Hold under any silence, at the price of larger sets.")
+    ] = None,
+    budget: Annotated[int | None, typer.Option(help="Nodes that may lie or be missing.")] = None,
+    deadline_ms: Annotated[int | None, typer.Option(help="How long a hub waits for nodes.")] = None,
+    candidates: Annotated[
+        Path | None, typer.Option(metavar="FILE", help="A default list, one on each line.")
+    ] = None,
+    rate: Annotated[float | None, typer.Option(help="The most questions a second.")] = None,
+    as_json: JsonOption = False,
+    profile: ProfileOption = None,
+) -> None:
+    """Have every node score labelled questions, and save the result as a new epoch.
+
+    A setting that is left out stays as in the newest epoch.
+    """
+    from concordance.client.blocking import Client
+    from concordance.files.questions import read_candidates, read_questions
+    from concordance.wire.api import CalibrationRequest
+
+    request = CalibrationRequest(
+        default_candidates=read_candidates(candidates) if candidates else None,
+        budget=budget,
+        deadline_ms=deadline_ms,
+        strict=strict,
+        force=force,
+        trial=trial,
+        if_changed=if_changed,
+    )
+    request.rate_per_s = request.rate_per_s if rate is None else rate
+    repeats = 0
+    with Client.from_profile(profile) as client:
+        if file:
+            labelled = read_questions(
+                file, request.default_candidates or client.default_candidates()
+            )
+            request.questions, repeats = labelled.questions, labelled.repeats
+        with progress("Calibrating") as show:
+            report = client.calibrate(request, lambda now: show(now.done, now.total))
+    report.repeats += repeats
+    if as_json:
+        say_json(report)
+    else:
+        _say_report(report)
+    if report.outcome == "saved":
+        raise ConcordanceError(
+            f"epoch {report.epoch} is saved, but too few nodes have pinned it yet; see `status`"
+        )
+
+
+def _say_report(report: "CalibrationReport") -> None:
+    say(_HEADLINES[report.outcome].format(report.epoch))
+    if report.outcome == "unchanged":
+        return
+    size = report.expected_set_size
+    say_table(
+        [
+            ("Questions", f"{report.questions:,}, with {report.set_aside:,} set aside for tuning"),
+            ("Rule", f"budget {report.budget}, rank {report.rank}, power {report.power}"),
+            ("Smallest cutoff", f"{report.smallest_cutoff:,}"),
+            ("Expected set size", "unknown" if size is None else f"{size:.1f}"),
+        ]
+    )
+    if report.repeats:
+        say(f"Repeated questions count once: {report.repeats:,} left out.")
+    if not report.exact:
+        say("At this size, sets may be larger than the exact rule's.")
+    for note in report.notes:
+        say(note)
+    rows = [
+        (node.name, f"{node.answered:.0%}", f"{node.usefulness:.3f}", node.muted or "")
+        for node in report.nodes
+        if report.outcome == "trial" or node.muted or node.answered < 0.95
+    ]
+    if rows:
+        say()
+        say_table([("Node", "In time", "Usefulness", "Muted"), *rows])

@@ -1,0 +1,59 @@
+"""`concordance evaluate`."""
+
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from concordance.cli.app import JsonOption, ProfileOption, app
+from concordance.cli.terminal import progress, say, say_json, say_table
+from concordance.errors import ConcordanceError
+
+if TYPE_CHECKING:
+    from concordance.lab.evaluation.findings import Evaluation
+
+
+@app.command()
+def evaluate(
+    file: Annotated[Path, typer.Argument(help="Labelled questions, not used for calibration.")],
+    as_json: JsonOption = False,
+    profile: ProfileOption = None,
+) -> None:
+    """Ask labelled questions, and measure coverage and set size."""
+    from concordance.client.blocking import Client
+    from concordance.files.questions import read_questions
+    from concordance.lab.evaluation import asking
+
+    with Client.from_profile(profile) as client:
+        labelled = read_questions(file, client.default_candidates())
+    with progress("Asking") as show:
+        found = asking.evaluate(client.profile, labelled.questions, show)
+    found.repeats = labelled.repeats
+    if as_json:
+        say_json(found)
+    elif found.answered:
+        _say_findings(found)
+    if not found.answered:
+        raise ConcordanceError(f"no question was answered: {found.first_refusal}")
+
+
+def _say_findings(found: "Evaluation") -> None:
+    low, high = found.coverage_interval
+    rows = [
+        ("Answered", f"{found.answered:,} of {found.questions:,} questions"),
+        ("Coverage", f"{found.coverage:.1%} (95% interval {low:.1%} to {high:.1%})"),
+        ("Mean set size", f"{found.mean_set_size:.2f}"),
+        ("Epoch", ", ".join(map(str, found.epochs))),
+    ]
+    rows += [("Refused", f"{count:,} {code}") for code, count in found.refusals.items()]
+    if found.repeats:
+        rows.append(("Repeats", f"{found.repeats:,}, each counted once"))
+    say_table(rows)
+    if found.first_refusal:
+        say(f"The first refusal: {found.first_refusal}")
+    for group in found.groups:
+        if group.clearly_under:
+            say(
+                f"Clearly under {found.target * 100:g}%: {group.name}, "
+                f"with {group.coverage:.1%} of {group.answered:,}"
+            )

@@ -1,0 +1,66 @@
+"""`concordance quarantine`, `mute` and `automatic-muting`."""
+
+from enum import StrEnum
+from typing import Annotated
+
+import typer
+
+from concordance.cli.app import ProfileOption, app
+from concordance.cli.terminal import say, warn
+from concordance.errors import ConcordanceError
+
+LiftOption = Annotated[bool, typer.Option("--lift", help="Undo it.")]
+
+
+class Switch(StrEnum):
+    on = "on"
+    off = "off"
+
+
+@app.command()
+def quarantine(
+    name: str,
+    lift: LiftOption = False,
+    force: Annotated[
+        bool, typer.Option("--force", help="Go ahead even if questions would then be refused.")
+    ] = False,
+    profile: ProfileOption = None,
+) -> None:
+    """Cut a hacked node off at once, on every reachable hub. It then counts as missing."""
+    from concordance.client.blocking import Client
+    from concordance.client.errors import Conflict
+    from concordance.client.hubs import successes
+
+    with Client.from_profile(profile) as client:
+        outcomes = client.quarantine(name, lift=lift, force=force)
+    conflicts = [each for each in outcomes.values() if isinstance(each, Conflict)]
+    try:
+        done = successes(outcomes)
+    except ConcordanceError:
+        if not conflicts:
+            raise
+        detail = conflicts[0].problem.detail.rstrip(".")
+        raise ConcordanceError(f"nothing was changed: {detail}; --force overrides") from None
+    for url, outcome in outcomes.items():
+        if url in done:
+            say(f"{url}: {done[url].message}")
+        else:
+            warn(f"warning: not done on {url} ({outcome})")
+
+
+@app.command()
+def mute(name: str, lift: LiftOption = False, profile: ProfileOption = None) -> None:
+    """Leave a node's scores out of the sets, in a new epoch. It uses none of the budget."""
+    from concordance.client.blocking import Client
+
+    with Client.from_profile(profile) as client:
+        say(client.mute(name, lift=lift).message)
+
+
+@app.command()
+def automatic_muting(switch: Switch, profile: ProfileOption = None) -> None:
+    """Let the hubs mute nodes that swell sets or hold up answers, or stop them."""
+    from concordance.client.blocking import Client
+
+    with Client.from_profile(profile) as client:
+        say(client.set_automatic_muting(switch is Switch.on).message)

@@ -1,0 +1,92 @@
+"""`concordance status`."""
+
+from typing import TYPE_CHECKING
+
+from concordance.cli.app import JsonOption, ProfileOption, app
+from concordance.cli.terminal import say, say_json, say_table
+
+if TYPE_CHECKING:
+    from concordance.wire.api import NodeStatus, Status
+
+
+@app.command()
+def status(as_json: JsonOption = False, profile: ProfileOption = None) -> None:
+    """Show the epoch, every hub and node, and why any node is missing or muted."""
+    import msgspec
+
+    from concordance.client.blocking import Client
+    from concordance.client.hubs import successes
+
+    with Client.from_profile(profile) as client:
+        outcomes = client.statuses()
+    views = successes(outcomes)
+    best = max(views.values(), key=lambda view: (_number(view), view.voting, -view.budget_in_use))
+    if as_json:
+        hubs = [
+            {"url": url, "status": views[url]} if url in views else {"url": url, "error": str(each)}
+            for url, each in outcomes.items()
+        ]
+        return say_json({**msgspec.structs.asdict(best), "hubs": hubs})
+    _say_epoch(best)
+    say()
+    rows = [_hub_row(url, view) for url, view in views.items()]
+    say_table([("Hub", "URL", "Version", "Epoch", "State", "Nodes", "Certificate"), *rows])
+    for url in sorted(outcomes.keys() - views.keys()):
+        say(f"No status from {url}: {str(outcomes[url]).removeprefix(f'{url}: ')}")
+    say()
+    nodes = [_node_row(node, best.epoch is not None) for node in best.nodes]
+    say_table([("Node", "Version", "Certificate", f"State, as {best.hub} sees it"), *nodes])
+    for alert in dict.fromkeys(alert for view in views.values() for alert in view.alerts):
+        say(f"ALERT: {alert}")
+    return None
+
+
+def _number(view: "Status") -> int:
+    return view.epoch.number if view.epoch else 0
+
+
+def _say_epoch(view: "Status") -> None:
+    epoch = view.epoch
+    if epoch is None:
+        say("No epoch is active. If none was ever made, run `concordance calibrate FILE`.")
+        return
+    rule = ("strict" if epoch.strict else "standard") + ("" if view.exact else ", not exact")
+    say(
+        f"Epoch {epoch.number}: {len(epoch.members)} members, {len(epoch.muted)} muted, "
+        f"coverage {(1 - epoch.alpha) * 100:g}%, deadline {epoch.deadline_ms} ms, {rule} rule"
+    )
+    over = ": questions are refused" if view.budget_in_use > epoch.budget else ""
+    say(f"Budget in use: {view.budget_in_use} of {epoch.budget}{over}")
+    say(f"Automatic muting is {'on' if view.automatic_muting else 'off'}")
+
+
+def _hub_row(url: str, view: "Status") -> tuple[str, ...]:
+    state = "voting" if view.voting else "recovering"
+    if view.calibrating:
+        state += f", calibrating {view.calibrating.done:,} of {view.calibrating.total:,}"
+    if apart := [replica.name for replica in view.replicas if not replica.connected]:
+        state += f", no link to {', '.join(apart)}"
+    connected = f"{sum(node.connected for node in view.nodes)} of {len(view.nodes)}"
+    expiry = _expiry(view.certificate_expires_s)
+    return view.hub, url, view.version, str(_number(view) or "-"), state, connected, expiry
+
+
+def _node_row(node: "NodeStatus", calibrated: bool) -> tuple[str, ...]:
+    idle = "connected" if node.connected else "not connected"
+    states = [
+        (not node.member, idle),
+        (node.missing, f"missing: {node.missing}"),
+        (node.muted, f"muted: {node.muted}"),
+        (node.quarantined and not node.missing, "quarantined"),
+        (node.new_snapshot and calibrated, "has a new snapshot for the next calibration"),
+        (calibrated and node.next_member and not node.member, "joins at the next calibration"),
+        (node.member and not node.next_member, "leaves at the next calibration"),
+    ]
+    state = "; ".join(text for holds, text in states if holds) or "ok"
+    return node.name, node.version or "-", _expiry(node.certificate_expires_s), state
+
+
+def _expiry(expires_s: int | None) -> str:
+    from datetime import UTC, datetime
+
+    return f"until {datetime.fromtimestamp(expires_s, UTC):%Y-%m-%d}" if expires_s else "-"

@@ -1,0 +1,49 @@
+"""Writing to a terminal, in such a way that users' text stays text."""
+
+import sys
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
+
+import typer
+
+
+def printable(text: str) -> str:
+    """Spells out control characters, which could otherwise move the cursor or fake a line."""
+    return "".join(
+        each if each.isprintable() or each == "\xa0" else ascii(each)[1:-1] for each in text
+    )
+
+
+def say(line: str = "") -> None:
+    typer.echo(printable(line))
+
+
+def warn(line: str) -> None:
+    typer.echo(printable(line), err=True)
+
+
+def say_json(value: object) -> None:
+    import msgspec
+
+    typer.echo(msgspec.json.encode(value))
+
+
+def say_table(rows: Sequence[Sequence[str]]) -> None:
+    cells = [[printable(cell) for cell in row] for row in rows]
+    widths = [max(map(len, column)) for column in zip(*cells, strict=True)]
+    for row in cells:
+        typer.echo("  ".join(map(str.ljust, row, widths)).rstrip())
+
+
+@contextmanager
+def progress(label: str) -> Iterator[Callable[[int, int], None]]:
+    """Gives a function of (done, total). It draws a bar on a terminal, and is silent elsewhere."""
+    if not sys.stderr.isatty():
+        yield lambda done, total: None
+        return
+    from rich.console import Console
+    from rich.progress import Progress
+
+    with Progress(console=Console(stderr=True), transient=True) as bar:
+        task = bar.add_task(label, total=None)
+        yield lambda done, total: bar.update(task, completed=done, total=total)

@@ -1,0 +1,1 @@
+"""Measuring coverage and set size on labelled questions, through a running cluster."""

@@ -1,0 +1,107 @@
+"""Asks every labelled question once, as fast as the cluster takes them."""
+
+import asyncio
+import statistics
+import time
+from collections.abc import Callable, Sequence
+
+from concordance.client.asynchronous import AsyncClient
+from concordance.client.errors import (
+    InvalidRequest,
+    Overloaded,
+    RateLimited,
+    Refusal,
+    Unreachable,
+)
+from concordance.client.profile import Profile
+from concordance.lab.evaluation.findings import Evaluation, Findings
+from concordance.lab.evaluation.pacing import Window
+from concordance.wire.api import Answer, LabelledQuestion
+
+_SHED_PAUSE_S = 0.1
+_SHED_PATIENCE_S = 60
+_REFUSALS_TO_GIVE_UP = 20  # with not one answer
+_DEFAULT_DEADLINE_MS = 400
+
+
+def evaluate(
+    profile: Profile,
+    questions: Sequence[LabelledQuestion],
+    progress: Callable[[int, int], None] = lambda done, total: None,
+    on_answer: Callable[[LabelledQuestion, Answer], None] = lambda question, answer: None,
+) -> Evaluation:
+    """If the profile has an admin token, answers carry a trace and the result covers the nodes."""
+
+    async def run() -> Evaluation:
+        async with AsyncClient(profile) as client:
+            epoch = (await client.status()).epoch
+            window = Window(epoch.deadline_ms if epoch else _DEFAULT_DEADLINE_MS)
+            findings = Findings(epoch.members if epoch else [])
+            await _Run(client, window, findings, on_answer).ask_all(questions, progress)
+            return findings.conclude(len(questions))
+
+    return asyncio.run(run())
+
+
+class _Run:
+    def __init__(
+        self,
+        client: AsyncClient,
+        window: Window,
+        findings: Findings,
+        on_answer: Callable[[LabelledQuestion, Answer], None],
+    ) -> None:
+        self._client = client
+        self._window = window
+        self._findings = findings
+        self._on_answer = on_answer
+
+    async def ask_all(
+        self, questions: Sequence[LabelledQuestion], progress: Callable[[int, int], None]
+    ) -> None:
+        running: set[asyncio.Task[None]] = set()
+        sent = 0
+        while running or (sent < len(questions) and not self._hopeless()):
+            while sent < len(questions) and len(running) < self._window.size:
+                if self._hopeless():
+                    break
+                running.add(asyncio.create_task(self._ask(questions[sent])))
+                sent += 1
+            done, running = await asyncio.wait(running, return_when=asyncio.FIRST_COMPLETED)
+            for task in done:
+                task.result()
+            progress(sent - len(running), len(questions))
+
+    def _hopeless(self) -> bool:
+        refusals = self._findings.refusals
+        blameless = refusals.total() - refusals["invalid_request"]
+        return not self._findings.answered and blameless >= _REFUSALS_TO_GIVE_UP
+
+    async def _ask(self, question: LabelledQuestion) -> None:
+        try:
+            answer, wait_ms = await self._ask_until_admitted(question)
+        except (Refusal, Unreachable) as failure:
+            if not isinstance(failure, InvalidRequest):
+                self._window.refused()
+            self._findings.refused(failure)
+            return
+        node_waits_ms = list(answer.trace.waits_ms.values()) if answer.trace else []
+        self._window.answered(statistics.median(node_waits_ms or [wait_ms]))
+        self._findings.add(question, answer)
+        self._on_answer(question, answer)
+
+    async def _ask_until_admitted(self, question: LabelledQuestion) -> tuple[Answer, float]:
+        """A question that was shed never reached the nodes, so asking again skews nothing."""
+        trace = bool(self._client.profile.admin_token)
+        give_up_s = time.monotonic() + _SHED_PATIENCE_S
+        while True:
+            started_s = time.monotonic()
+            try:
+                answer = await self._client.ask(question.question, question.candidates, trace=trace)
+            except (Overloaded, RateLimited):
+                if started_s > give_up_s:
+                    raise
+                self._window.refused()
+                await asyncio.sleep(_SHED_PAUSE_S)
+            else:
+                return answer, 1000 * (time.monotonic() - started_s)

@@ -1,0 +1,152 @@
+"""Adds answers up into coverage, set sizes and each node's part in them."""
+
+from collections import Counter, defaultdict
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+
+from msgspec import Struct
+
+from concordance.client.racing import Failure
+from concordance.lab.figures import binomial_at_most, mean, percentile, wilson_interval
+from concordance.merge.scaling import UNIT
+from concordance.wire.api import Answer, LabelledQuestion, Trace
+
+# The chance that any group is called out although all are covered as promised.
+_FALSE_ALARM = 0.05
+
+
+class GroupFinding(Struct):
+    name: str
+    answered: int
+    coverage: float
+    coverage_interval: tuple[float, float]
+    mean_set_size: float
+    clearly_under: bool
+
+
+class NodeFinding(Struct):
+    """Shares are of the answered questions. A figure with nothing behind it is NaN."""
+
+    name: str
+    missing: float
+    muted: float
+    wait_p50_ms: float
+    wait_p99_ms: float
+    support_for_answer: float  # from 0 to 1, with no reply counted as 0
+
+
+class Evaluation(Struct, kw_only=True):
+    questions: int
+    answered: int
+    coverage: float  # of the answered questions; NaN, which is null in JSON, if there are none
+    mean_set_size: float
+    coverage_interval: tuple[float, float]  # Wilson, 95%
+    target: float
+    clearly_under: bool
+    set_sizes: dict[int, int]
+    epochs: list[int]
+    refusals: dict[str, int]
+    first_refusal: str | None
+    repeats: int = 0
+    groups: list[GroupFinding]
+    nodes: list[NodeFinding]
+
+
+@dataclass
+class _Sets:
+    covered: int = 0
+    sizes: list[int] = field(default_factory=list)
+
+    def finding(self, name: str, target: float, false_alarm: float) -> GroupFinding:
+        answered = len(self.sizes)
+        return GroupFinding(
+            name,
+            answered,
+            self.covered / answered if answered else float("nan"),
+            wilson_interval(self.covered, answered),
+            mean(self.sizes),
+            binomial_at_most(self.covered, answered, target) < false_alarm,
+        )
+
+
+@dataclass
+class _Node:
+    missing: int = 0
+    muted: int = 0
+    support: int = 0
+    waits_ms: list[float] = field(default_factory=list)
+
+
+class Findings:
+    def __init__(self, members: Sequence[str]) -> None:
+        self.refusals: Counter[str] = Counter()
+        self._first_refusal: str | None = None
+        self._all = _Sets()
+        self._groups: defaultdict[str, _Sets] = defaultdict(_Sets)
+        self._nodes = defaultdict(_Node, {name: _Node() for name in members})
+        self._traced = 0
+        self._epochs: set[int] = set()
+        self._target = 0.95
+
+    @property
+    def answered(self) -> int:
+        return len(self._all.sizes)
+
+    def refused(self, failure: Failure) -> None:
+        self.refusals[failure.code] += 1
+        self._first_refusal = self._first_refusal or str(failure)
+
+    def add(self, question: LabelledQuestion, answer: Answer) -> None:
+        covered = any(kept.text == question.answer for kept in answer.answers)
+        for sets in (self._all, self._groups[question.group]) if question.group else (self._all,):
+            sets.covered += covered
+            sets.sizes.append(len(answer.answers))
+        self._epochs.add(answer.epoch)
+        self._target = answer.coverage
+        for name in answer.missing:
+            self._nodes[name].missing += 1
+        for name in answer.muted:
+            self._nodes[name].muted += 1
+        if answer.trace and question.answer in answer.trace.candidates:
+            self._add_trace(answer.trace, answer.trace.candidates.index(question.answer))
+
+    def _add_trace(self, trace: Trace, right: int) -> None:
+        self._traced += 1
+        for name, support in trace.support.items():
+            self._nodes[name].support += support[right]
+        for name, wait_ms in trace.waits_ms.items():
+            self._nodes[name].waits_ms.append(wait_ms)
+
+    def conclude(self, questions: int) -> Evaluation:
+        overall = self._all.finding("", self._target, _FALSE_ALARM)
+        groups = [
+            sets.finding(name, self._target, _FALSE_ALARM / len(self._groups))
+            for name, sets in self._groups.items()
+        ]
+        return Evaluation(
+            questions=questions,
+            answered=self.answered,
+            coverage=overall.coverage,
+            mean_set_size=overall.mean_set_size,
+            coverage_interval=overall.coverage_interval,
+            target=self._target,
+            clearly_under=overall.clearly_under,
+            set_sizes=dict(sorted(Counter(self._all.sizes).items())),
+            epochs=sorted(self._epochs),
+            refusals=dict(self.refusals),
+            first_refusal=self._first_refusal,
+            groups=sorted(groups, key=lambda group: (group.coverage, group.name)),
+            nodes=[self._node_finding(name) for name in sorted(self._nodes) if self.answered],
+        )
+
+    def _node_finding(self, name: str) -> NodeFinding:
+        node = self._nodes[name]
+        waits_ms = sorted(node.waits_ms)
+        return NodeFinding(
+            name,
+            node.missing / self.answered,
+            node.muted / self.answered,
+            percentile(waits_ms, 0.5),
+            percentile(waits_ms, 0.99),
+            node.support / UNIT / self._traced if self._traced else float("nan"),
+        )

@@ -1,0 +1,70 @@
+"""Checks traced answers against the rule, from nothing but what the API shows.
+
+The table is built anew from the epoch's published support, and replies are sharpened here. So the
+hub's table, its sharpening and its bookkeeping are all checked. The search kernel is shared, and
+has its own tests against brute force.
+"""
+
+from collections import defaultdict
+from collections.abc import Callable, Sequence
+
+import numpy as np
+
+from concordance.merge.rule import Rule
+from concordance.merge.sharpening import sharpen
+from concordance.wire.api import Answer, EpochDetail, EpochSummary
+
+_MOST_EPOCHS = 3  # a table takes seconds to build
+
+
+def recheck(
+    answers: Sequence[Answer], fetch: Callable[[int], EpochDetail]
+) -> tuple[int, list[str]]:
+    """How many answers were checked, and what is wrong with any of them."""
+    by_epoch = defaultdict(list)
+    for answer in answers:
+        by_epoch[answer.epoch].append(answer)
+    checked, faults = 0, []
+    for number in sorted(by_epoch, key=lambda each: -len(by_epoch[each]))[:_MOST_EPOCHS]:
+        detail = fetch(number)
+        rule = _rule(detail)
+        for answer in by_epoch[number]:
+            checked += 1
+            if fault := _fault(answer, detail.summary, rule):
+                faults.append(f"answer {answer.answer_id}: {fault}")
+    return checked, faults
+
+
+def _rule(detail: EpochDetail) -> Rule:
+    epoch = detail.summary
+    return Rule(
+        np.array(detail.support, np.uint16),
+        budget=epoch.budget,
+        rank=epoch.rank,
+        muted=[epoch.members.index(name) for name in epoch.muted],
+        strict=epoch.strict,
+    )
+
+
+def _fault(answer: Answer, epoch: EpochSummary, rule: Rule) -> str | None:
+    trace = answer.trace
+    if trace is None:
+        return "it has no trace"
+    absent = {name for name in epoch.members if name not in trace.support}
+    if len(absent) > epoch.budget:
+        return f"it was given with {len(absent)} members silent"
+    if set(answer.missing) != absent - set(epoch.muted):
+        return "its list of missing nodes is not those that gave no reply"
+    replies = [
+        None if name in absent else _sharpened(trace.support[name], epoch.power)
+        for name in epoch.members
+    ]
+    expected = [trace.candidates[index] for index, _ in rule.decide(replies, len(trace.candidates))]
+    served = [kept.text for kept in answer.answers]
+    if sorted(served) != sorted(expected):
+        return f"it holds {len(served)} candidates, and is not the rule's set of {len(expected)}"
+    return None
+
+
+def _sharpened(support: list[int], power: int) -> bytes:
+    return sharpen(np.array(support, np.uint16), power).astype("<u2").tobytes()

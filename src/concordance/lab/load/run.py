@@ -1,0 +1,102 @@
+"""Runs a schedule on sender processes, and checks sampled sets once the timing is over."""
+
+import math
+import random
+import subprocess
+import sys
+import time
+from collections import Counter
+from collections.abc import Callable, Sequence
+from contextlib import ExitStack
+from typing import IO, cast
+
+import msgspec
+
+from concordance.client.blocking import Client
+from concordance.client.profile import Profile
+from concordance.errors import ConcordanceError
+from concordance.lab.load import sender
+from concordance.lab.load.report import LoadReport, summarise
+from concordance.lab.load.schedule import Arrival
+from concordance.wire.api import LabelledQuestion
+
+_RATE_PER_PROCESS = 1_200  # well under a sender's limit, so that it adds little to the waits
+_MOST_PROCESSES = 32
+_PROGRESS_EVERY_S = 0.25
+
+
+def run_load(
+    profile: Profile,
+    questions: Sequence[LabelledQuestion],
+    arrivals: Sequence[Arrival],
+    *,
+    direct_url: str | None = None,
+    processes: int | None = None,
+    sets_to_check: int = 100,
+    progress: Callable[[int, int], None] = lambda done, total: None,
+) -> LoadReport:
+    """With `direct_url`, every question goes to that hub, once. Checking needs the admin token.
+
+    `progress` gets whole seconds. Its first call marks the start of the run.
+    """
+    if not arrivals:
+        raise ConcordanceError("no question is due in this run")
+    peak_per_s = max(Counter(int(arrival.at_s) for arrival in arrivals).values())
+    processes = min(processes or math.ceil(peak_per_s / _RATE_PER_PROCESS), _MOST_PROCESSES)
+    sets_to_check = min(sets_to_check, len(arrivals)) if profile.admin_token else 0
+    traced = random.Random(0).sample(range(len(arrivals)), sets_to_check)
+    jobs = [
+        sender.Job(
+            profile,
+            direct_url,
+            {each.question_index: questions[each.question_index] for each in share},
+            share,
+            {index // processes for index in traced if index % processes == turn},
+        )
+        for turn in range(processes)
+        for share in [list(arrivals[turn::processes])]
+    ]
+    outcomes = _run_jobs(jobs, arrivals[-1].at_s, progress)
+    report = summarise(outcomes, processes)
+    if answers := [outcome.traced for outcome in outcomes if outcome.traced]:
+        from concordance.lab.load.recheck import recheck  # loads NumPy
+
+        with Client(profile) as client:
+            report.sets_checked, report.wrong_sets = recheck(answers, client.epoch)
+    return report
+
+
+class _Sender:
+    def __init__(self, stack: ExitStack) -> None:
+        command = [sys.executable, "-m", sender.__name__]
+        pipe = subprocess.PIPE
+        process = stack.enter_context(subprocess.Popen(command, stdin=pipe, stdout=pipe))
+        stack.callback(process.kill)
+        self._input = cast(IO[bytes], process.stdin)
+        self.output = cast(IO[bytes], process.stdout)
+
+    def tell(self, value: object) -> None:
+        self._input.write(msgspec.json.encode(value, enc_hook=str) + b"\n")
+        self._input.flush()
+
+
+def _run_jobs(
+    jobs: Sequence[sender.Job], last_s: float, progress: Callable[[int, int], None]
+) -> list[sender.Outcome]:
+    with ExitStack() as stack:
+        senders = [_Sender(stack) for _ in jobs]
+        for each, job in zip(senders, jobs, strict=True):
+            each.tell(job)
+        if not all(each.output.readline() for each in senders):
+            raise ConcordanceError("a process of the load generator failed to start")
+        start_s = time.monotonic() + 0.05
+        for each in senders:
+            each.tell(start_s)
+        while (elapsed_s := time.monotonic() - start_s) < last_s:
+            progress(int(elapsed_s), math.ceil(last_s))
+            time.sleep(_PROGRESS_EVERY_S)
+        results = [each.output.read() for each in senders]
+    if not all(results):
+        raise ConcordanceError("a process of the load generator died")
+    decode = msgspec.msgpack.Decoder(list[sender.Outcome]).decode
+    return [outcome for result in results for outcome in decode(result)]

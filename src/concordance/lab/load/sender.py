@@ -1,0 +1,137 @@
+"""A process that sends its share of the questions when they are due, whatever comes back.
+
+It reads a `Job` from stdin, says that it is ready, reads the start time, and writes its outcomes.
+The start time is on the monotonic clock, which a machine's processes share.
+"""
+
+import asyncio
+import gc
+import resource
+import signal
+import sys
+import time
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+import uvloop
+
+from concordance.client.asynchronous import AsyncClient
+from concordance.client.errors import Refusal, Unreachable
+from concordance.client.profile import Profile
+from concordance.client.transport import Request, Transport, body_of
+from concordance.lab.load.schedule import Arrival
+from concordance.wire.api import Answer, LabelledQuestion
+
+ANSWERED = "answered"
+_MOST_IN_FLIGHT = 8_000
+_LOST_AFTER_S = 15  # after the last question was due
+
+Ask = Callable[[LabelledQuestion, bool], Awaitable[Answer]]
+
+
+class Job(msgspec.Struct):
+    profile: Profile
+    direct_url: str | None  # None: through the client library
+    questions: dict[int, LabelledQuestion]
+    arrivals: list[Arrival]
+    traced: set[int]  # indices into `arrivals`
+
+
+class Outcome(msgspec.Struct, array_like=True, gc=False):
+    at_s: float
+    question_index: int
+    lag_ms: float  # from when it was due until it was sent
+    code: str = "lost"  # ANSWERED, a refusal's code, "unreachable", "not_sent" or "lost"
+    wait_ms: float = float("inf")  # from when it was due until the reply, a refusal too
+    epoch: int = 0
+    covered: bool = False
+    set_size: int = 0
+    missing: int = 0
+    traced: Answer | None = None
+
+
+def _direct(profile: Profile, url: str, transport: Transport) -> Ask:
+    async def ask(question: LabelledQuestion, trace: bool) -> Answer:
+        token = profile.admin_token if trace else profile.token or profile.admin_token
+        fields = {"question": question.question, "candidates": question.candidates, "trace": trace}
+        body = msgspec.json.encode(fields)
+        reply = await transport.exchange(url, Request("POST", "/v1/answers", token, body))
+        return msgspec.json.decode(body_of(url, *reply), type=Answer)
+
+    return ask
+
+
+async def _ask_one(
+    ask: Ask, question: LabelledQuestion, trace: bool, due_s: float, outcome: Outcome
+) -> None:
+    outcome.lag_ms = 1000 * (time.monotonic() - due_s)
+    try:
+        answer = await ask(question, trace)
+    except (Refusal, Unreachable) as failure:
+        outcome.code = failure.code
+    else:
+        outcome.code = ANSWERED
+        outcome.epoch = answer.epoch
+        outcome.covered = any(kept.text == question.answer for kept in answer.answers)
+        outcome.set_size = len(answer.answers)
+        outcome.missing = len(answer.missing)
+        outcome.traced = answer if trace else None
+    outcome.wait_ms = 1000 * (time.monotonic() - due_s)
+
+
+async def _send_all(job: Job, ask: Ask, start_s: float) -> list[Outcome]:
+    outcomes = []
+    running: set[asyncio.Task[None]] = set()
+    for index, arrival in enumerate(job.arrivals):
+        due_s = start_s + arrival.at_s
+        await asyncio.sleep(0)  # a sender that is behind must still read replies
+        while (early_s := due_s - time.monotonic()) > 0:  # noqa: ASYNC110 (timers fire early)
+            await asyncio.sleep(max(early_s, 0.001))  # the loop would spin on anything shorter
+        outcome = Outcome(arrival.at_s, arrival.question_index, -1000 * early_s)
+        outcomes.append(outcome)
+        if len(running) >= _MOST_IN_FLIGHT:
+            outcome.code = "not_sent"
+            continue
+        question = job.questions[arrival.question_index]
+        task = asyncio.create_task(_ask_one(ask, question, index in job.traced, due_s, outcome))
+        running.add(task)
+        task.add_done_callback(running.discard)
+    if running:
+        await asyncio.wait(running, timeout=_LOST_AFTER_S)
+    return outcomes
+
+
+async def _work(job: Job) -> list[Outcome]:
+    client = AsyncClient(job.profile)
+    transport = Transport(job.profile.ca_file)
+
+    def through_client(question: LabelledQuestion, trace: bool) -> Awaitable[Answer]:
+        return client.ask(question.question, question.candidates, trace=trace)
+
+    if job.direct_url:
+        with suppress(Unreachable, TimeoutError):
+            async with asyncio.timeout(2):
+                await transport.exchange(job.direct_url, Request("GET", "/health/live"))
+    else:
+        await client.statuses()  # opens a connection to each hub
+    gc.freeze()  # or a full collection would walk the whole job in mid-run
+    print("ready", flush=True)
+    start_s = float(sys.stdin.buffer.readline())
+    ask = _direct(job.profile, job.direct_url, transport) if job.direct_url else through_client
+    return await _send_all(job, ask, start_s)
+
+
+def main() -> None:
+    signal.signal(signal.SIGINT, signal.SIG_DFL)  # on Ctrl-C, only the parent should speak
+    _, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
+    with suppress(ValueError, OSError):
+        resource.setrlimit(resource.RLIMIT_NOFILE, (hard, hard))
+    line = sys.stdin.buffer.readline()
+    job = msgspec.json.decode(line, type=Job, dec_hook=lambda _, value: Path(value))
+    sys.stdout.buffer.write(msgspec.msgpack.encode(uvloop.run(_work(job))))
+
+
+if __name__ == "__main__":
+    main()
