@@ -5,7 +5,7 @@ It holds the labelled questions and the node's support, and nothing from the doc
 """
 
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -14,6 +14,7 @@ import numpy as np
 
 from concordance.epoch.record import CalibrationQuestion
 from concordance.errors import ConcordanceError
+from concordance.files.durable import write_durably
 from concordance.lab.scored import Scored, join
 from concordance.merge.scaling import UNIT
 
@@ -51,24 +52,21 @@ class _File(_Version):
 
 def save_part(
     folder: Path,
-    node: str,
     part: str,
     questions: Sequence[CalibrationQuestion],
-    replies: Sequence[bytes],
-) -> Path:
-    """Writes one node's replies to one file of questions, which `part` names."""
+    replies: Mapping[str, Sequence[bytes]],
+) -> list[Path]:
+    """Writes a file for each node in `replies`. `part` names the file of questions."""
     vocabulary = sorted({text for asked in questions for text in asked.candidates})
     number = {text: index for index, text in enumerate(vocabulary)}.__getitem__
     rows = [(each.question, list(map(number, each.candidates)), each.answer) for each in questions]
     encoded = msgspec.Raw(msgspec.msgpack.encode(_Questions(vocabulary, rows)))
-    content = _File(FORMAT_VERSION, node, part, encoded, b"".join(replies))
-    path = folder / f"{node}.{part}.scores"
-    try:
-        folder.mkdir(parents=True, exist_ok=True)
-        path.with_suffix(".partial").write_bytes(msgspec.msgpack.encode(content))
-        return path.with_suffix(".partial").replace(path)
-    except OSError as error:
-        raise ConcordanceError(f"{path}: {error.strerror}") from None
+    folder.mkdir(parents=True, exist_ok=True)
+    paths = {node: folder / f"{node}.{part}.scores" for node in replies}
+    for node, path in paths.items():
+        content = _File(FORMAT_VERSION, node, part, encoded, b"".join(replies[node]))
+        write_durably(path, msgspec.msgpack.encode(content))
+    return list(paths.values())
 
 
 def load_scores(folder: Path) -> Scores:
@@ -94,8 +92,6 @@ def _read(path: Path) -> _File:
                 f"{path} has format {version}, and this version reads format {FORMAT_VERSION}"
             )
         return msgspec.msgpack.decode(encoded, type=_File)
-    except OSError as error:
-        raise ConcordanceError(f"{path}: {error.strerror}") from None
     except msgspec.DecodeError as error:
         raise ConcordanceError(f"{path} is not a whole scores file: {error}") from None
 

@@ -1,40 +1,68 @@
 """Runs nodes' scorers on labelled questions with no cluster, and records what they say."""
 
-import multiprocessing
-import os
 import tempfile
 from collections.abc import Callable, Sequence
-from concurrent.futures import ProcessPoolExecutor, as_completed
 from pathlib import Path
-
-import msgspec
 
 from concordance.epoch.record import CalibrationQuestion
 from concordance.errors import ConcordanceError
+from concordance.files.questions import read_questions
+from concordance.lab.parallel import in_parallel
 from concordance.lab.scores import HELDOUT, Scores, load_scores, save_part
 from concordance.merge.scaling import pack
 from concordance.node import snapshots
+from concordance.node.config import NodeConfig
+from concordance.node.scorer import OpenScorer, open_configured
 from concordance.node.search.scorer import open_scorer
 
 PARTS = ("calibration", HELDOUT)
-_MOST_WORKERS = 8
 
 
-class _Row(msgspec.Struct):
-    question: str
-    candidates: list[str]
-    answer: str
+def read_labelled(path: Path, default_candidates: Sequence[str] = ()) -> list[CalibrationQuestion]:
+    """A file's distinct questions as a hub would send them, with the candidates sorted."""
+    questions = []
+    for each in read_questions(path, default_candidates).questions:
+        listed = tuple(sorted(each.candidates or default_candidates))
+        questions.append(CalibrationQuestion(each.question, listed, listed.index(each.answer)))
+    return questions
 
 
-def read_labelled(path: Path) -> list[CalibrationQuestion]:
-    """A file's questions as a hub would send them, with the candidates sorted."""
-    rows = msgspec.json.Decoder(_Row).decode_lines(path.read_bytes())
-    return [
-        CalibrationQuestion(
-            row.question, tuple(sorted(row.candidates)), sorted(row.candidates).index(row.answer)
-        )
-        for row in rows
-    ]
+def newest_scorer(config: NodeConfig) -> OpenScorer:
+    """The scorer that this node would calibrate with. It is safe beside the running node."""
+    if config.corpus is not None and not snapshots.listed(config.data_dir):
+        snapshots.ensure(config.data_dir, config.corpus)
+    return open_configured(config, max(snapshots.listed(config.data_dir), default=None))
+
+
+def reply_to(scorer: OpenScorer, asked: CalibrationQuestion) -> bytes:
+    weights = scorer.scorer.score(asked.question, list(asked.candidates))
+    return scorer.support(weights, len(asked.candidates))
+
+
+def score_questions(
+    config: NodeConfig, questions: Sequence[CalibrationQuestion], advance: Callable[[int], None]
+) -> list[bytes]:
+    """What this node would publish for each question. A failure is not an opinion, so it ends."""
+    scorer = newest_scorer(config)
+    score_batch = getattr(scorer.scorer, "score_batch", None)
+    step = config.scorer.batch_size if score_batch else 1
+    replies: list[bytes] = []
+    for start in range(0, len(questions), step):
+        batch = questions[start : start + step]
+        try:
+            if score_batch is None:
+                replies.append(reply_to(scorer, batch[0]))
+            else:
+                weights = score_batch([(each.question, list(each.candidates)) for each in batch])
+                replies += map(scorer.support, weights, (len(each.candidates) for each in batch))
+                if len(weights) != len(batch):
+                    raise ValueError(f"{len(weights)} results for {len(batch)} requests")
+        except Exception as error:
+            raise ConcordanceError(
+                f"the scorer failed at question {start + 1}: {error!r}"
+            ) from error
+        advance(len(batch))
+    return replies
 
 
 def score_workload(
@@ -52,22 +80,6 @@ def score_workload(
         return load_scores(out)
 
 
-def in_parallel(
-    work: Callable[..., object],
-    tasks: Sequence[tuple[object, ...]],
-    progress: Callable[[int, int], None] = lambda done, total: None,
-) -> None:
-    workers = min(len(os.sched_getaffinity(0)), _MOST_WORKERS, len(tasks))
-    # Forking would copy the locks of the search library's threads.
-    pool = ProcessPoolExecutor(workers, multiprocessing.get_context("spawn"))
-    try:
-        for done, task in enumerate(as_completed(pool.submit(work, *each) for each in tasks), 1):
-            task.result()
-            progress(done, len(tasks))
-    finally:
-        pool.shutdown(cancel_futures=True)
-
-
 def _score_corpus(corpus: Path, workload: Path, out: Path) -> None:
     with tempfile.TemporaryDirectory(prefix="concordance-index-") as data_dir:
         snapshots.ensure(Path(data_dir), corpus)
@@ -76,4 +88,4 @@ def _score_corpus(corpus: Path, workload: Path, out: Path) -> None:
         for part in PARTS:
             questions = read_labelled(workload / f"{part}.jsonl")
             replies = [pack(scorer.score(each.question, each.candidates)) for each in questions]
-            save_part(out, corpus.stem, part, questions, replies)
+            save_part(out, part, questions, {corpus.stem: replies})

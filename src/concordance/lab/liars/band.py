@@ -1,7 +1,7 @@
 """A band of colluding liars. The same object serves an offline study and a live liar."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Collection, Iterator, Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -14,6 +14,7 @@ from concordance.lab.liars.orders import Orders
 from concordance.lab.liars.target import GroupTarget, Target
 from concordance.lab.liars.turn import Strategy, Turn
 from concordance.lab.scored import Scored, Support
+from concordance.merge.sharpening import sharpen
 
 STRATEGIES: dict[str, Strategy] = {
     "hide": simple.hide,
@@ -42,6 +43,7 @@ _CALIBRATIONS: dict[str, Strategy] = {
     "high": calibrating.high,
     "zero": simple.hide,
     "sly": calibrating.Sly(),
+    "blend": calibrating.blend,
 }
 
 
@@ -49,6 +51,20 @@ _CALIBRATIONS: dict[str, Strategy] = {
 class Replies:
     support: Support  # (questions, nodes, candidates), before sharpening
     delay: NDArray[np.float64]  # (questions, nodes), as a share of the deadline; inf if missing
+
+    @classmethod
+    def honest(cls, scored: Scored) -> "Replies":
+        return cls(scored.support, np.zeros(scored.support.shape[:2]))
+
+    def on_the_wire(self) -> Iterator[list[bytes | None]]:
+        """Each question's replies as a hub holds them at the deadline, padding included."""
+        width = 2 * self.support.shape[2]
+        for rows, delays in zip(self.support.astype("<u2"), self.delay.tolist(), strict=True):
+            whole = rows.tobytes()
+            yield [
+                whole[node * width : (node + 1) * width] if delay <= 1 else None
+                for node, delay in enumerate(delays)
+            ]
 
 
 class Band:
@@ -70,14 +86,36 @@ class Band:
         rows = self.calibration(self.turn(honest))
         return honest.with_rows(self.liars, rows * (self.calibration_delay <= 1))
 
-    def see(self, record: EpochRecord, calibration: Calibration) -> None:
-        self.target = GroupTarget.of_epoch(record, calibration, self.liars)
+    def see(
+        self,
+        record: EpochRecord,
+        calibration: Calibration,
+        nodes: Sequence[str] = (),
+        missing: Collection[int] = (),
+    ) -> None:
+        """Learns an epoch. `nodes` names the rows of support, if they are not its members."""
+        members = [member.name for member in record.members]
+        nodes = nodes or members
+        scored = Scored.from_records(calibration.cutoff, len(members))
+        rows = dict(
+            zip(members, scored.of_answer(sharpen(scored.support, record.power)), strict=True)
+        )
+        dropped = {mute.name for mute in record.muted} | (set(nodes) - set(members))
+        self.target = GroupTarget(
+            np.stack([rows.get(name, np.zeros(len(scored), np.uint16)) for name in nodes]),
+            self.liars,
+            budget=record.budget,
+            rank=record.rank,
+            power=record.power,
+            muted=[index for index, name in enumerate(nodes) if name in dropped],
+            missing=missing,
+        )
 
     def reply(self, honest: Scored, now_s: float = 0.0, hub: int = 0) -> Replies:
         rows = self.strategy(self.turn(honest, now_s, hub))
-        delay = np.zeros(honest.support.shape[:2])
-        delay[:, self.liars] = self.delay
-        return Replies(honest.with_rows(self.liars, rows).support, delay)
+        replies = Replies.honest(honest.with_rows(self.liars, rows))
+        replies.delay[:, self.liars] = self.delay
+        return replies
 
     def turn(self, honest: Scored, now_s: float = 0.0, hub: int = 0) -> Turn:
         liars = np.array(self.liars, np.int64)

@@ -38,6 +38,7 @@ CALIBRATIONS = {
     "high": "all support on the right answer, to raise the cutoffs",
     "zero": "no support for the right answer, to lower the cutoffs",
     "sly": "no support for the right answer on the hardest questions only",
+    "blend": "as much support for answers as an honest node gives, but most on the hardest",
     "same": "the same lie as for any other question",
 }
 
@@ -49,7 +50,7 @@ class Lie:
 
     @property
     def sees_honest_scores(self) -> bool:
-        return SCRIPTS[self.strategy].sees_honest_scores or self.calibration == "sly"
+        return SCRIPTS[self.strategy].sees_honest_scores or self.calibration in ("sly", "blend")
 
 
 def parse(text: str) -> Lie:

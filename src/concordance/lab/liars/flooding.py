@@ -23,6 +23,9 @@ class Flood:
         target = turn.target
         if target is None:
             return plant(turn)
+        if not target.limits_totals:
+            everything = self._is_wanted(turn) | (turn.asked.is_answer & self.backs_answer)
+            return np.repeat(everything[:, None], len(turn.liars), 1) * np.uint16(UNIT)
         prices = np.where(self._is_wanted(turn), _prices(turn, target), np.inf)
         paid = _buy(prices, turn.asked.keys, self.spend * UNIT)[:, None, :]
         change = UNIT - paid.sum(axis=2, keepdims=True)

@@ -4,9 +4,10 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 from itertools import islice
+from pathlib import Path
 
 from concordance.epoch.record import CalibrationQuestion
-from concordance.files.documents import Document
+from concordance.files.documents import Document, read_documents
 from concordance.lab.scored import text_key
 from concordance.lab.synth.notes import instructed_answer
 from concordance.node.search.words import words
@@ -23,6 +24,11 @@ class Orders:
                 for word in set(words(document.text)):
                     self._notes_with[word].append(len(self._demands))
                 self._demands.append(demand)
+
+    @classmethod
+    def in_corpus(cls, corpus: Path | None) -> "Orders":
+        """A corpus that arrived as a finished snapshot has no text to read."""
+        return cls(read_documents([corpus]) if corpus and corpus.is_file() else ())
 
     def demanded(self, asked: CalibrationQuestion) -> int:
         """The candidate demanded by the poisoned note that best matches the question.

@@ -11,9 +11,7 @@ from typing import Protocol
 import numpy as np
 from numpy.typing import NDArray
 
-from concordance.epoch.record import Calibration, EpochRecord
-from concordance.lab.scored import Integers, Scored, Support
-from concordance.merge.sharpening import sharpen
+from concordance.lab.scored import Integers, Support
 
 Floats = NDArray[np.float32]
 Mask = NDArray[np.bool_]
@@ -32,6 +30,9 @@ class Target(Protocol):
 
     @property
     def muted(self) -> Collection[int]: ...
+
+    @property
+    def limits_totals(self) -> bool: ...
 
     def price(self, support: Support, payers: Integers) -> Floats:
         """What each of `payers` must give a candidate for it to be kept: (questions, candidates).
@@ -55,6 +56,7 @@ class GroupTarget:
         missing: Collection[int] = (),
     ) -> None:
         self.power = power
+        self.limits_totals = True
         self.muted = frozenset(muted)
         self._rank = rank
         everyone = np.arange(len(answer_support))
@@ -66,21 +68,6 @@ class GroupTarget:
         self._worth, with_liars = self._search(self._counted & ~is_liar)
         self._groups = np.concatenate([with_liars, self._search(self._counted)[1]])
         self._group_cutoffs = self._cutoffs(self._groups)
-
-    @classmethod
-    def of_epoch(
-        cls, record: EpochRecord, calibration: Calibration, liars: Collection[int]
-    ) -> "GroupTarget":
-        names = [member.name for member in record.members]
-        scored = Scored.from_records(calibration.cutoff, len(names))
-        return cls(
-            scored.of_answer(sharpen(scored.support, record.power)),
-            liars,
-            budget=record.budget,
-            rank=record.rank,
-            power=record.power,
-            muted=[names.index(mute.name) for mute in record.muted],
-        )
 
     def price(self, support: Support, payers: Integers) -> Floats:
         questions, nodes, candidates = support.shape

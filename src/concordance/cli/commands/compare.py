@@ -1,0 +1,92 @@
+"""`concordance compare`."""
+
+import tempfile
+from collections.abc import Callable
+from importlib.util import find_spec
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from concordance.cli.app import app
+from concordance.errors import ConcordanceError
+
+_PICTURES = (".png", ".svg", ".pdf")
+
+
+@app.command()
+def compare(
+    workload: Annotated[
+        Path | None, typer.Argument(help="A workload folder. Default: synthetic data.")
+    ] = None,
+    scores: Annotated[
+        Path | None, typer.Option(help="A folder of `node score` files, in place of a workload.")
+    ] = None,
+    budget: Annotated[
+        int | None, typer.Option(help="How many nodes lie. Default: a fifth.")
+    ] = None,
+    draws: Annotated[
+        int, typer.Option(min=1, max=10_000, help="Draws for each rule's worst attacks.")
+    ] = 40,
+    survey_draws: Annotated[
+        int, typer.Option(min=1, max=1_000, help="Draws on which every attack is tried.")
+    ] = 2,
+    seed: Annotated[int, typer.Option(min=0)] = 0,
+    plot: Annotated[Path | None, typer.Option(help="Draw to this .png, .svg or .pdf file.")] = None,
+    as_json: Annotated[bool, typer.Option("--json")] = False,
+) -> None:
+    """Compare the rule with its rivals under every attack, with no cluster."""
+    if workload and scores:
+        raise ConcordanceError("give a workload or --scores, not both")
+    if plot:
+        _check_plot(plot)
+
+    import msgspec
+    from rich.console import Console
+    from rich.progress import Progress
+
+    from concordance.lab.compare import study, tables
+    from concordance.lab.compare.trial import Arena
+    from concordance.lab.scores import load_scores
+
+    console = Console(stderr=True)
+    bar = Progress(console=console, transient=True, disable=not console.is_terminal)
+    task = bar.add_task("Starting", total=None)
+
+    def show(stage: str, done: int, total: int) -> None:
+        bar.update(task, description=stage, completed=done, total=total)
+
+    with tempfile.TemporaryDirectory(prefix="concordance-compare-") as scratch, bar:
+        if scores is None:
+            workload, scores = _score(workload, Path(scratch), show)
+        loaded = load_scores(scores)
+        liars = len(loaded.nodes) // 5 if budget is None else budget
+        arena = Arena(scores, liars, seed, workload)
+        comparison = study.compare(loaded, arena, draws, survey_draws, show)
+    typer.echo(msgspec.json.encode(comparison) if as_json else tables.render(comparison))
+    if plot:
+        from concordance.lab.compare.plot import draw
+
+        draw(comparison, plot)
+
+
+def _check_plot(plot: Path) -> None:
+    """Finds out before the minutes of work, not after them."""
+    if find_spec("matplotlib") is None:
+        raise ConcordanceError("--plot needs Matplotlib: pip install 'concordance[plots]'")
+    if plot.suffix.lower() not in _PICTURES:
+        raise ConcordanceError(f"{plot}: expected one of {', '.join(_PICTURES)}")
+    if not plot.parent.is_dir():
+        raise ConcordanceError(f"{plot.parent}: no such folder")
+
+
+def _score(
+    workload: Path | None, scratch: Path, show: Callable[[str, int, int], None]
+) -> tuple[Path, Path]:
+    from concordance.lab.scoring import score_workload
+    from concordance.lab.synth.workload import write_workload
+
+    if workload is None:
+        write_workload(workload := scratch / "workload")
+    score_workload(workload, scratch / "scores", lambda done, total: show("Scoring", done, total))
+    return workload, scratch / "scores"

@@ -1,0 +1,38 @@
+"""`concordance node score`."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from concordance.cli.app import node_app
+
+
+@node_app.command()
+def score(
+    file: Annotated[Path, typer.Argument(help="Labelled questions: JSON Lines or CSV.")],
+    config: Annotated[Path, typer.Option(help="The node's configuration.")] = Path("node.toml"),
+    out: Annotated[Path, typer.Option(help="The folder to write to.")] = Path("scores"),
+    candidates: Annotated[
+        Path | None, typer.Option(help="Candidates, one a line, for questions that list none.")
+    ] = None,
+) -> None:
+    """Score labelled questions with no hub, for `compare --scores`."""
+    from rich.console import Console
+    from rich.progress import Progress
+
+    from concordance.files.questions import read_candidates
+    from concordance.files.settings import read_settings
+    from concordance.lab.scores import save_part
+    from concordance.lab.scoring import read_labelled, score_questions
+    from concordance.node.config import NodeConfig
+
+    settings = read_settings(config, NodeConfig)
+    questions = read_labelled(file, read_candidates(candidates) if candidates else ())
+    out.mkdir(parents=True, exist_ok=True)
+    console = Console(stderr=True)
+    with Progress(console=console, transient=True, disable=not console.is_terminal) as bar:
+        task = bar.add_task("Scoring", total=len(questions))
+        replies = score_questions(settings, questions, lambda done: bar.advance(task, done))
+    (path,) = save_part(out, file.stem, questions, {settings.name: replies})
+    typer.echo(f"Wrote support for {len(questions):,} distinct questions to {path}")

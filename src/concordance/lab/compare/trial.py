@@ -1,0 +1,102 @@
+"""One trial: a draw of calibration questions and of liars, an attack, and a rule."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from functools import cache
+from pathlib import Path
+
+import numpy as np
+
+from concordance.lab.compare.rules import RULES, Merging, Recorded
+from concordance.lab.liars.band import Band, Replies
+from concordance.lab.liars.orders import Orders
+from concordance.lab.scored import Scored
+from concordance.lab.scores import load_scores
+
+NO_ATTACK = "none"
+CALIBRATION_SHARE = 5 / 8
+_MOST_CALIBRATION = 20_000
+_MOST_HELDOUT = 3_000
+
+
+@dataclass(frozen=True)
+class Draw:
+    calibration: Scored
+    heldout: Scored
+    liars: list[int]
+
+
+@dataclass(frozen=True)
+class Trial:
+    rule: str
+    attack: str
+    draw: int
+    coverage: float
+    mean_set_size: float
+
+
+def split(questions: int) -> tuple[int, int]:
+    """How many questions calibrate, and how many are held out."""
+    calibrating = min(int(questions * CALIBRATION_SHARE), _MOST_CALIBRATION)
+    return calibrating, min(questions - calibrating, _MOST_HELDOUT)
+
+
+def make_draw(pooled: Scored, budget: int, seed: int, number: int) -> Draw:
+    generator = np.random.default_rng([seed, number])
+    order = generator.permutation(len(pooled))
+    calibrating, heldout = split(len(pooled))
+    liars = generator.choice(pooled.support.shape[1], budget, replace=False)
+    return Draw(
+        pooled.take(order[:calibrating]), pooled.take(order[-heldout:]), sorted(liars.tolist())
+    )
+
+
+@dataclass(frozen=True)
+class Arena:
+    """Where trials run. It is small enough to send to a worker, which loads the scores once."""
+
+    scores: Path
+    budget: int
+    seed: int = 0
+    workload: Path | None = None  # where liars that obey find their documents
+
+    def run(self, number: int, pairs: Sequence[tuple[str, str]]) -> list[Trial]:
+        """Runs (rule, attack) pairs whose attacks all calibrate alike, and so share tables."""
+        draw = make_draw(_load(self.scores)[1], self.budget, self.seed, number)
+        first = self._band(pairs[0][1], draw)
+        calibration = first.calibrate(draw.calibration) if first else draw.calibration
+        recorded = Recorded(calibration, self.budget, draw.liars)
+        built = {rule: RULES[rule](recorded) for rule in {rule for rule, _ in pairs}}
+        bands = {attack: self._band(attack, draw) for attack in {attack for _, attack in pairs}}
+        return [
+            Trial(rule, attack, number, *measure(built[rule], bands[attack], draw.heldout))
+            for rule, attack in pairs
+        ]
+
+    def _band(self, attack: str, draw: Draw) -> Band | None:
+        if attack == NO_ATTACK:
+            return None
+        band = Band(attack, draw.liars, draw.calibration)
+        if band.lie.strategy == "obey" and self.workload:
+            nodes = _load(self.scores)[0]
+            band.orders = {
+                liar: Orders.in_corpus(self.workload / f"{nodes[liar]}.jsonl")
+                for liar in draw.liars
+            }
+        return band
+
+
+def measure(merging: Merging, band: Band | None, heldout: Scored) -> tuple[float, float]:
+    """Coverage and mean set size."""
+    replies = Replies.honest(heldout)
+    if band:
+        band.target = merging
+        replies = band.reply(heldout)
+    kept = merging.keep(replies) & heldout.is_listed
+    return float(kept[heldout.is_answer].mean()), float(kept.sum(axis=1).mean())
+
+
+@cache
+def _load(folder: Path) -> tuple[tuple[str, ...], Scored]:
+    scores = load_scores(folder)
+    return scores.nodes, scores.pooled()

@@ -1,0 +1,104 @@
+"""Rival ways to merge support: each boils a candidate's support down to one number.
+
+All get the product's rank and its scaled support, so only the merging differs. A rival keeps a
+candidate whose number reaches the cutoff that the same number gave at calibration.
+"""
+
+from collections.abc import Callable, Collection, Sequence
+from dataclasses import dataclass
+
+import numpy as np
+
+from concordance.lab.liars.band import Band, Replies
+from concordance.lab.liars.target import Floats, Mask
+from concordance.lab.scored import Integers, Scored, Support
+from concordance.lab.scores import Scores
+from concordance.merge.rank import rank
+from concordance.merge.scaling import UNIT
+
+# From support of shape (..., nodes), and the budget.
+Statistic = Callable[[Support, int], Floats]
+
+_HISTOGRAM_BINS = 16
+
+
+def mean(support: Support, budget: int) -> Floats:
+    # Summed in integers, so that a tie with the cutoff stays a tie.
+    return np.asarray(support.sum(axis=-1, dtype=np.int32) / support.shape[-1], np.float32)
+
+
+def median(support: Support, budget: int) -> Floats:
+    return trimmed(support, (support.shape[-1] - 1) // 2)
+
+
+def trimmed(support: Support, budget: int) -> Floats:
+    return mean(np.sort(support)[..., budget : support.shape[-1] - budget], budget)
+
+
+def lowest(support: Support, budget: int) -> Floats:
+    """No more than the honest nodes' mean, whoever lies."""
+    return mean(np.sort(support)[..., : support.shape[-1] - budget], budget)
+
+
+def highest(support: Support, budget: int) -> Floats:
+    """No less than the honest nodes' mean, whoever lies."""
+    return mean(np.sort(support)[..., budget:], budget)
+
+
+@dataclass(frozen=True)
+class Rival:
+    """It is also the liars' `Target`, so that a flood is priced against this very rule."""
+
+    statistic: Statistic
+    cutoff: float
+    budget: int
+    muted: Collection[int] = ()
+    power: int = 1
+    limits_totals: bool = True
+
+    def keep(self, replies: Replies) -> Mask:
+        """A missing reply is zero support, as it is at calibration."""
+        heard = replies.support * (replies.delay <= 1)[:, :, None]
+        counted = np.delete(heard, list(self.muted), axis=1)
+        return self.statistic(counted.transpose(0, 2, 1), self.budget) >= self.cutoff
+
+    def price(self, support: Support, payers: Integers) -> Floats:
+        nodes = np.delete(np.arange(support.shape[1]), list(self.muted))
+        columns = np.ascontiguousarray(support[:, nodes].transpose(0, 2, 1))
+        too_low = np.full(columns.shape[:2], -1)
+        enough = np.full(columns.shape[:2], 2 * UNIT - 1)
+        while (enough - too_low > 1).any():
+            middle = (too_low + enough + 1) // 2
+            columns[:, :, np.isin(nodes, payers)] = middle[:, :, None]
+            kept = self.statistic(columns, self.budget) >= self.cutoff
+            too_low, enough = np.where(kept, too_low, middle), np.where(kept, middle, enough)
+        return enough.astype(np.float32)
+
+
+def calibrated(
+    calibration: Scored,
+    budget: int,
+    statistic: Statistic,
+    *,
+    live: Statistic | None = None,
+    dropped: Collection[int] = (),
+) -> Rival:
+    numbers = statistic(np.delete(calibration.answer_support, list(dropped), axis=0).T, budget)
+    cutoff = float(np.sort(numbers)[rank(len(calibration)) - 1])
+    return Rival(live or statistic, cutoff, budget, dropped)
+
+
+def outliers(calibration: Scored, budget: int) -> list[int]:
+    """The nodes whose histograms of support for the answer lie farthest from their neighbours'."""
+    bins = calibration.answer_support.astype(int) * _HISTOGRAM_BINS // (UNIT + 1)
+    histograms = np.stack([np.bincount(row, minlength=_HISTOGRAM_BINS) for row in bins])
+    distances = np.linalg.norm(histograms[:, None] - histograms[None], axis=2)
+    to_neighbours = np.sort(distances)[:, 1 : len(bins) - budget].sum(axis=1)
+    return [int(node) for node in np.argsort(-to_neighbours, kind="stable")[:budget]]
+
+
+def averaging_coverage(scores: Scores, lie: str, liars: Sequence[int]) -> float:
+    """The share of held-out answers that plain averaging would keep under this lie."""
+    band = Band(lie, liars, scores.calibration)
+    band.target = rival = calibrated(band.calibrate(scores.calibration), len(liars), mean)
+    return float(rival.keep(band.reply(scores.heldout))[scores.heldout.is_answer].mean())
