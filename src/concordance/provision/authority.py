@@ -92,8 +92,12 @@ class Authority:
         return self.issue(name, issued[-1].public_key(), days)
 
     def revoke(self, name: str) -> list[x509.Certificate]:
-        """Enter every certificate of `name` as revoked, and return all that ever were."""
-        for certificate in self.issued(check_name(name)):
+        """Enter every certificate of a hospital as revoked, and return all that ever were."""
+        if self.role(check_name(name)) == "hub":
+            raise ConcordanceError(f"{name} is a hub, not a hospital")
+        if not self.issued(name) and not self.revoked(name):
+            raise ConcordanceError(f"{self.directory} has signed no certificate for {name}")
+        for certificate in self.issued(name):
             write_file(self._entry("revoked", name, certificate), certificates.pem(certificate))
             self._entry("issued", name, certificate).unlink()
         return self.revoked(name)

@@ -1,0 +1,62 @@
+"""Which checks a hub's or a node's configuration gets."""
+
+from collections.abc import Callable, Iterator
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+from concordance.files.questions import read_questions
+from concordance.files.settings import read_settings
+from concordance.hub.config import HubConfig
+from concordance.node.config import NodeConfig
+from concordance.provision.doctor import local, network
+from concordance.provision.doctor.finding import Finding, Verdicts, run_check
+
+Checks = Iterator[tuple[str, Callable[[], Verdicts]]]
+
+
+def examine(path: Path) -> Iterator[Finding]:
+    """Raises ConcordanceError if the file is not a configuration at all."""
+    if read_settings(path, dict[str, Any]).keys() & {"link_listen", "http_listen", "signing_key"}:
+        checks = _hub_checks(read_settings(path, HubConfig))
+    else:
+        checks = _node_checks(read_settings(path, NodeConfig))
+    for subject, check in checks:
+        yield from run_check(subject, check)
+
+
+def _common_checks(config: HubConfig | NodeConfig, role: str) -> Checks:
+    yield "identity", partial(local.identity, config.tls, config.name, role)
+    yield "expiry", partial(local.validity, config.tls.certificate)
+    yield "expiry", partial(local.validity, config.tls.authority)
+    yield "permissions", partial(local.privacy, config.tls.key)
+    yield "disk", partial(local.disk, config.data_dir)
+    for hub in config.consortium.hubs:
+        yield "link", partial(network.link, config, hub)
+
+
+def _node_checks(config: NodeConfig) -> Checks:
+    yield from _common_checks(config, "node")
+    yield "privacy", partial(local.privacy_floor, config)
+    yield "scorer", partial(local.scorer, config)
+
+
+def _hub_checks(config: HubConfig) -> Checks:
+    yield from _common_checks(config, "hub")
+    yield "signing", partial(local.hub_keys, config)
+    for path in filter(None, (config.signing_key, config.secret, config.http_key)):
+        yield "permissions", partial(local.privacy, path)
+    if config.http_certificate:
+        key = config.http_key or config.http_certificate
+        yield "https", partial(local.https_certificate, config.http_certificate, key)
+    if config.audit:
+        yield "disk", partial(local.disk, config.audit.folder)
+    if config.spot_checks:
+        yield "spot checks", partial(_spot_checks, config.spot_checks.questions)
+    yield "ports", partial(network.ports, config)
+    for hub in config.consortium.hubs:
+        yield "url", partial(network.url_and_clock, config, hub)
+
+
+def _spot_checks(path: Path) -> Verdicts:
+    yield "ok", f"{len(read_questions(path).questions):,} labelled questions"

@@ -1,0 +1,136 @@
+"""Checks that need no network: keys, certificates, the disk and the scorer."""
+
+import shutil
+import ssl
+import stat
+import tempfile
+import time
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+
+from cryptography import x509
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from concordance.hub.config import HubConfig
+from concordance.node import snapshots
+from concordance.node.config import NodeConfig
+from concordance.node.scorer import open_configured
+from concordance.node.search.scorer import DEFAULT_MIN_PATIENTS
+from concordance.provision.certificates import name_and_role
+from concordance.provision.doctor.finding import Verdicts
+from concordance.provision.storage import read_certificate, read_key
+from concordance.wire.tls import TlsFiles
+
+_EXPIRY_WARNING = timedelta(days=30)
+_LOW_DISK_BYTES = 1 << 30
+_PROBE = ("fever and a cough for three days", ["influenza", "pneumonia"])
+
+
+def identity(files: TlsFiles, name: str, role: str) -> Verdicts:
+    certificate, authority = read_certificate(files.certificate), read_certificate(files.authority)
+    holder, held_role = name_and_role(certificate)
+    if (holder, held_role) != (name, role):
+        yield "problem", f"{files.certificate} is for {held_role} {holder!r}, not {role} {name}"
+    elif read_key(files.key).public_key() != certificate.public_key():
+        yield "problem", f"{files.key} is not the key of {files.certificate}"
+    elif not _signed_by(certificate, authority):
+        yield "problem", f"{files.certificate} was not signed by {files.authority}"
+    else:
+        yield "ok", f"{role} {name}, with its key, signed by the authority"
+
+
+def validity(path: Path) -> Verdicts:
+    certificate, now = read_certificate(path), datetime.now(UTC)
+    start, end = certificate.not_valid_before_utc, certificate.not_valid_after_utc
+    if now < start:
+        yield "problem", f"{path} starts at {start:%Y-%m-%d %H:%M} UTC: is this clock behind?"
+    elif now > end:
+        yield "problem", f"{path} expired on {end:%Y-%m-%d}; it must be renewed"
+    elif now > end - _EXPIRY_WARNING:
+        yield "warning", f"{path} expires on {end:%Y-%m-%d}; have it renewed"
+    else:
+        yield "ok", f"{path.name} is valid until {end:%Y-%m-%d}"
+
+
+def privacy(path: Path) -> Verdicts:
+    mode = stat.S_IMODE(path.stat().st_mode)
+    if mode & stat.S_IRWXO:
+        yield "problem", f"{path} is open to every user (mode {mode:o}); run chmod 600 on it"
+    elif mode & stat.S_IRWXG:
+        yield "warning", f"{path} is open to its group (mode {mode:o})"
+    else:
+        yield "ok", f"{path.name} is private"
+
+
+def hub_keys(config: HubConfig) -> Verdicts:
+    entry = next((hub for hub in config.consortium.hubs if hub.name == config.name), None)
+    key = read_key(config.signing_key)
+    public = key.public_key().public_bytes_raw() if isinstance(key, Ed25519PrivateKey) else b""
+    if entry is None:
+        yield "problem", f"[consortium] lists no hub named {config.name}"
+    elif public.hex() != entry.signing_key:
+        yield "problem", f"{config.signing_key} is not the signing key that [consortium] lists"
+    elif not config.secret.read_bytes():
+        yield "problem", f"{config.secret} is empty"
+    else:
+        yield "ok", "the signing key is the one that nodes expect"
+
+
+def https_certificate(certificate: Path, key: Path) -> Verdicts:
+    try:
+        ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER).load_cert_chain(certificate, key, password="")
+    except OSError as error:
+        yield "problem", f"{certificate} does not load with {key}: {error}"
+    else:
+        yield from validity(certificate)
+
+
+def disk(folder: Path) -> Verdicts:
+    """The folder need not exist yet, if it can be made."""
+    existing = next(path for path in (folder, *folder.parents) if path.exists())
+    try:
+        tempfile.TemporaryFile(dir=existing).close()
+    except OSError as error:
+        yield "problem", f"can't write in {existing}: {error.strerror}"
+        return
+    free = shutil.disk_usage(existing).free
+    yield "ok" if free > _LOW_DISK_BYTES else "warning", f"{free / 2**30:,.1f} GiB free in {folder}"
+
+
+def privacy_floor(config: NodeConfig) -> Verdicts:
+    floor = config.scorer.options.get("min_patients", config.min_patients)
+    if isinstance(floor, int) and floor < DEFAULT_MIN_PATIENTS:
+        yield "warning", f"min_patients is {floor}: scores could reveal one patient's diagnosis"
+    else:
+        yield "ok", f"min_patients is {floor}"
+
+
+def scorer(config: NodeConfig) -> Verdicts:
+    found = snapshots.listed(config.data_dir)
+    if config.corpus and not config.corpus.exists():
+        yield "problem", f"the corpus {config.corpus} does not exist"
+    elif config.corpus and not found:
+        yield "warning", f"not tried: {config.corpus} is indexed when the node first starts"
+    else:
+        yield from _try_scorer(config, found[-1] if found else None)
+
+
+def _try_scorer(config: NodeConfig, snapshot: Path | None) -> Verdicts:
+    opened = open_configured(config, snapshot)
+    question, candidates = _PROBE
+    started_s = time.monotonic()
+    try:
+        opened.support(opened.scorer.score(question, candidates), len(candidates))
+    except Exception as error:  # a plug-in may raise anything
+        yield "problem", f"{config.scorer.factory} failed on a trial question: {error!r}"
+    else:
+        yield "ok", f"scored a trial question in {1000 * (time.monotonic() - started_s):,.0f} ms"
+
+
+def _signed_by(certificate: x509.Certificate, authority: x509.Certificate) -> bool:
+    try:
+        certificate.verify_directly_issued_by(authority)
+    except (ValueError, TypeError, InvalidSignature):
+        return False
+    return True

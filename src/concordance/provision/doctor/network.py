@@ -1,0 +1,129 @@
+"""Checks of ports, links and clocks. They reach only the addresses in the configuration."""
+
+import asyncio
+import http.client
+import socket
+import ssl
+import time
+from email.utils import parsedate_to_datetime
+from urllib.parse import urlsplit
+
+import msgspec
+
+from concordance import __version__
+from concordance.hub.config import HubConfig
+from concordance.node.config import NodeConfig
+from concordance.provision.doctor.finding import Level, Verdicts
+from concordance.wire.consortium import HubEntry, split_address
+from concordance.wire.dialling import _connect, _tunnel
+from concordance.wire.frames import FrameReader, Violation
+from concordance.wire.messages import MAX_NODE_FRAME_BYTES, PROTOCOL, Hello
+from concordance.wire.tls import Credentials, identify
+
+_TIMEOUT_S = 5.0
+_CLOCK_WARNING_S = 60
+_LOOPBACK_FOR = {"0.0.0.0": "127.0.0.1", "::": "[::1]"}
+
+
+def ports(config: HubConfig) -> Verdicts:
+    for setting, address in (
+        ("link_listen", config.link_listen),
+        ("http_listen", config.http_listen),
+    ):
+        host, port = split_address(address)
+        family = socket.AF_INET6 if ":" in host else socket.AF_INET
+        try:
+            socket.create_server((host, port), family=family).close()
+        except (OSError, OverflowError) as error:
+            if _is_running(config):
+                yield "ok", f"{setting} {address} is in use, and this hub is running"
+            else:
+                yield "problem", f"can't listen on {setting} {address}: {error}"
+        else:
+            yield "ok", f"{setting} {address} is free"
+
+
+def link(config: HubConfig | NodeConfig, hub: HubEntry) -> Verdicts:
+    """Says no hello, so the link that the running process has is left alone."""
+    place = f"{hub.name} at {hub.link_address}"
+    # Hubs are set up one after another, so the first finds no other.
+    unreachable: Level = "warning" if isinstance(config, HubConfig) else "problem"
+    try:
+        with _shake_hands(config, hub.link_address) as connection:
+            peer = identify(connection.getpeercert() or {})
+            if (peer.role, peer.name) != ("hub", hub.name):
+                yield "problem", f"{hub.link_address} is {peer.role} {peer.name}, not {hub.name}"
+            elif hub.name == config.name:
+                yield "ok", f"{place} leads to this hub"
+            else:
+                yield from _greeting(place, connection)
+    except ssl.SSLCertVerificationError as error:
+        yield "problem", f"the certificate of {place} fails here: {error.verify_message}"
+    except OSError as error:
+        yield unreachable, f"{place} can't be reached: {str(error) or 'timed out'}"
+
+
+def url_and_clock(config: HubConfig, hub: HubEntry) -> Verdicts:
+    url = urlsplit(hub.url)
+    context = ssl.create_default_context()
+    context.load_verify_locations(config.tls.authority)
+    connection = (
+        http.client.HTTPSConnection(url.netloc, timeout=_TIMEOUT_S, context=context)
+        if url.scheme == "https"
+        else http.client.HTTPConnection(url.netloc, timeout=_TIMEOUT_S)
+    )
+    try:
+        connection.request("GET", f"{url.path.rstrip('/')}/health/live")
+        reply = connection.getresponse()
+    except ssl.SSLCertVerificationError as error:
+        yield "problem", f"clients will reject {hub.url}: {error.verify_message}"
+    except (OSError, http.client.HTTPException) as error:
+        yield "warning", f"{hub.url} can't be reached: {error!r}"
+    else:
+        yield "ok" if reply.status == 200 else "problem", f"{hub.url} replies {reply.status}"
+        if date := reply.getheader("Date"):
+            skew_s = abs(time.time() - parsedate_to_datetime(date).timestamp())
+            if skew_s > _CLOCK_WARNING_S:
+                yield "warning", f"this clock and {hub.name}'s differ by {skew_s:,.0f} s"
+    finally:
+        connection.close()
+
+
+def _is_running(config: HubConfig) -> bool:
+    host, port = split_address(config.link_listen)
+    address = f"{_LOOPBACK_FOR[host]}:{port}" if host in _LOOPBACK_FOR else config.link_listen
+    try:
+        with _shake_hands(config, address) as connection:
+            return identify(connection.getpeercert() or {}).name == config.name
+    except (OSError, OverflowError):
+        return False
+
+
+def _shake_hands(config: HubConfig | NodeConfig, address: str) -> ssl.SSLSocket:
+    context = Credentials(config.tls).client
+    proxy = config.proxy if isinstance(config, NodeConfig) else None
+    with asyncio.run(_tunnel(proxy, address) if proxy else _connect(address)) as plain:
+        plain.settimeout(_TIMEOUT_S)
+        return context.wrap_socket(plain)
+
+
+def _greeting(place: str, connection: ssl.SSLSocket) -> Verdicts:
+    try:
+        hello = _read_hello(connection)
+    except (ConnectionError, ssl.SSLError):
+        yield "problem", f"{place} turns this certificate away: expired, revoked or quarantined?"
+    except (Violation, msgspec.DecodeError):
+        yield "problem", f"{place} does not greet as a hub does"
+    else:
+        if hello.protocol == PROTOCOL:
+            yield "ok", f"{place} accepts this certificate, and runs version {hello.version}"
+        else:
+            yield "problem", f"{place} runs {hello.version}, which can't talk to {__version__}"
+
+
+def _read_hello(connection: ssl.SSLSocket) -> Hello:
+    reader = FrameReader(MAX_NODE_FRAME_BYTES)
+    while data := connection.recv(4096):
+        if payloads := reader.feed(data):
+            return msgspec.msgpack.decode(payloads[0], type=Hello)
+    raise ConnectionResetError
