@@ -1,0 +1,62 @@
+"""What must hold at every size. Each takes a calibrated cluster, and leaves it whole."""
+
+import pytest
+
+from concordance import Client, TooManyMissing
+from concordance.client.profile import Profile
+from tests.clusters import calibrate, labelled
+from tests.end_to_end.switchable import switch
+
+SILENCES = ("dead", "paused", "raise", "nan", "negative")
+
+
+def sets_from(cluster, hub, count=20):
+    with Client(Profile([cluster.urls[hub]], cluster.token)) as client:
+        answers = [client.ask(each.question, each.candidates) for each in labelled(cluster)[:count]]
+    return [(answer.epoch, answer.answers, answer.missing) for answer in answers]
+
+
+def the_budget_is_answered_and_one_more_is_refused(cluster, silence):
+    epoch = cluster.status("hub-0").epoch
+    names = [name for name in cluster.nodes if name not in epoch.muted][: epoch.budget + 1]
+    first = labelled(cluster)[0]
+    try:
+        with Client.from_profile(cluster.profile) as client:
+            _silence(cluster, names[:-1], silence)
+            assert client.ask(first.question, first.candidates).missing == names[:-1]
+            _silence(cluster, names[-1:], silence)
+            with pytest.raises(TooManyMissing) as refusal:
+                client.ask(first.question, first.candidates)
+            assert refusal.value.missing == names
+    finally:
+        switch(cluster, names, "honest")
+        cluster.restart(*names)
+
+
+def hubs_may_die(cluster):
+    first = cluster.status("hub-0").epoch.number
+    before = sets_from(cluster, "hub-0")
+    cluster.kill("hub-0")
+    assert sets_from(cluster, "hub-1") == sets_from(cluster, "hub-2") == before
+
+    report = calibrate(cluster)
+    assert report.outcome == "acknowledged"
+    assert report.epoch > first
+    served, status = sets_from(cluster, "hub-1"), cluster.status("hub-1")
+    assert {epoch for epoch, _, _ in served} == {report.epoch}
+
+    cluster.kill(*cluster.hubs)
+    cluster.restart(*cluster.hubs)
+    for hub in cluster.hubs:
+        assert sets_from(cluster, hub) == served
+        restored = cluster.status(hub)
+        assert (restored.epoch, restored.table_checksum) == (status.epoch, status.table_checksum)
+
+
+def _silence(cluster, names, silence):
+    if silence == "dead":
+        cluster.kill(*names)
+    elif silence == "paused":
+        cluster.pause(*names)
+    else:
+        switch(cluster, names, silence)

@@ -1,0 +1,68 @@
+"""`cluster up`, `restart` and `down`, as a user runs them."""
+
+import json
+import os
+import signal
+import tomllib
+
+import pytest
+
+from concordance import Client
+from concordance.lab.cluster.cluster import Cluster
+from concordance.lab.synth.workload import write_workload
+from tests.clusters import PATIENT_DEADLINE_MS, calibrate, concordance, labelled
+
+PLUG_IN = "from concordance.node.search.scorer import open_scorer as make\n"
+
+
+@pytest.fixture(scope="module")
+def workload(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("four")
+    write_workload(directory, hospitals=4, documents=300)
+    return directory
+
+
+def test_up_restart_from_another_folder_and_down(workload, tmp_path):
+    (tmp_path / "local_scorer.py").write_text(PLUG_IN)
+    up = ["cluster", "up", "c", "--workload", workload, "--scorer", "local_scorer:make"]
+    concordance(*up, "--budget", 1, "--deadline-ms", PATIENT_DEADLINE_MS, cwd=tmp_path)
+    with Cluster(tmp_path / "c") as cluster, Client.from_profile(cluster.profile) as client:
+        assert tomllib.loads(cluster.profile.read_text()).keys() == {"hubs", "token", "admin_token"}
+        assert "is running" in concordance(*up, cwd=tmp_path, check=False).stderr
+        for status in map(cluster.status, cluster.hubs):
+            assert status.voting
+            assert status.epoch is None
+            assert [node.connected for node in status.nodes] == [True] * 4
+        calibrate(cluster, force=True)
+
+        before = json.loads((cluster.directory / "processes.json").read_text())
+        os.kill(before["hospital-00"]["pid"], signal.SIGKILL)
+        for name in ("hospital-01", "hub-2"):
+            os.kill(before[name]["pid"], signal.SIGSTOP)
+        concordance("cluster", "restart", cluster.directory, "hospital-00", "hospital-01")
+        after = json.loads((cluster.directory / "processes.json").read_text())
+        assert [name for name in after if after[name] != before[name]] == cluster.nodes[:2]
+        first = labelled(cluster)[0]
+        assert client.ask(first.question, first.candidates).missing == []
+
+        concordance("cluster", "down", cluster.directory)
+        assert not any(process.running for process in cluster.processes.values())
+
+
+def test_a_process_that_dies_is_reported_and_nothing_is_left(workload, tmp_path):
+    up = ["cluster", "up", tmp_path, "--workload", workload, "--hubs", 1]
+    failed = concordance(*up, "--scorer", "absent:make", check=False)
+    assert failed.returncode == 1
+    assert len(failed.stderr.splitlines()) == 1
+    assert "No module named 'absent'" in failed.stderr
+    assert [path.name for path in tmp_path.iterdir()] == ["logs"]
+
+
+@pytest.mark.parametrize(
+    ("options", "cause"),
+    [(["--budget", 2], "a budget from 0 to 1"), (["--scorer", "x"], "MODULE:FACTORY")],
+)
+def test_bad_options_are_refused_before_anything_starts(workload, tmp_path, options, cause):
+    failed = concordance("cluster", "up", tmp_path, "--workload", workload, *options, check=False)
+    assert cause in failed.stderr
+    assert not any(tmp_path.iterdir())
