@@ -150,4 +150,6 @@ def test_no_key_is_overwritten(authority, tmp_path):
 def test_the_saved_sample_of_an_operators_folder_opens():
     authority = Authority(Path(__file__).parents[1] / "samples" / "consortium-1")
     assert [hub.url for hub in authority.consortium.hubs] == ["https://hub0.example.org:7443"]
-    assert [certificates.name_and_role(each) for each in authority.issued("*")] == [("hub-0", "hub")]
+    assert [certificates.name_and_role(each) for each in authority.issued("*")] == [
+        ("hub-0", "hub")
+    ]

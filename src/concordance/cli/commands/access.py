@@ -5,41 +5,41 @@ from typing import Annotated
 
 import typer
 
-from concordance.cli.app import group
+from concordance.cli.app import ProfileOption, group
+from concordance.cli.terminal import say, say_table
 from concordance.errors import ConcordanceError
 
 member_app = group("member", "Change which hospitals the next calibration includes.")
 token_app = group("token", "Issue, list and revoke the tokens that callers show.")
 
-Profile = Annotated[Path | None, typer.Option(help="[default: $CONCORDANCE_PROFILE]")]
 Hospitals = Annotated[list[str], typer.Argument(metavar="NAME...")]
 
 
 @member_app.command()
-def add(names: Hospitals, profile: Profile = None) -> None:
+def add(names: Hospitals, profile: ProfileOption = None) -> None:
     """Include hospitals from the next calibration on."""
     from concordance.client.blocking import Client
 
     with Client.from_profile(profile) as client:
         for name in names:
-            typer.echo(client.add_member(name).message)
+            say(client.add_member(name).message)
 
 
 @member_app.command()
-def remove(names: Hospitals, profile: Profile = None) -> None:
+def remove(names: Hospitals, profile: ProfileOption = None) -> None:
     """Leave hospitals out from the next calibration on. Keep them running until then."""
     from concordance.client.blocking import Client
 
     with Client.from_profile(profile) as client:
         for name in names:
-            typer.echo(client.remove_member(name).message)
+            say(client.remove_member(name).message)
 
 
 @member_app.command("revoke")
 def revoke_member(
     name: str,
     consortium: Annotated[Path, typer.Option(metavar="DIR", help="The operator's folder.")],
-    profile: Profile = None,
+    profile: ProfileOption = None,
 ) -> None:
     """Turn away all of a hospital's certificates now, and leave it out of the next calibration."""
     from contextlib import suppress
@@ -54,8 +54,8 @@ def revoke_member(
             client.revoke_certificate(f"{certificate.serial_number:x}")
         with suppress(NotFound):  # it may have been signed and never added
             client.remove_member(name)
-    typer.echo(f"Revoked every certificate of {name} ({len(certificates)}).")
-    typer.echo("As a member it is missing, and uses budget, until you run `concordance calibrate`.")
+    say(f"Revoked every certificate of {name} ({len(certificates)}).")
+    say("As a member it is missing, and uses budget, until you run `concordance calibrate`.")
 
 
 @token_app.command()
@@ -63,7 +63,7 @@ def issue(
     name: Annotated[str, typer.Argument(help="Who will use it. The audit log records this.")],
     role: Annotated[str, typer.Option(metavar="ask|admin")] = "ask",
     rate_per_s: Annotated[float, typer.Option(help="Requests a second, at each hub.")] = 1000,
-    profile: Profile = None,
+    profile: ProfileOption = None,
 ) -> None:
     """Print a new token. The hubs keep only its hash, so it is never shown again."""
     import msgspec
@@ -78,23 +78,23 @@ def issue(
     except msgspec.ValidationError as error:
         raise ConcordanceError(str(error)) from None
     with Client.from_profile(profile) as client:
-        typer.echo(client.issue_token(request).token)
+        say(str(client.issue_token(request).token))
 
 
 @token_app.command("list")
-def list_tokens(profile: Profile = None) -> None:
+def list_tokens(profile: ProfileOption = None) -> None:
     """Show each token's name, role and rate."""
     from concordance.client.blocking import Client
 
     with Client.from_profile(profile) as client:
-        for token in client.tokens():
-            typer.echo(f"{token.name:24} {token.role:6} {token.rate_per_s:,.10g} a second")
+        rows = [(each.name, each.role, f"{each.rate_per_s:,.10g}") for each in client.tokens()]
+    say_table([("name", "role", "requests a second"), *rows])
 
 
 @token_app.command("revoke")
-def revoke_token(name: str, profile: Profile = None) -> None:
+def revoke_token(name: str, profile: ProfileOption = None) -> None:
     """Stop accepting a token."""
     from concordance.client.blocking import Client
 
     with Client.from_profile(profile) as client:
-        typer.echo(client.revoke_token(name).message)
+        say(client.revoke_token(name).message)

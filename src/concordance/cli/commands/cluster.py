@@ -7,6 +7,7 @@ from typing import Annotated
 import typer
 
 from concordance.cli.app import group
+from concordance.cli.terminal import say
 from concordance.lab.liars.catalogue import CALIBRATIONS, STRATEGIES
 
 cluster_app = group("cluster", "Run a test consortium as processes on this machine.")
@@ -46,8 +47,8 @@ def up(
 
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     cluster = bring_up(directory, Recipe(workload, hubs, budget, deadline_ms, scorer))
-    typer.echo(f"Hubs ready: {len(cluster.hubs)}. Nodes ready: {len(cluster.nodes)}.")
-    typer.echo(f"Client commands take --profile {cluster.profile}")
+    say(f"Hubs ready: {len(cluster.hubs)}. Nodes ready: {len(cluster.nodes)}.")
+    say(f"Client commands take --profile {cluster.profile}")
 
 
 @cluster_app.command(epilog=_LIES)
@@ -62,7 +63,7 @@ def restart(
     from concordance.lab.cluster.cluster import Cluster
 
     Cluster(directory).restart(*names, lie=lie)
-    typer.echo(f"Restarted {', '.join(names)}")
+    say(f"Restarted {', '.join(names)}")
 
 
 @cluster_app.command()
@@ -71,4 +72,4 @@ def down(directory: Directory) -> None:
     from concordance.lab.cluster.cluster import Cluster
 
     Cluster(directory).down()
-    typer.echo(f"Stopped the cluster in {directory}")
+    say(f"Stopped the cluster in {directory}")

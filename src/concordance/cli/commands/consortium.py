@@ -6,6 +6,7 @@ from typing import Annotated
 import typer
 
 from concordance.cli.app import group, node_app
+from concordance.cli.terminal import say
 
 consortium_app = group("consortium", "Found a consortium, and sign and renew its certificates.")
 
@@ -32,9 +33,9 @@ def init(
 
     authority = found(directory, [parse_hub(text) for text in hub], days)
     for entry in authority.consortium.hubs:
-        typer.echo(f"{authority.kit(entry.name)}: the kit for {entry.link_address} and {entry.url}")
-    typer.echo(f"{directory / PROFILE}: the only copy of the first tokens")
-    typer.echo(f"{authority.certificate_path.parent}: keep it private, and back it up")
+        say(f"{authority.kit(entry.name)}: the kit for {entry.link_address} and {entry.url}")
+    say(f"{directory / PROFILE}: the only copy of the first tokens")
+    say(f"{authority.certificate_path.parent}: keep it private, and back it up")
 
 
 @node_app.command()
@@ -48,8 +49,8 @@ def request(
     from concordance.provision.storage import read_request
 
     path = make_request(directory, name)
-    typer.echo(f"Send {path} to the operator. The key stays here.")
-    typer.echo(f"Key digest: {key_digest(read_request(path).public_key())}")
+    say(f"Send {path} to the operator. The key stays here.")
+    say(f"Key digest: {key_digest(read_request(path).public_key())}")
 
 
 @consortium_app.command()
@@ -69,9 +70,9 @@ def sign(
     authority = Authority(directory)
     certificate = sign_request(authority, request, days, new_key=new_key)
     name, _ = name_and_role(certificate)
-    typer.echo(f"Signed {name} until {certificate.not_valid_after_utc:%Y-%m-%d}.")
-    typer.echo(f"Key digest: {key_digest(certificate.public_key())}")
-    typer.echo(f"If the hospital confirms that digest, send it the files in {authority.kit(name)}")
+    say(f"Signed {name} until {certificate.not_valid_after_utc:%Y-%m-%d}.")
+    say(f"Key digest: {key_digest(certificate.public_key())}")
+    say(f"If the hospital confirms that digest, send it the files in {authority.kit(name)}")
 
 
 @consortium_app.command()
@@ -86,7 +87,7 @@ def renew(
     authority = Authority(directory)
     for name in names:
         certificate = authority.renew(name, days)
-        typer.echo(
+        say(
             f"Renewed {name} until {certificate.not_valid_after_utc:%Y-%m-%d}. "
             f"Copy {authority.kit(name) / KIT_FILES.certificate} over the old one."
         )

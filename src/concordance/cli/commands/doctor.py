@@ -6,6 +6,7 @@ from typing import Annotated
 import typer
 
 from concordance.cli.app import app
+from concordance.cli.terminal import say
 from concordance.errors import ConcordanceError
 
 
@@ -16,7 +17,7 @@ def doctor(config: Annotated[Path, typer.Argument(help="A hub.toml or a node.tom
 
     problems = []
     for finding in examine(config):
-        typer.echo(f"{finding.level:8} {finding.subject:12} {finding.text}")
+        say(f"{finding.level:8} {finding.subject:12} {finding.text}")
         if finding.level == "problem":
             problems.append(finding)
     if problems:

@@ -30,6 +30,7 @@ from concordance.lab.cluster.layout import (
 )
 from concordance.lab.cluster.ports import claim_port
 from concordance.lab.cluster.process import Process, kill_all, stop_all
+from concordance.lab.liars import launch
 from concordance.node.config import NodeConfig
 from concordance.provision.founding import HUB_CONFIG, PROFILE
 from concordance.provision.joining import NODE_CONFIG
@@ -117,8 +118,8 @@ class Cluster:
 
     def restart(self, *names: str, lie: str | None = None, wait: bool = True) -> None:
         """Stop those that run, and start all. Nodes come back honest unless given a `lie`."""
-        names = tuple(dict.fromkeys(names))
-        commands = self._commands(names, lie)
+        commands = {name: self._command(name, lie) for name in names}
+        self._enlist(names, lie)
         self.stop(*names)
         _uninterrupted(lambda: self._start(commands))
         if wait:
@@ -203,15 +204,19 @@ class Cluster:
                 raise ConcordanceError(f"{self.directory} has no process named {name!r}")
         return [self.processes[name] for name in names]
 
-    def _commands(self, names: Sequence[str], lie: str | None) -> dict[str, list[str]]:
-        program = [sys.executable, "-P", "-m", "concordance"]
-        commands = {
-            name: [*program, "hub" if name in self.hubs else "node", "run", str(path)]
-            for name, path in zip(names, map(self.config_path, names), strict=True)
-        }
+    def _enlist(self, names: Collection[str], lie: str | None) -> None:
+        if lie and (hubs := [name for name in names if name in self.hubs]):
+            raise ConcordanceError(f"only nodes can lie, and {hubs[0]} is a hub")
+        configs = {name: self.config_path(name) for name in self.nodes}
+        nodes = [name for name in names if name in self.nodes]
+        launch.prepare(self.directory, self.workload, configs, lie, nodes)
+
+    def _command(self, name: str, lie: str | None) -> list[str]:
+        config = self.config_path(name)
         if lie:
-            raise ConcordanceError("this build has no scripted liars")
-        return commands
+            return launch.command(self.directory, self.workload, config, lie)
+        role = "hub" if name in self.hubs else "node"
+        return [sys.executable, "-P", "-m", "concordance", role, "run", str(config)]
 
     def _start(self, commands: Mapping[str, Sequence[str]]) -> None:
         import_path = filter(None, [*self._layout.import_path, os.environ.get("PYTHONPATH")])

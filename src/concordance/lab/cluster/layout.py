@@ -22,7 +22,7 @@ from concordance.provision.storage import write_file, write_settings
 
 LAYOUT_FILE = "cluster.toml"
 PROCESSES_FILE = "processes.json"
-_OWNED = (LAYOUT_FILE, PROCESSES_FILE, PROFILE, "authority", "kits", "data", "run")
+_OWNED = (LAYOUT_FILE, PROCESSES_FILE, PROFILE, "authority", "kits", "data", "run", "liars")
 _SECRET = b"a test cluster's secret is fixed, so that its calibrations repeat"
 _TOKEN_RATE_PER_S = 1_000_000
 _SCORER_CONCURRENCY = 32  # a plug-in that sleeps must not queue behind itself
