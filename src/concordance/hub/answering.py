@@ -1,0 +1,179 @@
+"""Turns a request into a set or a refusal."""
+
+import asyncio
+import secrets
+import time
+from array import array
+from collections import Counter
+from collections.abc import Callable
+from functools import partial
+
+from concordance.hub.audit import Audit
+from concordance.hub.epochs import Epochs
+from concordance.hub.fanout import Fanout
+from concordance.hub.links import NodeLinks
+from concordance.hub.refusal import Refusal
+from concordance.hub.served import ServedEpoch
+from concordance.hub.tally import Panel, Tally
+from concordance.hub.window import Window
+from concordance.wire.api import Answer, AskRequest, Trace
+
+_MAX_ATTEMPTS = 3
+_MAX_IN_PROGRESS = 20_000
+_REGATHER_S = 0.7  # a little longer than a node waits between attempts to dial
+
+Observer = Callable[[ServedEpoch, str, list[str], Tally], None]
+
+
+class Answering:
+    def __init__(
+        self, name: str, epochs: Epochs, links: NodeLinks, fanout: Fanout, audit: Audit | None
+    ) -> None:
+        self._name = name
+        self._epochs = epochs
+        self._links = links
+        self._fanout = fanout
+        self._audit = audit
+        self._door = Window(smallest=8, first=1_024, largest=4_096, queueing_share=0.3)
+        self._in_progress = 0
+        self.observers: list[Observer] = []  # each gets every live question's closed tally
+
+    def admit(self) -> None:
+        """Shed load before spending anything on it."""
+        if self._door.full or self._in_progress >= _MAX_IN_PROGRESS:
+            raise Refusal("overloaded", "this hub has as many questions as it can answer in time")
+
+    async def answer(self, request: AskRequest, caller: str) -> Answer:
+        if request.question.isspace():
+            raise Refusal("invalid_request", "the question is blank")
+        ids = None if request.candidates is None else _ids_by_text(request)
+        self._in_progress += 1
+        try:
+            for _ in range(_MAX_ATTEMPTS):
+                epoch = await self._epoch(request.min_epoch or 0)
+                candidates = _sorted_candidates(ids, epoch)
+                self.admit()
+                observe = partial(self._observe, epoch, request.question, candidates)
+                tally = await self._fanout.ask(
+                    epoch.panel, request.question, candidates, self._door, observe
+                )
+                # Nodes that have moved on to a newer epoch are honest, and must not use up the
+                # budget. So the question is asked again in that epoch.
+                if self._epochs.current() is epoch or (tally.answerable and not _gaps(tally)):
+                    return self._decide(epoch, request, caller, candidates, ids, tally)
+        finally:
+            self._in_progress -= 1
+        raise Refusal("epoch_not_ready", "the epoch kept changing while the question was asked")
+
+    async def _epoch(self, at_least: int) -> ServedEpoch:
+        epoch = self._epochs.current(at_least) or await self._epochs.wait_for(at_least)
+        if self._links.fewest < epoch.panel.quorum:
+            await self._regather(epoch.panel)
+        return epoch
+
+    async def _regather(self, panel: Panel) -> None:
+        """After this hub has lost its nodes, let the last of them dial in before asking.
+
+        Otherwise the first answers would spend the whole budget on honest nodes. Up to A nodes
+        can't cause this wait, since it needs fewer than K - A links.
+        """
+        if len(self._links.by_name) < panel.quorum:
+            return
+        until_s = self._links.last_opened_s + _REGATHER_S
+        while time.monotonic() < until_s and len(self._fanout.present(panel)) < len(panel.names):  # noqa: ASYNC110
+            await asyncio.sleep(0.02)
+        self._links.fewest = len(self._links.by_name)
+
+    def _observe(
+        self, epoch: ServedEpoch, question: str, candidates: list[str], tally: Tally
+    ) -> None:
+        for observer in self.observers:
+            observer(epoch, question, candidates, tally)
+
+    def _decide(
+        self,
+        epoch: ServedEpoch,
+        request: AskRequest,
+        caller: str,
+        candidates: list[str],
+        ids: dict[str, str | None] | None,
+        tally: Tally,
+    ) -> Answer:
+        if not tally.answerable:
+            raise _refusal(tally)
+        kept = epoch.rule.decide(tally.replies, len(candidates))
+        answers = epoch.describe(kept, candidates)
+        if ids is not None:
+            for each in answers:
+                each.id = ids[each.text]
+        time_ms = time.time_ns() // 1_000_000
+        answer_id = f"{self._name}-{time_ms:x}-{secrets.token_hex(5)}"
+        if self._audit is not None:
+            self._audit.add(
+                answer_id, time_ms, caller, epoch, request.question, candidates, tally.replies, kept
+            )
+        return Answer(
+            answer_id,
+            epoch.record.number,
+            round(1 - epoch.record.alpha, 12),
+            epoch.rule.exact,
+            answers,
+            epoch.missing(tally.replies) if _gaps(tally) else [],
+            epoch.summary.muted,
+            _trace(candidates, tally) if request.trace else None,
+        )
+
+
+def _gaps(tally: Tally) -> bool:
+    return tally.replied < len(tally.replies)
+
+
+def _ids_by_text(request: AskRequest) -> dict[str, str | None]:
+    pairs = [
+        (each, None) if isinstance(each, str) else (each.text, each.id)
+        for each in request.candidates or ()
+    ]
+    ids = dict(pairs)
+    if len(ids) < len(pairs):
+        [(text, _)] = Counter(text for text, _ in pairs).most_common(1)
+        raise Refusal("invalid_request", f"duplicate candidates: {text!r} is listed twice")
+    if any(map(str.isspace, ids)):
+        raise Refusal("invalid_request", "a candidate is blank")
+    return ids
+
+
+def _sorted_candidates(ids: dict[str, str | None] | None, epoch: ServedEpoch) -> list[str]:
+    """Sorted, so that nodes learn nothing from the order, and ties come out by text."""
+    if ids is None:
+        if not epoch.summary.default_candidates:
+            raise Refusal("invalid_request", "no candidates, and this epoch has no default list")
+        return epoch.summary.default_candidates
+    if len(ids) > epoch.summary.longest_list:
+        raise Refusal(
+            "invalid_request",
+            f"too many candidates: {len(ids)}, but the guarantee holds only up to the longest "
+            f"calibration list, which had {epoch.summary.longest_list}",
+        )
+    return sorted(ids)
+
+
+def _refusal(tally: Tally) -> Refusal:
+    panel = tally.panel
+    if tally.has_quorum:
+        detail = "too few nodes have heard from a majority of hubs to prove this epoch current"
+        return Refusal("epoch_not_ready", detail, epoch=panel.epoch)
+    missing = tally.without_reply()
+    # A refusal can come early. Nodes that still had time to reply are then not the cause.
+    certain = [name for name in missing if name not in tally.pending]
+    missing = certain if len(certain) > panel.budget else missing
+    detail = f"{len(missing)} of {len(panel.names)} nodes are missing; the budget is {panel.budget}"
+    return Refusal("too_many_missing", detail, epoch=panel.epoch, missing=missing)
+
+
+def _trace(candidates: list[str], tally: Tally) -> Trace:
+    trace = Trace(candidates, {}, {})
+    for name, reply, wait_ms in zip(tally.panel.names, tally.replies, tally.waits_ms, strict=True):
+        if reply is not None and wait_ms is not None:
+            trace.support[name] = array("H", reply).tolist()
+            trace.waits_ms[name] = round(wait_ms, 2)
+    return trace

@@ -1,0 +1,1 @@
+"""Calibration: from labelled questions, through the live path, to a saved epoch."""

@@ -1,0 +1,216 @@
+"""One calibration from start to end: score, choose, build, report and save."""
+
+import asyncio
+import logging
+import time
+
+from concordance.epoch.codec import calibration_digest
+from concordance.epoch.record import (
+    Calibration,
+    CalibrationQuestion,
+    EpochRecord,
+    Member,
+    ScoredQuestion,
+)
+from concordance.hub.calibration.questions import distinct, set_aside
+from concordance.hub.calibration.report import report_on
+from concordance.hub.calibration.scoring import Scoring, down_seats, too_many_down
+from concordance.hub.config import HubConfig
+from concordance.hub.directives import StandingOrders
+from concordance.hub.epochs import Epochs
+from concordance.hub.fanout import Fanout
+from concordance.hub.links import NodeLinks
+from concordance.hub.muting.tuning import choose
+from concordance.hub.refusal import Refusal
+from concordance.hub.tally import Panel
+from concordance.merge.errors import RuleError
+from concordance.merge.rank import rank
+from concordance.merge.rule import check_size
+from concordance.wire.api import CalibrationReport, CalibrationRequest, Progress
+from concordance.wire.messages import CALIBRATION
+
+log = logging.getLogger(__name__)
+
+_ZERO_CUTOFF = (
+    "the smallest cutoff is zero, so every set would hold every candidate: too many answers get "
+    "no support once the budget's strongest nodes are left out. More documents, a lower privacy "
+    "floor, a longer deadline, more calibration questions or a smaller budget would help"
+)
+
+
+class Calibrator:
+    def __init__(
+        self,
+        config: HubConfig,
+        secret: bytes,
+        orders: StandingOrders,
+        epochs: Epochs,
+        links: NodeLinks,
+        fanout: Fanout,
+    ) -> None:
+        self._config = config
+        self._secret = secret
+        self._orders = orders
+        self._epochs = epochs
+        self._links = links
+        self._fanout = fanout
+        self.progress: Progress | None = None
+
+    async def calibrate(self, request: CalibrationRequest) -> CalibrationReport:
+        if self.progress is not None:
+            raise Refusal("conflict", "this hub is already running a calibration")
+        self.progress = Progress(0, 0)
+        try:
+            return await self._calibrate(request, self.progress)
+        except RuleError as error:
+            raise Refusal("calibration_failed", str(error)) from error
+        finally:
+            self.progress = None
+
+    async def _calibrate(self, request: CalibrationRequest, progress: Progress) -> CalibrationReport:
+        previous, stored = self._epochs.replication.newest or (None, None)
+        if not request.trial:
+            self._check_replicas()
+        default = sorted(request.default_candidates or (stored.default_candidates if stored else ()))
+        questions = await asyncio.to_thread(_questions, request, default, stored)
+        if request.default_candidates is None and not _suits(default, questions):
+            default = []  # the stored list belongs to other questions
+        _check_default(default, questions)
+        aside = await asyncio.to_thread(set_aside, questions, self._secret)
+        cutoff_rank = rank(len(questions) - len(aside), self._config.alpha)
+        panel = self._panel(request, previous)
+        strict = bool(previous and previous.strict) if request.strict is None else request.strict
+        if request.if_changed and previous and stored:
+            same_questions = set(questions) == set(_stored_questions(stored))
+            same_settings = (strict, tuple(default)) == (previous.strict, stored.default_candidates)
+            if same_questions and same_settings and not _has_changed(panel, previous):
+                return CalibrationReport(outcome="unchanged", epoch=previous.number)
+
+        log.info("calibrating on %d questions", len(questions))
+        progress.total = len(questions)
+        scored = await Scoring(self._fanout, panel, progress).run(questions, request.rate_per_s)
+        calibration = Calibration(
+            tuple(each for each in scored if each.asked.question not in aside),
+            tuple(each for each in scored if each.asked.question in aside),
+            tuple(default),
+        )
+        draft, notes = await asyncio.to_thread(
+            self._draft, panel, scored, calibration, cutoff_rank, strict
+        )
+        rule = await self._epochs.rule(draft, calibration)
+        report = await asyncio.to_thread(report_on, draft, calibration, rule)
+        report.repeats = len(request.questions or questions) - len(questions)
+        report.notes = notes
+        if rule.smallest_cutoff == 0:
+            if not (request.force or request.trial):
+                raise Refusal("calibration_failed", f"{_ZERO_CUTOFF}; --force saves it anyway")
+            report.notes.append(_ZERO_CUTOFF)
+        if not request.trial:
+            record, acknowledged = await self._epochs.save(draft, calibration, derived=False)
+            report.epoch = record.number
+            report.outcome = "acknowledged" if acknowledged else "saved"
+            log.info("epoch %d is %s", record.number, report.outcome)
+        return report
+
+    def _check_replicas(self) -> None:
+        """Fail before the scoring, and not after it, if nothing could be saved."""
+        hubs = [hub.name for hub in self._config.consortium.hubs]
+        away = [n for n in hubs if n != self._config.name and not self._epochs.is_connected(n)]
+        if 2 * len(away) >= len(hubs):
+            detail = f"no majority of hub replicas: cannot reach {', '.join(away)}"
+            raise Refusal("not_saved", detail)
+
+    def _panel(self, request: CalibrationRequest, previous: EpochRecord | None) -> Panel:
+        """Each member at its newest snapshot."""
+        names = self._orders.roster(self._config.members)
+        if not names:
+            raise Refusal("calibration_failed", "there are no members; run `concordance member add`")
+        budgets = request.budget, previous and previous.budget, self._config.budget, len(names) // 5
+        budget = next(each for each in budgets if isinstance(each, int))
+        check_size(len(names), budget)
+        deadline_ms = request.deadline_ms or (previous or self._config).deadline_ms
+        away = [name for name in names if self._links.absence(name, "", None)]
+        fingerprints = [
+            _NEVER_REACHED if name in away else self._links.by_name[name].fingerprints[-1]
+            for name in names
+        ]
+        panel = Panel(CALIBRATION, names, fingerprints, budget, deadline_ms)
+        if len(away) > budget:
+            raise too_many_down(away, panel)
+        return panel
+
+    def _draft(
+        self,
+        panel: Panel,
+        scored: list[ScoredQuestion],
+        calibration: Calibration,
+        cutoff_rank: int,
+        strict: bool,
+    ) -> tuple[EpochRecord, list[str]]:
+        previous, _ = self._epochs.replication.newest or (None, None)
+        alpha = self._config.alpha
+        down = down_seats(scored, panel)
+        choice = choose(
+            calibration.set_aside, panel.names, panel.budget, alpha, down, previous, int(time.time())
+        )
+        draft = EpochRecord(
+            number=0,
+            parent=previous.number if previous else 0,
+            members=tuple(
+                Member(name, "" if fingerprint == _NEVER_REACHED else fingerprint)
+                for name, fingerprint in zip(panel.names, panel.fingerprints, strict=True)
+            ),
+            budget=panel.budget,
+            alpha=alpha,
+            rank=cutoff_rank,
+            deadline_ms=panel.deadline_ms,
+            power=choice.power,
+            strict=strict,
+            muted=choice.muted,
+            released=choice.released,
+            calibration_digest=calibration_digest(calibration),
+        )
+        return draft, choice.notes
+
+
+# Matches no node, so one that connects halfway through is not asked with an unknown snapshot.
+_NEVER_REACHED = "never reached"
+
+
+def _stored_questions(stored: Calibration) -> list[CalibrationQuestion]:
+    return [each.asked for each in stored.cutoff + stored.set_aside]
+
+
+def _questions(
+    request: CalibrationRequest, default: list[str], stored: Calibration | None
+) -> list[CalibrationQuestion]:
+    if request.questions is not None:
+        return distinct(request.questions, default)
+    if stored is None:
+        raise Refusal("not_calibrated", "no questions are stored yet; give a file of them")
+    return _stored_questions(stored)
+
+
+def _suits(default: list[str], questions: list[CalibrationQuestion]) -> bool:
+    return not questions or len(default) <= max(len(each.candidates) for each in questions)
+
+
+def _check_default(default: list[str], questions: list[CalibrationQuestion]) -> None:
+    if len(set(default)) < len(default):
+        raise Refusal("invalid_request", "the default list has duplicate candidates")
+    if not _suits(default, questions):
+        raise Refusal("invalid_request", "the default list is longer than every calibration list")
+
+
+def _has_changed(panel: Panel, previous: EpochRecord) -> bool:
+    """A node that is away now is no change. One that was down and is back is."""
+    down = {mute.name for mute in previous.muted if mute.cause == "down"}
+    before = {m.name: "" if m.name in down else m.fingerprint for m in previous.members}
+    return (
+        (panel.budget, panel.deadline_ms) != (previous.budget, previous.deadline_ms)
+        or panel.names != list(before)
+        or any(
+            fingerprint not in (_NEVER_REACHED, before[name])
+            for name, fingerprint in zip(panel.names, panel.fingerprints, strict=True)
+        )
+    )

@@ -1,0 +1,85 @@
+"""Asks the calibration questions through the live path, with the live deadline and no retry.
+
+A late or failed reply is recorded as none. So if the best-informed nodes are the slow ones, the
+cutoffs show it.
+"""
+
+import asyncio
+import random
+import time
+from collections.abc import Sequence
+
+from concordance.epoch.record import CalibrationQuestion, ScoredQuestion
+from concordance.hub.fanout import Fanout
+from concordance.hub.refusal import Refusal
+from concordance.hub.tally import Panel, Tally
+from concordance.hub.window import Window
+from concordance.wire.api import Progress
+
+_GIVE_UP_AFTER = 40  # questions in a row that a live hub would have refused
+_MAX_CATCH_UP_S = 0.01
+_POLL_S = 0.002
+
+
+class Scoring:
+    def __init__(self, fanout: Fanout, panel: Panel, progress: Progress) -> None:
+        self._fanout = fanout
+        self._panel = panel
+        self._progress = progress
+        self._window = Window(smallest=2, first=4, largest=512, queueing_share=0.1)
+        self._refused_in_a_row = 0
+        self._last_missing: list[str] = []
+
+    async def run(
+        self, questions: Sequence[CalibrationQuestion], rate_per_s: float
+    ) -> list[ScoredQuestion]:
+        """The questions in their given order, though they are asked in a random one."""
+        results: dict[int, asyncio.Future[Tally]] = {}
+        due_s = time.monotonic()
+        for index in random.sample(range(len(questions)), len(questions)):
+            while self._window.full or time.monotonic() < due_s:
+                await asyncio.sleep(max(_POLL_S, due_s - time.monotonic()))
+            self._check_progress()
+            due_s = max(due_s, time.monotonic() - _MAX_CATCH_UP_S) + 1 / rate_per_s
+            asked = questions[index]
+            results[index] = self._fanout.ask(
+                self._panel, asked.question, list(asked.candidates), self._window, self._count
+            )
+        return [
+            ScoredQuestion(asked, tuple((await results.pop(index)).replies))
+            for index, asked in enumerate(questions)
+        ]
+
+    def _count(self, tally: Tally) -> None:
+        self._progress.done += 1
+        if tally.has_quorum:
+            self._refused_in_a_row = 0
+        else:
+            self._refused_in_a_row += 1
+            self._last_missing = tally.without_reply()
+
+    def _check_progress(self) -> None:
+        if self._refused_in_a_row >= _GIVE_UP_AFTER:
+            raise too_many_down(self._last_missing, self._panel)
+
+
+def down_seats(scored: Sequence[ScoredQuestion], panel: Panel) -> list[int]:
+    """The nodes that answered under half of the questions. More than the budget is a failure."""
+    down = [seat for seat, share in enumerate(answered_shares(scored)) if share < 0.5]
+    if len(down) > panel.budget:
+        raise too_many_down([panel.names[seat] for seat in down], panel)
+    return down
+
+
+def answered_shares(scored: Sequence[ScoredQuestion]) -> list[float]:
+    by_node = zip(*(each.replies for each in scored), strict=True)
+    return [1 - replies.count(None) / len(scored) for replies in by_node]
+
+
+def too_many_down(names: list[str], panel: Panel) -> Refusal:
+    return Refusal(
+        "too_many_missing",
+        f"calibration failed: {len(names)} of {len(panel.names)} nodes are down, late or failing, "
+        f"and the budget is {panel.budget}: {', '.join(names)}",
+        missing=names,
+    )

@@ -1,0 +1,177 @@
+"""Joins replication to the nodes: builds tables, announces activations and switches epochs."""
+
+import asyncio
+import logging
+import time
+from contextlib import suppress
+
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from cryptography.hazmat.primitives.serialization import load_pem_private_key
+
+from concordance.epoch.record import Calibration, EpochRecord
+from concordance.epoch.rule import rule_for
+from concordance.errors import ConcordanceError
+from concordance.hub.config import HubConfig
+from concordance.hub.links import Link, NodeLinks
+from concordance.hub.peers import Peers
+from concordance.hub.refusal import Refusal
+from concordance.hub.replay import Replays
+from concordance.hub.replication import Replication, Saved
+from concordance.hub.replication_support import Superseded, UnknownEpoch
+from concordance.hub.served import ServedEpoch
+from concordance.merge.rule import Rule
+from concordance.wire.activation import Activation
+from concordance.wire.messages import Announcement
+
+log = logging.getLogger(__name__)
+
+_SWITCH_WAIT_S = 0.5
+_PREPARED_KEPT = 2  # replication prepares the settled epoch and the newest written one
+
+
+class Epochs:
+    """The host that `Replication` runs on."""
+
+    def __init__(self, config: HubConfig, links: NodeLinks, peers: Peers, replays: Replays) -> None:
+        self._links = links
+        self._replays = replays
+        self._prepared: dict[EpochRecord, ServedEpoch] = {}
+        self._spare_rule: dict[tuple[object, ...], Rule] = {}  # the last one built
+        self._building = asyncio.Lock()
+        self._switched = asyncio.Event()
+        self.active: ServedEpoch | None = None
+        self.send, self.is_connected = peers.send, peers.is_connected
+        self.replication = Replication(
+            config.name, config.consortium, _read_signing_key(config), config.data_dir, self
+        )
+        peers.on_linked = self.replication.connected
+        peers.on_consensus = self.replication.received
+        links.announcement_for = self._announcement_for
+        links.on_standing = self._take_standing
+
+    @property
+    def newest_known(self) -> int:
+        """The number of the highest activation that this hub or its nodes have seen."""
+        announced, shown = self.replication.announcement[0], self._links.shown
+        return max(announced.number if announced else 0, shown.number if shown else 0)
+
+    def current(self, at_least: int = 0) -> ServedEpoch | None:
+        """The active epoch, unless it is known to be outdated."""
+        active = self.active
+        if active is not None and active.record.number >= max(at_least, self.newest_known):
+            return active
+        return None
+
+    async def wait_for(self, at_least: int = 0) -> ServedEpoch:
+        """The current epoch, after a short wait if this hub is still switching to it."""
+        replication = self.replication
+        if replication.voting and not (self.newest_known or replication.newest or at_least):
+            raise Refusal("not_calibrated", "no epoch exists yet; run `concordance calibrate`")
+        with suppress(TimeoutError):
+            async with asyncio.timeout(_SWITCH_WAIT_S):
+                while not (current := self.current(at_least)):
+                    await self._switched.wait()
+                return current
+        wanted = max(at_least, self.newest_known)
+        detail = f"this hub cannot serve epoch {wanted} yet" if wanted else "this hub has no epoch"
+        problem = replication.problem
+        raise Refusal("epoch_not_ready", f"{detail}: {problem}" if problem else detail)
+
+    async def load(self, number: int) -> tuple[EpochRecord, Calibration]:
+        """Any epoch, past or present."""
+        if self.active is not None and self.active.record.number == number:
+            return self.active.record, self.active.calibration
+        try:
+            return await self.replication.load(number)
+        except UnknownEpoch as error:
+            raise Refusal("not_found", str(error)) from error
+
+    async def save(self, draft: EpochRecord, calibration: Calibration, *, derived: bool) -> Saved:
+        try:
+            return await self.replication.save(draft, calibration, derived=derived)
+        except Superseded as error:
+            raise Refusal("conflict", str(error)) from error
+        except ConcordanceError as error:
+            raise Refusal("not_saved", str(error)) from error
+
+    async def rule(self, record: EpochRecord, calibration: Calibration) -> Rule:
+        """The record's rule. One table is built at a time, and none that is in memory."""
+        key = _rule_key(record)
+        async with self._building:
+            for epoch in self._prepared.values():
+                if _rule_key(epoch.record) == key:
+                    return epoch.rule
+            if key not in self._spare_rule:
+                self._spare_rule.clear()
+                started_s = time.monotonic()
+                self._spare_rule[key] = await asyncio.to_thread(rule_for, record, calibration)
+                log.info("built a cutoff table in %.1f s", time.monotonic() - started_s)
+            return self._spare_rule[key]
+
+    async def prepare(self, record: EpochRecord, calibration: Calibration) -> None:
+        # Nodes are checked before the switch, so that none is missing because of it.
+        rule, _ = await asyncio.gather(
+            self.rule(record, calibration), self._replays.include(record, calibration)
+        )
+        self._prepared[record] = ServedEpoch(record, calibration, rule)
+        self._forget()
+
+    def changed(self) -> None:
+        active = self.replication.active
+        if active is not None and (self.active is None or self.active.record != active[0]):
+            self.active = self._prepared[active[0]]
+            self._forget()
+            muted = ", ".join(self.active.summary.muted) or "none"
+            log.info("serving epoch %d; muted: %s", active[0].number, muted)
+        self._links.announce()
+        self._switched.set()
+        self._switched = asyncio.Event()
+
+    def pinned(self, number: int) -> set[str]:
+        return {name for name, link in self._links.by_name.items() if link.pinned >= number}
+
+    def shown(self) -> Activation | None:
+        return self._links.shown
+
+    def _forget(self) -> None:
+        """Drop tables but for the active one and the last few that may still follow it."""
+        active = self.active
+        floor = active.record.number if active else 0
+        later = [e for e in self._prepared.values() if e is not active and e.record.number >= floor]
+        before = self._calibrations()
+        self._prepared = {e.record: e for e in (active, *later[-_PREPARED_KEPT:]) if e is not None}
+        self._replays.exclude(before - self._calibrations())
+
+    def _calibrations(self) -> set[bytes]:
+        return {record.calibration_digest for record in self._prepared}
+
+    def _announcement_for(self, name: str) -> Announcement:
+        activation, vouches = self.replication.announcement
+        active, fingerprint = self.active, ""
+        if activation and active and active.summary.digest == activation.digest.hex():
+            seat = active.panel.seats.get(name)
+            fingerprint = "" if seat is None else active.panel.fingerprints[seat]
+        return Announcement(activation, vouches, fingerprint)
+
+    def _take_standing(self, link: Link) -> None:
+        if link.activation is not None:
+            self.replication.hint(link.activation)
+        self._replays.news.set()
+
+
+def _rule_key(record: EpochRecord) -> tuple[object, ...]:
+    muted = frozenset(mute.name for mute in record.muted)
+    return record.calibration_digest, record.budget, record.rank, record.power, record.strict, muted
+
+
+def _read_signing_key(config: HubConfig) -> Ed25519PrivateKey:
+    try:
+        key = load_pem_private_key(config.signing_key.read_bytes(), password=None)
+    except (ValueError, TypeError) as error:
+        raise ConcordanceError(f"{config.signing_key} is not an unencrypted PEM key") from error
+    listed = {hub.name: hub.signing_key for hub in config.consortium.hubs}.get(config.name)
+    if not isinstance(key, Ed25519PrivateKey) or key.public_key().public_bytes_raw().hex() != listed:
+        raise ConcordanceError(
+            f"{config.signing_key} is not the key that the consortium lists for {config.name}"
+        )
+    return key

@@ -1,0 +1,72 @@
+"""The routes, each with the role that it needs, and errors as problem documents."""
+
+from collections.abc import Awaitable, Callable
+
+from starlette.applications import Starlette
+from starlette.exceptions import HTTPException
+from starlette.requests import ClientDisconnect, Request
+from starlette.responses import Response
+from starlette.routing import Route
+
+from concordance.hub.config import TokenEntry
+from concordance.hub.http.asking import Asking
+from concordance.hub.http.bodies import as_problem
+from concordance.hub.http.operating import Operating
+from concordance.hub.metrics import Metrics
+from concordance.hub.parts import Hub
+from concordance.hub.refusal import Refusal
+from concordance.wire.api import Role
+
+Endpoint = Callable[[Request, TokenEntry], Awaitable[Response]]
+
+
+def make_app(hub: Hub) -> Starlette:
+    metrics = Metrics(hub)
+    asking, operating = Asking(hub, metrics), Operating(hub)
+
+    def route(methods: str, path: str, role: Role, endpoint: Endpoint) -> Route:
+        async def guarded(request: Request) -> Response:
+            try:
+                caller = hub.tokens.check(request.headers.get("authorization", ""), role)
+                return await endpoint(request, caller)
+            except Refusal as refusal:
+                metrics.refusals.labels(refusal.problem.code).inc()
+                return as_problem(refusal)
+
+        return Route(path, guarded, methods=methods.split())
+
+    app = Starlette(
+        routes=[
+            route("POST", "/v1/answers", "ask", asking.answer),
+            route("GET", "/v1/status", "ask", asking.status),
+            route("GET", "/metrics", "ask", asking.metrics),
+            Route("/health/live", asking.live),
+            Route("/health/ready", asking.ready),
+            route("POST", "/v1/calibrations", "admin", operating.calibrate),
+            route("GET", "/v1/epochs/{number:int}", "admin", operating.epoch),
+            route("GET", "/v1/epochs/{number:int}/record", "admin", operating.record),
+            route("GET", "/v1/epochs/{number:int}/calibration", "admin", operating.calibration),
+            route("GET", "/v1/answers/{id}", "admin", operating.audit_entry),
+            route("POST", "/v1/explanations", "admin", operating.explain),
+            route("PUT DELETE", "/v1/quarantines/{name}", "admin", operating.quarantine),
+            route("PUT DELETE", "/v1/members/{name}", "admin", operating.member),
+            route("PUT", "/v1/revocations/{serial}", "admin", operating.revoke_certificate),
+            route("GET POST", "/v1/tokens", "admin", operating.tokens),
+            route("DELETE", "/v1/tokens/{name}", "admin", operating.revoke_token),
+        ],
+        exception_handlers=dict.fromkeys((Refusal, HTTPException, ClientDisconnect), _explain),
+    )
+    app.router.redirect_slashes = False
+    return app
+
+
+async def _explain(request: Request, error: Exception) -> Response:
+    if isinstance(error, Refusal):
+        return as_problem(error)
+    if not isinstance(error, HTTPException):
+        return as_problem(Refusal("invalid_request", "the caller left before sending the body"))
+    if error.status_code == 405:
+        response = as_problem(Refusal("method_not_allowed", "see the Allow header"))
+        response.headers.update(error.headers or {})
+        return response
+    return as_problem(Refusal("not_found", "there is nothing at this path"))

@@ -1,0 +1,49 @@
+"""The endpoints that any token may use, and the health checks."""
+
+import time
+
+from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
+from starlette.requests import Request
+from starlette.responses import Response
+
+from concordance.hub.config import TokenEntry
+from concordance.hub.http.bodies import as_json, read_body
+from concordance.hub.metrics import Metrics
+from concordance.hub.parts import Hub
+from concordance.hub.refusal import Refusal
+from concordance.hub.status import status_of
+from concordance.hub.tokens import require_admin
+from concordance.wire.api import AskRequest, Done
+
+
+class Asking:
+    def __init__(self, hub: Hub, metrics: Metrics) -> None:
+        self._hub = hub
+        self._metrics = metrics
+
+    async def answer(self, request: Request, caller: TokenEntry) -> Response:
+        started_s = time.monotonic()
+        self._hub.answering.admit()
+        asked = await read_body(request, AskRequest)
+        if asked.trace:
+            require_admin(caller)
+        answer = await self._hub.answering.answer(asked, caller.name)
+        self._metrics.wait.observe(time.monotonic() - started_s)
+        self._metrics.set_size.observe(len(answer.answers))
+        return as_json(answer)
+
+    async def status(self, request: Request, caller: TokenEntry) -> Response:
+        return as_json(status_of(self._hub))
+
+    async def metrics(self, request: Request, caller: TokenEntry) -> Response:
+        return Response(generate_latest(self._metrics.registry), media_type=CONTENT_TYPE_LATEST)
+
+    async def live(self, request: Request) -> Response:
+        return as_json(Done("alive"))
+
+    async def ready(self, request: Request) -> Response:
+        """Whether a question would be answered now. No token is needed, so it names no node."""
+        epoch = await self._hub.epochs.wait_for()
+        if len(self._hub.fanout.present(epoch.panel)) < epoch.panel.quorum:
+            raise Refusal("too_many_missing", "too many nodes are missing")
+        return as_json(Done("ready"))

@@ -1,0 +1,49 @@
+"""Reading a request's body within a limit, and writing JSON and problem documents."""
+
+from typing import TypeVar
+
+import msgspec
+from starlette.requests import Request
+from starlette.responses import Response
+
+from concordance.hub.refusal import Refusal
+from concordance.wire.api import MAX_REQUEST_BYTES
+
+Body = TypeVar("Body")
+
+_encode = msgspec.json.Encoder().encode
+_PROBLEM_HEADERS = {
+    "unauthorized": {"WWW-Authenticate": "Bearer"},
+    "overloaded": {"Retry-After": "1"},
+    "rate_limited": {"Retry-After": "1"},
+}
+
+
+async def read_body(
+    request: Request, kind: type[Body], limit_bytes: int = MAX_REQUEST_BYTES
+) -> Body:
+    size = int(request.headers.get("content-length", 0))
+    body = bytearray()
+    if size <= limit_bytes:
+        async for piece in request.stream():
+            body += piece
+            if (size := len(body)) > limit_bytes:
+                break
+    if size > limit_bytes:
+        raise Refusal("too_large", f"the body is over the limit of {limit_bytes:,} bytes")
+    try:
+        return msgspec.json.decode(body, type=kind)
+    except msgspec.ValidationError as error:
+        raise Refusal("invalid_request", str(error)) from None
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise Refusal("invalid_request", f"the body is not JSON in UTF-8: {error}") from None
+
+
+def as_json(value: object) -> Response:
+    return Response(_encode(value), media_type="application/json")
+
+
+def as_problem(refusal: Refusal) -> Response:
+    problem = refusal.problem
+    headers = _PROBLEM_HEADERS.get(problem.code)
+    return Response(_encode(problem), problem.status, headers, "application/problem+json")

@@ -1,0 +1,124 @@
+"""The endpoints that need an admin token."""
+
+import asyncio
+import logging
+import re
+
+import msgspec
+from starlette.requests import Request
+from starlette.responses import Response
+
+from concordance.epoch.record import Calibration, EpochRecord
+from concordance.hub.config import TokenEntry
+from concordance.hub.explaining import explain
+from concordance.hub.http.bodies import as_json, read_body
+from concordance.hub.parts import Hub
+from concordance.hub.refusal import Refusal
+from concordance.hub.served import summarise
+from concordance.hub.status import status_of
+from concordance.merge.rule import answer_support
+from concordance.wire import api
+
+log = logging.getLogger(__name__)
+
+_MAX_ENTRY_BYTES = 8 << 20
+
+
+class Operating:
+    def __init__(self, hub: Hub) -> None:
+        self._hub = hub
+
+    async def calibrate(self, request: Request, caller: TokenEntry) -> Response:
+        asked = await read_body(request, api.CalibrationRequest, api.MAX_CALIBRATION_BYTES)
+        return as_json(await self._hub.calibrator.calibrate(asked))
+
+    async def epoch(self, request: Request, caller: TokenEntry) -> Response:
+        record, calibration = await self._epoch(request)
+        replies = [each.replies for each in calibration.cutoff]
+        answers = [each.asked.answer for each in calibration.cutoff]
+        support = await asyncio.to_thread(answer_support, replies, answers, record.power)
+        return as_json(api.EpochDetail(summarise(record, calibration), support.tolist()))
+
+    async def record(self, request: Request, caller: TokenEntry) -> Response:
+        return _as_msgpack((await self._epoch(request))[0])
+
+    async def calibration(self, request: Request, caller: TokenEntry) -> Response:
+        return _as_msgpack((await self._epoch(request))[1])
+
+    async def audit_entry(self, request: Request, caller: TokenEntry) -> Response:
+        if self._hub.audit is None:
+            raise Refusal("not_found", "this hub keeps no audit record; configure [audit]")
+        entry = await self._hub.audit.find(request.path_params["id"])
+        if entry is None:
+            raise Refusal("not_found", "this hub's audit record has no such answer")
+        return as_json(entry)
+
+    async def explain(self, request: Request, caller: TokenEntry) -> Response:
+        entry = await read_body(request, api.AuditEntry, _MAX_ENTRY_BYTES)
+        return as_json(await explain(self._hub.epochs, entry))
+
+    async def quarantine(self, request: Request, caller: TokenEntry) -> Response:
+        name, status = _name(request), status_of(self._hub)
+        node = next((node for node in status.nodes if node.name == name), None)
+        if node is None and name not in self._hub.links.quarantined:
+            raise Refusal("not_found", f"no node is named {name}")
+        if request.method == "DELETE":
+            await self._hub.orders.give("quarantine", name, None)
+            return _done(caller, f"{name} is no longer quarantined")
+        if node and node.member and not node.missing and status.epoch:
+            after, budget = status.budget_in_use + 1, status.epoch.budget
+            if after > budget and request.query_params.get("force") != "true":
+                raise Refusal(
+                    "conflict",
+                    f"this would leave {after} nodes missing, over the budget of {budget}, so "
+                    "every question would be refused",
+                )
+        await self._hub.orders.give("quarantine", name, caller.name)
+        return _done(caller, f"{name} is quarantined, and counts as missing")
+
+    async def member(self, request: Request, caller: TokenEntry) -> Response:
+        name = _name(request)
+        if request.method == "PUT":
+            await self._hub.orders.give("member", name, caller.name)
+            return _done(caller, f"{name} is a member from the next calibration")
+        if name not in self._hub.orders.roster(self._hub.config.members):
+            raise Refusal("not_found", f"{name} is not a member of the next calibration")
+        await self._hub.orders.give("member", name, None)
+        return _done(caller, f"{name} is no member from the next calibration")
+
+    async def revoke_certificate(self, request: Request, caller: TokenEntry) -> Response:
+        serial = request.path_params["serial"]
+        if not re.fullmatch(r"[0-9a-fA-F]{1,40}", serial):
+            raise Refusal("invalid_request", "a serial number is up to 40 hexadecimal digits")
+        await self._hub.orders.give("revocation", f"{int(serial, 16):x}", caller.name)
+        return _done(caller, f"certificate {serial} is revoked")
+
+    async def tokens(self, request: Request, caller: TokenEntry) -> Response:
+        if request.method != "POST":
+            return as_json(self._hub.tokens.listed())
+        issued = await self._hub.tokens.issue(await read_body(request, api.TokenRequest))
+        log.info("%s: the token %s is issued", caller.name, issued.name)
+        return as_json(issued)
+
+    async def revoke_token(self, request: Request, caller: TokenEntry) -> Response:
+        await self._hub.tokens.revoke(name := _name(request))
+        return _done(caller, f"the token {name} is revoked")
+
+    async def _epoch(self, request: Request) -> tuple[EpochRecord, Calibration]:
+        return await self._hub.epochs.load(request.path_params["number"])
+
+
+def _name(request: Request) -> str:
+    name: str = request.path_params["name"]
+    if not re.fullmatch(api.NAME_PATTERN, name):
+        raise Refusal("invalid_request", "a name is 1 to 63 letters, digits, dots, - and _")
+    return name
+
+
+def _done(caller: TokenEntry, message: str) -> Response:
+    log.info("%s: %s", caller.name, message)
+    return as_json(api.Done(message))
+
+
+def _as_msgpack(value: object) -> Response:
+    return Response(msgspec.msgpack.encode(value), media_type="application/vnd.msgpack")

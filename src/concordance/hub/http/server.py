@@ -1,0 +1,71 @@
+"""Serves the API: plain HTTP on loopback, TLS anywhere else."""
+
+import asyncio
+import ipaddress
+import logging
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+import uvicorn
+
+from concordance.hub.http.app import make_app
+from concordance.hub.listener import bind
+from concordance.hub.parts import Hub
+
+log = logging.getLogger(__name__)
+
+_DRAIN_S = 10
+_KEEP_ALIVE_S = 120  # above that of clients and load balancers, so that they close first
+
+
+class Server(uvicorn.Server):
+    def __init__(self, hub: Hub) -> None:
+        config = hub.config
+        self._socket = bind(config.http_listen)
+        plain = ipaddress.ip_address(self._socket.getsockname()[0]).is_loopback
+        self._certificate = config.http_certificate or config.tls.certificate
+        self._key = config.http_key or config.tls.key
+        self._stamp = self._read_stamp()
+        super().__init__(
+            uvicorn.Config(
+                make_app(hub),
+                http="httptools",
+                ws="none",
+                lifespan="off",
+                log_config=None,
+                log_level="warning",
+                access_log=False,
+                proxy_headers=False,
+                server_header=False,
+                backlog=4096,
+                timeout_keep_alive=_KEEP_ALIVE_S,
+                timeout_graceful_shutdown=_DRAIN_S,
+                ssl_certfile=None if plain else self._certificate,
+                ssl_keyfile=None if plain else self._key,
+            )
+        )
+        self.config.load()
+
+    async def serve_until(self, stopping: asyncio.Event) -> None:
+        """Then stop listening, and finish the requests in progress."""
+        stop = asyncio.ensure_future(stopping.wait())
+        stop.add_done_callback(lambda _: setattr(self, "should_exit", True))
+        await self.serve([self._socket])
+
+    def refresh_certificate(self) -> None:
+        try:
+            if self.config.ssl is not None and (stamp := self._read_stamp()) != self._stamp:
+                self._stamp = stamp
+                # Tried on a spare context first: a failure would leave the live one half changed.
+                spare = type(self.config.ssl)(self.config.ssl.protocol)
+                for context in (spare, self.config.ssl):
+                    context.load_cert_chain(self._certificate, self._key)
+        except OSError as error:
+            log.warning("keeping the old HTTPS certificate: %s", error)
+
+    @contextmanager
+    def capture_signals(self) -> Iterator[None]:
+        yield  # the process handles them
+
+    def _read_stamp(self) -> tuple[int, int]:
+        return self._certificate.stat().st_mtime_ns, self._key.stat().st_mtime_ns

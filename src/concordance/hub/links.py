@@ -1,0 +1,129 @@
+"""The hub's end of the nodes' links: who is there, what each has pinned, and who may count."""
+
+import logging
+import time
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from typing import Any
+
+from concordance.hub.directives import StandingOrders
+from concordance.wire.activation import Activation, verify
+from concordance.wire.bucket import Bucket
+from concordance.wire.channel import WITH_NODE, Channel
+from concordance.wire.consortium import Consortium
+from concordance.wire.frames import Violation
+from concordance.wire.messages import Announcement, FromNode, Standing
+
+log = logging.getLogger(__name__)
+
+UNCHECKED = "its replay check has not finished"
+_REVOKED = "showed a revoked certificate"
+
+
+@dataclass(eq=False)
+class Link:
+    channel: Channel
+    activation: Activation | None = None  # verified
+    confirmed: bool = False
+    fingerprints: tuple[str, ...] = ()
+    # By calibration digest: why the node failed the replay check, or None if it passed.
+    verdicts: dict[bytes, str | None] = field(default_factory=dict)
+
+    @property
+    def pinned(self) -> int:
+        return self.activation.number if self.activation else 0
+
+
+class NodeLinks:
+    terms = WITH_NODE
+    announcement_for: Callable[[str], Announcement]
+    on_standing: Callable[[Link], None]
+    on_replies: Callable[[str, list[Any]], None]
+
+    def __init__(self, consortium: Consortium, orders: StandingOrders) -> None:
+        self._consortium = consortium
+        self._orders = orders
+        self._endings: dict[str, str] = {}
+        self._log_limit = Bucket(rate_per_s=2, burst=500)
+        self.by_name: dict[str, Link] = {}
+        self.shown: Activation | None = None  # the highest that any node has shown
+        self.last_opened_s = 0.0
+        self.fewest = 0  # the fewest links since someone last reset this
+        orders.listeners.append(self._obey_orders)
+        self._obey_orders()
+
+    def absence(self, name: str, fingerprint: str, calibration: bytes | None) -> str | None:
+        """Why the node can't be asked now, or None. `calibration` is one that it must repeat."""
+        link = self.by_name.get(name)
+        if name in self.quarantined:
+            return "an operator has quarantined it"
+        if link is None:
+            ending = self._endings.get(name)
+            return f"it is not connected: it {ending}" if ending else "it has not connected"
+        if not link.channel.responsive:
+            return "its heartbeats have stopped"
+        if not link.fingerprints:
+            return UNCHECKED
+        if fingerprint and fingerprint not in link.fingerprints:
+            return "its fingerprint has changed since calibration: another corpus, scorer or setting"
+        return None if calibration is None else link.verdicts.get(calibration, UNCHECKED)
+
+    def announce(self) -> None:
+        for name, link in self.by_name.items():
+            link.channel.send(self.announcement_for(name))
+
+    def opened(self, channel: Channel) -> None:
+        name = channel.peer.name
+        if self._is_revoked(channel):
+            raise Violation(_REVOKED)
+        if name in self.by_name:
+            self.by_name[name].channel.close("connected a second time")
+        self.by_name[name] = Link(channel)
+        self.last_opened_s = time.monotonic()
+        self._log(name, f"connected, version {channel.version}")
+        channel.send(self.announcement_for(name))
+
+    def received(self, channel: Channel, batch: list[FromNode]) -> None:
+        if channel.close_reason is not None:
+            return
+        name = channel.peer.name
+        for message in batch:
+            if type(message) is Standing:
+                self._take_standing(self.by_name[name], message)
+        if name not in self.quarantined:
+            self.on_replies(name, batch)
+
+    def closed(self, channel: Channel) -> None:
+        name = channel.peer.name
+        self._log(name, str(channel.close_reason))
+        self._endings[name] = str(channel.close_reason)
+        if name in self.by_name and self.by_name[name].channel is channel:
+            del self.by_name[name]
+            self.fewest = min(self.fewest, len(self.by_name))
+
+    def _take_standing(self, link: Link, standing: Standing) -> None:
+        activation = standing.activation
+        if activation is not None and activation != link.activation:
+            if activation.number <= link.pinned:
+                raise Violation("took back its pin")
+            if not verify(activation, self._consortium):
+                raise Violation("showed an activation that this consortium did not sign")
+            link.activation = activation
+            if self.shown is None or activation.number > self.shown.number:
+                self.shown = activation
+        link.confirmed, link.fingerprints = standing.confirmed, standing.fingerprints
+        self.on_standing(link)
+
+    def _obey_orders(self) -> None:
+        self.quarantined = self._orders.in_force("quarantine")
+        self._revoked = self._orders.in_force("revocation")
+        for link in self.by_name.values():
+            if self._is_revoked(link.channel):
+                link.channel.close(_REVOKED)
+
+    def _is_revoked(self, channel: Channel) -> bool:
+        return f"{channel.peer.serial:x}" in self._revoked
+
+    def _log(self, name: str, event: str) -> None:
+        if self._log_limit.take(time.monotonic()):
+            log.info("%s %s", name, event)

@@ -1,0 +1,54 @@
+"""A hub's parts, joined together."""
+
+from concordance.errors import ConcordanceError
+from concordance.hub.answering import Answering
+from concordance.hub.audit import Audit
+from concordance.hub.calibration.calibrator import Calibrator
+from concordance.hub.config import HubConfig
+from concordance.hub.directives import StandingOrders
+from concordance.hub.epochs import Epochs
+from concordance.hub.fanout import Fanout
+from concordance.hub.links import NodeLinks
+from concordance.hub.list_lengths import ListLengths
+from concordance.hub.peers import Peers
+from concordance.hub.replay import Replays
+from concordance.hub.spot_checks import SpotChecks
+from concordance.hub.tokens import Tokens
+from concordance.wire.channel import Handler
+from concordance.wire.frames import Violation
+from concordance.wire.tls import Identity
+
+_SHORTEST_SECRET_BYTES = 16
+
+
+class Hub:
+    def __init__(self, config: HubConfig) -> None:
+        secret = config.secret.read_bytes()
+        if len(secret) < _SHORTEST_SECRET_BYTES:
+            raise ConcordanceError(f"{config.secret} needs {_SHORTEST_SECRET_BYTES} bytes or more")
+        config.data_dir.mkdir(mode=0o700, parents=True, exist_ok=True)
+        self.config = config
+        self.orders = orders = StandingOrders(config.data_dir)
+        self.tokens = Tokens(config.tokens, orders)
+        self.peers = Peers(orders)
+        self.links = links = NodeLinks(config.consortium, orders)
+        self.fanout = fanout = Fanout(links)
+        self.replays = Replays(links, fanout)
+        self.epochs = epochs = Epochs(config, links, self.peers, self.replays)
+        self.audit = config.audit and Audit(config.audit, secret)
+        self.answering = Answering(config.name, epochs, links, fanout, self.audit)
+        self.calibrator = Calibrator(config, secret, orders, epochs, links, fanout)
+        self.spot_checks = config.spot_checks and SpotChecks(
+            config.spot_checks, epochs, self.answering
+        )
+        self.list_lengths = ListLengths()
+        self.answering.observers.append(self.list_lengths.observe)
+
+    def route(self, peer: Identity) -> Handler:
+        """Any node that the authority signed may link. Only an epoch's members are asked."""
+        if peer.role == "node":
+            return self.links
+        replicas = {hub.name for hub in self.config.consortium.hubs} - {self.config.name}
+        if peer.role == "hub" and peer.name in replicas:
+            return self.peers
+        raise Violation("is neither a node nor another replica")

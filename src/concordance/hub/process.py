@@ -1,0 +1,54 @@
+"""A hub replica's process: its listeners and its standing duties."""
+
+import asyncio
+import gc
+import logging
+
+from concordance.hub.config import HubConfig
+from concordance.hub.http.server import Server
+from concordance.hub.listener import Listener
+from concordance.hub.parts import Hub
+from concordance.wire.dialling import keep_linked
+from concordance.wire.tls import Credentials
+
+log = logging.getLogger(__name__)
+
+_CERTIFICATE_POLL_S = 1.0
+
+
+async def run(config: HubConfig, stopping: asyncio.Event) -> None:
+    credentials = Credentials(config.tls)
+    hub = Hub(config)
+    listener = Listener(config.link_listen, credentials, hub.route)
+    server = Server(hub)
+    duties = [
+        listener.run(),
+        hub.epochs.replication.run(),
+        hub.replays.run(),
+        hub.orders.keep_saved(),
+        _follow_certificates(credentials, server),
+        *(part.run() for part in (hub.audit, hub.spot_checks) if part is not None),
+        # Of each pair of replicas, the one with the lower name dials.
+        *(
+            keep_linked(peer, credentials, hub.peers)
+            for peer in config.consortium.hubs
+            if config.name < peer.name
+        ),
+    ]
+    gc.freeze()
+    log.info("%s takes links on %s, HTTP on %s", config.name, config.link_listen, config.http_listen)
+    async with asyncio.TaskGroup() as group:
+        tasks = [group.create_task(duty) for duty in duties]
+        await server.serve_until(stopping)
+        for task in tasks:
+            task.cancel()
+    if hub.audit is not None:
+        await hub.audit.flush()
+    log.info("stopped")
+
+
+async def _follow_certificates(credentials: Credentials, server: Server) -> None:
+    while True:
+        await asyncio.sleep(_CERTIFICATE_POLL_S)
+        credentials.refresh()
+        server.refresh_certificate()

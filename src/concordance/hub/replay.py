@@ -1,0 +1,147 @@
+"""Replays calibration questions, to catch a node that has drifted behind an unchanged fingerprint.
+
+This guards against accidents, such as a model swapped behind a hospital's service. A liar can
+recognise a replay and pass it, and is then the rule's business.
+"""
+
+import asyncio
+import logging
+import random
+import time
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from concordance.epoch.record import Calibration, EpochRecord, ScoredQuestion
+from concordance.hub.fanout import Fanout
+from concordance.hub.links import Link, NodeLinks
+from concordance.hub.tally import Panel
+from concordance.wire.messages import REPLAY
+
+log = logging.getLogger(__name__)
+
+DRIFTED = "it no longer repeats its calibration scores"
+SILENT = "it gave no scores when calibration questions were replayed"
+
+_PROBES = 4
+_DRAWS = 64
+# Noise in a weight's last bits can move support by one rounding step, which is at most this.
+_TOLERANCE = 16
+_SHORTEST_DEADLINE_MS = 1_500
+_TICK_S = 0.1
+_AGAIN_AFTER_S = {None: 30.0, DRIFTED: 1.0, SILENT: 0.25}
+
+
+@dataclass(eq=False)
+class _Subject:
+    """One calibration, and the state of the checks against it."""
+
+    record: EpochRecord
+    questions: tuple[ScoredQuestion, ...]
+    due_s: dict[Link, float] = field(default_factory=dict)
+    # A node must pass the question that it failed, and not just a luckier draw.
+    failed: dict[str, ScoredQuestion] = field(default_factory=dict)
+
+    @property
+    def deadline_ms(self) -> int:
+        return max(_SHORTEST_DEADLINE_MS, 2 * self.record.deadline_ms)
+
+
+class Replays:
+    def __init__(self, links: NodeLinks, fanout: Fanout) -> None:
+        self._links = links
+        self._fanout = fanout
+        self._subjects: dict[bytes, _Subject] = {}
+        self._random = random.Random()
+        self.news = asyncio.Event()  # set it when a node may have become ready for a check
+
+    async def include(self, record: EpochRecord, calibration: Calibration) -> None:
+        """Check nodes against this calibration from now on, and wait for the first verdicts."""
+        digest = record.calibration_digest
+        if digest in self._subjects:
+            return
+        subject = _Subject(record, calibration.set_aside or calibration.cutoff)
+        self._subjects[digest] = subject
+        self.news.set()
+        give_up_s = time.monotonic() + subject.deadline_ms / 1000 + _TICK_S
+        while time.monotonic() < give_up_s and any(  # noqa: ASYNC110
+            digest not in link.verdicts for _, link in self._reachable(subject)
+        ):
+            await asyncio.sleep(0.01)
+
+    def exclude(self, digests: set[bytes]) -> None:
+        for digest in self._subjects.keys() & digests:
+            del self._subjects[digest]
+            for link in self._links.by_name.values():
+                link.verdicts.pop(digest, None)
+
+    async def run(self) -> None:
+        loop = asyncio.get_running_loop()
+        async with asyncio.TaskGroup() as checks:
+            while True:
+                tick = loop.call_later(_TICK_S, self.news.set)
+                await self.news.wait()
+                tick.cancel()
+                self.news.clear()
+                for subject in self._subjects.values():
+                    for seat, link in self._due(subject):
+                        checks.create_task(self._check(subject, seat, link))
+                await asyncio.sleep(0.01)  # a node can't make the hub spin by sending news
+
+    def _reachable(self, subject: _Subject) -> list[tuple[int, Link]]:
+        return [
+            (seat, self._links.by_name[member.name])
+            for seat, member in enumerate(subject.record.members)
+            if self._links.absence(member.name, member.fingerprint, None) is None
+        ]
+
+    def _due(self, subject: _Subject) -> list[tuple[int, Link]]:
+        now_s = time.monotonic()
+        subject.due_s = {
+            link: due_s for link, due_s in subject.due_s.items() if not link.channel.close_reason
+        }
+        due = [pair for pair in self._reachable(subject) if subject.due_s.get(pair[1], 0) <= now_s]
+        subject.due_s.update((link, float("inf")) for _, link in due)
+        return due
+
+    async def _check(self, subject: _Subject, seat: int, link: Link) -> None:
+        digest = subject.record.calibration_digest
+        verdict = await self._judge(subject, seat)
+        if verdict == SILENT:  # says nothing new about drift
+            verdict = link.verdicts.get(digest, SILENT)
+        if verdict != link.verdicts.get(digest):
+            log.warning("%s: %s", link.channel.peer.name, verdict or "it passes the replay check")
+        if digest in self._subjects:
+            link.verdicts[digest] = verdict
+        wait_s = _AGAIN_AFTER_S[verdict] * self._random.uniform(0.5, 1)
+        subject.due_s[link] = time.monotonic() + wait_s
+
+    async def _judge(self, subject: _Subject, seat: int) -> str | None:
+        member = subject.record.members[seat]
+        probes = self._probes(subject, seat)
+        panel = Panel(REPLAY, [member.name], [member.fingerprint], 0, subject.deadline_ms)
+        tallies = await asyncio.gather(
+            *(self._fanout.ask(panel, p.asked.question, list(p.asked.candidates)) for p in probes)
+        )
+        replies = [tally.replies[0] for tally in tallies]
+        for probe, reply in zip(probes, replies, strict=True):
+            if reply is not None and _differs(reply, probe.replies[seat] or b""):
+                subject.failed[member.name] = probe
+                return DRIFTED
+        if probes and not any(replies[:1] if member.name in subject.failed else replies):
+            return SILENT
+        subject.failed.pop(member.name, None)
+        return None
+
+    def _probes(self, subject: _Subject, seat: int) -> list[ScoredQuestion]:
+        """A few questions that the node answered, preferring those that it found evidence for."""
+        drawn = self._random.sample(subject.questions, min(_DRAWS, len(subject.questions)))
+        answered = [each for each in drawn if each.replies[seat] is not None]
+        answered.sort(key=lambda each: not any(each.replies[seat] or b""))
+        failed = subject.failed.get(subject.record.members[seat].name)
+        return [failed, *answered[: _PROBES - 1]] if failed else answered[:_PROBES]
+
+
+def _differs(reply: bytes, recorded: bytes) -> bool:
+    gaps = np.frombuffer(reply, "<u2").astype(int) - np.frombuffer(recorded, "<u2")
+    return bool(np.abs(gaps).max() > _TOLERANCE)

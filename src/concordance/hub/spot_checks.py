@@ -1,0 +1,70 @@
+"""Known-answer questions through the live path: the only sign that there are too many liars."""
+
+import asyncio
+import logging
+import random
+
+from concordance.hub.answering import Answering
+from concordance.hub.config import SpotCheckConfig
+from concordance.hub.coverage_test import CoverageTest
+from concordance.hub.epochs import Epochs
+from concordance.hub.refusal import Refusal
+from concordance.hub.served import ServedEpoch
+from concordance.files.questions import read_questions
+from concordance.wire.api import AskRequest, LabelledQuestion
+
+log = logging.getLogger(__name__)
+
+
+class SpotChecks:
+    def __init__(self, config: SpotCheckConfig, epochs: Epochs, answering: Answering) -> None:
+        self._interval_s = config.interval_s
+        self._epochs = epochs
+        self._answering = answering
+        self._questions = read_questions(config.questions).questions
+        self._calibration = b""
+        self._pool: list[LabelledQuestion] = []
+        self._test: CoverageTest | None = None
+        self._random = random.SystemRandom()
+        self.covered = 0
+        self.missed = 0
+
+    @property
+    def coverage_low(self) -> bool:
+        return self._test is not None and self._test.rejected
+
+    @property
+    def usable(self) -> bool:
+        return not self._calibration or bool(self._pool)
+
+    async def run(self) -> None:
+        while True:
+            # At random times, so that nodes can't tell a check by its rhythm.
+            await asyncio.sleep(self._random.expovariate(1 / self._interval_s))
+            if epoch := self._epochs.current():
+                self._follow(epoch)
+                if self._pool and self._test is not None:
+                    await self._check(self._random.choice(self._pool), self._test)
+
+    def _follow(self, epoch: ServedEpoch) -> None:
+        """Start afresh at each calibration, without the questions that it has seen."""
+        if epoch.record.calibration_digest != self._calibration:
+            self._calibration = epoch.record.calibration_digest
+            calibration = epoch.calibration
+            seen = {each.asked.question for each in calibration.cutoff + calibration.set_aside}
+            self._pool = [each for each in self._questions if each.question not in seen]
+            self._test = CoverageTest(epoch.record.alpha, len(self._pool)) if self._pool else None
+
+    async def _check(self, known: LabelledQuestion, test: CoverageTest) -> None:
+        request = AskRequest(known.question, [*known.candidates] if known.candidates else None)
+        try:
+            answer = await self._answering.answer(request, "spot check")
+        except Refusal:
+            return  # a refusal keeps the promise
+        covered = any(each.text == known.answer for each in answer.answers)
+        self.covered += covered
+        self.missed += not covered
+        was_low = test.rejected
+        test.observe(covered)
+        if test.rejected and not was_low:
+            log.error("spot checks show that coverage has fallen below its promise")

@@ -1,0 +1,80 @@
+"""Collects the replies to one question. It knows no sockets or clocks.
+
+The hub waits for every unmuted node that it asked, never for the first K - A: eight liars and
+eight honest nodes not waited for would make sixteen. It waits for a muted node only while the
+replies in hand are too few to answer at all.
+"""
+
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+
+from concordance.epoch.fence import enough
+from concordance.merge.scaling import fits
+
+
+@dataclass(eq=False)
+class Panel:
+    """Whom a kind of question goes to, and on what terms."""
+
+    epoch: int  # or messages.CALIBRATION or messages.REPLAY
+    names: list[str]
+    fingerprints: list[str]
+    budget: int
+    deadline_ms: int
+    muted: frozenset[str] = frozenset()
+    calibration: bytes | None = None  # the digest of one that a node must repeat before it counts
+    seats: dict[str, int] = field(init=False)
+
+    def __post_init__(self) -> None:
+        self.seats = {name: seat for seat, name in enumerate(self.names)}
+        self.quorum = len(self.names) - self.budget
+
+
+class Tally:
+    def __init__(self, panel: Panel, candidates: int) -> None:
+        self.panel = panel
+        self.candidates = candidates
+        # By seat. A wait without a reply means that the node declined or sent a malformed one.
+        self.replies: list[bytes | None] = [None] * len(panel.names)
+        self.waits_ms: list[float | None] = [None] * len(panel.names)
+        self.pending: set[str] = set()  # asked, and not yet heard from
+        self.replied = 0
+        self._confirmed = 0
+
+    def ask(self, names: Iterable[str]) -> None:
+        self.pending = set(names)
+
+    def take(self, name: str, support: bytes | None, confirmed: bool, wait_ms: float) -> None:
+        """Only a node's first response counts. None is a response without scores."""
+        if name not in self.pending:
+            return
+        self.pending.remove(name)
+        seat = self.panel.seats[name]
+        self.waits_ms[seat] = wait_ms
+        if support is not None and fits(support, self.candidates):
+            self.replies[seat] = support
+            self.replied += 1
+            self._confirmed += confirmed
+
+    @property
+    def has_quorum(self) -> bool:
+        return self.replied >= self.panel.quorum
+
+    @property
+    def answerable(self) -> bool:
+        """Whether the replies keep within the budget, and prove that the epoch is current."""
+        return enough(self.replied, self._confirmed, len(self.replies), self.panel.budget)
+
+    @property
+    def settled(self) -> bool:
+        """Whether waiting longer could change neither the set nor a refusal."""
+        if not self.pending:
+            return True
+        if self.panel.epoch <= 0:
+            return False  # calibration and replays want every reply that comes in time
+        hopeless = self.replied + len(self.pending) < self.panel.quorum
+        return hopeless or (self.pending <= self.panel.muted and self.answerable)
+
+    def without_reply(self) -> list[str]:
+        pairs = zip(self.panel.names, self.replies, strict=True)
+        return [name for name, reply in pairs if reply is None]
