@@ -80,7 +80,7 @@ class Answering:
         if len(self._links.by_name) < panel.quorum:
             return
         until_s = self._links.last_opened_s + _REGATHER_S
-        while time.monotonic() < until_s and len(self._fanout.present(panel)) < len(panel.names):  # noqa: ASYNC110
+        while time.monotonic() < until_s and len(self._fanout.present(panel)) < len(panel.names):
             await asyncio.sleep(0.02)
         self._links.fewest = len(self._links.by_name)
 

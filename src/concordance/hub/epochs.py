@@ -170,7 +170,10 @@ def _read_signing_key(config: HubConfig) -> Ed25519PrivateKey:
     except (ValueError, TypeError) as error:
         raise ConcordanceError(f"{config.signing_key} is not an unencrypted PEM key") from error
     listed = {hub.name: hub.signing_key for hub in config.consortium.hubs}.get(config.name)
-    if not isinstance(key, Ed25519PrivateKey) or key.public_key().public_bytes_raw().hex() != listed:
+    if (
+        not isinstance(key, Ed25519PrivateKey)
+        or key.public_key().public_bytes_raw().hex() != listed
+    ):
         raise ConcordanceError(
             f"{config.signing_key} is not the key that the consortium lists for {config.name}"
         )

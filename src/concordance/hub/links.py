@@ -65,7 +65,9 @@ class NodeLinks:
         if not link.fingerprints:
             return UNCHECKED
         if fingerprint and fingerprint not in link.fingerprints:
-            return "its fingerprint has changed since calibration: another corpus, scorer or setting"
+            return (
+                "its fingerprint has changed since calibration: another corpus, scorer or setting"
+            )
         return None if calibration is None else link.verdicts.get(calibration, UNCHECKED)
 
     def announce(self) -> None:

@@ -51,10 +51,17 @@ class Metrics(Collector):
             ("voting", "1 if this replica votes.", status.voting),
         ):
             yield GaugeMetricFamily(f"concordance_{name}", summary, value=value)
-        expiries = {n.name: n.certificate_expires_s for n in status.nodes if n.certificate_expires_s}
+        expiries = {
+            n.name: n.certificate_expires_s for n in status.nodes if n.certificate_expires_s
+        }
         expiries[status.hub] = status.certificate_expires_s
         gauges: list[tuple[str, str, str, dict[str, int]]] = [
-            ("node_missing", "1 if missing now.", "node", {n.name: bool(n.missing) for n in members}),
+            (
+                "node_missing",
+                "1 if missing now.",
+                "node",
+                {n.name: bool(n.missing) for n in members},
+            ),
             ("node_muted", "1 if muted.", "node", {n.name: bool(n.muted) for n in members}),
             ("certificate_expiry_timestamp_seconds", "When it expires.", "name", expiries),
             (

@@ -35,11 +35,11 @@ class Hub:
         self.fanout = fanout = Fanout(links)
         self.replays = Replays(links, fanout)
         self.epochs = epochs = Epochs(config, links, self.peers, self.replays)
-        self.audit = config.audit and Audit(config.audit, secret)
+        self.audit = Audit(config.audit, secret) if config.audit else None
         self.answering = Answering(config.name, epochs, links, fanout, self.audit)
         self.calibrator = Calibrator(config, secret, orders, epochs, links, fanout)
-        self.spot_checks = config.spot_checks and SpotChecks(
-            config.spot_checks, epochs, self.answering
+        self.spot_checks = (
+            SpotChecks(config.spot_checks, epochs, self.answering) if config.spot_checks else None
         )
         self.list_lengths = ListLengths()
         self.answering.observers.append(self.list_lengths.observe)

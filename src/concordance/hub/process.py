@@ -36,7 +36,9 @@ async def run(config: HubConfig, stopping: asyncio.Event) -> None:
         ),
     ]
     gc.freeze()
-    log.info("%s takes links on %s, HTTP on %s", config.name, config.link_listen, config.http_listen)
+    log.info(
+        "%s takes links on %s, HTTP on %s", config.name, config.link_listen, config.http_listen
+    )
     async with asyncio.TaskGroup() as group:
         tasks = [group.create_task(duty) for duty in duties]
         await server.serve_until(stopping)

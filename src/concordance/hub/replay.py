@@ -64,7 +64,7 @@ class Replays:
         self._subjects[digest] = subject
         self.news.set()
         give_up_s = time.monotonic() + subject.deadline_ms / 1000 + _TICK_S
-        while time.monotonic() < give_up_s and any(  # noqa: ASYNC110
+        while time.monotonic() < give_up_s and any(
             digest not in link.verdicts for _, link in self._reachable(subject)
         ):
             await asyncio.sleep(0.01)

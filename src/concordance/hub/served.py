@@ -34,7 +34,9 @@ class ServedEpoch:
     ) -> list[KeptCandidate]:
         """Turn what the rule decided into what a caller sees."""
         unit = self._assured_unit
-        return [KeptCandidate(candidates[at], assured * 10_000 // unit / 10_000) for at, assured in kept]
+        return [
+            KeptCandidate(candidates[at], assured * 10_000 // unit / 10_000) for at, assured in kept
+        ]
 
     def missing(self, replies: Sequence[bytes | None]) -> list[str]:
         pairs = zip(self.panel.names, replies, strict=True)

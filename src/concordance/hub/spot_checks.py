@@ -4,13 +4,13 @@ import asyncio
 import logging
 import random
 
+from concordance.files.questions import read_questions
 from concordance.hub.answering import Answering
 from concordance.hub.config import SpotCheckConfig
 from concordance.hub.coverage_test import CoverageTest
 from concordance.hub.epochs import Epochs
 from concordance.hub.refusal import Refusal
 from concordance.hub.served import ServedEpoch
-from concordance.files.questions import read_questions
 from concordance.wire.api import AskRequest, LabelledQuestion
 
 log = logging.getLogger(__name__)

@@ -22,9 +22,9 @@ def status_of(hub: Hub) -> Status:
         hub=hub.config.name,
         version=__version__,
         voting=hub.epochs.replication.voting,
-        epoch=epoch and epoch.summary,
-        exact=epoch and epoch.rule.exact,
-        table_checksum=epoch and epoch.rule.checksum,
+        epoch=epoch.summary if epoch else None,
+        exact=epoch.rule.exact if epoch else None,
+        table_checksum=epoch.rule.checksum if epoch else None,
         budget_in_use=sum(node.member and node.missing is not None for node in nodes),
         automatic_muting=False,
         certificate_expires_s=int(certificate.not_valid_after_utc.timestamp()),
@@ -33,7 +33,9 @@ def status_of(hub: Hub) -> Status:
         nodes=nodes,
         alerts=[],
     )
-    status.alerts = [f"{kind}: {detail}" for kind, detail in alerts_of(hub, status).items() if detail]
+    status.alerts = [
+        f"{kind}: {detail}" for kind, detail in alerts_of(hub, status).items() if detail
+    ]
     return status
 
 
@@ -95,4 +97,4 @@ def _replica(hub: Hub, name: str) -> ReplicaStatus:
     if name == hub.config.name:
         return ReplicaStatus(name, True, __version__)
     channel = hub.peers.channels.get(name)
-    return ReplicaStatus(name, hub.peers.is_connected(name), channel and channel.version)
+    return ReplicaStatus(name, hub.peers.is_connected(name), channel.version if channel else None)

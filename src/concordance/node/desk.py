@@ -32,7 +32,7 @@ class Desk:
     async def drain(self) -> None:
         """Fail new questions at once, and finish the queued ones unless they expire first."""
         self._draining = True
-        while time.monotonic() < self._last_expiry_s and (  # noqa: ASYNC110
+        while time.monotonic() < self._last_expiry_s and (
             self._queue or self._idle_threads < self._threads
         ):
             await asyncio.sleep(_DRAIN_POLL_S)

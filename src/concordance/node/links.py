@@ -79,7 +79,7 @@ class HubLinks:
             raise Violation("announced an activation that this consortium did not sign")
         before = self._standing()
         self._pin.take(channel.peer.name, activation, announcement.vouches)
-        self._links[channel].digest = activation and activation.digest
+        self._links[channel].digest = activation.digest if activation else None
         if announcement.fingerprint and self._agrees(channel):
             self._shelf.in_use = announcement.fingerprint
         if self._standing() != before:

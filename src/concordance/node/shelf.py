@@ -20,7 +20,8 @@ class Shelf:
             snapshots.ensure(config.data_dir, config.corpus)
         found = snapshots.listed(config.data_dir)
         self._tried = set(found)
-        self._scorers = [open_configured(config, snapshot) for snapshot in found or [None]]
+        self._scorers = [open_configured(config, snapshot) for snapshot in found]
+        self._scorers = self._scorers or [open_configured(config, None)]
         self.in_use = ""  # the fingerprint that the pinned epoch names, once a hub has said
 
     @property

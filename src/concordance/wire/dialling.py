@@ -31,7 +31,7 @@ async def dial(
             raise Violation(f"showed the certificate of {peer.role} {peer.name}")
         return handler
 
-    connection = await (_tunnel(proxy, hub.link_address) if proxy else _connect(hub.link_address))
+    connection = await open_socket(hub.link_address, proxy)
     _, channel = await asyncio.get_running_loop().create_connection(
         lambda: Channel(route, dialled=True),
         sock=connection,
@@ -62,6 +62,10 @@ async def keep_linked(
             log.warning("%s at %s %s", hub.name, hub.link_address, problem)
             logged = problem
         await asyncio.sleep(random.uniform(*_RETRY_S))
+
+
+async def open_socket(address: str, proxy: str | None) -> socket.socket:
+    return await (_tunnel(proxy, address) if proxy else _connect(address))
 
 
 async def _connect(address: str) -> socket.socket:

@@ -67,11 +67,15 @@ class Calibrator:
         finally:
             self.progress = None
 
-    async def _calibrate(self, request: CalibrationRequest, progress: Progress) -> CalibrationReport:
+    async def _calibrate(
+        self, request: CalibrationRequest, progress: Progress
+    ) -> CalibrationReport:
         previous, stored = self._epochs.replication.newest or (None, None)
         if not request.trial:
             self._check_replicas()
-        default = sorted(request.default_candidates or (stored.default_candidates if stored else ()))
+        default = sorted(
+            request.default_candidates or (stored.default_candidates if stored else ())
+        )
         questions = await asyncio.to_thread(_questions, request, default, stored)
         if request.default_candidates is None and not _suits(default, questions):
             default = []  # the stored list belongs to other questions
@@ -124,7 +128,9 @@ class Calibrator:
         """Each member at its newest snapshot."""
         names = self._orders.roster(self._config.members)
         if not names:
-            raise Refusal("calibration_failed", "there are no members; run `concordance member add`")
+            raise Refusal(
+                "calibration_failed", "there are no members; run `concordance member add`"
+            )
         budgets = request.budget, previous and previous.budget, self._config.budget, len(names) // 5
         budget = next(each for each in budgets if isinstance(each, int))
         check_size(len(names), budget)
@@ -151,7 +157,13 @@ class Calibrator:
         alpha = self._config.alpha
         down = down_seats(scored, panel)
         choice = choose(
-            calibration.set_aside, panel.names, panel.budget, alpha, down, previous, int(time.time())
+            calibration.set_aside,
+            panel.names,
+            panel.budget,
+            alpha,
+            down,
+            previous,
+            int(time.time()),
         )
         draft = EpochRecord(
             number=0,

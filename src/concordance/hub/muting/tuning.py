@@ -24,4 +24,6 @@ def choose(
 ) -> Choice:
     """The bare rule, without the nodes that were down."""
     detail = "it answered under half of the calibration questions"
-    return Choice(1, tuple(Mute(members[seat], "down", detail, now_s, None) for seat in down), (), [])
+    return Choice(
+        1, tuple(Mute(members[seat], "down", detail, now_s, None) for seat in down), (), []
+    )
