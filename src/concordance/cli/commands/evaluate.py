@@ -16,6 +16,9 @@ if TYPE_CHECKING:
 @app.command()
 def evaluate(
     file: Annotated[Path, typer.Argument(help="Labelled questions, not used for calibration.")],
+    report: Annotated[
+        Path | None, typer.Option(metavar="FILE", help="Also write an HTML page.")
+    ] = None,
     as_json: JsonOption = False,
     profile: ProfileOption = None,
 ) -> None:
@@ -23,7 +26,12 @@ def evaluate(
     from concordance.client.blocking import Client
     from concordance.files.questions import read_questions
     from concordance.lab.evaluation import asking
+    from concordance.lab.evaluation.report import render
 
+    if report and (report.is_dir() or not report.parent.is_dir()):
+        raise ConcordanceError(f"--report {report}: not a file in a folder that exists")
+    if report and report.resolve() == file.resolve():
+        raise ConcordanceError(f"--report {report} would overwrite the questions")
     with Client.from_profile(profile) as client:
         labelled = read_questions(file, client.default_candidates())
     with progress("Asking") as show:
@@ -35,6 +43,8 @@ def evaluate(
         _say_findings(found)
     if not found.answered:
         raise ConcordanceError(f"no question was answered: {found.first_refusal}")
+    if report:
+        report.write_text(render(found, file.name), encoding="utf-8")
 
 
 def _say_findings(found: "Evaluation") -> None:

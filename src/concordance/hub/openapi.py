@@ -1,0 +1,152 @@
+"""The OpenAPI document, made from the same types that the hub decodes and encodes."""
+
+import re
+from dataclasses import dataclass
+from functools import cache
+from typing import Any
+
+import msgspec
+
+from concordance import __version__
+from concordance.wire import api
+
+_JSON = "application/json"
+_PROBLEM = "application/problem+json"
+_PARAMETERS = {
+    "name": {"type": "string", "pattern": api.NAME_PATTERN},
+    "number": {"type": "integer", "minimum": 1},
+    "serial": {"type": "string", "pattern": "^[0-9A-Fa-f]{1,40}$"},
+    "answer_id": {"type": "string"},
+}
+_FORCE = {"name": "force", "in": "query", "schema": {"type": "boolean"}}
+_EVERY_CALL = ("unauthorized", "rate_limited", "overloaded")
+_NAMED = ("not_found", "invalid_request")
+_NEW_EPOCH = ("conflict", "not_calibrated", "epoch_not_ready", "not_saved")
+
+
+@dataclass(frozen=True)
+class _Operation:
+    method: str
+    path: str
+    summary: str
+    reply: object = api.Done
+    body: object = None
+    codes: tuple[str, ...] = ()
+    role: api.Role = "admin"
+    query: tuple[object, ...] = ()
+
+
+# fmt: off
+_OPERATIONS = {
+    "ask": _Operation(
+        "post", "/v1/answers", "Get the set for one question", api.Answer, api.AskRequest,
+        ("too_many_missing", "epoch_not_ready", "not_calibrated"), role="ask"),
+    "status": _Operation("get", "/v1/status", "This hub's view", api.Status, role="ask"),
+    "calibrate": _Operation(
+        "post", "/v1/calibrations", "Calibrate, and return when that ends", api.CalibrationReport,
+        api.CalibrationRequest, ("calibration_failed", *_NEW_EPOCH)),
+    "epoch": _Operation(
+        "get", "/v1/epochs/{number}", "An epoch's settings and support", api.EpochDetail),
+    "audit_entry": _Operation(
+        "get", "/v1/answers/{answer_id}", "The record of an answer from this hub", api.AuditEntry),
+    "recompute": _Operation(
+        "post", "/v1/explanations", "Recompute a recorded answer", api.Explanation, api.AuditEntry,
+        ("not_found", "epoch_not_ready")),
+    "quarantine": _Operation(
+        "put", "/v1/quarantines/{name}", "Cut a node off", codes=("conflict",), query=(_FORCE,)),
+    "lift_quarantine": _Operation("delete", "/v1/quarantines/{name}", "Let a node back"),
+    "mute": _Operation("put", "/v1/mutes/{name}", "Mute a node", codes=_NEW_EPOCH),
+    "lift_mute": _Operation("delete", "/v1/mutes/{name}", "Unmute a node", codes=_NEW_EPOCH),
+    "start_automatic_muting": _Operation("put", "/v1/automatic-muting", "Let hubs mute nodes"),
+    "stop_automatic_muting": _Operation("delete", "/v1/automatic-muting", "Stop hubs muting"),
+    "add_member": _Operation("put", "/v1/members/{name}", "Add a node at the next calibration"),
+    "remove_member": _Operation("delete", "/v1/members/{name}", "Drop one at the next calibration"),
+    "revoke_certificate": _Operation("put", "/v1/revocations/{serial}", "Revoke a certificate"),
+    "tokens": _Operation("get", "/v1/tokens", "List the tokens", list[api.TokenInfo]),
+    "issue_token": _Operation(
+        "post", "/v1/tokens", "Issue a token", api.TokenInfo, api.TokenRequest, ("conflict",)),
+    "revoke_token": _Operation("delete", "/v1/tokens/{name}", "Revoke a token", codes=("conflict",)),
+}
+# fmt: on
+
+
+@cache
+def document() -> dict[str, Any]:
+    kinds = {api.Problem: None} | {
+        kind: None for each in _OPERATIONS.values() for kind in (each.reply, each.body) if kind
+    }
+    schemas, components = msgspec.json.schema_components(
+        list(kinds), ref_template="#/components/schemas/{name}"
+    )
+    schema_of = dict(zip(kinds, schemas, strict=True))
+    paths = _plain_paths(schema_of[api.Problem])
+    for name, operation in _OPERATIONS.items():
+        described = {"operationId": name, **_describe(operation, schema_of)}
+        paths.setdefault(operation.path, {})[operation.method] = described
+    return {
+        "openapi": "3.1.0",
+        "info": {"title": "Concordance hub", "version": __version__},
+        "security": [{"token": []}],
+        "paths": paths,
+        "components": {
+            "schemas": components,
+            "securitySchemes": {"token": {"type": "http", "scheme": "bearer"}},
+        },
+    }
+
+
+def _describe(operation: _Operation, schema_of: dict[Any, Any]) -> dict[str, Any]:
+    names = re.findall(r"{(\w+)}", operation.path)
+    codes = [*_EVERY_CALL, *operation.codes, *(_NAMED if names else ())]
+    codes += ["forbidden"] if operation.role == "admin" or operation.body else []
+    codes += ["too_large", "invalid_request"] if operation.body else []
+    described: dict[str, Any] = {
+        "summary": operation.summary,
+        "description": f"Needs the {operation.role} role.",
+        "parameters": [
+            *({"name": n, "in": "path", "required": True, "schema": _PARAMETERS[n]} for n in names),
+            *operation.query,
+        ],
+        "responses": {
+            "200": _response("Done", _JSON, schema_of[operation.reply]),
+            **_refusals(codes, schema_of[api.Problem]),
+        },
+    }
+    if operation.body:
+        content = {_JSON: {"schema": schema_of[operation.body]}}
+        described["requestBody"] = {"required": True, "content": content}
+    return described
+
+
+def _refusals(codes: list[str], problem: object) -> dict[str, object]:
+    by_status: dict[int, list[str]] = {}
+    for code in dict.fromkeys(codes):
+        by_status.setdefault(api.STATUSES[code], []).append(code)
+    return {
+        str(status): _response(
+            ", ".join(names),
+            _PROBLEM,
+            {"allOf": [problem], "properties": {"code": {"enum": names}}},
+        )
+        for status, names in sorted(by_status.items())
+    }
+
+
+def _response(description: str, media_type: str, schema: object) -> dict[str, object]:
+    return {"description": description, "content": {media_type: {"schema": schema}}}
+
+
+def _plain_paths(problem: object) -> dict[str, dict[str, object]]:
+    live = {"200": {"description": "The process is running"}}
+    ready = {"200": {"description": "It votes"}, "503": {"description": "It is not ready"}}
+    metrics = {"200": _response("Prometheus metrics", "text/plain", {"type": "string"})}
+    return {
+        "/health/live": {"get": {"operationId": "live", "security": [], "responses": live}},
+        "/health/ready": {"get": {"operationId": "ready", "security": [], "responses": ready}},
+        "/metrics": {
+            "get": {
+                "operationId": "metrics",
+                "responses": metrics | _refusals([*_EVERY_CALL], problem),
+            }
+        },
+    }

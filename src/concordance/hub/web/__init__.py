@@ -1,0 +1,1 @@
+"""The clinician's page: three static files that call the HTTP API."""

@@ -1,0 +1,166 @@
+"""An evaluation as one HTML page, with no script and no outside assets."""
+
+import math
+from collections.abc import Iterable, Sequence
+from html import escape
+from importlib.resources import files
+
+from concordance.lab.evaluation.findings import Evaluation, GroupFinding, NodeFinding
+from concordance.lab.figures import percentile
+
+_MOST_BARS = 25
+
+
+def render(found: Evaluation, source: str) -> str:
+    """`source` names the question file. At least one question must have been answered."""
+    style = files(__package__).joinpath("report.css").read_text(encoding="utf-8")
+    return f"""<!doctype html>
+<html lang="en">
+<meta charset="utf-8">
+<meta http-equiv="Content-Security-Policy" content="default-src 'none'; style-src 'unsafe-inline'">
+<meta name="viewport" content="width=device-width, initial-scale=1">
+<title>Concordance evaluation: {escape(source)}</title>
+<style>{style}</style>
+<h1>Concordance evaluation</h1>
+<p class="soft">{escape(source)} · epoch {", ".join(map(str, found.epochs))}</p>
+{_headline(found)}
+{_call_outs(found)}
+{_coverage(found)}
+{_set_sizes(found)}
+{_nodes(found.nodes)}
+</html>
+"""
+
+
+def _headline(found: Evaluation) -> str:
+    sizes = [size for size, count in found.set_sizes.items() for _ in range(count)]
+    figures = [
+        (f"{found.coverage:.1%}", f"coverage, 95% interval {_span(found.coverage_interval)}"),
+        (f"{found.mean_set_size:.2f}", f"mean set size, 90% at most {percentile(sizes, 0.9)}"),
+        (f"{found.answered:,}", f"answered, of {found.questions:,} distinct questions"),
+    ]
+    cards = "".join(f"<div><b>{value}</b>{label}</div>" for value, label in figures)
+    return f'<section class="figures">{cards}</section>'
+
+
+def _call_outs(found: Evaluation) -> str:
+    target = f"{found.target * 100:g}%"
+    lines = [
+        f"The group <b>{escape(group.name)}</b> is clearly under {target}: {group.coverage:.1%} "
+        f"of {group.answered:,}. The guarantee is over all questions, not within each group."
+        for group in found.groups
+        if group.clearly_under
+    ]
+    if found.clearly_under:
+        lines.insert(
+            0,
+            f"<b>Overall coverage is clearly under {target}.</b> Either these questions differ "
+            "from those of the calibration, or more nodes lie than the budget allows.",
+        )
+    if found.refusals:
+        counts = ", ".join(f"{count:,} {escape(code)}" for code, count in found.refusals.items())
+        lines.append(f"Refused, and left out of the figures: {counts}.")
+    return "".join(f'<p class="call-out">{line}</p>' for line in lines)
+
+
+def _coverage(found: Evaluation) -> str:
+    overall = GroupFinding(
+        "All questions",
+        found.answered,
+        found.coverage,
+        found.coverage_interval,
+        found.mean_set_size,
+        found.clearly_under,
+    )
+    groups = [overall, *found.groups]
+    lowest = min(found.target - 0.05, *(group.coverage_interval[0] for group in groups))
+    start = max(math.floor(10 * lowest) / 10, 0)
+    rows = [
+        (
+            f"<mark>{escape(group.name)}</mark>" if group.clearly_under else escape(group.name),
+            f"{group.answered:,}",
+            f"{group.mean_set_size:.2f}",
+            f"{group.coverage:.1%}",
+            _span(group.coverage_interval),
+            _interval_plot(group, start, found.target),
+        )
+        for group in groups
+    ]
+    axis = f'<span class="axis"><span>{start:.0%}</span><span>100%</span></span>'
+    return (
+        "<h2>Coverage</h2>"
+        f'<p class="soft">The dashed line is the promised {found.target * 100:g}%. A group is '
+        "marked if an exact binomial test, corrected for the number of groups, puts it under.</p>"
+        + _table(("Group", "Questions", "Mean size", "Coverage", "95% interval", axis), rows)
+    )
+
+
+def _interval_plot(group: GroupFinding, start: float, target: float) -> str:
+    low, high, point, line = (
+        f"{1 + 98 * (share - start) / (1 - start):.2f}%"
+        for share in (*group.coverage_interval, group.coverage, target)
+    )
+    return (
+        f'<svg class="{"under" if group.clearly_under else ""}" width="100%" height="20">'
+        f'<line class="target" x1="{line}" x2="{line}" y1="0" y2="20"/>'
+        f'<line x1="{low}" x2="{high}" y1="10" y2="10"/><circle cx="{point}" cy="10" r="4"/></svg>'
+    )
+
+
+def _set_sizes(found: Evaluation) -> str:
+    largest = max(found.set_sizes)
+    step = largest // _MOST_BARS + 1
+    counts = {
+        f"{low}–{low + step - 1}" if step > 1 else str(low): sum(
+            found.set_sizes.get(size, 0) for size in range(low, low + step)
+        )
+        for low in range(0, largest + 1, step)
+    }
+    most = max(counts.values())
+    bars = "".join(
+        f'<div>{count or ""}<i style="height:{9 * count / most:.2f}rem"></i><b>{label}</b></div>'
+        for label, count in counts.items()
+    )
+    return (
+        '<h2>Set sizes</h2><p class="soft">The number of questions with a set of each size.</p>'
+        f'<div class="histogram">{bars}</div>'
+    )
+
+
+def _nodes(nodes: Sequence[NodeFinding]) -> str:
+    most = max((node.support_for_answer for node in nodes), default=math.nan)
+    rows = [
+        (
+            escape(node.name),
+            f"<mark>{node.missing:.1%}</mark>" if node.missing else "0%",
+            f"{node.muted:.0%}",
+            _number(node.wait_p50_ms, "{:,.1f} ms"),
+            _number(node.wait_p99_ms, "{:,.1f} ms"),
+            _number(node.support_for_answer, "{:.3f}"),
+            f'<i class="bar" style="width:{node.support_for_answer / most:.1%}"></i>'
+            if most > 0
+            else "",
+        )
+        for node in nodes
+    ]
+    note = " Waits and contributions need the admin token." if math.isnan(most) else ""
+    return (
+        '<h2>Nodes</h2><p class="soft">Waits are of the replies that came in time. Contribution '
+        f"is a node's mean support for the right answer, from 0 to 1.{note}</p>"
+        + _table(("Node", "Missing", "Muted", "Wait p50", "Wait p99", "Contribution", ""), rows)
+    )
+
+
+def _table(heads: Sequence[str], rows: Iterable[Sequence[str]]) -> str:
+    """Cells are markup already."""
+    head = "".join(f"<th>{cell}</th>" for cell in heads)
+    body = "\n".join(f"<tr>{''.join(f'<td>{cell}</td>' for cell in row)}</tr>" for row in rows)
+    return f"<table><thead><tr>{head}</tr></thead><tbody>{body}</tbody></table>"
+
+
+def _span(interval: tuple[float, float]) -> str:
+    return f"{100 * interval[0]:.1f}–{interval[1]:.1%}"
+
+
+def _number(value: float, pattern: str) -> str:
+    return "–" if math.isnan(value) else pattern.format(value)
