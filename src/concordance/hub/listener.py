@@ -62,9 +62,10 @@ class Listener:
         return bucket.take(now_s)
 
     async def _shake_hands(self, connection: socket.socket, host: str) -> None:
+        channel = Channel(self._route, dialled=False)
         try:
-            _, channel = await asyncio.get_running_loop().connect_accepted_socket(
-                lambda: Channel(self._route, dialled=False),
+            await asyncio.get_running_loop().connect_accepted_socket(
+                lambda: channel,
                 connection,
                 ssl=self._credentials.server,
                 ssl_handshake_timeout=_HANDSHAKE_TIMEOUT_S,

@@ -32,8 +32,9 @@ async def dial(
         return handler
 
     connection = await open_socket(hub.link_address, proxy)
-    _, channel = await asyncio.get_running_loop().create_connection(
-        lambda: Channel(route, dialled=True),
+    channel = Channel(route, dialled=True)
+    await asyncio.get_running_loop().create_connection(
+        lambda: channel,
         sock=connection,
         ssl=credentials.client,
         server_hostname="",
