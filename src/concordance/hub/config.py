@@ -9,6 +9,8 @@ from concordance.wire.api import DeadlineMs, Name, Role
 from concordance.wire.consortium import Address, Consortium
 from concordance.wire.tls import TlsFiles
 
+SHORTEST_SECRET_BYTES = 16
+
 
 class TokenEntry(Struct, frozen=True, forbid_unknown_fields=True):
     name: Name

@@ -13,6 +13,7 @@ from concordance.wire.channel import WITH_NODE, Channel
 from concordance.wire.consortium import Consortium
 from concordance.wire.frames import Violation
 from concordance.wire.messages import Announcement, FromNode, Standing
+from concordance.wire.tls import Identity
 
 log = logging.getLogger(__name__)
 
@@ -70,14 +71,17 @@ class NodeLinks:
             )
         return None if calibration is None else link.verdicts.get(calibration, UNCHECKED)
 
+    def check_revocation(self, peer: Identity) -> None:
+        if self._is_revoked(peer):
+            raise Violation(_REVOKED)
+
     def announce(self) -> None:
         for name, link in self.by_name.items():
             link.channel.send(self.announcement_for(name))
 
     def opened(self, channel: Channel) -> None:
         name = channel.peer.name
-        if self._is_revoked(channel):
-            raise Violation(_REVOKED)
+        self.check_revocation(channel.peer)  # again: it may have held back its hello
         if name in self.by_name:
             self.by_name[name].channel.close("connected a second time")
         self.by_name[name] = Link(channel)
@@ -120,11 +124,11 @@ class NodeLinks:
         self.quarantined = self._orders.in_force("quarantine")
         self._revoked = self._orders.in_force("revocation")
         for link in self.by_name.values():
-            if self._is_revoked(link.channel):
+            if self._is_revoked(link.channel.peer):
                 link.channel.close(_REVOKED)
 
-    def _is_revoked(self, channel: Channel) -> bool:
-        return f"{channel.peer.serial:x}" in self._revoked
+    def _is_revoked(self, peer: Identity) -> bool:
+        return f"{peer.serial:x}" in self._revoked
 
     def _log(self, name: str, event: str) -> None:
         if self._log_limit.take(time.monotonic()):

@@ -4,7 +4,7 @@ from concordance.errors import ConcordanceError
 from concordance.hub.answering import Answering
 from concordance.hub.audit import Audit
 from concordance.hub.calibration.calibrator import Calibrator
-from concordance.hub.config import HubConfig
+from concordance.hub.config import SHORTEST_SECRET_BYTES, HubConfig
 from concordance.hub.directives import StandingOrders
 from concordance.hub.epochs import Epochs
 from concordance.hub.fanout import Fanout
@@ -18,14 +18,12 @@ from concordance.wire.channel import Handler
 from concordance.wire.frames import Violation
 from concordance.wire.tls import Identity
 
-_SHORTEST_SECRET_BYTES = 16
-
 
 class Hub:
     def __init__(self, config: HubConfig) -> None:
         secret = config.secret.read_bytes()
-        if len(secret) < _SHORTEST_SECRET_BYTES:
-            raise ConcordanceError(f"{config.secret} needs {_SHORTEST_SECRET_BYTES} bytes or more")
+        if len(secret) < SHORTEST_SECRET_BYTES:
+            raise ConcordanceError(f"{config.secret} needs {SHORTEST_SECRET_BYTES} bytes or more")
         config.data_dir.mkdir(mode=0o700, parents=True, exist_ok=True)
         self.config = config
         self.orders = orders = StandingOrders(config.data_dir)
@@ -47,6 +45,7 @@ class Hub:
     def route(self, peer: Identity) -> Handler:
         """Any node that the authority signed may link. Only an epoch's members are asked."""
         if peer.role == "node":
+            self.links.check_revocation(peer)
             return self.links
         replicas = {hub.name for hub in self.config.consortium.hubs} - {self.config.name}
         if peer.role == "hub" and peer.name in replicas:
