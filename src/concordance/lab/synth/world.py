@@ -28,7 +28,7 @@ _FIRST_CLUE = _FIRST_GENERAL + len(GENERAL_COMPLAINTS)
 _DOCUMENTS_PER_DISEASE = 40
 # The chance that a case shows each of its disease's findings, each of its form's, and each stray.
 _SHARED = (0.8, 0.7, 0.6, 0.5, 0.4)
-_OWN = (0.55, 0.45, 0.35, 0.25)
+_OWN = (0.5, 0.38, 0.28, 0.18)
 _STRAY = (0.5, 0.3, 0.4, 0.4)
 _SHARE_OF_CASES = {"common": 0.888, "uncommon": 0.1, "rare": 0.012}
 
@@ -50,7 +50,8 @@ class Dice:
 
     def weighted(self, weights: Floats, count: int) -> Integers:
         edges = np.cumsum(weights)
-        return np.searchsorted(edges, self.uniform(count) * edges[-1], side="right")
+        chosen: Integers = np.searchsorted(edges, self.uniform(count) * edges[-1], side="right")
+        return chosen
 
 
 @dataclass(frozen=True)

@@ -14,6 +14,11 @@ from concordance.node.search.words import words
 _HEAP_BYTES = 1_500_000_000
 _COMMON_SHARE = 0.3
 _SMALL_CORPUS = 1000
+_STEMS = (
+    tantivy.TextAnalyzerBuilder(tantivy.Tokenizer.whitespace())
+    .filter(tantivy.Filter.stemmer("english"))
+    .build()
+)
 
 
 class Hit(NamedTuple):
@@ -25,10 +30,12 @@ class Hit(NamedTuple):
 def write_index(directory: Path, documents: Iterable[Document]) -> str:
     """Index the documents into an empty folder. Returns a digest of all that affects a score."""
     schema = tantivy.SchemaBuilder()
-    schema.add_text_field("words", stored=True, tokenizer_name="whitespace", index_option="freq")
+    schema.add_text_field("words", stored=True, tokenizer_name="stems", index_option="freq")
     schema.add_unsigned_field("patient", stored=True, fast=True)
     # With more threads, the order of documents, and so of ties, would differ between builds.
-    writer = tantivy.Index(schema.build(), str(directory)).writer(_HEAP_BYTES, num_threads=1)
+    index = tantivy.Index(schema.build(), str(directory))
+    index.register_tokenizer("stems", _STEMS)
+    writer = index.writer(_HEAP_BYTES, num_threads=1)
     digest = hashlib.sha256()
     patients: dict[str | int, int] = {}
     for number, document in enumerate(documents):
@@ -55,7 +62,7 @@ class Index:
 
     def search(self, question: list[str], limit: int) -> list[Hit]:
         """The best documents for these words, best first."""
-        queries = [self._query(word) for word in sorted(set(question))]
+        queries = map(self._query, sorted(set(_STEMS.analyze(" ".join(question)))))
         clauses = [(tantivy.Occur.Should, query) for query in queries if query is not None]
         if not clauses:
             return []

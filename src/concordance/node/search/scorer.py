@@ -13,8 +13,9 @@ from concordance.node.search.words import words
 
 DEFAULT_MIN_PATIENTS = 5
 # Part of the fingerprint. Change it with any change that could alter a score.
-_METHOD = "bm25-mentions-1"
-_BEST_DOCUMENTS = 30
+_METHOD = "bm25-mentions-2"
+_BEST_DOCUMENTS = 20
+_POWER = 8
 
 
 class SearchScorer:
@@ -29,10 +30,11 @@ class SearchScorer:
     def score(self, question: str, candidates: Sequence[str]) -> list[float]:
         mentions = Mentions(candidates)
         by_patient: dict[int, dict[int, float]] = defaultdict(dict)
-        for hit in self._index.search(words(question), _BEST_DOCUMENTS):
-            square = hit.score * hit.score
+        for hit in self._index.search(
+            words(question), max(_BEST_DOCUMENTS, 10 * self._min_patients)
+        ):
             for candidate in mentions.within(hit.words):
-                by_patient[candidate].setdefault(hit.patient, square * square)
+                by_patient[candidate].setdefault(hit.patient, hit.score**_POWER)
         weights = [0.0] * len(candidates)
         for candidate, patients in by_patient.items():
             weights[candidate] = self._private_total(list(patients.values()))

@@ -1,0 +1,40 @@
+"""`concordance node index`."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from concordance.cli.app import node_app
+
+
+@node_app.command()
+def index(
+    config: Annotated[Path, typer.Argument(help="The node's configuration file.")],
+    sources: Annotated[
+        list[Path], typer.Argument(help="JSON Lines or CSV files, or folders of .txt files.")
+    ],
+    exclude: Annotated[
+        Path | None,
+        typer.Option(help="A file of document or patient ids to leave out, one on each line."),
+    ] = None,
+) -> None:
+    """Index all of the hospital's documents as a new snapshot. The node may keep running."""
+    from rich.console import Console
+
+    from concordance.files.documents import read_ids
+    from concordance.files.settings import read_settings
+    from concordance.node import snapshots
+    from concordance.node.config import NodeConfig
+    from concordance.node.search.manifest import read_manifest
+
+    data_dir = read_settings(config, NodeConfig).data_dir
+    excluded = read_ids(exclude) if exclude else frozenset[str]()
+    with Console(stderr=True).status("Reading") as status:
+        snapshot = snapshots.build(
+            data_dir, sources, excluded, lambda count: status.update(f"{count:,} documents read")
+        )
+    typer.echo(
+        f"Snapshot {snapshot.name} holds {read_manifest(snapshot).documents:,} documents. "
+        "It serves from the next calibration."
+    )
