@@ -1,0 +1,180 @@
+"""The whole job on one machine: make data, start, calibrate, attack, refuse, and clean up."""
+
+import shlex
+import shutil
+import tempfile
+import time
+from collections.abc import Callable
+from contextlib import AbstractContextManager, ExitStack
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+
+from concordance.client.blocking import Client
+from concordance.client.errors import TooManyMissing
+from concordance.errors import ConcordanceError
+from concordance.files.questions import read_questions
+from concordance.lab.cluster.cluster import Cluster
+from concordance.lab.cluster.layout import Recipe
+from concordance.lab.evaluation.asking import evaluate
+from concordance.lab.load.run import run_load
+from concordance.lab.load.schedule import Traffic, schedule
+from concordance.lab.synth.sizes import DEFAULT_DOCUMENTS
+from concordance.lab.synth.workload import write_workload
+from concordance.merge.sharpening import sharpen
+from concordance.wire.api import Answer, CalibrationRequest, EpochDetail, LabelledQuestion
+
+Progress = Callable[[str], AbstractContextManager[Callable[[int, int], None]]]
+
+_LIE = "hide"
+_MOST_RATE_PER_S = 300
+_SHARE_OF_THROUGHPUT = 0.4  # waits are timed at a rate that this machine can hold
+_SHOWN_ANSWERS = 8
+
+
+@dataclass(frozen=True)
+class Size:
+    hospitals: int
+    budget: int
+    documents: int
+    calibration_questions: int
+    heldout_questions: int
+    load_s: float
+
+
+FULL = Size(40, 8, DEFAULT_DOCUMENTS, 1500, 600, 4)
+SMALL = Size(7, 2, 1000, 1000, 400, 1)
+
+
+def run_demo(size: Size, keep: bool, say: Callable[[str], None], progress: Progress) -> None:
+    directory = Path(tempfile.mkdtemp(prefix="concordance-demo-"))
+    with ExitStack() as clean_up:
+        clean_up.callback(shutil.rmtree, directory, ignore_errors=True)
+        workload = directory / "workload"
+        say(f"Writing notes for {size.hospitals} hospitals, about {size.documents:,} each.")
+        write_workload(workload, size.hospitals, size.documents, heldout=size.heldout_questions)
+        recipe = Recipe(workload, budget=size.budget)
+        cluster = clean_up.enter_context(Cluster.create(directory / "cluster", recipe))
+        say(f"Starting {len(cluster.hubs)} hubs and {size.hospitals} nodes, a process each.")
+        cluster.up()
+        with Client.from_profile(cluster.profile) as client:
+            _Story(size, cluster, client, say, progress).tell(keep)
+        if keep:
+            clean_up.pop_all()
+    if not keep:
+        say("Stopped every process, and removed the demo's files.")
+
+
+class _Story:
+    def __init__(
+        self,
+        size: Size,
+        cluster: Cluster,
+        client: Client,
+        say: Callable[[str], None],
+        progress: Progress,
+    ) -> None:
+        self._size = size
+        self._cluster = cluster
+        self._client = client
+        self._say = say
+        self._progress = progress
+        self._heldout = read_questions(cluster.workload / "heldout.jsonl").questions
+
+    def tell(self, keep: bool) -> None:
+        budget, nodes = self._size.budget, self._cluster.nodes
+        epoch = self._calibrate()
+        self._ask_one()
+        honest = self._measure("No attack", epoch)
+        self._say(f"\n{budget} nodes now lie: they calibrate high, then bury the right answer.")
+        self._cluster.restart(*nodes[:budget], lie=_LIE)
+        attacked = self._measure(f"{budget} liars", self._calibrate())
+        self._say(f"\n{'':10}{'Coverage':>9}{'Set size':>10}   {'Wait, p50 and p99':32}Averaging")
+        self._say(honest)
+        self._say(attacked)
+        self._say("Averaging: the coverage if the hub had only averaged the same replies.")
+        self._show_refusal(nodes[: budget + 1])
+        if keep:
+            self._hand_over(nodes[: budget + 1])
+
+    def _calibrate(self) -> EpochDetail:
+        labelled = read_questions(self._cluster.workload / "calibration.jsonl").questions
+        questions = labelled[: self._size.calibration_questions]
+        self._say(f"Calibrating on {len(questions):,} labelled questions.")
+        with self._progress("Calibrating") as show:
+            report = self._client.calibrate(
+                CalibrationRequest(questions=questions), lambda now: show(now.done, now.total)
+            )
+        if report.outcome != "acknowledged" or report.epoch is None:
+            raise ConcordanceError("too few nodes took up the new epoch")
+        self._say(f"Epoch {report.epoch} is saved on a majority of hubs, and pinned by the nodes.")
+        return self._client.epoch(report.epoch)
+
+    def _ask_one(self) -> None:
+        asked = self._heldout[0]
+        answer = self._client.ask(asked.question, asked.candidates)
+        self._say(f"\nQuestion: {asked.question}")
+        self._say(f"Kept {len(answer.answers)} of {len(asked.candidates or ())} candidates:")
+        for kept in answer.answers[:_SHOWN_ANSWERS]:
+            self._say(f"  {kept.text:30} assured support {kept.assured_support:.2f}")
+        if len(answer.answers) > _SHOWN_ANSWERS:
+            self._say("  ...")
+        self._say(f"The right answer: {asked.answer}\n")
+
+    def _measure(self, label: str, epoch: EpochDetail) -> str:
+        """One row of the table."""
+        profile, questions = self._client.profile, self._heldout
+        averaging = _Averaging(epoch)
+        self._say(f"Asking {len(questions):,} held-out questions.")
+        started_s = time.monotonic()
+        with self._progress("Asking") as show:
+            found = evaluate(profile, questions, show, averaging.add)
+        if not found.answered:
+            raise ConcordanceError(f"no question was answered: {found.first_refusal}")
+        throughput = found.answered / (time.monotonic() - started_s)
+        rate = min(max(round(_SHARE_OF_THROUGHPUT * throughput), 1), _MOST_RATE_PER_S)
+        arrivals = schedule(Traffic(rate, self._size.load_s, poisson=False), len(questions))
+        load = run_load(profile, questions, arrivals, sets_to_check=0)
+        wait = f"{load.p50_ms:.0f} and {load.p99_ms:.0f} ms at {rate} a second"
+        refused = found.questions - found.answered
+        return (
+            f"{label:10}{found.coverage:9.1%}{found.mean_set_size:10.1f}   {wait:32}"
+            f"{averaging.covered / found.answered:9.1%}"
+            + (f"   ({refused} refused)" if refused else "")
+        )
+
+    def _show_refusal(self, names: list[str]) -> None:
+        self._say(f"\nStopping {len(names)} nodes, one more than the budget, and asking again.")
+        self._cluster.kill(*names)
+        try:
+            self._client.ask(self._heldout[0].question, self._heldout[0].candidates)
+        except TooManyMissing as refusal:
+            self._say(f"Refused with {refusal}\n")
+        else:
+            raise ConcordanceError("the hub answered with too many nodes missing")
+
+    def _hand_over(self, stopped: list[str]) -> None:
+        cluster = self._cluster
+        self._say("Bringing them back, all honest.")
+        cluster.restart(*stopped)
+        self._calibrate()
+        self._say(f"\nThe page:   {cluster.urls[cluster.hubs[0]]}/#token={cluster.token}")
+        self._say(f"Questions:  {cluster.workload / 'heldout.jsonl'}")
+        self._say(f"Commands:   export CONCORDANCE_PROFILE={shlex.quote(str(cluster.profile))}")
+        self._say(f"To stop it: concordance cluster down {shlex.quote(str(cluster.directory))}")
+
+
+class _Averaging:
+    """Counts the right answers that one cutoff on all the nodes' total would have kept."""
+
+    def __init__(self, epoch: EpochDetail) -> None:
+        self._power = epoch.summary.power
+        self._cutoff = np.sort(np.sum(epoch.support, axis=0))[epoch.summary.rank - 1]
+        self.covered = 0
+
+    def add(self, question: LabelledQuestion, answer: Answer) -> None:
+        if trace := answer.trace:
+            support = sharpen(np.array(list(trace.support.values()), np.uint16), self._power)
+            total = support[:, trace.candidates.index(question.answer)].sum()
+            self.covered += bool(total >= self._cutoff)
