@@ -1,6 +1,5 @@
 """Founding a consortium: its authority, a kit for each hub, and the first two tokens."""
 
-import hashlib
 import secrets
 from collections.abc import Sequence
 from pathlib import Path
@@ -9,6 +8,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from concordance.errors import ConcordanceError
 from concordance.hub.config import AuditConfig, HubConfig, TokenEntry
+from concordance.hub.tokens import hash_token, new_token
 from concordance.provision import certificates
 from concordance.provision.authority import KIT_FILES, Authority
 from concordance.provision.plan import HubPlan
@@ -59,7 +59,7 @@ def _entry(hub: HubPlan, key: Ed25519PrivateKey) -> HubEntry:
 
 def _write_profile(authority: Authority) -> tuple[TokenEntry, ...]:
     """The profile is the only place that holds the tokens' text. Hubs get their hashes."""
-    tokens: dict[Role, str] = {"ask": secrets.token_hex(24), "admin": secrets.token_hex(24)}
+    tokens: dict[Role, str] = {"ask": new_token(), "admin": new_token()}
     urls = [hub.url for hub in authority.consortium.hubs]
     uses_tls = any(url.startswith("https:") for url in urls)
     profile = {
@@ -70,7 +70,7 @@ def _write_profile(authority: Authority) -> tuple[TokenEntry, ...]:
     }
     write_settings(authority.directory / PROFILE, profile, private=True)
     return tuple(
-        TokenEntry(role, role, hashlib.sha256(token.encode()).hexdigest())
+        TokenEntry(role, role, hash_token(token))
         for role, token in tokens.items()
     )
 

@@ -2,9 +2,8 @@
 
 from collections.abc import Collection, Iterator, Mapping
 
+from concordance.hub.links import UNCHECKED
 from concordance.wire.api import NodeStatus, Status
-
-_REPLAY_PENDING = "its replay check has not finished"
 
 
 def unmet(
@@ -37,7 +36,7 @@ def unsettled(statuses: Mapping[str, Status], hub_count: int) -> bool:
 def _catching_up(node: NodeStatus, status: Status, can_confirm: bool) -> bool:
     served = status.epoch.number if status.epoch else 0
     return (
-        node.missing == _REPLAY_PENDING
+        node.missing == UNCHECKED
         or node.pinned != served
         or (can_confirm and not node.confirmed)
     )

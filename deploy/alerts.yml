@@ -1,0 +1,78 @@
+# Example Prometheus alerts. `concordance status` gives the details behind each.
+groups:
+  - name: concordance
+    rules:
+      - alert: ConcordanceCoverageLow
+        expr: concordance_alert{kind="coverage_low"} == 1
+        labels: {severity: page}
+        annotations:
+          summary: Spot checks miss too often. Too many nodes may lie, or the questions have changed.
+
+      - alert: ConcordanceRefusing
+        expr: sum by (code) (rate(concordance_refusals_total{code=~"too_many_missing|epoch_not_ready|overloaded"}[2m])) > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: Questions are being refused with {{ $labels.code }}.
+
+      - alert: ConcordanceBudgetSpent
+        expr: concordance_alert{kind="budget_spent"} == 1
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: Missing nodes use the whole budget, which leaves no room for a liar.
+
+      - alert: ConcordanceHubDown
+        expr: up{job="concordance"} == 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} is down. If another hub restarts now, no epoch can be saved."
+
+      - alert: ConcordanceHubNotVoting
+        expr: concordance_voting == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has not heard from every other hub since it started."
+
+      - alert: ConcordanceEpochsDiffer
+        expr: max(concordance_epoch) != min(concordance_epoch)
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: A hub has not caught up with the newest epoch.
+
+      - alert: ConcordanceNodeMissing
+        expr: max by (node) (concordance_node_missing) == 1
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} is missing, and uses budget."
+
+      - alert: ConcordanceNodeMuted
+        expr: max by (node) (concordance_node_muted) == 1
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} is muted. That is no proof of guilt, but tell the hospital."
+
+      - alert: ConcordanceCertificateExpiring
+        expr: min by (name) (concordance_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: The certificate of {{ $labels.name }} expires within 30 days. Renew it.
+
+      - alert: ConcordanceSlowAnswers
+        expr: histogram_quantile(0.99, sum by (le) (rate(concordance_answer_seconds_bucket[5m]))) > 0.25
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: The slowest 1% of answers take over 250 ms. Look for a late node.
+
+      - alert: ConcordanceNeedsAttention
+        expr: concordance_alert{kind!~"coverage_low|budget_spent|certificate_expiring"} == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} raises {{ $labels.kind }}."
