@@ -48,22 +48,33 @@ SMALL = Size(7, 2, 1000, 1000, 400, 1)
 
 
 def run_demo(size: Size, keep: bool, say: Callable[[str], None], progress: Progress) -> None:
+    """After a failure the folder stays, since the error may point to a log in it."""
     directory = Path(tempfile.mkdtemp(prefix="concordance-demo-"))
-    with ExitStack() as clean_up:
-        clean_up.callback(shutil.rmtree, directory, ignore_errors=True)
-        workload = directory / "workload"
-        say(f"Writing notes for {size.hospitals} hospitals, about {size.documents:,} each.")
-        write_workload(workload, size.hospitals, size.documents, heldout=size.heldout_questions)
-        recipe = Recipe(workload, budget=size.budget)
-        cluster = clean_up.enter_context(Cluster.create(directory / "cluster", recipe))
+    try:
+        _run_in(directory, size, keep, say, progress)
+    except (KeyboardInterrupt, BrokenPipeError):
+        shutil.rmtree(directory)
+        raise
+    if not keep:
+        shutil.rmtree(directory)
+        say("Stopped every process, and removed the demo's files.")
+
+
+def _run_in(
+    directory: Path, size: Size, keep: bool, say: Callable[[str], None], progress: Progress
+) -> None:
+    workload = directory / "workload"
+    say(f"Writing notes for {size.hospitals} hospitals, about {size.documents:,} each.")
+    write_workload(workload, size.hospitals, size.documents, heldout=size.heldout_questions)
+    recipe = Recipe(workload, budget=size.budget)
+    with ExitStack() as stopping:
+        cluster = stopping.enter_context(Cluster.create(directory / "cluster", recipe))
         say(f"Starting {len(cluster.hubs)} hubs and {size.hospitals} nodes, a process each.")
         cluster.up()
         with Client.from_profile(cluster.profile) as client:
             _Story(size, cluster, client, say, progress).tell(keep)
         if keep:
-            clean_up.pop_all()
-    if not keep:
-        say("Stopped every process, and removed the demo's files.")
+            stopping.pop_all()
 
 
 class _Story:

@@ -84,8 +84,9 @@ class Process:
     def last_words(self) -> str:
         with self.log.open("rb") as log:
             log.seek(max(0, self.log.stat().st_size - _LOG_TAIL_BYTES))
-            lines = log.read().decode(errors="replace").strip().splitlines()
-        return lines[-1] if lines else "its log is empty"
+            lines = log.read().decode(errors="replace").splitlines()
+        worded = [line.strip(" |") for line in lines if any(map(str.isalpha, line))]
+        return worded[-1] if worded else "its log is empty"
 
 
 def stop_all(processes: Collection[Process]) -> None:

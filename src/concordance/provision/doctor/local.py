@@ -71,8 +71,8 @@ def hub_keys(config: HubConfig) -> Verdicts:
         yield "problem", f"[consortium] lists no hub named {config.name}"
     elif public.hex() != entry.signing_key:
         yield "problem", f"{config.signing_key} is not the signing key that [consortium] lists"
-    elif not config.secret.read_bytes():
-        yield "problem", f"{config.secret} is empty"
+    elif len(config.secret.read_bytes()) < 16:
+        yield "problem", f"{config.secret} has under 16 bytes"
     else:
         yield "ok", "the signing key is the one that nodes expect"
 

@@ -15,7 +15,7 @@ from concordance.hub.config import HubConfig
 from concordance.node.config import NodeConfig
 from concordance.provision.doctor.finding import Level, Verdicts
 from concordance.wire.consortium import HubEntry, split_address
-from concordance.wire.dialling import _connect, _tunnel
+from concordance.wire.dialling import open_socket
 from concordance.wire.frames import FrameReader, Violation
 from concordance.wire.messages import MAX_NODE_FRAME_BYTES, PROTOCOL, Hello
 from concordance.wire.tls import Credentials, identify
@@ -102,7 +102,7 @@ def _is_running(config: HubConfig) -> bool:
 def _shake_hands(config: HubConfig | NodeConfig, address: str) -> ssl.SSLSocket:
     context = Credentials(config.tls).client
     proxy = config.proxy if isinstance(config, NodeConfig) else None
-    with asyncio.run(_tunnel(proxy, address) if proxy else _connect(address)) as plain:
+    with asyncio.run(open_socket(address, proxy)) as plain:
         plain.settimeout(_TIMEOUT_S)
         return context.wrap_socket(plain)
 
@@ -111,7 +111,7 @@ def _greeting(place: str, connection: ssl.SSLSocket) -> Verdicts:
     try:
         hello = _read_hello(connection)
     except (ConnectionError, ssl.SSLError):
-        yield "problem", f"{place} turns this certificate away: expired, revoked or quarantined?"
+        yield "problem", f"{place} turns this certificate away: is it expired or revoked?"
     except (Violation, msgspec.DecodeError):
         yield "problem", f"{place} does not greet as a hub does"
     else:
