@@ -69,10 +69,7 @@ def _write_profile(authority: Authority) -> tuple[TokenEntry, ...]:
         "ca_file": authority.certificate_path.resolve() if uses_tls else None,
     }
     write_settings(authority.directory / PROFILE, profile, private=True)
-    return tuple(
-        TokenEntry(role, role, hash_token(token))
-        for role, token in tokens.items()
-    )
+    return tuple(TokenEntry(role, role, hash_token(token)) for role, token in tokens.items())
 
 
 def _config(hub: HubPlan, consortium: Consortium, tokens: tuple[TokenEntry, ...]) -> HubConfig:

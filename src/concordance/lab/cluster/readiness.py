@@ -36,7 +36,5 @@ def unsettled(statuses: Mapping[str, Status], hub_count: int) -> bool:
 def _catching_up(node: NodeStatus, status: Status, can_confirm: bool) -> bool:
     served = status.epoch.number if status.epoch else 0
     return (
-        node.missing == UNCHECKED
-        or node.pinned != served
-        or (can_confirm and not node.confirmed)
+        node.missing == UNCHECKED or node.pinned != served or (can_confirm and not node.confirmed)
     )
