@@ -122,7 +122,7 @@ class AsyncClient:
     ) -> api.CalibrationReport:
         """Runs on one hub, and is never sent to a second."""
         call = Request("POST", "/v1/calibrations", self._admin_token, _encode(request))
-        hub = await self._hubs.choose()
+        hub = await self._choose()
         follower = asyncio.create_task(self._follow(hub, on_progress)) if on_progress else None
         try:
             body = await self._hubs.once(hub, call, _CALIBRATION_LIMIT_S)
@@ -171,7 +171,7 @@ class AsyncClient:
 
     async def issue_token(self, request: api.TokenRequest) -> api.TokenInfo:
         call = Request("POST", "/v1/tokens", self._admin_token, _encode(request))
-        return _decode(await self._hubs.once(await self._hubs.choose(), call), api.TokenInfo)
+        return _decode(await self._hubs.once(await self._choose(), call), api.TokenInfo)
 
     async def revoke_token(self, name: str) -> api.Done:
         return await self._act("DELETE", f"/v1/tokens/{_segment(name)}")
@@ -206,15 +206,27 @@ class AsyncClient:
     async def _read(self, path: str, token: str | None, kind: type[Body]) -> Body:
         return _decode(await self._hubs.any(Request("GET", path, token)), kind)
 
+    async def _choose(self) -> Hub:
+        """The hub for an action that goes to only one."""
+        request = Request("GET", "/v1/status", self._admin_token)
+        return await self._hubs.choose(request, lambda body: _is_sound(_decode(body, api.Status)))
+
     async def _act(self, method: str, path: str) -> api.Done:
         request = Request(method, path, self._admin_token)
-        return _decode(await self._hubs.once(await self._hubs.choose(), request), api.Done)
+        return _decode(await self._hubs.once(await self._choose(), request), api.Done)
 
     async def _every(self, request: Request, kind: type[Body]) -> dict[str, Body | Failure]:
         return {
             url: _decode(outcome, kind) if isinstance(outcome, bytes) else outcome
             for url, outcome in (await self._hubs.every(request)).items()
         }
+
+
+def _is_sound(status: api.Status) -> bool:
+    """Whether the hub votes, and reaches a majority of hubs and enough nodes."""
+    has_majority = 2 * sum(replica.connected for replica in status.replicas) > len(status.replicas)
+    has_nodes = status.epoch is None or status.budget_in_use <= status.epoch.budget
+    return status.voting and has_majority and has_nodes
 
 
 def _segment(name: str) -> str:

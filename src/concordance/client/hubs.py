@@ -2,7 +2,7 @@
 
 import asyncio
 import random
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import TypeVar
 
 from concordance.client.errors import Refusal, Unreachable
@@ -13,14 +13,11 @@ from concordance.client.transport import NotSent, Request, Transport
 
 Body = TypeVar("Body")
 
-SILENCE_S = 10.0  # how long a call outlasts a hub that answers no probe, with no other to ask
+_SILENCE_S = 10.0  # how long a call outlasts a hub that answers no probe, with no other to ask
 _BRIEF_SILENCE_S = 2.0  # the same, when other hubs have their own replies to give
 _HEDGE_AFTER_S = 5.0
 _CALL_LIMIT_S = 120.0
 _NEVER_S = 365 * 86_400.0
-
-_READY = Request("GET", "/health/ready")
-_LIVE = Request("GET", "/health/live")
 
 
 class Hubs:
@@ -45,24 +42,31 @@ class Hubs:
 
     async def any(self, request: Request, hedge_after_s: float = _HEDGE_AFTER_S) -> bytes:
         """For a request that is safe to repeat."""
-        race = Race(self._in_order(), request, SILENCE_S, hedge_after_s)
+        race = Race(self._in_order(), request, _SILENCE_S, hedge_after_s)
         return (await _limited(race, _CALL_LIMIT_S))[1]
 
-    async def choose(self) -> Hub:
-        """A hub that is replying now, and that votes if any does."""
-        try:
-            return await self._first_to_reply(_READY, _BRIEF_SILENCE_S)
-        except (Refusal, Unreachable):
-            return await self._first_to_reply(_LIVE, SILENCE_S)
-
-    async def _first_to_reply(self, probe: Request, silence_s: float) -> Hub:
-        race = Race(self._in_order(), probe, silence_s, _HEDGE_AFTER_S)
-        return (await _limited(race, _CALL_LIMIT_S))[0]
+    async def choose(self, request: Request, suits: Callable[[bytes], bool]) -> Hub:
+        """The first hub whose reply to `request` suits or, failing that, the first to reply."""
+        hubs, fallback = self._in_order(), None
+        while hubs:
+            race = Race(hubs, request, _BRIEF_SILENCE_S if fallback else _SILENCE_S, _HEDGE_AFTER_S)
+            try:
+                hub, body = await _limited(race, _CALL_LIMIT_S)
+            except (Refusal, Unreachable):
+                if fallback is None:
+                    raise
+                break
+            if suits(body):
+                return hub
+            fallback = fallback or hub
+            hubs.remove(hub)
+        assert fallback is not None
+        return fallback
 
     async def once(self, hub: Hub, request: Request, limit_s: float = _CALL_LIMIT_S) -> bytes:
         """For a request that must not run twice: it goes to no second hub."""
         try:
-            return (await _limited(Race([hub], request, SILENCE_S, _NEVER_S), limit_s))[1]
+            return (await _limited(Race([hub], request, _SILENCE_S, _NEVER_S), limit_s))[1]
         except NotSent:
             raise
         except Unreachable as error:

@@ -177,7 +177,7 @@ def _csv_row(names: list[str], cells: list[str]) -> _Row:
 
 def _split_candidates(cell: str, answer: str) -> list[str]:
     """A JSON array, or texts between line breaks, bars or semicolons: the first kind present."""
-    if cell.startswith('["'):
+    if re.match(r'\[\s*"', cell):
         return msgspec.json.decode(cell, type=list[str])
     for separator in "\n|;":
         if separator in cell:

@@ -65,7 +65,7 @@ _OPERATIONS = {
     "tokens": _Operation("get", "/v1/tokens", "List the tokens", list[api.TokenInfo]),
     "issue_token": _Operation(
         "post", "/v1/tokens", "Issue a token", api.TokenInfo, api.TokenRequest, ("conflict",)),
-    "revoke_token": _Operation("delete", "/v1/tokens/{name}", "Revoke a token", codes=("conflict",)),
+    "revoke_token": _Operation("delete", "/v1/tokens/{name}", "Revoke a token"),
 }
 # fmt: on
 

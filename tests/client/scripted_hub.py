@@ -1,0 +1,78 @@
+"""A stand-in for a hub's HTTP front, whose replies, delays and pauses a test scripts."""
+
+import asyncio
+from contextlib import AsyncExitStack, asynccontextmanager
+
+import msgspec
+from aiohttp import web
+
+from concordance.client.asynchronous import AsyncClient
+from concordance.client.profile import Profile
+from concordance.wire import api
+
+
+def answer(epoch=1):
+    return api.Answer("id", epoch, 0.95, True, [api.KeptCandidate("a", 0.5)], [], [])
+
+
+def problem(code):
+    return api.Problem("about:blank", code, api.STATUSES[code], code, "why", missing=["north"])
+
+
+def status(voting=True):
+    return api.Status(
+        hub="hub",
+        version="0",
+        voting=voting,
+        epoch=None,
+        exact=None,
+        table_checksum=None,
+        budget_in_use=0,
+        automatic_muting=True,
+        certificate_expires_s=0,
+        calibrating=None,
+        replicas=[api.ReplicaStatus("hub", True, "0")],
+        nodes=[],
+        alerts=[],
+    )
+
+
+class ScriptedHub:
+    """`reply` is what it says to all but status and probes, or an async function of the body."""
+
+    def __init__(self):
+        self.reply = answer()
+        self.status = status()
+        self.calls = []  # the decoded bodies
+        self.running = asyncio.Event()  # cleared: paused, with its connections open
+        self.running.set()
+
+    async def start(self):
+        self._runner = web.ServerRunner(web.Server(self._handle), shutdown_timeout=0.01)
+        await self._runner.setup()
+        await web.TCPSite(self._runner, "127.0.0.1", 0).start()
+        self.url = f"http://127.0.0.1:{self._runner.addresses[0][1]}"
+
+    async def kill(self):
+        await self._runner.cleanup()
+
+    async def _handle(self, request):
+        await self.running.wait()
+        reply = {"/health/live": api.Done("alive"), "/v1/status": self.status}.get(request.path)
+        if reply is None:
+            self.calls.append(body := msgspec.json.decode(await request.read() or b"null"))
+            reply = await self.reply(body) if callable(self.reply) else self.reply
+        await self.running.wait()
+        return web.Response(body=msgspec.json.encode(reply), status=getattr(reply, "status", 200))
+
+
+@asynccontextmanager
+async def scripted(count=3):
+    """Gives a client and its hubs."""
+    async with AsyncExitStack() as stack:
+        hubs = [ScriptedHub() for _ in range(count)]
+        for hub in hubs:
+            await hub.start()
+            stack.push_async_callback(hub.kill)
+        profile = Profile([hub.url for hub in hubs], "ask", "admin")
+        yield await stack.enter_async_context(AsyncClient(profile)), hubs

@@ -1,0 +1,197 @@
+"""The client against scripted hubs: spreading, failover, hedging and the order of epochs."""
+
+import asyncio
+import functools
+import inspect
+
+import pytest
+
+import concordance
+from concordance.client import errors, hub, hubs
+from concordance.wire import api
+from tests.client.scripted_hub import answer, problem, scripted, status
+
+
+def with_hubs(test):
+    """Runs an async test, passing a client and three hubs before its fixtures."""
+
+    @functools.wraps(test)
+    def run(**fixtures):
+        async def body():
+            async with scripted() as (client, three), asyncio.timeout(60):
+                await test(client, three, **fixtures)
+
+        asyncio.run(body())
+
+    run.__signature__ = inspect.signature(functools.partial(test, None, None))
+    return run
+
+
+@pytest.fixture
+def patient(monkeypatch):
+    """For tests that count calls: no probe is late, however busy the machine."""
+    monkeypatch.setattr(hub, "_PROBE_PATIENCE_S", 30)
+
+
+@pytest.fixture
+def impatient(monkeypatch):
+    monkeypatch.setattr(hubs, "_SILENCE_S", 1.0)
+
+
+def calls(three):
+    return [len(each.calls) for each in three]
+
+
+@with_hubs
+async def test_questions_spread_evenly(client, three, patient):
+    for _ in range(30):
+        await client.ask("q", ["a"])
+    assert calls(three) == [10, 10, 10]
+
+
+@with_hubs
+async def test_no_question_is_lost_when_hubs_die_with_it_in_hand(client, three):
+    for each in three[:2]:
+        each.reply = lambda body: asyncio.sleep(60)
+    asked = asyncio.gather(*(client.ask("q", ["a"]) for _ in range(9)))
+    while sum(calls(three)) < 9:
+        await asyncio.sleep(0.01)
+    for each in three[:2]:
+        await each.kill()
+    assert await asked == [answer()] * 9
+
+
+@with_hubs
+async def test_a_paused_hub_is_hedged_past_then_avoided_then_used_again(client, three):
+    three[0].running.clear()
+    client._slowest_answer_s = 1e9  # so that only a probe can set off a hedge
+    assert await asyncio.gather(*(client.ask("q", ["a"]) for _ in range(9))) == [answer()] * 9
+    assert client._hubs._in_order()[-1].url == three[0].url
+    three[0].running.set()
+    three[0].reply = answer(epoch=2)
+    while (await client.ask("q", ["a"])).epoch == 1:
+        await asyncio.sleep(0.01)
+
+
+@with_hubs
+async def test_slow_answers_from_running_hubs_are_not_hedged(client, three, monkeypatch):
+    monkeypatch.setattr(hub, "_PROBE_PATIENCE_S", 1)
+    for each in three:
+        each.reply = lambda body: asyncio.sleep(2, answer())
+    await asyncio.gather(*(client.ask("q", ["a"]) for _ in range(12)))
+    assert sum(calls(three)) == 12
+
+
+@with_hubs
+async def test_a_question_that_a_running_hub_sits_on_is_asked_elsewhere(client, three):
+    three[0].reply = lambda body: asyncio.sleep(600)
+    client._slowest_answer_s = 0
+    assert await asyncio.gather(*(client.ask("q", ["a"]) for _ in range(3))) == [answer()] * 3
+
+
+@pytest.mark.parametrize("code", ["too_many_missing", "overloaded", "not_calibrated"])
+@with_hubs
+async def test_one_hubs_refusal_goes_to_the_next(client, three, code):
+    three[0].reply = three[1].reply = problem(code)
+    for _ in range(3):
+        assert await client.ask("q", ["a"]) == answer()
+
+
+@with_hubs
+async def test_a_bad_request_goes_to_one_hub(client, three, patient):
+    for each in three:
+        each.reply = problem("invalid_request")
+    with pytest.raises(errors.InvalidRequest, match="why"):
+        await client.ask("q", ["a"])
+    assert sum(calls(three)) == 1
+
+
+@with_hubs
+async def test_p2_a_refusal_reaches_the_caller_past_a_paused_and_a_dead_hub(client, three):
+    three[0].running.clear()
+    await three[1].kill()
+    three[2].reply = problem("too_many_missing")
+    with pytest.raises(concordance.TooManyMissing) as refusal:
+        await client.ask("q", ["a"])
+    assert refusal.value.missing == ["north"]
+
+
+@with_hubs
+async def test_with_every_hub_dead_or_paused_the_error_names_each(client, three, impatient):
+    three[0].running.clear()
+    for each in three[1:]:
+        await each.kill()
+    with pytest.raises(errors.Unreachable) as failure:
+        await client.ask("q", ["a"])
+    assert f"{three[0].url}: silent" in str(failure.value)
+    assert f"{three[2].url}: connection refused" in str(failure.value)
+
+
+@with_hubs
+async def test_a_question_waits_out_a_change_of_epoch(client, three):
+    async def reply(body):
+        return problem("epoch_not_ready") if sum(calls(three)) < 8 else answer(epoch=2)
+
+    for each in three:
+        each.reply = reply
+    assert (await client.ask("q", ["a"])).epoch == 2
+
+
+@with_hubs
+async def test_p4_an_older_answer_that_finishes_later_is_asked_again(client, three):
+    received, release = asyncio.Event(), asyncio.Event()
+
+    async def reply(body):
+        if body["question"] == "slow" and not body["min_epoch"]:
+            received.set()
+            await release.wait()
+            return answer(epoch=1)
+        return answer(epoch=2)
+
+    for each in three:
+        each.reply = reply
+    slow = asyncio.create_task(client.ask("slow", ["a"]))
+    await received.wait()
+    assert (await client.ask("quick", ["a"])).epoch == 2
+    release.set()
+    assert (await slow).epoch == 2
+
+
+@with_hubs
+async def test_p4_a_hub_that_ignores_min_epoch_is_not_believed(client, three):
+    with pytest.raises(errors.Unreachable, match="epoch 1, below 2"):
+        await client.ask("q", ["a"], min_epoch=2)
+
+
+@with_hubs
+async def test_a_calibration_goes_to_a_running_hub_that_votes(client, three):
+    three[0].running.clear()
+    three[1].status = status(voting=False)
+    three[2].reply = api.CalibrationReport(outcome="acknowledged", epoch=4)
+    for _ in range(3):
+        assert (await client.calibrate(api.CalibrationRequest())).epoch == 4
+    assert calls(three) == [0, 0, 3]
+    assert client.highest_epoch == 4
+
+
+@with_hubs
+async def test_a_calibration_whose_hub_pauses_fails_and_is_not_sent_again(client, three, impatient):
+    for each in three:
+
+        async def pause(body, each=each):
+            each.running.clear()
+
+        each.reply = pause
+    with pytest.raises(errors.Unreachable, match="may still have acted"):
+        await client.calibrate(api.CalibrationRequest())
+    assert sum(calls(three)) == 1
+
+
+@with_hubs
+async def test_a_quarantine_reports_on_every_hub(client, three):
+    three[0].running.clear()
+    three[1].reply = problem("conflict")
+    three[2].reply = api.Done("done")
+    outcomes = await client.quarantine("north")
+    kinds = [type(outcomes[each.url]) for each in three]
+    assert kinds == [errors.Unreachable, errors.Conflict, api.Done]
