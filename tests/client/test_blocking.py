@@ -19,7 +19,7 @@ CARELESS_PROGRAMS = {
         "client = AsyncClient(profile); asyncio.run(client.status());"
         "print(asyncio.run(client.ask('q', ['a'])).epoch)"
     ),
-    "reopened": "client = Client(profile); client.status(); client.close(); print(client.ask('q').epoch)",
+    "reopened": "one = Client(profile); one.status(); one.close(); print(one.ask('q').epoch)",
 }
 
 

@@ -66,7 +66,7 @@ async def test_a_paused_hub_is_hedged_past_then_avoided_then_used_again(client, 
     three[0].running.clear()
     client._slowest_answer_s = 1e9  # so that only a probe can set off a hedge
     assert await asyncio.gather(*(client.ask("q", ["a"]) for _ in range(9))) == [answer()] * 9
-    assert client._hubs._in_order()[-1].url == three[0].url
+    assert client._hubs._hubs[0].silent
     three[0].running.set()
     three[0].reply = answer(epoch=2)
     while (await client.ask("q", ["a"])).epoch == 1:

@@ -33,7 +33,8 @@ SAVED = {
     "arrays.csv": HEADER + ROWS.replace("croup|百日咳", '"[ ""croup"", ""百日咳""]"'),
     "wide.tsv": (
         "question\tanswer\tgroup\tcandidate 1\tcandidate 2\tcandidate 3\n"
-        'fever, rash\tmeasles\tchild\tmeasles\tanémie, aplastic\t\na "whoop"\t百日咳\t\tcroup\t百日咳\n'
+        "fever, rash\tmeasles\tchild\tmeasles\tanémie, aplastic\t\n"
+        'a "whoop"\t百日咳\t\tcroup\t百日咳\n'
     ),
 }
 

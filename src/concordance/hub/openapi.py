@@ -21,6 +21,7 @@ _PARAMETERS = {
 _FORCE = {"name": "force", "in": "query", "schema": {"type": "boolean"}}
 _EVERY_CALL = ("unauthorized", "rate_limited", "overloaded")
 _NAMED = ("not_found", "invalid_request")
+_UNANSWERED = ("too_many_missing", "epoch_not_ready", "not_calibrated")
 _NEW_EPOCH = ("conflict", "not_calibrated", "epoch_not_ready", "not_saved")
 
 
@@ -29,7 +30,7 @@ class _Operation:
     method: str
     path: str
     summary: str
-    reply: object = api.Done
+    reply: object = api.Done  # None: MessagePack
     body: object = None
     codes: tuple[str, ...] = ()
     role: api.Role = "admin"
@@ -40,13 +41,16 @@ class _Operation:
 _OPERATIONS = {
     "ask": _Operation(
         "post", "/v1/answers", "Get the set for one question", api.Answer, api.AskRequest,
-        ("too_many_missing", "epoch_not_ready", "not_calibrated"), role="ask"),
+        _UNANSWERED, role="ask"),
     "status": _Operation("get", "/v1/status", "This hub's view", api.Status, role="ask"),
     "calibrate": _Operation(
         "post", "/v1/calibrations", "Calibrate, and return when that ends", api.CalibrationReport,
         api.CalibrationRequest, ("calibration_failed", *_NEW_EPOCH)),
     "epoch": _Operation(
         "get", "/v1/epochs/{number}", "An epoch's settings and support", api.EpochDetail),
+    "record": _Operation("get", "/v1/epochs/{number}/record", "An epoch's record", None),
+    "calibration": _Operation(
+        "get", "/v1/epochs/{number}/calibration", "An epoch's questions and replies", None),
     "audit_entry": _Operation(
         "get", "/v1/answers/{answer_id}", "The record of an answer from this hub", api.AuditEntry),
     "recompute": _Operation(
@@ -100,6 +104,7 @@ def _describe(operation: _Operation, schema_of: dict[Any, Any]) -> dict[str, Any
     codes = [*_EVERY_CALL, *operation.codes, *(_NAMED if names else ())]
     codes += ["forbidden"] if operation.role == "admin" or operation.body else []
     codes += ["too_large", "invalid_request"] if operation.body else []
+    media_type = _JSON if operation.reply else "application/vnd.msgpack"
     described: dict[str, Any] = {
         "summary": operation.summary,
         "description": f"Needs the {operation.role} role.",
@@ -108,7 +113,7 @@ def _describe(operation: _Operation, schema_of: dict[Any, Any]) -> dict[str, Any
             *operation.query,
         ],
         "responses": {
-            "200": _response("Done", _JSON, schema_of[operation.reply]),
+            "200": _response("Done", media_type, schema_of.get(operation.reply, {})),
             **_refusals(codes, schema_of[api.Problem]),
         },
     }
@@ -138,11 +143,14 @@ def _response(description: str, media_type: str, schema: object) -> dict[str, ob
 
 def _plain_paths(problem: object) -> dict[str, dict[str, object]]:
     live = {"200": {"description": "The process is running"}}
-    ready = {"200": {"description": "It votes"}, "503": {"description": "It is not ready"}}
+    ready = {"200": {"description": "A question would be answered now"}}
+    ready_or_not = ready | _refusals(list(_UNANSWERED), problem)
     metrics = {"200": _response("Prometheus metrics", "text/plain", {"type": "string"})}
     return {
         "/health/live": {"get": {"operationId": "live", "security": [], "responses": live}},
-        "/health/ready": {"get": {"operationId": "ready", "security": [], "responses": ready}},
+        "/health/ready": {
+            "get": {"operationId": "ready", "security": [], "responses": ready_or_not}
+        },
         "/metrics": {
             "get": {
                 "operationId": "metrics",

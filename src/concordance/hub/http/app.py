@@ -10,11 +10,13 @@ from starlette.routing import Route
 
 from concordance.hub.config import TokenEntry
 from concordance.hub.http.asking import Asking
-from concordance.hub.http.bodies import as_problem
+from concordance.hub.http.bodies import as_json, as_problem
 from concordance.hub.http.operating import Operating
 from concordance.hub.metrics import Metrics
+from concordance.hub.openapi import document
 from concordance.hub.parts import Hub
 from concordance.hub.refusal import Refusal
+from concordance.hub.web.routes import routes as web_routes
 from concordance.wire.api import Role
 
 Endpoint = Callable[[Request, TokenEntry], Awaitable[Response]]
@@ -40,6 +42,8 @@ def make_app(hub: Hub) -> Starlette:
             route("POST", "/v1/answers", "ask", asking.answer),
             route("GET", "/v1/status", "ask", asking.status),
             route("GET", "/metrics", "ask", asking.metrics),
+            route("GET", "/openapi.json", "ask", _openapi),
+            *web_routes,
             Route("/health/live", asking.live),
             Route("/health/ready", asking.ready),
             route("POST", "/v1/calibrations", "admin", operating.calibrate),
@@ -58,6 +62,10 @@ def make_app(hub: Hub) -> Starlette:
     )
     app.router.redirect_slashes = False
     return app
+
+
+async def _openapi(request: Request, caller: TokenEntry) -> Response:
+    return as_json(document())
 
 
 async def _explain(request: Request, error: Exception) -> Response:
