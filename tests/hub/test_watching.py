@@ -1,0 +1,37 @@
+"""The alerts that watch what P1 assumes, on real clusters."""
+
+import msgspec
+
+from concordance import Client
+from concordance.hub.config import SpotCheckConfig
+from concordance.wire.api import CalibrationRequest
+from tests.clusters import calibrate, eventually, labelled
+
+
+def alerts(cluster):
+    return [alert.partition(":")[0] for alert in cluster.status("hub-0").alerts]
+
+
+def test_p1_spot_checks_notice_more_liars_than_the_budget(make_cluster, small_workload):
+    cluster = make_cluster(start=False, hubs=1)
+    checks = SpotCheckConfig(small_workload / "heldout.jsonl", interval_s=0.01)
+    cluster.configure("hub-0", spot_checks=checks, automatic_muting=False)
+    cluster.up()
+    calibrate(cluster)
+    assert "coverage_low" not in alerts(cluster)
+    cluster.restart(*cluster.nodes[:6], lie="hide")
+    eventually(lambda: "coverage_low" in alerts(cluster), limit_s=60)
+
+
+def test_p1_lists_that_run_longer_than_at_calibration_raise_an_alert(make_cluster):
+    cluster = make_cluster(hubs=1)
+    first, *rest = labelled(cluster, "calibration")[:150]
+    short = [msgspec.structs.replace(each, candidates=[each.answer, "other"]) for each in rest]
+    with Client.from_profile(cluster.profile) as client:
+        client.calibrate(CalibrationRequest(questions=[first, *short], force=True))
+        for each in short[:40]:
+            client.ask(each.question, each.candidates)
+        assert "lists_longer" not in alerts(cluster)
+        for each in rest[:40]:
+            client.ask(each.question, each.candidates)
+    assert "lists_longer" in alerts(cluster)

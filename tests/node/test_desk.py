@@ -1,0 +1,62 @@
+import asyncio
+import threading
+import time
+from types import SimpleNamespace
+
+from concordance.merge.scaling import pack
+from concordance.node.config import ScorerConfig
+from concordance.node.desk import Desk
+from concordance.node.job import Job
+from concordance.node.scorer import OpenScorer
+from concordance.wire.messages import Decline, Reply
+
+
+def serve(scorer, questions, *, left_s=60, step=1, after_submit=lambda: None, **settings):
+    async def run():
+        desk, sent = Desk(ScorerConfig(**settings)), []
+        channel, opened = SimpleNamespace(send=sent.append), OpenScorer(scorer, None, "", step)
+        for number, text in enumerate(questions):
+            expires_s = time.monotonic() + left_s
+            desk.submit(Job(channel, number, 1, True, opened, text, ["a", "b"], expires_s))
+        after_submit()
+        await desk.drain()
+        return sorted(sent, key=lambda message: message.id)
+
+    return asyncio.run(run())
+
+
+def test_p1_a_failure_is_declined_and_never_sent_as_zeros(caplog):
+    weights = {"nan": [float("nan"), 1], "negative": [-1, 2], "short": [1], "none": [0, 0]}
+    scorer = SimpleNamespace(score=lambda question, candidates: weights[question])
+    sent = serve(scorer, ["a private question", *weights])
+    assert sent == [*(Decline(n, "failed") for n in range(4)), Reply(4, True, bytes(4))]
+    assert "KeyError" in caplog.text
+    assert "private" not in caplog.text
+
+
+def test_an_expired_question_is_not_scored():
+    for inline in (True, False):
+        scorer = SimpleNamespace(inline=inline, score=lambda question, candidates: [1, 1])
+        assert serve(scorer, ["late"], left_s=-1) == []
+
+
+def test_published_support_is_rounded_down():
+    scorer = SimpleNamespace(score=lambda question, candidates: [2, 1])
+    assert serve(scorer, ["why"], step=8) == [Reply(0, True, b"\xa8\x02\x50\x01")]  # 680 and 336
+
+
+def test_a_slow_scorer_gets_batches_within_its_limits():
+    release, sizes, threads = threading.Event(), [], set()
+
+    def score_batch(requests):
+        release.wait()
+        sizes.append(len(requests))
+        threads.add(threading.get_ident())
+        return [[1, int(question)] for question, _ in requests]
+
+    questions = [str(number) for number in range(30)]
+    scorer = SimpleNamespace(score_batch=score_batch)
+    sent = serve(scorer, questions, after_submit=release.set, concurrency=2, batch_size=8)
+    assert [reply.support for reply in sent] == [pack([1, number]) for number in range(30)]
+    assert max(sizes) == 8
+    assert len(threads) <= 2

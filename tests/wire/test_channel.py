@@ -1,0 +1,102 @@
+"""A channel on a fake transport, with the terms on which a hub hears a node."""
+
+import asyncio
+
+import msgspec
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from concordance.wire.channel import WITH_NODE, Channel
+from concordance.wire.frames import frame
+from concordance.wire.messages import PROTOCOL, Decline, Heartbeat, Hello, Reply, Standing
+
+encode = msgspec.msgpack.encode
+CERTIFICATE = {
+    "subject": [[("commonName", "north")], [("organizationalUnitName", "node")]],
+    "serialNumber": "1F",
+    "notAfter": "Jan  1 00:00:00 2040 GMT",
+}
+
+
+class Ends:
+    """Both the transport and the handler."""
+
+    terms = WITH_NODE
+    backlog = 0
+
+    def __init__(self):
+        self.messages = []
+
+    def get_extra_info(self, name):
+        return CERTIFICATE
+
+    def get_write_buffer_size(self):
+        return self.backlog
+
+    def is_closing(self):
+        return False
+
+    def received(self, channel, batch):
+        self.messages += batch
+
+    def ignore(self, *arguments):
+        pass
+
+    write = abort = opened = closed = ignore
+
+
+def hear(*payloads, hello=None, prepare=lambda channel, ends: None):
+    async def run():
+        ends = Ends()
+        channel = Channel(lambda peer: ends, dialled=False)
+        channel.connection_made(ends)
+        channel.data_received(frame(encode(hello or Hello(PROTOCOL, "1.2.3"))))
+        prepare(channel, ends)
+        for payload in payloads:
+            channel.data_received(frame(payload))
+        return channel.close_reason, ends.messages
+
+    return asyncio.run(run())
+
+
+SOUND = encode([Reply(7, True, b"\1\0"), Decline(8, "failed"), Standing(None, True, ("a" * 32,))])
+
+
+@settings(derandomize=True, max_examples=400, deadline=None)
+@given(st.lists(st.tuples(st.integers(0, len(SOUND) - 1), st.binary(max_size=3)), max_size=4))
+def test_a_mangled_frame_is_delivered_typed_or_closes_the_link(edits):
+    payload = bytearray(SOUND)
+    for at, replacement in edits:
+        payload[at : at + 1] = replacement
+    reason, messages = hear(bytes(payload))
+    assert reason is None or messages == []
+    assert all(type(each) in (Reply, Decline, Standing, Heartbeat) for each in messages)
+
+
+def test_deep_nesting_closes_the_link():
+    nested = b"\x91\x95\x04\x01\xc3\xc4\x00" + b"\x91" * 60_000 + b"\x00"
+    assert hear(nested) == ("sent a malformed message", [])
+
+
+def test_fields_added_by_a_later_release_are_skipped():
+    assert hear(encode([[4, 7, True, b"", "new"]])) == (None, [Reply(7, True, b"")])
+
+
+def test_another_protocol_is_turned_away_with_both_versions():
+    reason, _ = hear(hello=Hello(PROTOCOL + 1, "9.9"))
+    assert "9.9" in reason
+    assert f"(protocol {PROTOCOL})" in reason
+
+
+def test_a_node_may_send_what_it_was_asked_for_and_not_much_more():
+    replies = [encode([Reply(number, True, bytes(100))]) for number in range(2_000)]
+    assert hear(*replies)[0] == "sent far more than it was asked for"
+    assert hear(*replies, prepare=lambda channel, _: channel.allow(2_000, 200_000))[0] is None
+
+
+def test_a_peer_that_stops_reading_is_dropped():
+    def stall(channel, ends):
+        ends.backlog = WITH_NODE.backlog_limit_bytes + 1
+        channel.send_now(Heartbeat())
+
+    assert hear(prepare=stall)[0] == "stopped reading"
