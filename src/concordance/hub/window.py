@@ -5,8 +5,11 @@ time seen lately. The least time stands for distance and scoring, and the rest f
 the hub or in the nodes. Up to A nodes that stall cannot raise it.
 """
 
+import math
+
 _MEMORY_S = 10.0
-_SHRINK = 0.8
+_SHRINK = 0.7
+_SLOW_STREAK = 16  # fewer slow questions in a row may be chance
 
 
 class Window:
@@ -17,9 +20,11 @@ class Window:
         self._queueing_share = queueing_share
         self._limit = float(first)
         self._inside = 0
-        self._least_s = self._earlier_least_s = float("inf")
+        self._least_s = self._earlier_least_s = math.inf
         self._forget_at_s = 0.0
-        self._shrunk_s = 0.0
+        self._shrunk_s = -math.inf
+        self._slow_streak = 0
+        self._slow_since_s = 0.0
 
     @property
     def full(self) -> bool:
@@ -33,19 +38,37 @@ class Window:
         self._inside -= 1
 
     def leave(self, entered_s: float, now_s: float, deadline_s: float) -> None:
-        took_s = now_s - entered_s
-        if now_s >= self._forget_at_s:
+        allowed_s = self._queueing_share * deadline_s
+        if self._queueing_s(now_s - entered_s, now_s) <= allowed_s:
+            self._slow_streak = 0
+            # Slowly near the limit. Far below it the load has gone, and bursts need room.
+            step = 0.05 if 2 * self._inside >= self._limit else 1.0
+            self._limit = min(self._largest, self._limit + step)
+        elif self._is_standing_queue(entered_s, allowed_s):
+            self._shrink(now_s)
+        self._inside -= 1
+
+    def _queueing_s(self, took_s: float, now_s: float) -> float:
+        # Under overload no question is quick, and forgetting would take the queue for distance.
+        if now_s >= max(self._forget_at_s, self._shrunk_s + _MEMORY_S):
             self._earlier_least_s, self._least_s = self._least_s, took_s
             self._forget_at_s = now_s + _MEMORY_S
         self._least_s = min(self._least_s, took_s)
-        queued_s = took_s - min(self._least_s, self._earlier_least_s)
-        if queued_s <= self._queueing_share * deadline_s:
-            self._limit = min(self._largest, self._limit + self._step())
-        elif entered_s >= self._shrunk_s:  # earlier questions can't show the last cut's effect
-            self._limit = max(self._smallest, _SHRINK * min(self._limit, self._inside))
-            self._shrunk_s = now_s
-        self._inside -= 1
+        return took_s - min(self._least_s, self._earlier_least_s)
 
-    def _step(self) -> float:
-        """Grow slowly near the limit. Far below it the load has gone, and bursts need room."""
-        return 0.1 if 2 * self._inside >= self._limit else 1.0
+    def _is_standing_queue(self, entered_s: float, allowed_s: float) -> bool:
+        """One stall delays the questions of one moment. A queue also delays those after them."""
+        if self._slow_streak == 0:
+            self._slow_since_s = entered_s
+        self._slow_streak += 1
+        return (
+            self._slow_streak >= _SLOW_STREAK
+            and entered_s - self._slow_since_s >= allowed_s / 4
+            and entered_s >= self._shrunk_s  # earlier questions can't show the last cut's effect
+        )
+
+    def _shrink(self, now_s: float) -> None:
+        if self._limit <= self._smallest:  # slow with no queue, so the nodes are further away now
+            self._least_s = self._earlier_least_s = math.inf
+        self._limit = max(self._smallest, _SHRINK * min(self._limit, self._inside))
+        self._shrunk_s = now_s
