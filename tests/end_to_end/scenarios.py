@@ -1,9 +1,13 @@
 """What must hold at every size. Each takes a calibrated cluster, and leaves it whole."""
 
+import random
+
 import pytest
 
 from concordance import Client, TooManyMissing
 from concordance.client.profile import Profile
+from concordance.lab.evaluation.asking import evaluate
+from concordance.wire.api import CalibrationRequest
 from tests.clusters import calibrate, labelled
 from tests.end_to_end.switchable import switch
 
@@ -51,6 +55,28 @@ def hubs_may_die(cluster):
         assert sets_from(cluster, hub) == served
         restored = cluster.status(hub)
         assert (restored.epoch, restored.table_checksum) == (status.epoch, status.table_checksum)
+
+
+def under_attack(cluster, lie, liars, killed, calibration, heldout):
+    """The liars take part in the calibration, and the killed nodes die after it."""
+    bad = random.Random(0).sample(cluster.nodes, liars + killed)
+    try:
+        cluster.restart(*bad[:liars], lie=lie)
+        with Client.from_profile(cluster.profile) as client:
+            questions = labelled(cluster, "calibration")[:calibration]
+            # A zero cutoff would keep everything, and so is refused unless forced.
+            assert client.calibrate(CalibrationRequest(questions)).outcome == "acknowledged"
+            cluster.kill(*bad[liars:])
+            return evaluate(client.profile, labelled(cluster)[:heldout])
+    finally:
+        cluster.restart(*bad)
+
+
+def coverage_holds(cluster, lie, liars, killed, calibration, heldout):
+    found = under_attack(cluster, lie, liars, killed, calibration, heldout)
+    assert found.answered == heldout, found.refusals
+    assert found.coverage >= 0.95
+    assert found.mean_set_size < 25  # of 50: keeping everything would cover too
 
 
 def _silence(cluster, names, silence):
