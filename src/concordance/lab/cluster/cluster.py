@@ -62,6 +62,7 @@ class Cluster:
         self.urls: dict[str, str] = dict(zip(self.hubs, profile["hubs"], strict=True))
         self.token: str = profile["token"]
         self.admin_token: str = profile["admin_token"]
+        self.environments: dict[str, dict[str, str]] = {}  # extra variables, from the next start
         self._port_markers: list[socket.socket] = []
 
     @classmethod
@@ -225,7 +226,8 @@ class Cluster:
         folder = folder if folder.is_dir() else self.directory
         markers = [marker.fileno() for marker in self._port_markers]
         for name, command in commands.items():
-            self.processes[name].start(command, folder, environment, markers)
+            extra = self.environments.get(name, {})
+            self.processes[name].start(command, folder, environment | extra, markers)
         with (self.directory / LAYOUT_FILE).open() as lock:  # restarts may run side by side
             fcntl.flock(lock, fcntl.LOCK_EX)
             listing = msgspec.json.encode({name: self._describe(name) for name in self.processes})
