@@ -6,6 +6,7 @@ The start time is on the monotonic clock, which a machine's processes share.
 
 import asyncio
 import gc
+import os
 import resource
 import signal
 import sys
@@ -130,7 +131,10 @@ def main() -> None:
         resource.setrlimit(resource.RLIMIT_NOFILE, (hard, hard))
     line = sys.stdin.buffer.readline()
     job = msgspec.json.decode(line, type=Job, dec_hook=lambda _, value: Path(value))
-    sys.stdout.buffer.write(msgspec.msgpack.encode(uvloop.run(_work(job))))
+    outcomes = uvloop.run(_work(job))
+    # Buffered, since under PYTHONUNBUFFERED one write to stdout may take only a part.
+    with os.fdopen(sys.stdout.fileno(), "wb", closefd=False) as output:
+        output.write(msgspec.msgpack.encode(outcomes))
 
 
 if __name__ == "__main__":
