@@ -7,6 +7,7 @@ from importlib import import_module
 from typing import TYPE_CHECKING, Any
 
 from concordance.errors import ConcordanceError, TooManyMissing
+from concordance.version import __version__
 
 if TYPE_CHECKING:
     from concordance.client.asynchronous import AsyncClient
@@ -14,8 +15,15 @@ if TYPE_CHECKING:
     from concordance.merge.merger import Merger
     from concordance.merge.scaling import scale
 
-__version__ = "0.1.0"
-__all__ = ["AsyncClient", "Client", "ConcordanceError", "Merger", "TooManyMissing", "scale"]
+__all__ = [
+    "AsyncClient",
+    "Client",
+    "ConcordanceError",
+    "Merger",
+    "TooManyMissing",
+    "__version__",
+    "scale",
+]
 
 _HOMES = {
     "AsyncClient": "client.asynchronous",

@@ -177,7 +177,7 @@ class World:
 
     async def until(self, condition, timeout_s=60):
         async with asyncio.timeout(timeout_s):
-            while not condition():  # noqa: ASYNC110
+            while not condition():
                 await asyncio.sleep(0.01)
 
     async def agreed(self, timeout_s=60):

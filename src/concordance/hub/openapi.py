@@ -7,7 +7,7 @@ from typing import Any
 
 import msgspec
 
-from concordance import __version__
+from concordance.version import __version__
 from concordance.wire import api
 
 _JSON = "application/json"

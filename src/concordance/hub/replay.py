@@ -16,7 +16,6 @@ from concordance.epoch.record import Calibration, EpochRecord, ScoredQuestion
 from concordance.hub.fanout import Fanout
 from concordance.hub.links import Link, NodeLinks
 from concordance.hub.tally import Panel
-from concordance.wire.messages import REPLAY
 
 log = logging.getLogger(__name__)
 
@@ -119,7 +118,9 @@ class Replays:
     async def _judge(self, subject: _Subject, seat: int) -> str | None:
         member = subject.record.members[seat]
         probes = self._probes(subject, seat)
-        panel = Panel(REPLAY, [member.name], [member.fingerprint], 0, subject.deadline_ms)
+        panel = Panel(
+            -subject.record.number, [member.name], [member.fingerprint], 0, subject.deadline_ms
+        )
         tallies = await asyncio.gather(
             *(self._fanout.ask(panel, p.asked.question, list(p.asked.candidates)) for p in probes)
         )

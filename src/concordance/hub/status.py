@@ -4,9 +4,9 @@ import time
 
 from cryptography import x509
 
-from concordance import __version__
 from concordance.hub.parts import Hub
 from concordance.hub.served import ServedEpoch
+from concordance.version import __version__
 from concordance.wire.api import NodeStatus, ReplicaStatus, Status
 
 _EXPIRY_WARNING_S = 30 * 86_400

@@ -16,7 +16,7 @@ from concordance.merge.scaling import fits
 class Panel:
     """Whom a kind of question goes to, and on what terms."""
 
-    epoch: int  # or messages.CALIBRATION or messages.REPLAY
+    epoch: int  # not positive for calibration and replays: see wire/messages.py
     names: list[str]
     fingerprints: list[str]
     budget: int

@@ -7,7 +7,7 @@ from typing import Any, Protocol, cast
 
 import msgspec
 
-from concordance import __version__
+from concordance.version import __version__
 from concordance.wire import messages
 from concordance.wire.frames import FrameReader, Violation, frame, frames_of
 from concordance.wire.messages import Heartbeat, Hello, Message

@@ -14,9 +14,9 @@ PROTOCOL = 1
 MAX_NODE_FRAME_BYTES = 64 << 10
 MAX_HUB_FRAME_BYTES = 4 << 20
 MAX_FINGERPRINTS = 16
-# In place of an epoch, for questions whose replies make no answer and so need no fence.
+# Questions whose replies make no answer need no fence. Calibration questions carry this in place
+# of an epoch, and a replay of epoch n's calibration carries -n.
 CALIBRATION = 0
-REPLAY = -1
 
 Fingerprint = Annotated[str, Meta(pattern=r"\A[0-9a-f]{32}\Z")]
 

@@ -88,7 +88,7 @@ async def _send_all(job: Job, ask: Ask, start_s: float) -> list[Outcome]:
     for index, arrival in enumerate(job.arrivals):
         due_s = start_s + arrival.at_s
         await asyncio.sleep(0)  # a sender that is behind must still read replies
-        while (early_s := due_s - time.monotonic()) > 0:  # noqa: ASYNC110 (timers fire early)
+        while (early_s := due_s - time.monotonic()) > 0:
             await asyncio.sleep(max(early_s, 0.001))  # the loop would spin on anything shorter
         outcome = Outcome(arrival.at_s, arrival.question_index, -1000 * early_s)
         outcomes.append(outcome)

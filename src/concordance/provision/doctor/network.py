@@ -10,10 +10,10 @@ from urllib.parse import urlsplit
 
 import msgspec
 
-from concordance import __version__
 from concordance.hub.config import HubConfig
 from concordance.node.config import NodeConfig
 from concordance.provision.doctor.finding import Level, Verdicts
+from concordance.version import __version__
 from concordance.wire.consortium import HubEntry, split_address
 from concordance.wire.dialling import open_socket
 from concordance.wire.frames import FrameReader, Violation
