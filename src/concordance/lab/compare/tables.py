@@ -10,8 +10,8 @@ def render(comparison: Comparison) -> str:
     draws = comparison.headlines[0].least_covering.draws
     return "\n\n".join(
         [
-            f"{comparison.nodes} nodes, of which {comparison.liars} lie. "
-            f"Each draw picks the liars, {comparison.calibration_questions:,} calibration questions and "
+            f"{comparison.nodes} nodes, of which {comparison.liars} lie. Each draw picks them, "
+            f"{comparison.calibration_questions:,} calibration questions and "
             f"{comparison.heldout_questions:,} held-out ones.",
             f"Coverage under every attack, mean of {survey_draws} draws:",
             _by_attack(comparison, lambda figures: f"{figures.coverage:.1%}"),

@@ -13,6 +13,7 @@ from concordance.epoch.record import Calibration, EpochRecord
 from concordance.wire.api import Status
 
 _TIMEOUT_S = 3.0
+_EPOCHS_KEPT = 3
 _direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
@@ -24,39 +25,48 @@ class Epoch:
 
 
 class Informant:
+    """A hub may be down or paused. What was known then stays as it was."""
+
     def __init__(self, profile: Profile, name: str) -> None:
         self._profile = profile
         self._name = name
-        self._looks: dict[int, asyncio.Task[None]] = {}
-        self._fetching = asyncio.Lock()
-        self.epoch: Epoch | None = None
+        self._fetching = [asyncio.Lock() for _ in profile.hubs]
+        self._epochs: dict[int, Epoch] = {}
+        self.active: Epoch | None = None
         self.missing: frozenset[str] = frozenset()
 
     @property
     def number(self) -> int:
-        return self.epoch.record.number if self.epoch else 0
+        return self.active.record.number if self.active else 0
 
-    def look(self, hub: int) -> asyncio.Task[None]:
-        """Catches up with one hub. If the hub doesn't answer, what was known stays."""
-        if hub not in self._looks or self._looks[hub].done():
-            self._looks[hub] = asyncio.create_task(self._look(self._profile.hubs[hub]))
-        return self._looks[hub]
-
-    async def _look(self, url: str) -> None:
+    async def look(self, hub: int) -> None:
+        """Learns from one hub which epoch is active, and which nodes are missing."""
         with suppress(OSError, HTTPException):
-            body = await asyncio.to_thread(self._get, f"{url}/v1/status")
+            body = await asyncio.to_thread(self._get, f"{self._profile.hubs[hub]}/v1/status")
             status = msgspec.json.decode(body, type=Status)
             self.missing = frozenset(node.name for node in status.nodes if node.missing)
             if status.epoch and status.epoch.number > self.number:
-                async with self._fetching:
-                    if status.epoch.number > self.number:
-                        address = f"{url}/v1/epochs/{status.epoch.number}"
-                        self.epoch = await asyncio.to_thread(self._fetch, address)
+                self.active = await self.epoch(hub, status.epoch.number) or self.active
 
-    def _fetch(self, address: str) -> Epoch:
+    async def epoch(self, hub: int, number: int) -> Epoch | None:
+        if number not in self._epochs:
+            async with self._fetching[hub]:
+                if number not in self._epochs:
+                    await self._learn(f"{self._profile.hubs[hub]}/v1/epochs/{number}")
+        return self._epochs.get(number)
+
+    async def _learn(self, address: str) -> None:
+        with suppress(OSError, HTTPException):
+            epoch = await asyncio.to_thread(self._fetch, address, list(self._epochs.values()))
+            self._epochs[epoch.record.number] = epoch
+            if len(self._epochs) > _EPOCHS_KEPT:
+                del self._epochs[next(iter(self._epochs))]
+
+    def _fetch(self, address: str, known: list[Epoch]) -> Epoch:
         record = msgspec.msgpack.decode(self._get(f"{address}/record"), type=EpochRecord)
-        if self.epoch and self.epoch.record.calibration_digest == record.calibration_digest:
-            return Epoch(record, self.epoch.calibration, self.epoch.said)
+        for epoch in known:
+            if epoch.record.calibration_digest == record.calibration_digest:
+                return Epoch(record, epoch.calibration, epoch.said)
         calibration = msgspec.msgpack.decode(self._get(f"{address}/calibration"), type=Calibration)
         said = {
             (scored.asked.question, scored.asked.candidates): scored.replies[index]

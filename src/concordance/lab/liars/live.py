@@ -29,7 +29,7 @@ from concordance.node.config import NodeConfig
 from concordance.node.job import Job
 from concordance.node.process import Node
 from concordance.provision.founding import PROFILE
-from concordance.wire.messages import CALIBRATION, REPLAY
+from concordance.wire.messages import CALIBRATION
 
 log = logging.getLogger(__name__)
 
@@ -56,20 +56,20 @@ class Liar(Node):
         self._garbage_turns = count()
 
     async def run(self, stopping: asyncio.Event) -> None:
-        # Looking before it connects lets the liar pass its first replay.
+        # Looking before it connects lets the liar price its first flood.
         for hub in range(len(self._hubs)):
-            if self._informant.epoch is None:
+            if self._informant.active is None:
                 await self._informant.look(hub)
         situation = await self._adapt(None)
-        async with asyncio.TaskGroup() as group:
-            adapting = group.create_task(self._keep_adapting(situation))
+        async with asyncio.TaskGroup() as self._tasks:
+            adapting = self._tasks.create_task(self._keep_adapting(situation))
             await super().run(stopping)
             adapting.cancel()
 
     def handle(self, job: Job) -> None:
         hub = self._hubs.index(job.hub)
-        if job.epoch == REPLAY:
-            self._informant.look(hub).add_done_callback(lambda _: self._repeat(job))
+        if job.epoch < CALIBRATION:
+            self._tasks.create_task(self._repeat(job, hub))
         elif job.epoch == CALIBRATION and self._band.lie.calibration == "honest":
             super().handle(job)
         else:
@@ -78,10 +78,9 @@ class Liar(Node):
                 self._news.set()
             self._consider(job)
 
-    def _repeat(self, job: Job) -> None:
+    async def _repeat(self, job: Job, hub: int) -> None:
         """Says what this node said at calibration, whether or not it was a liar then."""
-        self._news.set()
-        epoch = self._informant.epoch
+        epoch = await self._informant.epoch(hub, -job.epoch)
         said = epoch.said.get((job.question, tuple(job.candidates))) if epoch else None
         if said is None:
             super().handle(job)
@@ -126,7 +125,7 @@ class Liar(Node):
 
     async def _adapt(self, before: object) -> object:
         """Forms the band afresh if its members, the epoch or the missing nodes have changed."""
-        fellows, epoch = self._fellows(), self._informant.epoch
+        fellows, epoch = self._fellows(), self._informant.active
         missing = self._informant.missing - fellows
         situation = (fellows, self._informant.number, missing)
         if situation != before:

@@ -1,0 +1,102 @@
+"""How often a planted candidate outranks the right one, under each way to order a set.
+
+Usage: python journal/experiments/order/orders.py WORKLOAD_OR_SCORES [POWER]
+"""
+
+import sys
+from pathlib import Path
+
+import numpy as np
+
+from concordance.lab.liars.band import Band
+from concordance.lab.scores import load_scores
+from concordance.lab.scoring import score_workload
+from concordance.merge.scaling import UNIT
+from concordance.merge.sharpening import sharpen
+
+BUDGET = 8
+DRAWS = 5
+
+
+def without_best(support, dropped):
+    return np.sort(support, axis=1)[:, : support.shape[1] - dropped].sum(axis=1)
+
+
+def winsorised(support):
+    """The 8 strongest count as much as the ninth."""
+    ninth = np.sort(support, axis=1)[:, [-BUDGET - 1]]
+    return np.minimum(support, ninth).sum(axis=1)
+
+
+def agreeing(support):
+    """One set of 8 nodes is dropped for the whole question: those least like the assured total."""
+    agreement = np.einsum("qnc,qc->qn", np.sqrt(support), np.sqrt(without_best(support, BUDGET)))
+    ninth = np.sort(agreement, axis=1)[:, [BUDGET]]
+    return (support * (agreement >= ninth)[:, :, None]).sum(axis=1)
+
+
+def tiebreak(first, support):
+    return first + np.sqrt(support).sum(axis=1) / 1e4
+
+
+ORDERS = {
+    "total": lambda v: v.sum(axis=1),
+    "assured": lambda v: without_best(v, BUDGET),
+    "assured, ties by roots": lambda v: tiebreak(without_best(v, BUDGET), v),
+    "without the best 4": lambda v: without_best(v, 4),
+    "without the best 12": lambda v: tiebreak(without_best(v, 12), v),
+    "winsorised": winsorised,
+    "drop the 8 least agreeing": agreeing,
+    "square roots": lambda v: np.sqrt(v).sum(axis=1),
+    "logarithms": lambda v: np.log1p(v / 8).sum(axis=1),
+    "capped at 128": lambda v: np.minimum(v, 128).sum(axis=1),
+    "supporters": lambda v: tiebreak((v > 0).sum(axis=1), v),
+    "assured roots": lambda v: tiebreak(without_best(np.sqrt(v), BUDGET), v),
+}
+
+
+def ahead(score, heldout):
+    """(questions, candidates): which candidates come before the answer. Ties sort by text."""
+    own = score[heldout.is_answer][:, None]
+    earlier = np.arange(score.shape[1]) < heldout.answers[:, None]
+    return (score > own) | ((score == own) & earlier)
+
+
+def spread(heldout, liars, width, power):
+    """Liars share their unit among the `width` wrong candidates that honest nodes like most."""
+    support = sharpen(heldout.support, power).astype(float)
+    support[:, liars] = 0
+    appeal = np.where(heldout.is_answer, -1, np.sqrt(support).sum(axis=1))
+    chosen = np.argsort(-appeal, axis=1)[:, :width]
+    for liar in liars:
+        np.put_along_axis(support[:, liar], chosen, UNIT // width, axis=1)
+    return support
+
+
+def measure(order, scores, liars, power):
+    heldout = scores.heldout
+    figures = [1 - ahead(order(sharpen(heldout.support, power) * 1.0), heldout).any(axis=1).mean()]
+    for lie in ("plant", "mimic"):
+        support = Band(lie, liars, scores.calibration).reply(heldout).support
+        planted = support[:, liars[0]] > 0
+        figures.append(ahead(order(sharpen(support, power) * 1.0), heldout)[planted].mean())
+    attacks = [ahead(order(spread(heldout, liars, width, power)), heldout) for width in (1, 3, 8)]
+    first = min(1 - each.any(axis=1).mean() for each in attacks)
+    return [*figures, first, 1 + max(each.sum(axis=1).mean() for each in attacks)]
+
+
+def main():
+    folder, power = Path(sys.argv[1]), int(sys.argv[2]) if sys.argv[2:] else 1
+    scores = load_scores(folder) if any(folder.glob("*.scores")) else score_workload(folder)
+    generator = np.random.default_rng(0)
+    bands = [sorted(generator.choice(len(scores.nodes), BUDGET, False)) for _ in range(DRAWS)]
+    print(
+        "order | first, no attack | random ahead | look-alike ahead | first, worst | place, worst"
+    )
+    for name, order in ORDERS.items():
+        *shares, place = np.mean([measure(order, scores, liars, power) for liars in bands], axis=0)
+        print(f"{name:26}", *(f"{share:6.1%}" for share in shares), f"{place:5.2f}", sep=" | ")
+
+
+if __name__ == "__main__":
+    main()
