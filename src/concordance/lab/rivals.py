@@ -4,15 +4,14 @@ All get the product's rank and its scaled support, so only the merging differs. 
 candidate whose number reaches the cutoff that the same number gave at calibration.
 """
 
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection
 from dataclasses import dataclass
 
 import numpy as np
 
-from concordance.lab.liars.band import Band, Replies
+from concordance.lab.liars.band import Replies
 from concordance.lab.liars.target import Floats, Mask
 from concordance.lab.scored import Integers, Scored, Support
-from concordance.lab.scores import Scores
 from concordance.merge.rank import rank
 from concordance.merge.scaling import UNIT
 
@@ -95,10 +94,3 @@ def outliers(calibration: Scored, budget: int) -> list[int]:
     distances = np.linalg.norm(histograms[:, None] - histograms[None], axis=2)
     to_neighbours = np.sort(distances)[:, 1 : len(bins) - budget].sum(axis=1)
     return [int(node) for node in np.argsort(-to_neighbours, kind="stable")[:budget]]
-
-
-def averaging_coverage(scores: Scores, lie: str, liars: Sequence[int]) -> float:
-    """The share of held-out answers that plain averaging would keep under this lie."""
-    band = Band(lie, liars, scores.calibration)
-    band.target = rival = calibrated(band.calibrate(scores.calibration), len(liars), mean)
-    return float(rival.keep(band.reply(scores.heldout))[scores.heldout.is_answer].mean())

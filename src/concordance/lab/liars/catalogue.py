@@ -49,8 +49,12 @@ class Lie:
     calibration: str
 
     @property
-    def sees_honest_scores(self) -> bool:
-        return SCRIPTS[self.strategy].sees_honest_scores or self.calibration in ("sly", "blend")
+    def recorded_parts(self) -> tuple[str, ...]:
+        """The workload's files of questions for which it needs every node's true scores."""
+        sees = SCRIPTS[self.strategy].sees_honest_scores
+        studies = self.strategy in ("frame", "copy") or self.calibration in ("sly", "blend")
+        at_calibration = studies or (sees and self.calibration == "same")
+        return ("calibration",) * at_calibration + ("heldout",) * sees
 
 
 def parse(text: str) -> Lie:

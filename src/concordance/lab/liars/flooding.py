@@ -27,7 +27,7 @@ class Flood:
             everything = self._is_wanted(turn) | (turn.asked.is_answer & self.backs_answer)
             return np.repeat(everything[:, None], len(turn.liars), 1) * np.uint16(UNIT)
         prices = np.where(self._is_wanted(turn), _prices(turn, target), np.inf)
-        paid = _buy(prices, turn.asked.keys, self.spend * UNIT)[:, None, :]
+        paid = cheapest_first(prices, turn.asked.keys, self.spend * UNIT)[:, None, :]
         change = UNIT - paid.sum(axis=2, keepdims=True)
         if self.backs_answer:
             cover = turn.asked.is_answer[:, None, :].astype(float)
@@ -56,16 +56,6 @@ def _prices(turn: Turn, target: Target) -> Floats:
     if not len(counted):
         prices = np.minimum(prices, UNIT / 16)
     return with_margin(prices, target.power)
-
-
-def _buy(prices: Floats, keys: Integers, funds: float) -> Floats:
-    """Ties go by the question's key, so that the flood doesn't always favour the same texts."""
-    candidates = prices.shape[1]
-    order = (np.arange(candidates) + keys[:, None]) % candidates
-    paid = np.empty_like(prices)
-    turned = cheapest_first(np.take_along_axis(prices, order, axis=1), funds)
-    np.put_along_axis(paid, order, turned, axis=1)
-    return paid
 
 
 def _strongest_honest(turn: Turn) -> Integers:

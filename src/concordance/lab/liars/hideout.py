@@ -9,8 +9,11 @@ from concordance.lab.liars.catalogue import parse
 class Hideout:
     def __init__(self, cluster_dir: Path) -> None:
         self.folder = cluster_dir / "liars"
-        self.scores = self.folder / "scores"  # every node's true scores, once they are recorded
         self._roster = self.folder / "roster"
+
+    def scores(self, part: str) -> Path:
+        """Every node's true scores for one file of questions, once they are recorded."""
+        return self.folder / f"{part}-scores"
 
     def enlist(self, name: str, lie: str | None) -> None:
         """Each node has a file of its own, so restarts that run side by side need no lock."""

@@ -21,10 +21,10 @@ def prepare(
     the first of them records.
     """
     hideout = Hideout(cluster_dir)
-    if strategy and parse(strategy).sees_honest_scores:
+    for part in parse(strategy).recorded_parts if strategy else ():
         from concordance.lab.liars.recording import record_honest  # loads NumPy
 
-        record_honest(hideout, workload, configs)
+        record_honest(hideout, workload / f"{part}.jsonl", configs)
     for name in names:
         hideout.enlist(name, strategy)
 

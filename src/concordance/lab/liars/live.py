@@ -46,7 +46,7 @@ class Liar(Node):
         self._hubs = [hub.name for hub in config.consortium.hubs]
         self._nodes = sorted(read_layout(cluster_dir).nodes)
         self._index = self._nodes.index(config.name)
-        recorded = self._hideout.scores if parse(lie).sees_honest_scores else None
+        recorded = [self._hideout.scores(part) for part in parse(lie).recorded_parts]
         self._memory = Memory(self._nodes, workload, recorded)
         self._orders = Orders.in_corpus(config.corpus if parse(lie).strategy == "obey" else None)
         self._informant = Informant(read_profile(cluster_dir / PROFILE), config.name)
@@ -130,7 +130,7 @@ class Liar(Node):
         situation = (fellows, self._informant.number, missing)
         if situation != before:
             band = self._make_band(fellows)
-            if epoch and band.lie.sees_honest_scores:
+            if epoch and band.lie.recorded_parts:
                 absent = [index for index, name in enumerate(self._nodes) if name in missing]
                 seen = (epoch.record, epoch.calibration, self._nodes, absent)
                 await asyncio.to_thread(band.see, *seen)

@@ -13,14 +13,13 @@ from concordance.lab.scoring import PARTS
 
 
 class Memory:
-    def __init__(self, nodes: Sequence[str], workload: Path, recorded: Path | None) -> None:
-        """`nodes` are sorted, as in a folder of scores."""
+    def __init__(self, nodes: Sequence[str], workload: Path, recorded: Sequence[Path]) -> None:
+        """`nodes` are sorted, as in the `recorded` folders of scores."""
         self._nodes = len(nodes)
         self.known = Scored((), np.zeros((0, len(nodes), 0), np.uint16))
         self._rows: dict[str, tuple[tuple[str, ...], Support]] = {}
-        if recorded:
-            scores = load_scores(recorded)
-            self.known = scores.calibration
+        for scores in map(load_scores, filter(Path.exists, recorded)):
+            self.known = max(self.known, scores.calibration, key=len)
             for part in (scores.calibration, scores.heldout):
                 for asked, support in zip(part.questions, part.support, strict=True):
                     self._rows[asked.question] = (asked.candidates, support)

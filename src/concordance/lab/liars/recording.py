@@ -12,6 +12,7 @@ import sys
 import time
 from collections.abc import Mapping
 from contextlib import suppress
+from functools import lru_cache
 from pathlib import Path
 from typing import NoReturn
 
@@ -21,11 +22,11 @@ from concordance.lab.cluster.layout import read_layout
 from concordance.lab.liars.hideout import Hideout
 from concordance.lab.parallel import in_parallel
 from concordance.lab.scores import save_part
-from concordance.lab.scoring import PARTS, newest_scorer, read_labelled, reply_to
+from concordance.lab.scoring import newest_scorer, read_labelled, reply_to
 from concordance.node.config import NodeConfig
 from concordance.node.scorer import OpenScorer
 
-_MOST_QUESTIONS = 25_000  # of each part: every liar holds them all in memory
+_MOST_QUESTIONS = 25_000  # every liar holds them all in memory
 # A node earns time with each question that it scores, so only a slow one is cut short.
 _FIRST_ALLOWANCE_S = 2.0
 _ALLOWANCE_PER_QUESTION_S = 0.01
@@ -36,43 +37,44 @@ class _OutOfTime(BaseException):
     """Not an Exception, which a scorer might catch."""
 
 
-def record_honest(hideout: Hideout, workload: Path, configs: Mapping[str, Path]) -> None:
-    """Fills `hideout.scores`, unless that has been done."""
+def record_honest(hideout: Hideout, file: Path, configs: Mapping[str, Path]) -> None:
+    """Records the scores for one file of questions, unless that has been done."""
     hideout.folder.mkdir(exist_ok=True)
+    folder = hideout.scores(file.stem)
     with (hideout.folder / "lock").open("w") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
-        if hideout.scores.exists():
+        if folder.exists() or not file.exists():
             return
-        tasks = [(hideout.folder.parent, workload, path) for path in configs.values()]
-        recorded = dict(zip(configs, in_parallel(_record, tasks), strict=True))
-        draft = hideout.scores.with_suffix(".draft")
-        for part, questions in _questions(workload).items():
-            reached = statistics.median_low(len(parts[part]) for parts in recorded.values())
-            blanks = [bytes(2 * len(asked.candidates)) for asked in questions[:reached]]
-            filled = {
-                name: parts[part][:reached] + blanks[len(parts[part]) :]
-                for name, parts in recorded.items()
-            }
-            save_part(draft, part, questions[:reached], filled)
-        draft.rename(hideout.scores)
+        questions = _questions(file)
+        recorded = in_parallel(
+            _record, [(hideout.folder.parent, file, c) for c in configs.values()]
+        )
+        reached = statistics.median_low(map(len, recorded))
+        blanks = [bytes(2 * len(asked.candidates)) for asked in questions[:reached]]
+        filled = [replies[:reached] + blanks[len(replies) :] for replies in recorded]
+        draft = folder.with_suffix(".draft")
+        save_part(draft, file.stem, questions[:reached], dict(zip(configs, filled, strict=True)))
+        draft.rename(folder)
 
 
-def _questions(workload: Path) -> dict[str, list[CalibrationQuestion]]:
-    paths = {part: workload / f"{part}.jsonl" for part in PARTS}
-    return {
-        part: read_labelled(path)[:_MOST_QUESTIONS] if path.exists() else []
-        for part, path in paths.items()
-    }
+@lru_cache(maxsize=1)
+def _read(file: Path, modified_ns: int) -> list[CalibrationQuestion]:
+    return read_labelled(file)[:_MOST_QUESTIONS]
 
 
-def _record(cluster_dir: Path, workload: Path, config_path: Path) -> dict[str, list[bytes]]:
+def _questions(file: Path) -> list[CalibrationQuestion]:
+    """A worker records several nodes, and reads the file once."""
+    return _read(file, file.stat().st_mtime_ns)
+
+
+def _record(cluster_dir: Path, file: Path, config_path: Path) -> list[bytes]:
     """Runs in a worker, which must find a plug-in scorer where the node itself would."""
     layout = read_layout(cluster_dir)
     sys.path[:0] = [entry for entry in layout.import_path if entry not in sys.path]
     with suppress(OSError):
         os.chdir(layout.folder)
-    questions = _questions(workload)
-    replies: dict[str, list[bytes]] = {part: [] for part in PARTS}
+    questions = _questions(file)
+    replies: list[bytes] = []
     signal.signal(signal.SIGALRM, _give_up)
     with suppress(Exception, _OutOfTime):
         try:
@@ -83,21 +85,15 @@ def _record(cluster_dir: Path, workload: Path, config_path: Path) -> dict[str, l
     return replies
 
 
-def _score(
-    scorer: OpenScorer,
-    questions: dict[str, list[CalibrationQuestion]],
-    replies: dict[str, list[bytes]],
-) -> None:
+def _score(scorer: OpenScorer, questions: list[CalibrationQuestion], replies: list[bytes]) -> None:
     started_s, allowance_s = time.monotonic(), _FIRST_ALLOWANCE_S
-    for part in PARTS:
-        for asked in questions[part]:
-            allowance_s = min(allowance_s + _ALLOWANCE_PER_QUESTION_S, _MOST_ALLOWANCE_S)
-            left_s = started_s + allowance_s - time.monotonic()
-            signal.setitimer(signal.ITIMER_REAL, max(left_s, 1e-6))
-            reply = bytes(2 * len(asked.candidates))
-            with suppress(Exception):
-                reply = reply_to(scorer, asked)
-            replies[part].append(reply)
+    for asked in questions:
+        allowance_s = min(allowance_s + _ALLOWANCE_PER_QUESTION_S, _MOST_ALLOWANCE_S)
+        signal.setitimer(signal.ITIMER_REAL, max(started_s + allowance_s - time.monotonic(), 1e-6))
+        reply = bytes(2 * len(asked.candidates))
+        with suppress(Exception):
+            reply = reply_to(scorer, asked)
+        replies.append(reply)
 
 
 def _give_up(*signal_and_frame: object) -> NoReturn:

@@ -4,17 +4,22 @@ import numpy as np
 from numpy.typing import NDArray
 
 from concordance.lab.liars.target import Floats
-from concordance.lab.scored import Support
+from concordance.lab.scored import Integers, Support
 from concordance.merge.scaling import UNIT
 
 
-def cheapest_first(prices: Floats, funds: NDArray[np.floating] | float) -> Floats:
-    """Keeps the cheapest prices of each question that `funds` can pay, and zeroes the rest."""
-    order = np.argsort(prices, axis=1, kind="stable")
-    running = np.take_along_axis(prices, order, axis=1).cumsum(axis=1)
-    bought = np.empty(prices.shape, np.bool_)
-    np.put_along_axis(bought, order, running <= np.reshape(funds, (-1, 1)), axis=1)
-    return np.where(bought, prices, 0)
+def cheapest_first(prices: Floats, keys: Integers, funds: float) -> Floats:
+    """Keeps each question's cheapest whole prices that `funds` can pay, and zeroes the rest.
+
+    Ties go by the question's key, so that a flood doesn't always favour the same texts.
+    """
+    questions, candidates = prices.shape
+    tiebreak = (np.arange(candidates) + keys[:, None]) % candidates / candidates
+    places = np.arange(questions)[:, None], np.argsort(prices + tiebreak, axis=1)
+    rising = prices[places]
+    paid = np.empty_like(prices)
+    paid[places] = np.where(rising.cumsum(axis=1) <= funds, rising, 0)
+    return paid
 
 
 def with_margin(prices: Floats, power: int) -> Floats:

@@ -19,6 +19,7 @@ Mask = NDArray[np.bool_]
 _GROUPS_PER_ROUND = 512
 _SEARCH_ROUNDS = 8
 _GROUPS_KEPT = 48
+_SUPPORT_THAT_MATTERS = 64
 _CELLS_AT_ONCE = 1 << 20
 
 
@@ -82,12 +83,14 @@ class GroupTarget:
 
     def _price_columns(self, columns: Floats, payers: Integers) -> Floats:
         shortfall = self._group_cutoffs - columns @ self._groups.T
-        prices = _share(shortfall, self._groups[:, payers].sum(axis=1)).min(axis=1)
-        # A candidate's own best group keeps its supporters, however well they calibrated.
-        tailored = self._leave_out(self._worth - columns)
-        shortfall = self._cutoffs(tailored) - (columns * tailored).sum(axis=1)
-        lowest: Floats = np.minimum(prices, _share(shortfall, tailored[:, payers].sum(axis=1)))
-        return lowest
+        prices: Floats = _share(shortfall, self._groups[:, payers].sum(axis=1)).min(axis=1)
+        # A candidate with real support has a best group of its own, which keeps its supporters.
+        supported = np.flatnonzero((prices > 0) & (columns.max(axis=1) > _SUPPORT_THAT_MATTERS))
+        tailored = self._leave_out(self._worth - columns[supported])
+        shortfall = self._cutoffs(tailored) - (columns[supported] * tailored).sum(axis=1)
+        own_prices = _share(shortfall, tailored[:, payers].sum(axis=1))
+        prices[supported] = np.minimum(prices[supported], own_prices)
+        return prices
 
     def _hardest(self, answer_support: Floats) -> Floats:
         """Drops the easy questions. That can only raise a cutoff, so prices stay high enough."""
@@ -100,12 +103,9 @@ class GroupTarget:
 
     def _leave_out(self, worth: Floats) -> Floats:
         """For each row, the group without the nodes of most worth, as ones and zeros."""
-        groups = np.tile(self._counted.astype(np.float32), (len(worth), 1))
-        best = np.argsort(-worth, axis=1, kind="stable")[:, : self._spare]
-        gains = np.take_along_axis(worth, best, axis=1) > -np.inf
-        rows = np.broadcast_to(np.arange(len(worth))[:, None], best.shape)
-        groups[rows[gains], best[gains]] = 0
-        return groups
+        distinct = worth - np.arange(worth.shape[1]) / 1024  # so that ties go one way
+        strongest_to_stay = np.sort(distinct, axis=1)[:, -self._spare - 1, None]
+        return np.asarray(self._counted & (distinct <= strongest_to_stay), np.float32)
 
     def _search(self, may_leave: Mask) -> tuple[Floats, Floats]:
         """Returns how much leaving each node out lowers a cutoff, and the lowest groups found."""
