@@ -2,13 +2,14 @@
 
 Usage: python journal/experiments/silence/rules.py WORKLOAD_OR_SCORES [DRAWS]
 
-The default, strict and capped rules are exact. The trimmed and peeled rules would need a new kernel,
-so they are tried on a pool of groups that includes the honest one. Their coverage and their sizes
-are therefore lower bounds.
+The default, strict and capped rules are exact. The trimmed and peeled rules would need a new
+kernel, so they are tried on a pool of groups that includes the honest one. Their coverage and sizes
+are therefore lower bounds. A flood is priced against each rule by bisection.
 """
 
 import sys
 from collections import defaultdict
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -16,7 +17,6 @@ import numpy as np
 from concordance import Merger
 from concordance.lab.compare.trial import make_draw
 from concordance.lab.liars.band import Band
-from concordance.lab.liars.target import GroupTarget
 from concordance.lab.parallel import in_parallel
 from concordance.lab.scores import load_scores
 from concordance.lab.scoring import score_workload
@@ -24,7 +24,7 @@ from concordance.merge.rank import rank
 from concordance.merge.scaling import UNIT
 
 BUDGET = 8
-SIZE_QUESTIONS = 300
+SIZE_QUESTIONS = 200
 GROUPS_OF_EACH_SIZE = 24
 # (lie, liars, kind of silence, silent nodes)
 CASES = [
@@ -34,6 +34,8 @@ CASES = [
     (None, 0, "random", 8),
     (None, 0, "targeted", 8),
     ("flood", 8, "random", 0),
+    ("flood:sly", 8, "random", 0),
+    ("flood", 5, "random", 3),
     ("hide", 7, "targeted", 1),
     ("hide", 5, "random", 3),
     ("hide", 5, "evidence", 3),
@@ -125,11 +127,8 @@ def run(pooled, number, case):
     liars = generator.permutation(draw.liars)[:count].tolist()
     calibration, heldout, support = draw.calibration, draw.heldout, draw.heldout.support
     if lie:
-        band = Band(lie, liars, calibration)
-        calibration = band.calibrate(calibration)
-        nth = rank(len(calibration))
-        band.target = GroupTarget(calibration.answer_support, liars, budget=BUDGET, rank=nth)
-        support = band.reply(heldout).support
+        calibration = Band(lie, liars, calibration).calibrate(calibration)
+        support = Band("hide", liars, calibration).reply(heldout).support
     answers = calibration.answer_support
     if kind == "evidence":
         answers = answers * ~silence(kind, silent, draw.calibration, liars, generator).T
@@ -139,19 +138,33 @@ def run(pooled, number, case):
         "default": whole,
         "strict": whole,
         "capped 256": Exact(answers, 256),
-        "capped 64": Exact(answers, 64),
+        "capped 128": Exact(answers, 128),
         "trimmed": Pooled(answers, liars, None, generator),
-        "peeled 50%": Pooled(answers, liars, 0.5, generator),
-        "peeled 80%": Pooled(answers, liars, 0.8, generator),
+        "peeled": Pooled(answers, liars, 0.5, generator),
     }
     on_answer, few = support[np.arange(len(heldout)), :, heldout.answers, None], SIZE_QUESTIONS
     figures = {}
     for name, rule in rules.items():
-        covered = rule.keep(on_answer, missing, name != "default")
-        kept = rule.keep(support[:few], missing[:few], name != "default")
-        figures[name] = (covered.mean(), kept.sum(axis=1).mean())
+        strict = name != "default"
+        keep = partial(rule.keep, missing=missing[:few], strict=strict)
+        if lie and lie.startswith("flood"):
+            size = flooded(keep, support[:few].copy(), liars, heldout.is_answer[:few])
+        else:
+            size = keep(support[:few]).sum(axis=1).mean()
+        figures[name] = (rule.keep(on_answer, missing, strict).mean(), size)
     figures["floor"] = floor(draw, liars, silent, missing)
     return figures
+
+
+def flooded(keep, support, liars, is_answer):
+    low, high = np.full(is_answer.shape, -1), np.full(is_answer.shape, UNIT - 1)
+    while (high - low > 1).any():
+        middle = (low + high + 1) // 2
+        support[:, liars] = middle[:, None]
+        kept = keep(support)
+        low, high = np.where(kept, low, middle), np.where(kept, middle, high)
+    prices = np.sort(np.where(is_answer & (high > 0), 2 * UNIT, high), axis=1)
+    return (prices.cumsum(axis=1) <= UNIT).sum(axis=1).mean()
 
 
 def floor(draw, liars, silent, missing):

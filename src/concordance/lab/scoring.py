@@ -40,7 +40,9 @@ def reply_to(scorer: OpenScorer, asked: CalibrationQuestion) -> bytes:
 
 
 def score_questions(
-    config: NodeConfig, questions: Sequence[CalibrationQuestion], advance: Callable[[int], None]
+    config: NodeConfig,
+    questions: Sequence[CalibrationQuestion],
+    progress: Callable[[int, int], None],
 ) -> list[bytes]:
     """What this node would publish for each question. A failure is not an opinion, so it ends."""
     scorer = newest_scorer(config)
@@ -61,7 +63,7 @@ def score_questions(
             raise ConcordanceError(
                 f"the scorer failed at question {start + 1}: {error!r}"
             ) from error
-        advance(len(batch))
+        progress(len(replies), len(questions))
     return replies
 
 

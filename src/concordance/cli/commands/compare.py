@@ -1,14 +1,14 @@
 """`concordance compare`."""
 
 import tempfile
-from collections.abc import Callable
 from importlib.util import find_spec
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
-from concordance.cli.app import app
+from concordance.cli.app import JsonOption, app
+from concordance.cli.terminal import progress, say_json
 from concordance.errors import ConcordanceError
 
 _PICTURES = (".png", ".svg", ".pdf")
@@ -33,7 +33,7 @@ def compare(
     ] = 2,
     seed: Annotated[int, typer.Option(min=0)] = 0,
     plot: Annotated[Path | None, typer.Option(help="Draw to this .png, .svg or .pdf file.")] = None,
-    as_json: Annotated[bool, typer.Option("--json")] = False,
+    as_json: JsonOption = False,
 ) -> None:
     """Compare the rule with its rivals under every attack, with no cluster."""
     if workload and scores:
@@ -41,29 +41,20 @@ def compare(
     if plot:
         _check_plot(plot)
 
-    import msgspec
-    from rich.console import Console
-    from rich.progress import Progress
-
     from concordance.lab.compare import study, tables
     from concordance.lab.compare.trial import Arena
     from concordance.lab.scores import load_scores
 
-    console = Console(stderr=True)
-    bar = Progress(console=console, transient=True, disable=not console.is_terminal)
-    task = bar.add_task("Starting", total=None)
-
-    def show(stage: str, done: int, total: int) -> None:
-        bar.update(task, description=stage, completed=done, total=total)
-
-    with tempfile.TemporaryDirectory(prefix="concordance-compare-") as scratch, bar:
+    with tempfile.TemporaryDirectory(prefix="concordance-compare-") as scratch:
         if scores is None:
-            workload, scores = _score(workload, Path(scratch), show)
+            workload, scores = _score(workload, Path(scratch))
         loaded = load_scores(scores)
-        liars = len(loaded.nodes) // 5 if budget is None else budget
-        arena = Arena(scores, liars, seed, workload)
-        comparison = study.compare(loaded, arena, draws, survey_draws, show)
-    typer.echo(msgspec.json.encode(comparison) if as_json else tables.render(comparison))
+        arena = Arena(scores, len(loaded.nodes) // 5 if budget is None else budget, seed, workload)
+        comparison = study.compare(loaded, arena, draws, survey_draws, progress)
+    if as_json:
+        say_json(comparison)
+    else:
+        typer.echo(tables.render(comparison))
     if plot:
         from concordance.lab.compare.plot import draw
 
@@ -80,13 +71,12 @@ def _check_plot(plot: Path) -> None:
         raise ConcordanceError(f"{plot.parent}: no such folder")
 
 
-def _score(
-    workload: Path | None, scratch: Path, show: Callable[[str, int, int], None]
-) -> tuple[Path, Path]:
+def _score(workload: Path | None, scratch: Path) -> tuple[Path, Path]:
     from concordance.lab.scoring import score_workload
     from concordance.lab.synth.workload import write_workload
 
     if workload is None:
         write_workload(workload := scratch / "workload")
-    score_workload(workload, scratch / "scores", lambda done, total: show("Scoring", done, total))
+    with progress("Scoring") as show:
+        score_workload(workload, scratch / "scores", show)
     return workload, scratch / "scores"

@@ -6,6 +6,7 @@ from typing import Annotated
 import typer
 
 from concordance.cli.app import node_app
+from concordance.cli.terminal import progress, say
 
 
 @node_app.command()
@@ -18,9 +19,6 @@ def score(
     ] = None,
 ) -> None:
     """Score labelled questions with no hub, for `compare --scores`."""
-    from rich.console import Console
-    from rich.progress import Progress
-
     from concordance.files.questions import read_candidates
     from concordance.files.settings import read_settings
     from concordance.lab.scores import save_part
@@ -30,9 +28,7 @@ def score(
     settings = read_settings(config, NodeConfig)
     questions = read_labelled(file, read_candidates(candidates) if candidates else ())
     out.mkdir(parents=True, exist_ok=True)
-    console = Console(stderr=True)
-    with Progress(console=console, transient=True, disable=not console.is_terminal) as bar:
-        task = bar.add_task("Scoring", total=len(questions))
-        replies = score_questions(settings, questions, lambda done: bar.advance(task, done))
+    with progress("Scoring") as show:
+        replies = score_questions(settings, questions, show)
     (path,) = save_part(out, file.stem, questions, {settings.name: replies})
-    typer.echo(f"Wrote support for {len(questions):,} distinct questions to {path}")
+    say(f"Wrote support for {len(questions):,} distinct questions to {path}")

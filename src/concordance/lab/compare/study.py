@@ -6,6 +6,7 @@ attacks on many fresh draws, so no headline figure holds the luck that made an a
 
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
+from contextlib import AbstractContextManager
 from dataclasses import dataclass
 from statistics import fmean
 
@@ -61,13 +62,14 @@ def compare(
     arena: Arena,
     draws: int,
     survey_draws: int,
-    progress: Callable[[str, int, int], None] = lambda stage, done, total: None,
+    progress: Callable[[str], AbstractContextManager[Callable[[int, int], None]]],
 ) -> Comparison:
     questions = len(scores.pooled())
     _check(questions, len(scores.nodes), arena.budget)
     everything = [(rule, attack) for rule in RULES for attack in ATTACKS]
     plan = dict.fromkeys(range(survey_draws), everything)
-    survey = _run(arena, plan, lambda done, total: progress("Trying every attack", done, total))
+    with progress("Trying every attack") as show:
+        survey = _run(arena, plan, show)
     worst = {rule: _worst_attacks(rule, survey.values()) for rule in RULES}
     for_coverage = [(rule, attacks[1]) for rule, attacks in worst.items()]
     for_all = [(rule, attack) for rule, attacks in worst.items() for attack in set(attacks)]
@@ -75,7 +77,8 @@ def compare(
         survey_draws + fresh: for_all if fresh < _MOST_DRAWS_FOR_SIZES else for_coverage
         for fresh in range(draws)
     }
-    final = _run(arena, plan, lambda done, total: progress("Repeating the worst", done, total))
+    with progress("Repeating the worst") as show:
+        final = _run(arena, plan, show)
     return Comparison(
         len(scores.nodes),
         arena.budget,

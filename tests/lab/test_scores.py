@@ -1,0 +1,78 @@
+"""Folders of recorded scores, and `node score`."""
+
+from pathlib import Path
+
+import msgspec
+import numpy as np
+import pytest
+
+from concordance.client.blocking import Client
+from concordance.errors import ConcordanceError
+from concordance.lab.scored import Scored
+from concordance.lab.scores import load_scores
+from tests.clusters import concordance
+from tests.lab.made_up_scores import NODES, made_up, save
+
+
+def test_scores_come_back_as_they_were_saved(tmp_path):
+    calibration, heldout = made_up(30), made_up(20, seed=1)
+    save(tmp_path, "calibration", calibration)
+    save(tmp_path, "heldout", heldout)
+    scores = load_scores(tmp_path)
+    for loaded, saved in ((scores.calibration, calibration), (scores.heldout, heldout)):
+        assert loaded.questions == saved.questions
+        assert np.array_equal(loaded.support, saved.support)
+    assert np.array_equal(Scored.from_records(heldout.as_records(), NODES).support, heldout.support)
+
+
+def test_a_question_in_two_files_counts_once(tmp_path):
+    save(tmp_path, "january", made_up(30))
+    save(tmp_path, "february", made_up(30).take(range(10)))
+    assert len(load_scores(tmp_path).pooled()) == 30
+
+
+def test_the_saved_sample_of_format_1_opens():
+    scores = load_scores(Path(__file__).parents[1] / "samples" / "scores-1")
+    assert scores.nodes == ("north", "south")
+    assert scores.calibration.questions[1].candidates == ("asthma", "croup", "gout")
+    assert scores.calibration.answer_support.tolist() == [[1000, 512], [0, 1024]]
+
+
+def rewrite(path, **fields):
+    path.write_bytes(msgspec.msgpack.encode(msgspec.msgpack.decode(path.read_bytes()) | fields))
+
+
+def overspend(path):
+    rewrite(path, support=b"\1" * len(msgspec.msgpack.decode(path.read_bytes())["support"]))
+
+
+@pytest.mark.parametrize(
+    ("damage", "message"),
+    [
+        (lambda path: path.write_bytes(path.read_bytes()[:-9]), "not a whole scores file"),
+        (lambda path: rewrite(path, format_version=2), "has format 2"),
+        (lambda path: rewrite(path, support=b"\0\0"), "wrong length"),
+        (overspend, "spends more"),
+        (lambda path: rewrite(path, questions={}), "scored different questions"),
+        (lambda path: rewrite(path, part="other"), "hospital-03 has 0 files for calibration"),
+        (lambda path: rewrite(path, node="hospital-04"), "hospital-04 has 2 files"),
+    ],
+)
+def test_a_bad_file_is_named_with_its_cause(tmp_path, damage, message):
+    save(tmp_path, "calibration", made_up(10))
+    damage(tmp_path / "hospital-03.calibration.scores")
+    with pytest.raises(ConcordanceError, match=message):
+        load_scores(tmp_path)
+
+
+def test_node_score_records_what_the_running_node_sends(shared_cluster, tmp_path):
+    lines = (shared_cluster.workload / "heldout.jsonl").read_text().splitlines()
+    (tmp_path / "few.jsonl").write_text("\n".join(lines[:10]))
+    config = shared_cluster.config_path("hospital-02")
+    concordance("node", "score", "few.jsonl", "--config", config, cwd=tmp_path)
+    scored = load_scores(tmp_path / "scores").calibration
+    assert len(scored) == 10 and scored.support.any()
+    with Client.from_profile(shared_cluster.profile) as client:
+        for asked, support in zip(scored.questions, scored.support, strict=True):
+            trace = client.ask(asked.question, list(asked.candidates), trace=True).trace
+            assert trace.support["hospital-02"] == support[0, : len(asked.candidates)].tolist()
