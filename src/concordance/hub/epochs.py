@@ -39,6 +39,7 @@ class Epochs:
         self._spare_rule: dict[tuple[object, ...], Rule] = {}  # the last one built
         self._building = asyncio.Lock()
         self._switched = asyncio.Event()
+        self._latest: tuple[EpochRecord, Calibration] | None = None  # the last to be prepared
         self.active: ServedEpoch | None = None
         self.send, self.is_connected = peers.send, peers.is_connected
         self.replication = Replication(
@@ -78,9 +79,11 @@ class Epochs:
         raise Refusal("epoch_not_ready", f"{detail}: {problem}" if problem else detail)
 
     async def load(self, number: int) -> tuple[EpochRecord, Calibration]:
-        """Any epoch, past or present."""
+        """Any epoch: past, present or being prepared."""
         if self.active is not None and self.active.record.number == number:
             return self.active.record, self.active.calibration
+        if self._latest is not None and self._latest[0].number == number > self.newest_known:
+            return self._latest
         try:
             return await self.replication.load(number)
         except UnknownEpoch as error:
@@ -109,6 +112,7 @@ class Epochs:
             return self._spare_rule[key]
 
     async def prepare(self, record: EpochRecord, calibration: Calibration) -> None:
+        self._latest = record, calibration
         # Nodes are checked before the switch, so that none is missing because of it.
         rule, _ = await asyncio.gather(
             self.rule(record, calibration), self._replays.include(record, calibration)
