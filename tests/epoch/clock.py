@@ -9,7 +9,7 @@ class _JumpingSelector(selectors.SelectSelector):
 
     def select(self, timeout=None):
         assert timeout is not None, "every task is waiting for ever"
-        self.now_s += timeout
+        self.now_s += timeout + 1e-7  # time always passes, or rounding could stop it for good
         return []
 
 

@@ -37,7 +37,9 @@ def make_calibration(label, questions=3, nodes=4, candidates=2):
     scored = (
         ScoredQuestion(
             CalibrationQuestion(f"{label} {index}", texts, 0),
-            tuple((index + node).to_bytes(2, "little") * candidates for node in range(nodes)),
+            tuple(
+                ((index + node) % 1024).to_bytes(2, "little") * candidates for node in range(nodes)
+            ),
         )
         for index in range(questions)
     )
@@ -133,7 +135,9 @@ class World:
         inode = os.fstat(descriptor).st_ino
         for hub in self.hubs:
             if hub.disk_fails and inode in {path.stat().st_ino for path in hub.folder.rglob("*")}:
-                raise OSError(errno.EIO, os.strerror(errno.EIO))
+                hub.good_fsyncs -= 1
+                if hub.good_fsyncs < 0:
+                    raise OSError(errno.EIO, os.strerror(errno.EIO))
 
     def linked(self, sender, receiver):
         return sender.up and receiver.up and (sender, receiver) not in self.cuts
@@ -175,10 +179,10 @@ class World:
         for hub in self.hubs:
             hub.greet()
 
-    async def until(self, condition, timeout_s=60):
+    async def until(self, condition, timeout_s=60, poll_s=0.01):
         async with asyncio.timeout(timeout_s):
             while not condition():
-                await asyncio.sleep(0.01)
+                await asyncio.sleep(poll_s)
 
     async def agreed(self, timeout_s=60):
         """Wait until every live hub votes, vouches for and serves one epoch. Returns its record."""
@@ -192,6 +196,16 @@ class World:
 
         await self.until(is_agreed, timeout_s)
         return live[0].replication.active[0]
+
+    def check_durable(self, record):
+        """A disk lost since may have got back only a later epoch so far."""
+        keepers = sum(
+            hub.lost_writes
+            or hub.has(record)
+            or hub.store.read_state().written.number > record.number
+            for hub in self.hubs
+        )
+        assert keepers >= self.majority, f"P3: epoch {record.number} is on {keepers} disks"
 
     def check_one_digest(self, entry):
         first = self.digests.setdefault(entry.number, entry.digest)
@@ -230,7 +244,8 @@ class Hub:
     def __init__(self, world, name, key, folder):
         self.world, self.name, self.key, self.folder = world, name, key, folder
         self.up, self.life, self.disk_fails, self.table_s = False, 0, False, 0.2
-        self.pins, self._tasks = {}, set()
+        self.pins, self._tasks, self.lost_writes = {}, set(), False
+        self.good_fsyncs = 0  # that still succeed once `disk_fails` is set
 
     @property
     def epoch(self):
@@ -279,6 +294,7 @@ class Hub:
         await self.kill()
         if wipe or disk:
             shutil.rmtree(self.folder)
+            self.lost_writes = True
         if disk:
             shutil.copytree(disk, self.folder)
         self.start()
@@ -324,6 +340,7 @@ class Hub:
         saved = await self.replication.save(draft, calibration, derived=derived)
         self.world.check_one_digest(Entry(saved.record.number, digest(saved.record)))
         if saved.acknowledged:
+            self.world.check_durable(saved.record)
             self.world.acknowledged.append(saved.record)
             self.world.highest_seen = max(self.world.highest_seen, saved.record.number)
         return saved
@@ -364,6 +381,7 @@ class Hub:
         await asyncio.sleep(self.table_s)
 
     def changed(self):
+        self.lost_writes &= not self.replication.voting
         for node in self.world.nodes:
             self.announce(node)
 

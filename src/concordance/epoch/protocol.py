@@ -11,7 +11,8 @@ back a `Reply` with its own state and its votes on the asker's. A majority of vo
 The caller has one duty: `state` must be on disk before an `Ask` or a `Reply` is sent. Since only
 votes on the asker's own state are counted, the asker's disk holds whatever was voted for. A voter
 that loses its disk therefore gets it back, because after any start it votes only once *all* the
-others have replied to it.
+others have replied with the same state as its own. It isn't enough that each has replied once: a
+slow recovery could then hear from each holder of a record just when that one's disk was empty.
 """
 
 from collections.abc import Sequence
@@ -48,7 +49,8 @@ class Replica:
         self.run = run
         self.state = state
         self.saved = entry_of(state.stored)  # the highest record known to be on a majority
-        self.unheard = frozenset(replicas) - {name}
+        self._others = frozenset(replicas) - {name}
+        self.unheard = self._others  # those that recovery still waits for
         self._majority = len(replicas) // 2 + 1
         self._votes = dict.fromkeys(replicas, Votes())
 
@@ -122,10 +124,11 @@ class Replica:
         return Reply(ask.run, ours, votes)
 
     def receive(self, sender: str, message: Ask | Reply) -> None:
-        if isinstance(message, Reply) and message.run == self.run:
-            self.unheard -= {sender}
-            self._count(sender, message.votes)
         self._merge(message.state)
+        if isinstance(message, Reply) and message.run == self.run:
+            if merge(message.state, self.state) == message.state:
+                self.unheard -= {sender}
+            self._count(sender, message.votes)
 
     def _count(self, sender: str, new: Votes) -> None:
         old = self._votes[sender]
@@ -145,5 +148,7 @@ class Replica:
             self._merge(State(settled=stored))
 
     def _merge(self, other: State) -> None:
-        self.state = merge(self.state, other)
+        before, self.state = self.state, merge(self.state, other)
+        if self.state != before and not self.voting:
+            self.unheard = self._others
         self.saved = max(self.saved, entry_of(self.state.stored))

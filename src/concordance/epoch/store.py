@@ -15,15 +15,17 @@ import tempfile
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
+from typing import IO
 
 import msgspec
 
 from concordance.epoch.state import Entry, Promise, State
 from concordance.errors import ConcordanceError
+from concordance.files.durable import sync_path
 
 FORMAT_VERSION = 1
 BLOB_NAME = re.compile(r"(record-\d{10,19}|calibration)-[0-9a-f]{64}")
-_STATE_FILE = "state"
+STATE_FILE = "state"
 _UNFINISHED = ".unfinished"
 _CHECKSUM_BYTES = 32
 
@@ -77,7 +79,7 @@ def decode_state(data: bytes, consortium_id: str, source: Path) -> State:
 
 
 @contextmanager
-def writing(path: Path) -> Iterator["tempfile._TemporaryFileWrapper[bytes]"]:
+def writing(path: Path) -> Iterator[IO[bytes]]:
     """Give a file that takes the place of `path`, durably, if the block ends without an error."""
     try:
         with tempfile.NamedTemporaryFile(dir=path.parent, suffix=_UNFINISHED, delete=False) as file:
@@ -88,17 +90,9 @@ def writing(path: Path) -> Iterator["tempfile._TemporaryFileWrapper[bytes]"]:
                 Path(file.name).replace(path)
             finally:
                 Path(file.name).unlink(missing_ok=True)
-        _sync_folder(path.parent)
+        sync_path(path.parent)
     except OSError as error:
         raise DiskError(f"cannot write to {path.parent}: {error.strerror}") from error
-
-
-def _sync_folder(folder: Path) -> None:
-    descriptor = os.open(folder, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
 
 
 class Store:
@@ -106,7 +100,7 @@ class Store:
 
     def __init__(self, data_dir: Path, consortium_id: str) -> None:
         self.folder = data_dir / "epochs"
-        self._consortium_id = consortium_id
+        self.consortium_id = consortium_id
 
     def lock(self) -> int:
         """Become the folder's only writer, until the descriptor returned is closed."""
@@ -114,7 +108,7 @@ class Store:
             created = [path for path in (self.folder, *self.folder.parents) if not path.exists()]
             self.folder.mkdir(parents=True, exist_ok=True)
             for path in created:
-                _sync_folder(path.parent)
+                sync_path(path.parent)
             descriptor = os.open(self.folder, os.O_RDONLY)
         except OSError as error:
             raise DiskError(f"cannot open {self.folder}: {error.strerror}") from error
@@ -134,9 +128,9 @@ class Store:
 
     def read_state(self) -> State:
         """The state on disk. A damaged one counts as a lost disk, which recovery makes good."""
-        path = self.folder / _STATE_FILE
+        path = self.folder / STATE_FILE
         try:
-            return decode_state(path.read_bytes(), self._consortium_id, path)
+            return decode_state(path.read_bytes(), self.consortium_id, path)
         except (OSError, Damaged) as error:
             if not isinstance(error, FileNotFoundError):
                 log.warning("starting without this replica's state: %s", error)
@@ -144,8 +138,8 @@ class Store:
         return State(Promise(highest.number))
 
     def write_state(self, state: State) -> None:
-        with writing(self.folder / _STATE_FILE) as file:
-            file.write(encode_state(state, self._consortium_id))
+        with writing(self.folder / STATE_FILE) as file:
+            file.write(encode_state(state, self.consortium_id))
 
     def names(self) -> set[str]:
         return {path.name for path in self.folder.iterdir() if BLOB_NAME.fullmatch(path.name)}

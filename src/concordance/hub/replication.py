@@ -63,7 +63,6 @@ class Replication:
         self.announcement: tuple[Activation | None, bool] = None, False
         self.active: Epoch | None = None
         self.newest: Epoch | None = None
-        self.unrepaired: list[int] = []  # past epochs that no replica within reach could supply
         self._name = name
         self._consortium_id = consortium.id
         self._signing_key = signing_key
@@ -93,9 +92,14 @@ class Replication:
             return f"recovering: waiting to hear from {', '.join(sorted(unheard))}"
         if self._unfenced():
             return "too few of the previous members have pinned the newest epoch"
-        if self.unrepaired:
-            return f"no sound copy of epoch {self.unrepaired[0]} is within reach"
+        if self._archive.unrepaired:
+            return f"no sound copy of epoch {self._archive.unrepaired[0]} is within reach"
         return None
+
+    @property
+    def tables_wanted(self) -> set[int]:
+        """The epochs that may yet become `active`. The host must keep their tables."""
+        return {entry.number for entry in self._loaded}
 
     async def run(self) -> None:
         try:
@@ -104,6 +108,7 @@ class Replication:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._voter.run(self._publish))
                 tasks.create_task(self._blobs.supply())
+                tasks.create_task(self._blobs.scrub())
                 for peer in self._voter.prepared:
                     tasks.create_task(self._voter.catch_up(peer))
                 for duty in (
@@ -224,8 +229,8 @@ class Replication:
             entry = min(set(self._unprepared()) - failed)
             try:
                 ready = await self._prepare_one(entry)
-            except (ConcordanceError, MemoryError) as error:
-                log.error("cannot prepare epoch %d: %s", entry.number, error)
+            except Exception as error:  # one bad epoch must not stop the hub from serving the last
+                log.error("cannot prepare epoch %d: %r", entry.number, error)
                 ready = False
             if not ready:
                 failed.add(entry)
@@ -298,15 +303,11 @@ class Replication:
                     log.warning("could not finish epoch %d: %s", record.number, error)
 
     async def _repair(self) -> None:
-        clock = asyncio.get_running_loop().time
-        scrub_at_s = clock()
         while True:
-            if clock() >= scrub_at_s:
-                await self._archive.scrub()
-                scrub_at_s = clock() + self._waits.scrub_s
             try:
-                peers = self._proposer.linked_peers()
-                self.unrepaired = await self._archive.repair(self._replica.saved, peers)
+                for record, calibration in list(self._loaded.values()):
+                    await self._archive.write(record, calibration)
+                await self._archive.repair(self._replica.saved, self._proposer.linked_peers())
             except DiskError as error:
-                log.error("cannot repair past epochs: %s", error)
+                log.error("cannot repair this replica's epochs: %s", error)
             await asyncio.sleep(self._waits.piece_s)

@@ -18,7 +18,9 @@ from concordance.hub.replication_support import Epoch
 
 class Archive:
     def __init__(self, blobs: Blobs) -> None:
+        self.unrepaired: list[int] = []  # epochs that no replica within reach could supply
         self._blobs = blobs
+        self._repaired: tuple[Entry, int] | None = None
         # For each record read so far, its parent and the name of its calibration.
         self._links: dict[Entry, tuple[Entry, str]] = {}
 
@@ -35,11 +37,11 @@ class Archive:
             yield entry
             entry = self._links.get(entry, (Entry(),))[0]
 
-    async def write_calibration(self, name_digest: bytes, calibration: Calibration) -> None:
-        await self._blobs.write(calibration_name(name_digest), encode_calibration(calibration))
-
-    async def write_record(self, record: EpochRecord) -> Entry:
+    async def write(self, record: EpochRecord, calibration: Calibration) -> Entry:
+        """Put an epoch on disk. Parts that are already there cost nothing."""
         entry = Entry(record.number, digest(record))
+        name = calibration_name(record.calibration_digest)
+        await self._blobs.write(name, encode_calibration(calibration))
         await self._blobs.write(record_name(entry), [msgspec.msgpack.encode(record)])
         self._link(entry, record)
         return entry
@@ -77,13 +79,13 @@ class Archive:
         if await self.record(entry, ()):
             await self._blobs.check(self._links[entry][1])
 
-    async def repair(self, newest: Entry, peers: Sequence[str]) -> list[int]:
-        """Copy whatever is missing of `newest` and its ancestors. Returns the epochs still so."""
-        return [e.number for e in self.history(newest) if not await self.fetch(e, peers)]
-
-    async def scrub(self) -> None:
-        for name in sorted(self._blobs.held):
-            await self._blobs.check(name)
+    async def repair(self, newest: Entry, peers: Sequence[str]) -> None:
+        """Copy whatever is missing of `newest` and its ancestors."""
+        task = newest, self._blobs.losses
+        if task != self._repaired:
+            history = self.history(newest)
+            self.unrepaired = [e.number for e in history if not await self.fetch(e, peers)]
+            self._repaired = None if self.unrepaired else task
 
     def _link(self, entry: Entry, record: EpochRecord) -> None:
         parent = Entry(record.parent, record.parent_digest)

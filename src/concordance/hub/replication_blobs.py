@@ -30,6 +30,7 @@ class Blobs:
     def __init__(self, store: Store, host: Host, signal: Signal, waits: Waits) -> None:
         self.held: set[str] = set()  # durable here, and not known to be damaged
         self.disk_error: DiskError | None = None
+        self.losses = 0
         self._store = store
         self._host = host
         self._signal = signal
@@ -110,6 +111,13 @@ class Blobs:
                 message = Piece(pull.name, pull.offset + start, total, piece)
                 self._host.send(peer, msgspec.msgpack.encode(message))
 
+    async def scrub(self) -> None:
+        """Look for damage now and then, until cancelled, so that it doesn't pile up unseen."""
+        while True:
+            for name in sorted(self.held):
+                await self.check(name)
+            await asyncio.sleep(self._waits.scrub_s)
+
     async def _download(self, name: str, peer: str) -> list[bytes] | None:
         download = self._downloads[peer, name] = _Download()
         stalls = 0
@@ -134,6 +142,7 @@ class Blobs:
     def _disown(self, name: str) -> None:
         log.warning("%s is damaged or gone; it will be copied from another replica", name)
         self.held.discard(name)
+        self.losses += 1
         self._signal.notify()
 
 

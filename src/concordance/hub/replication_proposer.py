@@ -83,8 +83,7 @@ class Proposer:
         if not (number := replica.reserved):
             return None
         record = await self._number(draft, number, replica.state.written)
-        await self._archive.write_calibration(record.calibration_digest, calibration)
-        entry = await self._archive.write_record(record)
+        entry = await self._archive.write(record, calibration)
         if replica.reserved != number:
             return None
         replica.write(entry)

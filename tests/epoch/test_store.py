@@ -1,0 +1,160 @@
+"""The files that a replica keeps, and backups of them."""
+
+import os
+import resource
+import shutil
+import stat
+import zipfile
+from pathlib import Path
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from concordance.epoch import store as store_module
+from concordance.epoch.backup import back_up, restore
+from concordance.epoch.codec import calibration_digest, decode_calibration, encode_calibration
+from concordance.epoch.record import digest
+from concordance.epoch.state import Promise, State
+from concordance.epoch.store import Damaged, DiskError, Store, calibration_name
+from concordance.errors import ConcordanceError
+from tests.epoch.world import make_calibration, simulate
+
+SAMPLES = Path(__file__).parent.parent / "samples"
+BACKUP = SAMPLES / "backup-1.zip"
+
+
+@pytest.fixture
+def store(tmp_path):
+    store = Store(tmp_path / "data", "test")
+    os.close(store.lock())
+    return store
+
+
+@pytest.mark.parametrize("questions", [0, 15, 16, 65, 70_000])
+def test_a_calibration_encoded_in_pieces_has_the_bytes_of_one_encoded_whole(questions):
+    calibration = make_calibration("é", questions, nodes=1)
+    calibration = replace(calibration, set_aside=calibration.cutoff[:3], default_candidates=("a",))
+    data = b"".join(encode_calibration(calibration))
+    assert data == msgspec.msgpack.encode(calibration)
+    assert calibration_digest(calibration) == digest(calibration)
+    assert decode_calibration(data) == calibration
+
+
+def test_p3_a_write_syncs_the_whole_file_then_renames_it_then_syncs_the_folder(store, monkeypatch):
+    path, seen = store.folder / "state", []
+
+    def fsync(descriptor):
+        status = os.fstat(descriptor)
+        seen.append(("folder" if stat.S_ISDIR(status.st_mode) else status.st_size, path.exists()))
+
+    monkeypatch.setattr(os, "fsync", fsync)
+    store.write_state(State(Promise(1, "run")))
+    assert seen == [(path.stat().st_size, False), ("folder", True)]
+
+
+def test_p3_a_write_that_does_not_fit_fails_and_leaves_the_old_state(store):
+    store.write_state(State(Promise(1, "run")))
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (16, limits[1]))
+    try:
+        with pytest.raises(DiskError, match="File too large"):
+            store.write_state(State(Promise(2, "run")))
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+    assert store.read_state() == State(Promise(1, "run"))
+    assert [path.name for path in store.folder.iterdir()] == ["state"]
+
+
+def test_a_blob_that_does_not_match_its_name_is_not_stored(store):
+    with pytest.raises(Damaged):
+        store.write(calibration_name(bytes(32)), [b"other bytes"])
+    assert not list(store.folder.iterdir())
+
+
+def test_a_second_hub_cannot_use_the_same_folder_nor_can_a_restore(store):
+    lock = store.lock()
+    for attempt in (store.lock, lambda: restore(store, BACKUP)):
+        with pytest.raises(DiskError, match="a hub is running on it"):
+            attempt()
+    os.close(lock)
+
+
+def test_another_consortiums_disk_or_backup_is_refused(store, tmp_path):
+    store.write_state(State())
+    with pytest.raises(DiskError, match="belongs to another consortium"):
+        Store(store.folder.parent, "other").read_state()
+    other = Store(tmp_path / "other", "other")
+    with pytest.raises(DiskError, match="belongs to another consortium"):
+        restore(other, BACKUP)
+    assert not list(other.folder.iterdir())
+
+
+def test_a_later_format_is_refused_and_not_taken_for_damage(store, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(store_module, "FORMAT_VERSION", 2)
+        store.write_state(State())
+    with pytest.raises(DiskError, match="has format 2, not 1"):
+        store.read_state()
+
+
+@pytest.mark.parametrize("source", ["disk", "backup"])
+def test_format_1_is_still_served(tmp_path, source):
+    if source == "disk":
+        shutil.copytree(SAMPLES / "epochs-1", tmp_path / "hub-0" / "epochs")
+    else:
+        restore(Store(tmp_path / "hub-0", "test"), BACKUP)
+
+    async def main(world):
+        assert (await world.agreed()).number == 2
+        assert await world.hubs[0].ask() == 2
+        assert (await world.hubs[0].replication.load(1))[1] == make_calibration("first")
+
+    simulate(main, tmp_path, hubs=1)
+
+
+@pytest.mark.parametrize("step", [29, pytest.param(1, marks=pytest.mark.long)])
+def test_a_cut_or_flipped_backup_is_refused_or_restored_whole(store, tmp_path, step):
+    whole, path = BACKUP.read_bytes(), tmp_path / "backup.zip"
+    reference = Store(tmp_path / "reference", "test")
+    restore(reference, BACKUP)
+    refused = 0
+    for at in range(0, len(whole), step):
+        for data in (whole[:at], whole[:at] + bytes([whole[at] ^ 0x55]) + whole[at + 1 :]):
+            path.write_bytes(data)
+            shutil.rmtree(store.folder)
+            try:
+                restore(store, path)
+            except ConcordanceError:
+                refused += 1
+                assert not (store.folder / "state").exists()
+            else:
+                assert (store.read_state(), store.names()) == (
+                    reference.read_state(),
+                    reference.names(),
+                )
+    assert refused > len(whole) // step
+
+
+def test_a_file_that_is_no_backup_is_refused(store, tmp_path):
+    with pytest.raises(ConcordanceError, match="No such file"):
+        restore(store, tmp_path / "absent.zip")
+    with zipfile.ZipFile(tmp_path / "other.zip", "w") as archive:
+        archive.writestr("notes.txt", "text")
+    with pytest.raises(Damaged, match="not a hub's backup"):
+        restore(store, tmp_path / "other.zip")
+
+
+def test_a_backup_names_damaged_history_and_refuses_a_damaged_active_epoch(store, tmp_path):
+    target = tmp_path / "backup.zip"
+    with pytest.raises(ConcordanceError, match="nothing to back up"):
+        back_up(store, target)
+    restore(store, BACKUP)
+    first, second = sorted(store.folder.glob("record-*"))
+    first.write_bytes(b"")
+    assert back_up(store, target) == (2, [first.name])
+    good = target.read_bytes()
+    second.write_bytes(b"")
+    with pytest.raises(Damaged, match="no sound copy of epoch 2"):
+        back_up(store, target)
+    assert target.read_bytes() == good
