@@ -1,6 +1,7 @@
 """A stand-in for a hub's HTTP front, whose replies, delays and pauses a test scripts."""
 
 import asyncio
+import ssl
 from contextlib import AsyncExitStack, asynccontextmanager
 
 import msgspec
@@ -37,6 +38,12 @@ def status(voting=True):
     )
 
 
+def server_tls(files):
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(files.certificate, files.key)
+    return context
+
+
 class ScriptedHub:
     """`reply` is what it says to all but status and probes, or an async function of the body."""
 
@@ -47,11 +54,11 @@ class ScriptedHub:
         self.running = asyncio.Event()  # cleared: paused, with its connections open
         self.running.set()
 
-    async def start(self):
+    async def start(self, tls=None):
         self._runner = web.ServerRunner(web.Server(self._handle), shutdown_timeout=0.01)
         await self._runner.setup()
-        await web.TCPSite(self._runner, "127.0.0.1", 0).start()
-        self.url = f"http://127.0.0.1:{self._runner.addresses[0][1]}"
+        await web.TCPSite(self._runner, "127.0.0.1", 0, ssl_context=tls).start()
+        self.url = f"http{'s' if tls else ''}://127.0.0.1:{self._runner.addresses[0][1]}"
 
     async def kill(self):
         await self._runner.cleanup()
@@ -67,12 +74,12 @@ class ScriptedHub:
 
 
 @asynccontextmanager
-async def scripted(count=3):
+async def scripted(tls=None, ca_file=None):
     """Gives a client and its hubs."""
     async with AsyncExitStack() as stack:
-        hubs = [ScriptedHub() for _ in range(count)]
+        hubs = [ScriptedHub() for _ in range(3)]
         for hub in hubs:
-            await hub.start()
+            await hub.start(tls)
             stack.push_async_callback(hub.kill)
-        profile = Profile([hub.url for hub in hubs], "ask", "admin")
+        profile = Profile([hub.url for hub in hubs], "ask", "admin", ca_file)
         yield await stack.enter_async_context(AsyncClient(profile)), hubs

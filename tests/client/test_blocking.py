@@ -10,7 +10,7 @@ import pytest
 
 from concordance import AsyncClient, Client, ConcordanceError
 from concordance.client.profile import Profile, read_profile
-from tests.client.scripted_hub import answer, scripted
+from tests.client.scripted_hub import answer, scripted, server_tls
 
 CARELESS_PROGRAMS = {
     "blocking": "client = Client(profile); print(client.ask('q', ['a']).epoch)",
@@ -72,6 +72,18 @@ def test_p4_threads_that_share_a_client_each_get_their_own_answer_in_epoch_order
             return list(pool.map(ask, [number * 7 % 300 for number in range(300)]))
 
     assert beside_hubs(work) == [(str(number * 7 % 300), True) for number in range(300)]
+
+
+def test_a_hub_is_believed_only_with_its_authority(make_cluster):
+    files = make_cluster(start=False).config("hub-0").tls
+
+    async def ask(ca_file):
+        async with scripted(server_tls(files), ca_file) as (client, _):
+            return await client.ask("q", ["a"])
+
+    assert asyncio.run(ask(files.authority)) == answer()
+    with pytest.raises(ConcordanceError, match="certificate is not trusted"):
+        asyncio.run(ask(None))
 
 
 def test_both_clients_have_the_same_methods():

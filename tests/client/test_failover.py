@@ -98,6 +98,16 @@ async def test_one_hubs_refusal_goes_to_the_next(client, three, code):
 
 
 @with_hubs
+async def test_when_every_hub_refuses_the_client_stops_asking_all(client, three, patient):
+    for each in three:
+        each.reply = problem("overloaded")
+    for _ in range(300):
+        with pytest.raises(errors.Overloaded):
+            await client.ask("q", ["a"])
+    assert 300 + 2 * 19 <= sum(calls(three)) < 600
+
+
+@with_hubs
 async def test_a_bad_request_goes_to_one_hub(client, three, patient):
     for each in three:
         each.reply = problem("invalid_request")

@@ -115,4 +115,6 @@ class Hub:
             async with asyncio.timeout(_PROBE_LIMIT_S):
                 await self._exchange(_PROBE)
             # It at most doubles, or one probe that sat through a pause would hide the next pause.
-            self._round_trip_s = min(time.monotonic() - started_s, 2 * self._round_trip_s + 0.005)
+            # It falls slowly, so that a hub that is short of CPU isn't often taken for paused.
+            sample_s = min(time.monotonic() - started_s, 2 * self._round_trip_s + 0.005)
+            self._round_trip_s = max(sample_s, 0.9 * self._round_trip_s)

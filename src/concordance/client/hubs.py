@@ -5,6 +5,7 @@ import random
 from collections.abc import Callable, Mapping
 from typing import TypeVar
 
+from concordance.client.allowance import Allowance
 from concordance.client.errors import Refusal, Unreachable
 from concordance.client.hub import Hub
 from concordance.client.profile import Profile
@@ -24,6 +25,7 @@ class Hubs:
     def __init__(self, profile: Profile) -> None:
         self.transport = Transport(profile.ca_file)
         self._hubs = [Hub(url, self.transport) for url in dict.fromkeys(profile.hubs)]
+        self._allowance = Allowance()
         self._turn = random.randrange(len(self._hubs))  # or short-lived clients share one hub
 
     async def close(self) -> None:
@@ -42,7 +44,7 @@ class Hubs:
 
     async def any(self, request: Request, hedge_after_s: float = _HEDGE_AFTER_S) -> bytes:
         """For a request that is safe to repeat."""
-        race = Race(self._in_order(), request, _SILENCE_S, hedge_after_s)
+        race = Race(self._in_order(), request, _SILENCE_S, hedge_after_s, self._allowance)
         return (await _limited(race, _CALL_LIMIT_S))[1]
 
     async def choose(self, request: Request, suits: Callable[[bytes], bool]) -> Hub:

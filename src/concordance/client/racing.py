@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Sequence
 
+from concordance.client.allowance import Allowance
 from concordance.client.errors import Refusal, Unreachable
 from concordance.client.hub import Hub
 from concordance.client.transport import Dropped, Request
@@ -19,6 +20,8 @@ _LOCAL_CODES = (
     "not_found",
     "unauthorized",
 )
+# Of those, the ones that asking again can make worse.
+_STRAIN_CODES = ("too_many_missing", "overloaded")
 # With another hub's refusal in hand, a silent hub is not worth a long wait.
 _SILENCE_AFTER_REFUSAL_S = 1.0
 
@@ -31,12 +34,18 @@ class Race:
     """
 
     def __init__(
-        self, hubs: Sequence[Hub], request: Request, silence_s: float, hedge_after_s: float
+        self,
+        hubs: Sequence[Hub],
+        request: Request,
+        silence_s: float,
+        hedge_after_s: float,
+        allowance: Allowance | None = None,
     ) -> None:
         self._untried = list(hubs)
         self._request = request
         self._silence_s = silence_s
         self._hedge_after_s = hedge_after_s
+        self._allowance = allowance or Allowance()
         self._running: dict[asyncio.Task[bytes], Hub] = {}
         self._failures: dict[Hub, Failure] = {}
         self._wake = asyncio.Event()
@@ -49,8 +58,7 @@ class Race:
                 while self._untried and (self._overdue or self._all_silent()):
                     self._try_next()
                 if not self._untried and self._hopeless():
-                    silent = [Unreachable(f"{hub.url}: silent") for hub in self._running.values()]
-                    raise most_telling([*self._failures.values(), *silent])
+                    raise self._give_up()
                 await self._wake.wait()
                 self._wake.clear()
                 if won := self._collect():
@@ -89,7 +97,10 @@ class Race:
                 if isinstance(failure, Refusal) and not _is_local(failure):
                     raise
                 self._failures[hub] = failure
+                if failure.code in _STRAIN_CODES and not self._allowance.available:
+                    self._untried.clear()
             else:
+                self._allowance.succeeded()
                 for failed in self._failures:
                     failed.shun()
                 return hub, body
@@ -99,6 +110,12 @@ class Race:
         refused = any(isinstance(failure, Refusal) for failure in self._failures.values())
         limit_s = min(self._silence_s, _SILENCE_AFTER_REFUSAL_S) if refused else self._silence_s
         return all(hub.silent_for_s > limit_s for hub in self._running.values())
+
+    def _give_up(self) -> Failure:
+        if sum(failure.code in _STRAIN_CODES for failure in self._failures.values()) > 1:
+            self._allowance.wasted()
+        silent = [Unreachable(f"{hub.url}: silent") for hub in self._running.values()]
+        return most_telling([*self._failures.values(), *silent])
 
     def _stop(self) -> None:
         if self._timer:

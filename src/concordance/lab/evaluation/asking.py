@@ -1,7 +1,6 @@
 """Asks every labelled question once, as fast as the cluster takes them."""
 
 import asyncio
-import statistics
 import time
 from collections.abc import Callable, Sequence
 
@@ -60,17 +59,22 @@ class _Run:
         self, questions: Sequence[LabelledQuestion], progress: Callable[[int, int], None]
     ) -> None:
         running: set[asyncio.Task[None]] = set()
-        sent = 0
-        while running or (sent < len(questions) and not self._hopeless()):
-            while sent < len(questions) and len(running) < self._window.size:
-                if self._hopeless():
-                    break
-                running.add(asyncio.create_task(self._ask(questions[sent])))
-                sent += 1
-            done, running = await asyncio.wait(running, return_when=asyncio.FIRST_COMPLETED)
-            for task in done:
-                task.result()
-            progress(sent - len(running), len(questions))
+
+        async def wait_for_fewer_than(limit: int, sent: int) -> None:
+            while len(running) >= limit:
+                done, _ = await asyncio.wait(running, return_when=asyncio.FIRST_COMPLETED)
+                running.difference_update(done)
+                for task in done:
+                    task.result()
+                progress(sent - len(running), len(questions))
+
+        for sent, question in enumerate(questions):
+            await wait_for_fewer_than(self._window.size, sent)
+            if self._hopeless():
+                break
+            running.add(asyncio.create_task(self._ask(question)))
+            await asyncio.sleep(self._window.spacing_s)
+        await wait_for_fewer_than(1, len(questions))
 
     def _hopeless(self) -> bool:
         refusals = self._findings.refusals
@@ -85,8 +89,7 @@ class _Run:
                 self._window.refused()
             self._findings.refused(failure)
             return
-        node_waits_ms = list(answer.trace.waits_ms.values()) if answer.trace else []
-        self._window.answered(statistics.median(node_waits_ms or [wait_ms]))
+        self._window.answered(wait_ms, answer.trace.waits_ms.values() if answer.trace else ())
         self._findings.add(question, answer)
         self._on_answer(question, answer)
 

@@ -2,18 +2,21 @@
 
 The wait for an answer is a poor sign of load, because one stalling node makes it the deadline on
 an idle cluster. The median node's wait is a good one: fewer than half of the nodes are bad. The
-window grows while that stays within a quarter of the slack between its lowest value and the
-deadline, and shrinks otherwise.
+window grows while that stays within a tenth of the slack between its lowest value and the
+deadline, and shrinks otherwise. Questions are spaced out, because answers that all end at the
+deadline would come back, and be replaced, in bursts.
 """
 
 import math
+import statistics
+from collections.abc import Collection
 
 _SMALLEST = 2
 _FIRST = 4
 _LARGEST = 128
 # With no sign to go by. A cluster that answers 40 a second clears this many within 400 ms.
 _BLIND = 16
-_SLACK_USED = 0.25
+_SLACK_USED = 0.1
 
 
 class Window:
@@ -22,19 +25,25 @@ class Window:
         self._lowest_ms = math.inf
         self._size = float(_FIRST)
         self._has_shrunk = False
+        self._answer_wait_ms = 0.0  # smoothed
 
     @property
     def size(self) -> int:
         return int(self._size)
 
-    def answered(self, wait_ms: float) -> None:
-        """Takes the median node's wait or, where the token may not see that, the answer's."""
+    @property
+    def spacing_s(self) -> float:
+        """A little under the gap that would spread the window evenly over one answer's wait."""
+        return 0.8 * self._answer_wait_ms / 1000 / self._size
+
+    def answered(self, answer_wait_ms: float, node_waits_ms: Collection[float]) -> None:
+        """Without the admin token there are no node waits, and the answer's has to do."""
+        self._answer_wait_ms += (answer_wait_ms - self._answer_wait_ms) / 8
+        wait_ms = statistics.median(node_waits_ms or [answer_wait_ms])
         self._lowest_ms = min(self._lowest_ms, wait_ms)
         slack_ms = self._deadline_ms - self._lowest_ms
-        if slack_ms <= 0:
+        if wait_ms >= self._deadline_ms:  # a straggler, or load: only a refusal will tell
             self._resize(min(self._size + 0.25, _BLIND))
-        elif wait_ms >= self._deadline_ms and self._size <= _BLIND:
-            return  # a straggler, or load: a refusal will tell
         elif wait_ms - self._lowest_ms > _SLACK_USED * slack_ms:
             self._has_shrunk = True
             self._resize(self._size - 0.5)

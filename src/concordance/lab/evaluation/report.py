@@ -35,9 +35,12 @@ def render(found: Evaluation, source: str) -> str:
 def _headline(found: Evaluation) -> str:
     sizes = [size for size, count in found.set_sizes.items() for _ in range(count)]
     figures = [
-        (f"{found.coverage:.1%}", f"coverage, 95% interval {_span(found.coverage_interval)}"),
-        (f"{found.mean_set_size:.2f}", f"mean set size, 90% at most {percentile(sizes, 0.9)}"),
-        (f"{found.answered:,}", f"answered, of {found.questions:,} distinct questions"),
+        (f"{found.coverage:.1%}", f"coverage<br>95% interval {_span(found.coverage_interval)}"),
+        (
+            f"{found.mean_set_size:.2f}",
+            f"mean set size<br>90% hold {percentile(sizes, 0.9)} or fewer",
+        ),
+        (f"{found.answered:,}", f"answered<br>of {found.questions:,} distinct questions"),
     ]
     cards = "".join(f"<div><b>{value}</b>{label}</div>" for value, label in figures)
     return f'<section class="figures">{cards}</section>'

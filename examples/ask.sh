@@ -1,0 +1,9 @@
+#!/bin/sh
+# Asks one question over plain HTTP or TLS:  HUB=http://127.0.0.1:8080 TOKEN=... examples/ask.sh
+# For a hub with the consortium's own certificate, also set CURL_CA_BUNDLE to its authority.
+curl --silent --show-error --fail-with-body "$HUB/v1/answers" \
+  --header "Authorization: Bearer $TOKEN" \
+  --json '{
+    "question": "83-year-old woman with gallop and orthopnea for 6 days. What is the likely cause?",
+    "candidates": ["myocarditis", "heart block", {"id": "I35.0", "text": "aortic stenosis"}]
+  }'

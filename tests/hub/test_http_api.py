@@ -1,0 +1,98 @@
+"""The HTTP API as an integrator meets it: bad requests, the empty set, and its OpenAPI document."""
+
+import json
+import subprocess
+import sys
+import urllib.error
+import urllib.request
+
+import pytest
+
+from concordance import Client
+from concordance.hub.openapi import document
+from concordance.wire.api import MAX_REQUEST_BYTES, Candidate
+from tests.clusters import calibrate, labelled
+
+
+def call(cluster, body=None, path="/v1/answers", token=None, method=None):
+    data = body if body is None or isinstance(body, bytes) else json.dumps(body).encode()
+    headers = {"Authorization": f"Bearer {token or cluster.token}"}
+    request = urllib.request.Request(cluster.urls["hub-0"] + path, data, headers, method=method)
+    try:
+        reply = urllib.request.urlopen(request)
+    except urllib.error.HTTPError as error:
+        reply = error
+    with reply:
+        return reply.status, reply.headers["Content-Type"], json.load(reply)
+
+
+BAD_REQUESTS = {
+    "no candidates": ({"question": "q"}, "no candidates"),
+    "an empty list": ({"question": "q", "candidates": []}, "candidates"),
+    "duplicates": ({"question": "q", "candidates": ["a", {"text": "a"}]}, "'a' is listed twice"),
+    "more than calibrated": ({"question": "q", "candidates": [*map(str, range(51))]}, "too many"),
+    "more than the limit": ({"question": "q", "candidates": [*map(str, range(1001))]}, "1000"),
+    "a blank question": ({"question": " ", "candidates": ["a"]}, "blank"),
+    "a long question": ({"question": "q" * 20_001, "candidates": ["a"]}, "20000"),
+    "a number": ({"question": "q", "candidates": [1]}, "candidates[0]"),
+    "a misspelt field": ({"question": "q", "candidate": ["a"]}, "unknown field `candidate`"),
+    "half a character": ({"question": "\ud800", "candidates": ["a"]}, "not JSON"),
+    "not JSON": (b"question=q", "not JSON"),
+    "not UTF-8": (b'{"question": "\xe9", "candidates": ["a"]}', "UTF-8"),
+    "no body": (b"", "not JSON"),
+}
+
+
+@pytest.mark.parametrize("case", BAD_REQUESTS)
+def test_a_bad_request_gets_a_4xx_that_names_the_cause(shared_cluster, case):
+    body, cause = BAD_REQUESTS[case]
+    status, media_type, problem = call(shared_cluster, body)
+    assert (status, media_type) == (422, "application/problem+json")
+    assert (problem["status"], problem["code"]) == (422, "invalid_request")
+    assert cause in problem["detail"]
+
+
+def test_an_oversized_body_gets_413(shared_cluster):
+    status, _, problem = call(shared_cluster, b" " * (MAX_REQUEST_BYTES + 1))
+    assert (status, problem["code"]) == (413, "too_large")
+
+
+def test_an_empty_set_is_an_answer_and_no_refusal(shared_cluster):
+    status, media_type, body = call(shared_cluster, {"question": "zzz", "candidates": ["qq", "xx"]})
+    assert (status, media_type) == (200, "application/json")
+    assert (body["answers"], body["missing"]) == ([], [])
+
+
+def test_ids_come_back_with_their_candidates(shared_cluster):
+    case = next(each for each in labelled(shared_cluster) if each.group == "common")
+    with Client.from_profile(shared_cluster.profile) as client:
+        kept = client.ask(case.question, [Candidate(text, text[::-1]) for text in case.candidates])
+    assert kept.answers and all(each.id == each.text[::-1] for each in kept.answers)
+
+
+def test_every_documented_operation_exists_and_checks_its_role(shared_cluster):
+    assert call(shared_cluster, path="/openapi.json")[2] == document()
+    for template, operations in document()["paths"].items():
+        path = template.format(name="x", number=1, serial="1", answer_id="x")
+        for method, operation in operations.items():
+            status = call(shared_cluster, None, path, "unknown", method.upper())[0]
+            assert status == (200 if operation.get("security") == [] else 401), (method, path)
+            if "admin" in operation.get("description", ""):
+                assert call(shared_cluster, None, path, None, method.upper())[0] == 403
+
+
+@pytest.mark.long
+def test_schemathesis_finds_no_mismatch_with_the_document(make_cluster, tmp_path):
+    cluster = make_cluster()
+    calibrate(cluster)
+    # A 503 is a documented refusal, and a schema can't say that candidates must differ. Any
+    # undocumented status, a 500 too, fails status_code_conformance.
+    excused = "not_a_server_error,positive_data_acceptance"
+    command = [
+        *(sys.executable, "-m", "schemathesis.cli", "run", f"{cluster.urls['hub-0']}/openapi.json"),
+        *("--header", f"Authorization: Bearer {cluster.admin_token}", "--seed", "0"),
+        *("--checks", "all", "--exclude-checks", excused, "--max-examples", "50"),
+        *("--request-timeout", "120", "--suppress-health-check", "all"),
+    ]
+    done = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)
+    assert done.returncode == 0, done.stdout + done.stderr

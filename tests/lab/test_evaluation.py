@@ -1,0 +1,55 @@
+"""An evaluation's statistics, its page and its pacing."""
+
+import math
+
+import pytest
+
+from concordance.lab.evaluation.findings import Findings
+from concordance.lab.evaluation.pacing import Window
+from concordance.lab.evaluation.report import render
+from concordance.lab.figures import binomial_at_most, wilson_interval
+from concordance.wire.api import LabelledQuestion, Trace
+from tests.client.scripted_hub import answer
+
+
+def test_the_binomial_tail_equals_the_sum_in_integers():
+    exact = sum(math.comb(200, k) * 19**k for k in range(186)) / 20**200
+    assert binomial_at_most(185, 200, 0.95) == pytest.approx(exact)
+
+
+def test_each_end_of_the_interval_is_where_the_score_test_just_rejects():
+    for end in wilson_interval(95, 100):
+        assert abs(0.95 - end) / math.sqrt(end * (1 - end) / 100) == pytest.approx(1.96, abs=1e-3)
+
+
+def test_only_a_group_that_is_clearly_under_is_called_out_and_names_stay_text():
+    findings, served = Findings(["north", "south"]), answer()
+    served.missing = ["south"]
+    served.trace = Trace(["a", "b"], {"north": [512, 512]}, {"north": 3.0})
+    for group, hits, misses in [("common", 970, 30), ("unlucky", 18, 2), ("<i>rare", 10, 10)]:
+        for right in "a" * hits + "b" * misses:
+            findings.add(LabelledQuestion("q", right, ["a", "b"], group), served)
+    found = findings.conclude(1040)
+    assert (found.coverage, found.clearly_under) == (998 / 1040, False)
+    assert [group.name for group in found.groups if group.clearly_under] == ["<i>rare"]
+    assert [(node.missing, node.support_for_answer) for node in found.nodes] == [(0, 0.5), (1, 0)]
+    page = render(found, "<script>.csv")
+    assert "The group <b>&lt;i&gt;rare</b> is clearly under 95%" in page
+    assert "<i>rare" not in page and "<script>" not in page
+
+
+def test_the_window_opens_past_stalling_nodes_and_closes_when_most_nodes_slow_down():
+    window = Window(deadline_ms=400)
+    for _ in range(200):
+        window.answered(400, [5] * 32)
+    assert window.size >= 100
+    for _ in range(300):
+        window.answered(400, [150] * 32)
+    assert window.size == 2
+
+
+def test_with_no_sight_of_the_nodes_a_stalled_cluster_gets_a_modest_window():
+    window = Window(deadline_ms=400)
+    for _ in range(200):
+        window.answered(402, [])
+    assert window.size == 16
