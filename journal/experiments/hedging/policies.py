@@ -105,8 +105,9 @@ def compare(title, profile, questions, fault=lambda: None, mend=lambda: None):
         waits_ms = asyncio.run(run(make(profile), questions, fault))
         mend()
         print(
-            f"  {name:19} p50 {percentile(waits_ms, 0.5):6.1f} p99 {percentile(waits_ms, 0.99):6.1f}",
-            f"ms, {sent['/v1/answers'] / len(waits_ms):.3f} requests a question,",
+            f"  {name:19} p50 {percentile(waits_ms, 0.5):6.1f}",
+            f"p99 {percentile(waits_ms, 0.99):6.1f} ms,",
+            f"{sent['/v1/answers'] / len(waits_ms):.3f} requests a question,",
             f"{sent['/health/live']} probes",
             flush=True,
         )
@@ -132,8 +133,8 @@ def main(workload):
 
         compare("No fault", client.profile, questions)
         compare("A hub paused", client.profile, questions, lambda: cluster.pause("hub-1"), mend)
-        cluster.restart(*cluster.nodes[:3], lie="stall")
-        compare("Three liars stall", client.profile, questions)
+        cluster.restart(*cluster.nodes[:1], lie="stall")
+        compare("A liar stalls", client.profile, questions)
 
 
 if __name__ == "__main__":
