@@ -1,0 +1,90 @@
+"""`concordance chaos`."""
+
+import signal
+from collections.abc import Mapping
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from concordance.cli.app import JsonOption, app
+from concordance.cli.terminal import say, say_json, say_table, warn
+from concordance.errors import ConcordanceError
+
+if TYPE_CHECKING:
+    from concordance.lab.chaos.report import ChaosReport
+
+
+@app.command()
+def chaos(
+    directory: Annotated[
+        Path, typer.Argument(metavar="DIR", help="A new folder, for the logs and the history.")
+    ],
+    workload: Annotated[
+        Path | None, typer.Option(help="A folder from `synth`. Without it, DIR is checked again.")
+    ] = None,
+    seed: Annotated[int, typer.Option(min=0)] = 0,
+    duration: Annotated[float, typer.Option(min=1, max=1800, help="Seconds of faults.")] = 180,
+    rate: Annotated[float, typer.Option(min=10, max=1000, help="Questions a second.")] = 300,
+    hubs: Annotated[int, typer.Option(min=2, max=9)] = 3,
+    budget: Annotated[int | None, typer.Option(help="[default: a fifth of the hospitals]")] = None,
+    liars: Annotated[
+        int | None, typer.Option(min=0, help="[default: five eighths of the budget]")
+    ] = None,
+    lie: Annotated[
+        str | None, typer.Option(metavar="STRATEGY", help="[default: chosen by the seed]")
+    ] = None,
+    deadline_ms: Annotated[int, typer.Option(min=5, max=10_000)] = 400,
+    as_json: JsonOption = False,
+) -> None:
+    """Break a test cluster under load, with seeded faults, and check P1 to P5. Linux only."""
+    from concordance.lab.chaos.history import load
+    from concordance.lab.chaos.report import report_on
+    from concordance.lab.chaos.run import HISTORY_FILE, Settings, run_chaos
+    from concordance.lab.cluster.layout import Recipe
+
+    if workload:
+        signal.signal(signal.SIGTERM, signal.default_int_handler)
+        recipe = Recipe(workload, hubs, budget, deadline_ms)
+        history = run_chaos(directory, recipe, Settings(seed, duration, rate, lie, liars), warn)
+    elif (directory / HISTORY_FILE).is_file():
+        history = load(directory / HISTORY_FILE)
+    else:
+        raise ConcordanceError(f"{directory} holds no history to check; give --workload to run")
+    report = report_on(history)
+    if as_json:
+        say_json(report)
+    else:
+        _say_report(report)
+    if report.violations:
+        broken = dict.fromkeys(violation.promise for violation in report.violations)
+        raise ConcordanceError(f"the run broke {', '.join(broken)}; its record is in {directory}")
+
+
+def _say_report(report: "ChaosReport") -> None:
+    say_table(
+        [
+            ("Duration", f"{report.duration_s:.0f} s"),
+            ("Liars", _counts(report.lies)),
+            ("Faults", _counts(report.faults)),
+            ("Calibrations", _counts(report.calibrations)),
+            ("Epochs served", str(report.epochs)),
+            ("Client library", _counts(report.library_calls)),
+            ("Plain HTTP", _counts(report.plain_calls)),
+            ("Coverage", f"{report.coverage:.1%} of {report.judged_questions:,} within the budget"),
+            ("Mean set size", f"{report.mean_set_size:.2f}"),
+            (
+                "Sets checked",
+                f"{report.traced_sets:,} here, {report.recomputed_sets:,} on replicas",
+            ),
+            ("Slowest recovery", f"{report.slowest_recovery_s:.1f} s"),
+        ]
+    )
+    for violation in report.violations:
+        say(f"{violation.promise}: {violation.detail}")
+    if not report.violations:
+        say("No promise was broken.")
+
+
+def _counts(counts: Mapping[str, int]) -> str:
+    return ", ".join(f"{count:,} {name}" for name, count in sorted(counts.items())) or "none"

@@ -1,0 +1,190 @@
+"""Judges a history against P1 to P5, and against doing nothing, which would keep them all."""
+
+from bisect import bisect_left
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Iterator
+from itertools import accumulate, islice
+
+from msgspec import Struct
+
+from concordance.lab.chaos import coverage
+from concordance.lab.chaos.history import ANSWERED, PLAIN, History
+from concordance.lab.chaos.silence import Silences
+from concordance.lab.load.recheck import recheck
+from concordance.merge.errors import RuleError
+from concordance.wire.api import STATUSES, Answer
+
+_MOST_OF_A_KIND = 5
+_LEAST_ANSWERED_SHARE = 0.5
+_FEWEST_JUDGED = 100
+_OUTCOMES = {ANSWERED, "unreachable", "lost", *(c for c, s in STATUSES.items() if s == 503)}
+
+
+class Violation(Struct, frozen=True):
+    promise: str
+    detail: str
+
+
+def check(history: History) -> list[Violation]:
+    return [
+        Violation(promise, detail)
+        for promise, tests in _TESTS.items()
+        for test in tests
+        for detail in islice(test(history), _MOST_OF_A_KIND)
+    ]
+
+
+def _answers_past_the_budget(history: History) -> Iterator[str]:
+    silences = Silences(history)
+    for call, answer in history.answers():
+        if (epoch := history.epochs.get(answer.epoch)) is None:
+            continue  # P3 reports it
+        members, silent = set(epoch.summary.members), silences.certain(call)
+        absent = (silent & members) | set(answer.missing)
+        if answer.trace:
+            absent |= members - answer.trace.support.keys()
+        if len(absent) > epoch.summary.budget:
+            yield f"{answer.answer_id} was given with {len(absent)} nodes silent"
+        elif unlisted := sorted(absent - {*answer.missing, *answer.muted}):
+            yield f"{answer.answer_id} does not list {unlisted[0]}, which was silent, as missing"
+
+
+def _refusals_not_explicit(history: History) -> Iterator[str]:
+    for call in history.calls:
+        if call.code not in _OUTCOMES:
+            yield f"a sound question from {call.caller} to {call.hub or 'the hubs'} got {call.code}"
+
+
+def _epochs_changed(history: History) -> Iterator[str]:
+    for number in _disputed((each.epoch, each.digest) for each in history.sightings):
+        yield f"epoch {number} was seen with two digests"
+    for number in _disputed((each.epoch, each.support_digest) for each in history.sightings):
+        yield f"epoch {number} was seen with two sets of calibration scores"
+    saved = [each for each in history.calibrations if each.outcome in ("acknowledged", "saved")]
+    for number in _disputed((each.epoch or 0, each.started_s) for each in saved):
+        yield f"two calibrations were both saved as epoch {number}"
+
+
+def _epochs_lost(history: History) -> Iterator[str]:
+    for number in history.saved_epochs():
+        if hubs := [hub for hub in history.hubs if number not in history.kept.get(hub, ())]:
+            yield f"epoch {number} was saved, and at the end {', '.join(hubs)} could not show it"
+
+
+def _acknowledgements_ignored(history: History) -> Iterator[str]:
+    acknowledged = [each for each in history.calibrations if each.outcome == "acknowledged"]
+    for answer, newer in _behind(history, [(c.returned_s, c.epoch or 0) for c in acknowledged]):
+        yield f"{answer.answer_id} is in epoch {answer.epoch}, after {newer} was acknowledged"
+
+
+def _older_epochs_served(history: History) -> Iterator[str]:
+    """Between any two callers: a call that starts after another ended has no older epoch."""
+    seen = [(call.returned_s or 0.0, answer.epoch) for call, answer in history.answers()]
+    for answer, newer in _behind(history, seen):
+        yield f"{answer.answer_id} is in epoch {answer.epoch}, though asked after {newer} was seen"
+
+
+def _library_went_back(history: History) -> Iterator[str]:
+    """One client's answers are in order even when its calls overlap."""
+    highest: dict[str, int] = defaultdict(int)
+    for call, answer in sorted(history.answers(), key=lambda pair: pair[0].returned_s or 0.0):
+        if call.caller != PLAIN and answer.epoch < highest[call.caller]:
+            yield f"{call.caller} returned epoch {answer.epoch} after {highest[call.caller]}"
+        highest[call.caller] = max(highest[call.caller], answer.epoch)
+
+
+def _epochs_mixed(history: History) -> Iterator[str]:
+    """An epoch fixes who is muted, and the snapshot that each honest node scores with."""
+    first: dict[tuple[int, int, str], list[int]] = {}
+    for call, answer in history.answers():
+        epoch = history.epochs.get(answer.epoch)
+        if epoch and sorted(answer.muted) != sorted(epoch.summary.muted):
+            yield f"{answer.answer_id} mutes other nodes than its epoch, {answer.epoch}"
+        for name, support in answer.trace.support.items() if answer.trace else ():
+            earlier = first.setdefault((answer.epoch, call.question, name), support)
+            if earlier != support and name not in history.lies:
+                yield f"{answer.answer_id} has scores from {name} unlike its others in that epoch"
+
+
+def _replicas_disagree(history: History) -> Iterator[str]:
+    for number in _disputed((each.epoch, each.table_checksum) for each in history.sightings):
+        yield f"replicas built different tables for epoch {number}"
+    served = {answer.answer_id: answer.answers for _, answer in history.answers()}
+    for each in history.recomputed:
+        if each.answers != served[each.answer_id]:
+            yield f"{each.hub} did not compute the same set from the replies of {each.answer_id}"
+    first: dict[object, Answer] = {}
+    for call, answer in history.answers():
+        if answer.trace:
+            counted = sorted(answer.trace.support.keys() - set(answer.muted))
+            replies = hash(tuple((name, *answer.trace.support[name]) for name in counted))
+            other = first.setdefault((answer.epoch, call.question, replies), answer)
+            if other.answers != answer.answers:
+                yield f"{other.answer_id} and {answer.answer_id} differ on the same replies"
+
+
+def _sets_off_the_rule(history: History) -> Iterator[str]:
+    traced = defaultdict(list)
+    for _, answer in history.answers():
+        if answer.trace and answer.epoch in history.epochs:
+            traced[answer.epoch].append(answer)
+    for number, answers in traced.items():
+        try:
+            yield from recheck(answers, history.epochs.__getitem__)[1]
+        except RuleError as error:
+            yield f"epoch {number} took replies that the rule can't: {error}"
+
+
+def _too_little_done(history: History) -> Iterator[str]:
+    calls = [call for call in history.calls if call.caller != PLAIN]
+    answered = sum(call.code == ANSWERED for call in calls)
+    if not answered or answered < _LEAST_ANSWERED_SHARE * len(calls):
+        yield f"the client library got answers to only {answered} of {len(calls)} questions"
+    if (judged := len(coverage.pooled(coverage.judged(history)))) < _FEWEST_JUDGED:
+        yield f"only {judged} distinct questions were answered within the budget"
+    if not history.recomputed:
+        yield "no set was recomputed on another replica"
+
+
+def _service_stayed_away(history: History) -> Iterator[str]:
+    plain = [call for call, _ in history.answers() if call.caller == PLAIN]
+    for calm in history.calms:
+        answering = {c.hub for c in plain if calm.started_s <= c.sent_s <= calm.ended_s}
+        idle = (f"{hub} answered nothing" for hub in history.hubs if hub not in answering)
+        if obstacle := calm.obstacle or next(idle, None):
+            yield f"{calm.ended_s - calm.started_s:.0f} s after the faults were undone, {obstacle}"
+    if any(each.ended_s is None for each in history.injections):
+        yield "the run ended before service was back"
+    last = max(history.calibrations, key=lambda each: each.started_s, default=None)
+    ended_s = max((each.ended_s or 0.0 for each in history.injections), default=0.0)
+    if last and last.started_s > ended_s and last.outcome != "acknowledged":
+        yield f"with no fault left, a calibration ended {last.detail or last.outcome}"
+
+
+def _behind(history: History, seen: list[tuple[float, int]]) -> Iterator[tuple[Answer, int]]:
+    """Answers in an older epoch than one that was `seen`, at its time, before they were asked."""
+    seen = sorted(seen)
+    times_s = [at_s for at_s, _ in seen]
+    highest = [0, *accumulate((epoch for _, epoch in seen), max)]
+    for call, answer in history.answers():
+        if answer.epoch < (newer := highest[bisect_left(times_s, call.sent_s)]):
+            yield answer, newer
+
+
+def _disputed(claims: Iterable[tuple[int, object]]) -> list[int]:
+    """The epochs about which two different things were claimed. None is no claim."""
+    by_epoch = defaultdict(set)
+    for number, claim in claims:
+        if claim is not None:
+            by_epoch[number].add(claim)
+    return [number for number, different in by_epoch.items() if len(different) > 1]
+
+
+_TESTS: dict[str, tuple[Callable[[History], Iterator[str]], ...]] = {
+    "P1 coverage": (coverage.too_low, coverage.honest_sets_dropped),
+    "P2 refusal": (_answers_past_the_budget, _refusals_not_explicit),
+    "P3 durability": (_epochs_changed, _epochs_lost, _acknowledgements_ignored),
+    "P4 order": (_older_epochs_served, _library_went_back, _epochs_mixed),
+    "P5 agreement": (_replicas_disagree, _sets_off_the_rule),
+    "progress": (_too_little_done, _service_stayed_away),
+}

@@ -1,0 +1,117 @@
+"""All that a run did and saw. The checker reads this and nothing else.
+
+Times are seconds on the recording machine's monotonic clock, which no fault touches.
+"""
+
+import gzip
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+from msgspec import Struct
+
+from concordance.errors import ConcordanceError
+from concordance.wire.api import Answer, EpochDetail, KeptCandidate, LabelledQuestion
+
+ANSWERED = "answered"
+PLAIN = "plain"  # the caller that uses HTTP alone, with no retry and no `min_epoch`
+
+Cut = tuple[str, str]  # what the first process sends does not reach the second
+FaultKind = Literal["kill", "pause", "partition", "one-way", "wipe", "rollback", "clock"]
+
+
+class Fault(Struct, frozen=True, omit_defaults=True):
+    kind: FaultKind
+    names: tuple[str, ...] = ()
+    cuts: tuple[Cut, ...] = ()  # of a partition, in place of names
+    shift_s: int = 0  # of a clock
+
+
+class Injection(Struct):
+    """The fault certainly held from `held_s` to `mended_s`, and may have from start to end."""
+
+    fault: Fault
+    started_s: float
+    held_s: float
+    mended_s: float | None = None
+    ended_s: float | None = None  # when every process was whole again
+
+
+class Call(Struct, omit_defaults=True):
+    caller: str  # PLAIN, or one instance of the client library
+    question: int  # an index into `History.questions`
+    due_s: float
+    sent_s: float
+    hub: str | None = None  # that a plain call went to, or that answered
+    returned_s: float | None = None
+    code: str = "lost"  # ANSWERED, a refusal's code, "unreachable", "malformed" or "lost"
+    answer: Answer | None = None
+
+
+class Calibrated(Struct):
+    hub: str
+    started_s: float
+    returned_s: float
+    outcome: str  # the report's, or the error's code
+    epoch: int | None
+    detail: str = ""
+
+
+class Sighting(Struct):
+    """What one replica showed of an epoch, in its status or when asked for the record."""
+
+    hub: str
+    epoch: int
+    digest: str
+    table_checksum: str | None = None
+    support_digest: str | None = None
+
+
+class Recomputed(Struct):
+    """The set that one replica works out from an answer's recorded replies."""
+
+    answer_id: str
+    hub: str
+    answers: list[KeptCandidate] | None  # None if it could not
+
+
+class Calm(Struct):
+    """From when all faults were undone until the next began. Service must return in it."""
+
+    started_s: float
+    ended_s: float
+    obstacle: str | None = None  # what had still not recovered when the run gave up waiting
+
+
+class History(Struct, kw_only=True):
+    format_version: Literal[1] = 1
+    hubs: list[str]
+    lies: dict[str, str] = {}
+    questions: list[LabelledQuestion] = []
+    calls: list[Call] = []
+    injections: list[Injection] = []
+    calibrations: list[Calibrated] = []
+    calms: list[Calm] = []
+    epochs: dict[int, EpochDetail] = {}  # as first seen
+    sightings: list[Sighting] = []
+    kept: dict[str, list[int]] = {}  # the epochs that each replica could still show at the end
+    recomputed: list[Recomputed] = []
+
+    def answers(self) -> list[tuple[Call, Answer]]:
+        return [(call, call.answer) for call in self.calls if call.answer]
+
+    def saved_epochs(self) -> list[int]:
+        """Those that a calibration reported, or that an answer was given in."""
+        reported = {each.epoch for each in self.calibrations if each.epoch}
+        return sorted(reported | {answer.epoch for _, answer in self.answers()})
+
+
+def save(history: History, path: Path) -> None:
+    path.write_bytes(gzip.compress(msgspec.json.encode(history), 1))
+
+
+def load(path: Path) -> History:
+    try:
+        return msgspec.json.decode(gzip.decompress(path.read_bytes()), type=History)
+    except (gzip.BadGzipFile, EOFError, msgspec.DecodeError) as error:
+        raise ConcordanceError(f"{path} is not a history in format 1: {error}") from None

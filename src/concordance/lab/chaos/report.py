@@ -1,0 +1,49 @@
+"""A run's verdict, with the figures that show how much it put to the test."""
+
+from collections import Counter
+
+from msgspec import Struct
+
+from concordance.lab.chaos import coverage
+from concordance.lab.chaos.checker import Violation, check
+from concordance.lab.chaos.history import PLAIN, History
+from concordance.lab.figures import mean
+
+
+class ChaosReport(Struct, kw_only=True):
+    violations: list[Violation]
+    duration_s: float
+    lies: dict[str, int]
+    faults: dict[str, int]
+    calibrations: dict[str, int]  # by outcome
+    epochs: int  # that answers were given in
+    library_calls: dict[str, int]  # by outcome
+    plain_calls: dict[str, int]
+    judged_questions: int  # distinct, and answered within the budget
+    coverage: float
+    mean_set_size: float
+    traced_sets: int
+    recomputed_sets: int
+    slowest_recovery_s: float
+
+
+def report_on(history: History) -> ChaosReport:
+    calls, answers = history.calls, [answer for _, answer in history.answers()]
+    covered = list(coverage.pooled(coverage.judged(history)).values())
+    epochs = {answer.epoch for answer in answers}
+    return ChaosReport(
+        violations=check(history),
+        duration_s=calls[-1].due_s - calls[0].due_s if calls else 0.0,
+        lies=Counter(history.lies.values()),
+        faults=Counter(each.fault.kind for each in history.injections),
+        calibrations=Counter(each.outcome for each in history.calibrations),
+        epochs=len(epochs),
+        library_calls=Counter(call.code for call in calls if call.caller != PLAIN),
+        plain_calls=Counter(call.code for call in calls if call.caller == PLAIN),
+        judged_questions=len(covered),
+        coverage=mean(covered),
+        mean_set_size=mean([len(answer.answers) for answer in answers]),
+        traced_sets=sum(answer.trace is not None for answer in answers),
+        recomputed_sets=len(history.recomputed),
+        slowest_recovery_s=max((c.ended_s - c.started_s for c in history.calms), default=0.0),
+    )

@@ -1,0 +1,169 @@
+"""One chaos run: start a cluster, enlist liars, and put it through episodes under load."""
+
+import random
+import time
+from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor, wait
+from dataclasses import dataclass
+from itertools import islice
+from pathlib import Path
+
+from concordance.errors import ConcordanceError
+from concordance.files.documents import read_documents
+from concordance.files.questions import read_questions
+from concordance.lab.chaos.callers import calling
+from concordance.lab.chaos.history import Calibrated, Fault, History, save
+from concordance.lab.chaos.plan import Episode, Planner
+from concordance.lab.chaos.rig import Rig
+from concordance.lab.chaos.witness import witnessing
+from concordance.lab.cluster.layout import Recipe
+from concordance.lab.liars.catalogue import parse
+from concordance.node import snapshots
+from concordance.wire.api import CalibrationRequest
+
+HISTORY_FILE = "history.json.gz"
+_LIES = ("hide", "flood", "flood:zero", "plant", "split", "turns", "garbage", "stall")
+_CALM_S = 1.0
+_HOLD_FOR_CALIBRATION_S = 15.0
+_MOST_REINDEXED_DOCUMENTS = 20_000
+
+
+@dataclass(frozen=True)
+class Settings:
+    seed: int = 0
+    duration_s: float = 180  # no episode starts after this
+    rate_per_s: float = 300
+    lie: str | None = None  # None: chosen by the seed
+    liars: int | None = None  # None: five eighths of the budget, which leaves room for silence
+    calibration_questions: int = 1_000  # drawn afresh each time, so that epochs differ
+
+
+def run_chaos(
+    directory: Path, recipe: Recipe, settings: Settings, tell: Callable[[str], None]
+) -> History:
+    """Leaves the history and the processes' logs in `directory`."""
+    lie = settings.lie or _LIES[settings.seed % len(_LIES)]
+    parse(lie)
+    with Rig(directory, recipe) as rig:
+        try:
+            _Run(rig, recipe, settings, tell).go(lie)
+        finally:
+            save(rig.history, directory / HISTORY_FILE)
+    return rig.history
+
+
+class _Run:
+    def __init__(
+        self, rig: Rig, recipe: Recipe, settings: Settings, tell: Callable[[str], None]
+    ) -> None:
+        self._rig, self._cluster, self._settings, self._tell = rig, rig.cluster, settings, tell
+        self._random = random.Random(settings.seed)
+        nodes = rig.cluster.nodes
+        self._budget = len(nodes) // 5 if recipe.budget is None else recipe.budget
+        liars = self._budget * 5 // 8 if settings.liars is None else settings.liars
+        if liars > self._budget:
+            raise ConcordanceError(f"{liars} liars are more than the budget of {self._budget}")
+        self._liars = sorted(self._random.sample(nodes, liars))
+        self._labelled = read_questions(recipe.workload / "calibration.jsonl").questions
+        heldout = read_questions(recipe.workload / "heldout.jsonl").questions
+        rig.history.questions = self._random.sample(heldout, len(heldout))
+        self._reindexed: set[str] = set()
+
+    def go(self, lie: str) -> None:
+        rig, cluster, settings = self._rig, self._cluster, self._settings
+        self._tell(f"Starting {len(cluster.processes)} processes, {len(self._liars)} to {lie}")
+        cluster.up()
+        rig.enlist(self._liars, lie)
+        rig.copy_disks(*cluster.processes)
+        first = rig.calibrate(cluster.hubs[0], self._request(settings.seed))
+        if first.outcome != "acknowledged":
+            raise ConcordanceError(f"the first calibration ended {first.detail or first.outcome}")
+        self._calibration_s = first.returned_s - first.started_s
+        planner = Planner(settings.seed, cluster.hubs, cluster.nodes, self._liars, self._budget)
+        with witnessing(cluster, rig.history), calling(cluster, rig.history, settings.rate_per_s):
+            started_s = time.monotonic()
+            for episode in planner.episodes():
+                time.sleep(_CALM_S)
+                if (at_s := time.monotonic() - started_s) > settings.duration_s:
+                    self._recalibrate()  # saving must work again too, and not only answering
+                    break
+                self._tell(f"{at_s:5.0f} s  {describe(episode)}")
+                self._play(episode)
+                if not self._repair(episode):
+                    return
+            rig.settle()
+
+    def _request(self, seed: int) -> CalibrationRequest:
+        count = min(self._settings.calibration_questions, len(self._labelled))
+        # Forced, since faults may leave a cutoff of zero, and such an epoch must be safe too.
+        return CalibrationRequest(random.Random(seed).sample(self._labelled, count), force=True)
+
+    def _play(self, episode: Episode) -> None:
+        rig, gaps_s = self._rig, iter(episode.gaps_s)
+        self._reindex(episode)
+        with ThreadPoolExecutor(2) as threads:
+
+            def calibrate() -> list[Future[Calibrated]]:
+                return [
+                    threads.submit(rig.calibrate, hub, self._request(episode.seed + turn))
+                    for turn, hub in enumerate(episode.calibrating)
+                ]
+
+            running = []
+            if episode.timing == "first":
+                running = calibrate()
+                wait(running, episode.lead * self._calibration_s)
+            injections = []
+            for fault in episode.faults:
+                injections.append(rig.inject(fault))
+                time.sleep(next(gaps_s))
+            if episode.timing == "amid":
+                running = calibrate()
+                wait(running, _HOLD_FOR_CALIBRATION_S)
+            for index in episode.mending_order:
+                rig.mend(injections[index])
+                time.sleep(next(gaps_s))
+            for each in running:
+                each.result()
+
+    def _reindex(self, episode: Episode) -> None:
+        """Different snapshots score differently, which would show up an answer that mixed them."""
+        draw = random.Random(episode.seed)
+        for name in episode.reindexed:
+            corpus = self._cluster.workload / f"{name}.jsonl"
+            if corpus.exists():
+                documents = islice(read_documents([corpus]), _MOST_REINDEXED_DOCUMENTS)
+                left_out = {each.id for each in documents if draw.random() < 0.1}
+                snapshots.build(self._cluster.processes[name].data_dir, [corpus], left_out)
+                self._reindexed.add(name)
+
+    def _repair(self, episode: Episode) -> bool:
+        """Only a node that lost the epoch's snapshot gets any help: a new calibration."""
+        lost = {n for f in episode.faults if f.kind in ("wipe", "rollback") for n in f.names}
+        if changed := lost & self._reindexed:
+            self._cluster.wait_ready(*self._cluster.processes)
+            self._recalibrate()
+            self._reindexed -= changed
+        whole = self._rig.settle().obstacle is None
+        if whole and self._random.random() < 0.3:
+            self._rig.copy_disks(self._random.choice(self._cluster.hubs))
+        return whole
+
+    def _recalibrate(self) -> None:
+        hub = self._random.choice(self._cluster.hubs)
+        self._rig.calibrate(hub, self._request(self._random.getrandbits(32)))
+
+
+def describe(episode: Episode) -> str:
+    steps = [_describe(fault) for fault in episode.faults]
+    if episode.calibrating:
+        calibration = f"calibrate on {' and '.join(episode.calibrating)}"
+        steps.insert(0 if episode.timing == "first" else len(steps), calibration)
+    return "; ".join(steps)
+
+
+def _describe(fault: Fault) -> str:
+    if fault.cuts:
+        return f"{fault.kind} with {len(fault.cuts)} cuts"
+    who = ", ".join(fault.names) if len(fault.names) <= 3 else f"{len(fault.names)} processes"
+    return f"{fault.kind} {who}" + (f" by {fault.shift_s:+} s" if fault.shift_s else "")

@@ -1,0 +1,112 @@
+"""Records what each replica shows of its epochs: while they serve, and again after the faults."""
+
+import hashlib
+import threading
+from array import array
+from collections import defaultdict
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+
+import msgspec
+
+from concordance.client.blocking import Client
+from concordance.client.errors import Refusal, Unreachable
+from concordance.client.profile import Profile
+from concordance.lab.chaos.history import History, Recomputed, Sighting
+from concordance.lab.cluster.cluster import Cluster
+from concordance.wire.api import Answer, AuditEntry, EpochSummary, Trace
+
+_LOOK_EVERY_S = 0.25
+_SETS_PER_EPOCH = 50
+
+
+def client_of(cluster: Cluster, hub: str) -> Client:
+    """A client that knows only this hub."""
+    return Client(Profile([cluster.urls[hub]], cluster.token, cluster.admin_token))
+
+
+@contextmanager
+def witnessing(cluster: Cluster, history: History) -> Iterator[None]:
+    """The block should end with every replica running."""
+    stopping = threading.Event()
+    with ThreadPoolExecutor(len(cluster.hubs)) as threads:
+        watches = [threads.submit(_watch, cluster, hub, history, stopping) for hub in cluster.hubs]
+        try:
+            yield
+        finally:
+            stopping.set()
+        for watch in watches:
+            watch.result()
+        list(threads.map(lambda hub: _read_back(cluster, hub, history), cluster.hubs))
+        sample = _sample(history)
+        list(threads.map(lambda hub: _recompute(cluster, hub, history, sample), cluster.hubs))
+
+
+def _watch(cluster: Cluster, hub: str, history: History, stopping: threading.Event) -> None:
+    with client_of(cluster, hub) as client:
+        while not stopping.wait(_LOOK_EVERY_S):
+            with suppress(OSError, Refusal, Unreachable):
+                status = cluster.status(hub)
+                if epoch := status.epoch:
+                    _note(history, Sighting(hub, epoch.number, epoch.digest, status.table_checksum))
+                    if epoch.number not in history.epochs:
+                        _read(client, hub, epoch.number, history)
+
+
+def _note(history: History, sighting: Sighting) -> None:
+    if sighting not in history.sightings:
+        history.sightings.append(sighting)
+
+
+def _read(client: Client, hub: str, number: int, history: History) -> None:
+    detail = client.epoch(number)
+    support_digest = hashlib.sha256(msgspec.json.encode(detail.support)).hexdigest()
+    _note(history, Sighting(hub, number, detail.summary.digest, support_digest=support_digest))
+    history.epochs.setdefault(number, detail)
+
+
+def _read_back(cluster: Cluster, hub: str, history: History) -> None:
+    history.kept[hub] = []
+    with client_of(cluster, hub) as client:
+        for number in history.saved_epochs():
+            with suppress(Refusal, Unreachable):
+                _read(client, hub, number, history)
+                history.kept[hub].append(number)
+
+
+def _sample(history: History) -> list[AuditEntry]:
+    """From the oldest and the newest epoch only, since each replica builds a table for each."""
+    by_epoch: dict[int, list[tuple[Answer, Trace]]] = defaultdict(list)
+    for _, answer in history.answers():
+        if answer.trace and answer.epoch in history.epochs:
+            by_epoch[answer.epoch].append((answer, answer.trace))
+    numbers = sorted(by_epoch)
+    sample = []
+    for number in sorted({*numbers[:1], *numbers[-1:]}):
+        traced = sorted(by_epoch[number], key=lambda pair: len(pair[0].missing))
+        summary = history.epochs[number].summary
+        for answer, trace in traced[:: -max(1, len(traced) // _SETS_PER_EPOCH)]:
+            sample.append(_as_entry(answer, trace, summary))
+    return sample
+
+
+def _as_entry(answer: Answer, trace: Trace, epoch: EpochSummary) -> AuditEntry:
+    """Made from the trace, because a lost disk takes the hub's own audit record with it."""
+    support = (trace.support.get(name) for name in epoch.members)
+    replies = [None if each is None else array("H", each).tobytes() for each in support]
+    kept = [trace.candidates.index(each.text) for each in answer.answers]
+    return AuditEntry(
+        answer.answer_id, 0, "", answer.epoch, epoch.digest, "", trace.candidates, replies, kept
+    )
+
+
+def _recompute(cluster: Cluster, hub: str, history: History, sample: list[AuditEntry]) -> None:
+    with client_of(cluster, hub) as client:
+        for entry in sample:
+            recomputed = Recomputed(entry.answer_id, hub, None)
+            history.recomputed.append(recomputed)
+            try:
+                recomputed.answers = client.recompute(entry).answers
+            except (Refusal, Unreachable):
+                return
