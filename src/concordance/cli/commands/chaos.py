@@ -70,6 +70,7 @@ def _say_report(report: "ChaosReport") -> None:
             ("Calibrations", _counts(report.calibrations)),
             ("Epochs served", str(report.epochs)),
             ("Client library", _counts(report.library_calls)),
+            ("Needlessly refused", f"{report.needlessly_unanswered:,}"),
             ("Plain HTTP", _counts(report.plain_calls)),
             ("Coverage", f"{report.coverage:.1%} of {report.judged_questions:,} within the budget"),
             ("Mean set size", f"{report.mean_set_size:.2f}"),

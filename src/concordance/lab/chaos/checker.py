@@ -9,13 +9,14 @@ from msgspec import Struct
 
 from concordance.lab.chaos import coverage
 from concordance.lab.chaos.history import ANSWERED, PLAIN, History
-from concordance.lab.chaos.silence import Silences
+from concordance.lab.chaos.silence import Silences, needlessly_unanswered
 from concordance.lab.load.recheck import recheck
 from concordance.merge.errors import RuleError
 from concordance.wire.api import STATUSES, Answer
 
 _MOST_OF_A_KIND = 5
-_LEAST_ANSWERED_SHARE = 0.5
+_LEAST_ANSWERED_SHARE = 0.25
+_MOST_NEEDLESS_SHARE = 0.05  # not zero, since a busy machine makes sound nodes late too
 _FEWEST_JUDGED = 100
 _OUTCOMES = {ANSWERED, "unreachable", "lost", *(c for c, s in STATUSES.items() if s == 503)}
 
@@ -140,6 +141,8 @@ def _too_little_done(history: History) -> Iterator[str]:
     answered = sum(call.code == ANSWERED for call in calls)
     if not answered or answered < _LEAST_ANSWERED_SHARE * len(calls):
         yield f"the client library got answers to only {answered} of {len(calls)} questions"
+    if (needless := len(needlessly_unanswered(history))) > _MOST_NEEDLESS_SHARE * len(calls):
+        yield f"{needless} of {len(calls)} questions got no set, with no fault to explain it"
     if (judged := len(coverage.pooled(coverage.judged(history)))) < _FEWEST_JUDGED:
         yield f"only {judged} distinct questions were answered within the budget"
     if not history.recomputed:

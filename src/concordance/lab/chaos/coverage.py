@@ -65,7 +65,7 @@ def honest_sets_dropped(history: History) -> Iterator[str]:
             totals = np.array(epoch.support)[list(seats)].sum(axis=0)
             cutoffs[key] = int(np.sort(totals)[summary.rank - 1])
         if dropped := _dropped(answer, answer.trace, epoch, honest, cutoffs[key]):
-            yield f"{answer.answer_id} lacks {dropped[0]!r}, which the honest nodes alone would keep"
+            yield f"{answer.answer_id} lacks {dropped[0]!r}, which the honest nodes would keep"
 
 
 def _dropped(

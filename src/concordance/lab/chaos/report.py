@@ -7,6 +7,7 @@ from msgspec import Struct
 from concordance.lab.chaos import coverage
 from concordance.lab.chaos.checker import Violation, check
 from concordance.lab.chaos.history import PLAIN, History
+from concordance.lab.chaos.silence import needlessly_unanswered
 from concordance.lab.figures import mean
 
 
@@ -18,6 +19,7 @@ class ChaosReport(Struct, kw_only=True):
     calibrations: dict[str, int]  # by outcome
     epochs: int  # that answers were given in
     library_calls: dict[str, int]  # by outcome
+    needlessly_unanswered: int  # of those, while a sound hub had enough sound nodes
     plain_calls: dict[str, int]
     judged_questions: int  # distinct, and answered within the budget
     coverage: float
@@ -39,6 +41,7 @@ def report_on(history: History) -> ChaosReport:
         calibrations=Counter(each.outcome for each in history.calibrations),
         epochs=len(epochs),
         library_calls=Counter(call.code for call in calls if call.caller != PLAIN),
+        needlessly_unanswered=len(needlessly_unanswered(history)),
         plain_calls=Counter(call.code for call in calls if call.caller == PLAIN),
         judged_questions=len(covered),
         coverage=mean(covered),
