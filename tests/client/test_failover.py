@@ -205,3 +205,14 @@ async def test_a_quarantine_reports_on_every_hub(client, three):
     outcomes = await client.quarantine("north")
     kinds = [type(outcomes[each.url]) for each in three]
     assert kinds == [errors.Unreachable, errors.Conflict, api.Done]
+
+
+@with_hubs
+async def test_an_answer_is_not_called_unknown_while_a_hub_is_down(client, three):
+    for each in three:
+        each.reply = problem("not_found")
+    with pytest.raises(errors.NotFound):
+        await client.explain("id")
+    await three[0].kill()
+    with pytest.raises(errors.Unreachable, match=f"no hub that replied has it; {three[0].url}"):
+        await client.explain("id")

@@ -81,6 +81,11 @@ def test_a_repeated_question_counts_once(tmp_path):
     assert (found.questions, found.repeats, found.rows) == (EXPECTED, 2, [0, 1, 0, 1])
 
 
+def test_letter_case_does_not_split_a_group(tmp_path):
+    found = read_questions(saved(tmp_path, "a.csv", HEADER + "p,a|b,a,Rare\nq,a|b,a,rare \n"))
+    assert [question.group for question in found.questions] == ["Rare", "Rare"]
+
+
 def test_rows_without_candidates_are_checked_against_the_default_list(tmp_path):
     defaults = read_candidates(saved(tmp_path, "list.txt", "\ufeffa\r\n\r\n b, c \r\n"))
     path = saved(tmp_path, "a.csv", 'question,answer\nq,"b, c"\n')

@@ -44,7 +44,7 @@ def test_the_window_opens_past_stalling_nodes_and_closes_when_most_nodes_slow_do
         window.answered(400, [5] * 32)
     assert window.size >= 100
     for _ in range(300):
-        window.answered(400, [150] * 32)
+        window.answered(400, [250] * 32)
     assert window.size == 2
 
 

@@ -2,18 +2,18 @@
 
 import asyncio
 import os
+import re
 import time
 import weakref
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
 from typing import Self, TypeVar
-from urllib.parse import quote
 
 import msgspec
 
-from concordance.client.errors import EpochNotReady, Refusal, Unreachable
+from concordance.client.errors import EpochNotReady, NotFound, Refusal, Unreachable
 from concordance.client.hub import Hub
-from concordance.client.hubs import Hubs
+from concordance.client.hubs import Hubs, successes
 from concordance.client.profile import Profile, ProfileError, read_profile
 from concordance.client.racing import Failure
 from concordance.client.transport import Dropped, Request
@@ -181,8 +181,14 @@ class AsyncClient:
 
     async def audit_entry(self, answer_id: str) -> api.AuditEntry:
         """From whichever hub gave the answer."""
-        path = f"/v1/answers/{_segment(answer_id)}"
-        return await self._read(path, self._admin_token, api.AuditEntry)
+        request = Request("GET", f"/v1/answers/{_segment(answer_id)}", self._admin_token)
+        outcomes = await self._every(request, api.AuditEntry)
+        try:
+            return next(iter(successes(outcomes).values()))
+        except NotFound:
+            if away := [str(each) for each in outcomes.values() if isinstance(each, Unreachable)]:
+                raise Unreachable(f"no hub that replied has it; {'; '.join(away)}") from None
+            raise
 
     async def recompute(self, entry: api.AuditEntry) -> api.Explanation:
         """Has any replica work out the entry's set again."""
@@ -230,7 +236,9 @@ def _is_sound(status: api.Status) -> bool:
 
 
 def _segment(name: str) -> str:
-    return quote(name, safe="", errors="replace")
+    if not re.fullmatch(r"\w[\w.-]*", name, re.ASCII):
+        raise ConcordanceError(f"{name!r} is no name or id: those are letters, digits, . - and _")
+    return name
 
 
 def _encode(body: object) -> bytes:

@@ -52,12 +52,15 @@ def read_questions(path: Path, default_candidates: Sequence[str] = ()) -> Questi
     is_json = path.suffix.lower() in (".jsonl", ".ndjson", ".json") or text.lstrip()[:1] == "{"
     indices: dict[tuple[str, str], int] = {}
     questions: list[LabelledQuestion] = []
+    groups: dict[str, str] = {}
     rows = []
     for line, row in _json_rows(path, text) if is_json else _csv_rows(path, text):
         try:
             question = _checked(row, default_candidates)
         except ValueError as error:
             raise _at(path, line, error) from None
+        if question.group:  # "Rare" and "rare" are one group, spelt as it first was
+            question.group = groups.setdefault(question.group.casefold(), question.group)
         rows.append(indices.setdefault((question.question, question.answer), len(indices)))
         if len(indices) > len(questions):
             questions.append(question)
@@ -126,12 +129,13 @@ def _json_rows(path: Path, text: str) -> Iterator[tuple[int, _Row]]:
             continue
         try:
             fields = msgspec.json.decode(line, type=dict[str, object])
+        except (msgspec.DecodeError, RecursionError) as error:
+            raise _at(path, number, f"expected one JSON object on each line ({error})") from None
+        try:
             named = {name.strip().casefold(): value for name, value in fields.items()}
             yield number, msgspec.convert(named, _Row)
         except msgspec.ValidationError as error:
             raise _at(path, number, error) from None
-        except (msgspec.DecodeError, RecursionError) as error:
-            raise _at(path, number, f"expected one JSON object on each line ({error})") from None
 
 
 def _find_header(path: Path, text: str) -> tuple[int, str, list[str]]:

@@ -2,7 +2,7 @@
 
 The wait for an answer is a poor sign of load, because one stalling node makes it the deadline on
 an idle cluster. The median node's wait is a good one: fewer than half of the nodes are bad. The
-window grows while that stays within a tenth of the slack between its lowest value and the
+window grows while that stays within a share of the slack between its lowest value and the
 deadline, and shrinks otherwise. Questions are spaced out, because answers that all end at the
 deadline would come back, and be replaced, in bursts.
 """
@@ -14,8 +14,10 @@ from collections.abc import Collection
 _SMALLEST = 2
 _FIRST = 4
 _LARGEST = 128
-# With no sign to go by. A cluster that answers 40 a second clears this many within 400 ms.
-_BLIND = 16
+# A cluster that answers 40 a second clears this many within 400 ms.
+_MODEST = 16
+# A small machine needs some queueing to keep busy. Past a modest window, queueing buys no speed.
+_SLACK_USED_WHILE_MODEST = 0.4
 _SLACK_USED = 0.1
 
 
@@ -42,9 +44,10 @@ class Window:
         wait_ms = statistics.median(node_waits_ms or [answer_wait_ms])
         self._lowest_ms = min(self._lowest_ms, wait_ms)
         slack_ms = self._deadline_ms - self._lowest_ms
+        slack_ms *= _SLACK_USED_WHILE_MODEST if self._size <= _MODEST else _SLACK_USED
         if wait_ms >= self._deadline_ms:  # a straggler, or load: only a refusal will tell
-            self._resize(min(self._size + 0.25, _BLIND))
-        elif wait_ms - self._lowest_ms > _SLACK_USED * slack_ms:
+            self._resize(min(self._size + 0.25, _MODEST))
+        elif wait_ms - self._lowest_ms > slack_ms:
             self._has_shrunk = True
             self._resize(self._size - 0.5)
         else:
