@@ -1,7 +1,9 @@
 """Reads a hospital's documents from JSON Lines, CSV or a folder of text files, as a stream."""
 
 import csv
-from collections.abc import Iterable, Iterator
+import re
+from collections.abc import Collection, Iterable, Iterator
+from contextlib import contextmanager
 from itertools import chain, islice
 from pathlib import Path
 
@@ -12,6 +14,7 @@ from concordance.errors import ConcordanceError
 MAX_DOCUMENT_CHARACTERS = 1_000_000
 _HEADER_ROWS = 20
 _COLUMNS = ("id", "text", "patient")
+_PATIENT_LIKE = re.compile(r"(?i)\s*(mrn|subject.?id|patient.?(id|no|number)?)\s*")
 
 
 class Document(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
@@ -38,32 +41,46 @@ def source_files(source: Path) -> list[Path]:
         return [source]
     if not source.is_dir():
         raise UnreadableDocuments(f"{source}: no such file or folder")
-    files = [path for path in source.rglob("*") if path.suffix.lower() == ".txt" and path.is_file()]
+    visible = (path for path in source.rglob("*") if not _is_hidden(source, path))
+    files = [path for path in visible if not path.is_dir()]
     if not files:
-        raise UnreadableDocuments(f"{source}: the folder holds no .txt files")
+        raise UnreadableDocuments(f"{source}: the folder holds no files")
     return sorted(files)
 
 
 def read_documents(sources: Iterable[Path]) -> Iterator[Document]:
     """Every document of every source, in order. A missing source is found before any is read."""
     for source, path in [(each, path) for each in sources for path in source_files(each)]:
-        try:
+        with _reading(path):
             yield from _read_file(source, path)
-        except UnicodeDecodeError:
-            raise UnreadableDocuments(f"{path}: not UTF-8 text; save it as UTF-8") from None
-        except OSError as error:
-            raise UnreadableDocuments(f"{path}: {error.strerror}") from None
 
 
 def read_ids(path: Path) -> frozenset[str]:
-    """Document ids, one on each line."""
-    try:
+    """Ids, one on each line."""
+    with _reading(path):
         lines = path.read_text(encoding="utf-8-sig").splitlines()
+    return frozenset(line.strip() for line in lines) - {""}
+
+
+def _is_hidden(source: Path, path: Path) -> bool:
+    return any(part.startswith(".") for part in path.relative_to(source).parts)
+
+
+@contextmanager
+def _reading(path: Path) -> Iterator[None]:
+    try:
+        yield
     except UnicodeDecodeError:
         raise UnreadableDocuments(f"{path}: not UTF-8 text; save it as UTF-8") from None
     except OSError as error:
         raise UnreadableDocuments(f"{path}: {error.strerror}") from None
-    return frozenset(line.strip() for line in lines) - {""}
+
+
+def _check_patient_field(path: Path, line: int, names: Collection[str]) -> None:
+    """Ignoring `patient_id` would count one patient's many notes as many patients."""
+    for name in names:
+        if "patient" not in names and _PATIENT_LIKE.fullmatch(name):
+            raise UnreadableDocuments(f"{path}, line {line}: rename {name!r} to 'patient'")
 
 
 def _read_file(source: Path, path: Path) -> Iterator[Document]:
@@ -98,6 +115,7 @@ def _read_text(path: Path, folder: Path) -> Document:
 
 def _read_json_lines(path: Path) -> Iterator[Document]:
     decode = msgspec.json.Decoder(_Line).decode
+    decode_fields = msgspec.json.Decoder(dict[str, msgspec.Raw]).decode
     with path.open(encoding="utf-8-sig") as file:
         for number, line in enumerate(file, 1):
             if line.isspace():
@@ -106,6 +124,8 @@ def _read_json_lines(path: Path) -> Iterator[Document]:
                 row = decode(line)
             except msgspec.DecodeError as error:
                 raise UnreadableDocuments(f"{path}, line {number}: {error}") from None
+            if row.patient is None:
+                _check_patient_field(path, number, decode_fields(line))
             patient = "" if row.patient is None else str(row.patient)
             yield _document(path, number, str(row.id), row.text, patient)
 
@@ -120,6 +140,7 @@ def _find_header(path: Path, lines: list[str]) -> tuple[int, str, list[str]]:
             if "id" in names and "text" in names:
                 if any(names.count(column) > 1 for column in _COLUMNS):
                     raise UnreadableDocuments(f"{path}, line {number}: a column is named twice")
+                _check_patient_field(path, number, names)
                 return number, delimiter, names
     raise UnreadableDocuments(f"{path}: no header row with the columns id and text")
 

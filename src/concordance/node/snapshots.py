@@ -8,14 +8,18 @@ import fcntl
 import hashlib
 import os
 import shutil
-from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 
 from concordance.errors import ConcordanceError
 from concordance.files.documents import Document, read_documents, source_files
-from concordance.node.search.index import write_index
-from concordance.node.search.manifest import FILE_NAME, FORMAT, read_manifest, write_manifest
+from concordance.node.search.manifest import (
+    FILE_NAME,
+    FORMAT,
+    read_manifest,
+    write_manifest,
+)
 
 _PROGRESS_STEP = 10_000
 
@@ -34,12 +38,12 @@ def retire(snapshot: Path) -> None:
 def build(
     data_dir: Path,
     sources: Sequence[Path],
-    exclude: Collection[str] = (),
+    exclude: Callable[[Document], bool] = lambda document: False,
     progress: Callable[[int], None] = lambda documents: None,
 ) -> Path:
-    """Index the sources, without the excluded ids, as the newest snapshot."""
+    """Index the sources, without the excluded documents, as the newest snapshot."""
     with _new_snapshot(data_dir) as directory:
-        kept = (each for each in read_documents(sources) if each.id not in exclude)
+        kept = (each for each in read_documents(sources) if not exclude(each))
         write_snapshot(directory, kept, progress)
     return listed(data_dir)[-1]
 
@@ -69,17 +73,21 @@ def write_snapshot(
     progress: Callable[[int], None] = lambda documents: None,
 ) -> None:
     """Index a stream of documents into an empty folder."""
-    count = 0
+    # A node that only serves never loads NumPy.
+    from concordance.node.search.indexing import write_index
+
+    count = without_patient = 0
 
     def counted() -> Iterator[Document]:
-        nonlocal count
+        nonlocal count, without_patient
         for count, document in enumerate(documents, 1):
+            without_patient += not document.patient
             if count % _PROGRESS_STEP == 0:
                 progress(count)
             yield document
 
     digest = write_index(directory, counted())
-    write_manifest(directory, count, digest)
+    write_manifest(directory, count, without_patient, digest)
     progress(count)
 
 

@@ -22,19 +22,33 @@ def index(
     """Index all of the hospital's documents as a new snapshot. The node may keep running."""
     from rich.console import Console
 
-    from concordance.files.documents import read_ids
+    from concordance.files.documents import Document, read_ids
     from concordance.files.settings import read_settings
     from concordance.node import snapshots
     from concordance.node.config import NodeConfig
     from concordance.node.search.manifest import read_manifest
 
     data_dir = read_settings(config, NodeConfig).data_dir
-    excluded = read_ids(exclude) if exclude else frozenset[str]()
+    unwanted = read_ids(exclude) if exclude else frozenset[str]()
+    unmatched = set(unwanted)
+
+    def is_excluded(document: Document) -> bool:
+        matches = unwanted & {document.id, document.patient}
+        unmatched.difference_update(matches)
+        return bool(matches)
+
     with Console(stderr=True).status("Reading") as status:
         snapshot = snapshots.build(
-            data_dir, sources, excluded, lambda count: status.update(f"{count:,} documents read")
+            data_dir, sources, is_excluded, lambda count: status.update(f"{count:,} documents read")
         )
+    manifest = read_manifest(snapshot)
     typer.echo(
-        f"Snapshot {snapshot.name} holds {read_manifest(snapshot).documents:,} documents. "
+        f"Snapshot {snapshot.name} holds {manifest.documents:,} documents. "
         "It serves from the next calibration."
     )
+    if manifest.without_patient:
+        typer.echo(f"{manifest.without_patient:,} name no patient, so each counts as its own.")
+    if unmatched:
+        typer.echo(
+            f"{len(unmatched):,} ids to exclude matched nothing, such as {min(unmatched)!r}."
+        )

@@ -1,86 +1,106 @@
-"""The on-disk index: BM25 search over a hospital's documents, by tantivy."""
+"""Searches a finished index. The work for a question is bounded, whatever the corpus's size."""
 
-import hashlib
-from collections.abc import Iterable
+import math
+import mmap
+import sqlite3
+import struct
+from collections.abc import Sequence
 from functools import lru_cache
 from pathlib import Path
 from typing import NamedTuple
 
-import tantivy
+from concordance.node.search import _kernel, layout
+from concordance.node.search.words import stem, words
 
-from concordance.files.documents import Document
-from concordance.node.search.words import words
-
-_HEAP_BYTES = 1_500_000_000
-_COMMON_SHARE = 0.3
-_SMALL_CORPUS = 1000
-_STEMS = (
-    tantivy.TextAnalyzerBuilder(tantivy.Tokenizer.whitespace())
-    .filter(tantivy.Filter.stemmer("english"))
-    .build()
-)
+_CACHED = 20_000
+_MAX_TERMS = 256
+_SHORTLIST_PER_PATIENT = 4
+_PASSAGE_BYTES = 16
 
 
-class Hit(NamedTuple):
-    score: float
-    patient: int
-    words: list[str]
-
-
-def write_index(directory: Path, documents: Iterable[Document]) -> str:
-    """Index the documents into an empty folder. Returns a digest of all that affects a score."""
-    schema = tantivy.SchemaBuilder()
-    schema.add_text_field("words", stored=True, tokenizer_name="stems", index_option="freq")
-    schema.add_unsigned_field("patient", stored=True, fast=True)
-    # With more threads, the order of documents, and so of ties, would differ between builds.
-    index = tantivy.Index(schema.build(), str(directory))
-    index.register_tokenizer("stems", _STEMS)
-    writer = index.writer(_HEAP_BYTES, num_threads=1)
-    digest = hashlib.sha256()
-    patients: dict[str | int, int] = {}
-    for number, document in enumerate(documents):
-        patient = patients.setdefault(document.patient or number, len(patients))
-        text = " ".join(words(document.text))
-        digest.update(f"{patient} {text}\n".encode())
-        entry = tantivy.Document(words=text)
-        entry.add_unsigned("patient", patient)
-        writer.add_document(entry)
-    writer.commit()
-    writer.wait_merging_threads()
-    return digest.hexdigest()
+class Term(NamedTuple):
+    stored: int
+    first: int
+    rarity: float
+    spellings: bytes
 
 
 class Index:
-    """A finished index. Words that fewer than `min_patients` patients share are not searched."""
+    """Stems that fewer than `min_patients` patients share are not searched."""
 
-    def __init__(self, directory: Path, min_patients: int) -> None:
-        index = tantivy.Index.open(str(directory))
-        index.config_reader("manual")
-        self._schema, self._searcher = index.schema, index.searcher()
-        self._min_patients = min_patients
-        self._query = lru_cache(maxsize=100_000)(self._word_query)
+    def __init__(
+        self, directory: Path, min_patients: int, budget: int = layout.POSTINGS_BUDGET
+    ) -> None:
+        self._min_patients, self._budget = min_patients, budget
+        self._postings = _mapped(directory / layout.POSTINGS)
+        self._passages = _mapped(directory / layout.PASSAGES)
+        self._words = _mapped(directory / layout.WORDS)
+        address = (directory / layout.LEXICON).resolve().as_uri()
+        self._lexicon = sqlite3.connect(f"{address}?immutable=1", uri=True, check_same_thread=False)
+        self._term = lru_cache(_CACHED)(self._find_term)
+        self._phrase = lru_cache(_CACHED)(self._find_phrase)
 
-    def search(self, question: list[str], limit: int) -> list[Hit]:
-        """The best documents for these words, best first."""
-        queries = map(self._query, sorted(set(_STEMS.analyze(" ".join(question)))))
-        clauses = [(tantivy.Occur.Should, query) for query in queries if query is not None]
-        if not clauses:
-            return []
-        found = self._searcher.search(tantivy.Query.boolean_query(clauses), limit, count=False)
-        stored = [(score, self._searcher.doc(address)) for score, address in found.hits]
-        return [Hit(score, each["patient"][0], each["words"][0].split()) for score, each in stored]
+    def mentions(
+        self, question: str, candidates: Sequence[str], patients: int
+    ) -> list[tuple[int, int, float]]:
+        """(candidate, patient, BM25 score) for each mention by the best patients, best first."""
+        terms = sorted(filter(None, set(map(self._term, words(question)))))[:_MAX_TERMS]
+        return _kernel.search(
+            self._postings,
+            self._passages,
+            self._words,
+            self._shares(terms),
+            list(map(self._phrase, candidates)),
+            _SHORTLIST_PER_PATIENT * patients,
+            patients,
+        )
 
-    def _word_query(self, word: str) -> tantivy.Query | None:
-        documents = self._searcher.doc_freq("words", word)
-        common = max(_SMALL_CORPUS, _COMMON_SHARE * self._searcher.num_docs)
-        if not self._min_patients <= documents <= common:
+    def _shares(self, rarest_first: list[Term]) -> list[tuple[float, int, int, bytes]]:
+        """Shares the budget by rarity. What a short list can't use passes to the longer ones."""
+        budget, rarities = self._budget, math.fsum([term.rarity for term in rarest_first])
+        shares = []
+        for stored, first, rarity, spellings in rarest_first:
+            share = min(stored, round(budget * rarity / max(rarity, rarities)))
+            shares.append((rarity, first, share, spellings))
+            budget -= share
+            rarities -= rarity
+        return shares
+
+    def _find_term(self, word: str) -> Term | None:
+        query = "SELECT passages, first, stored, spellings FROM stems WHERE stem = ?"
+        row = self._lexicon.execute(query, [stem(word)]).fetchone()
+        if row is None or not self._is_shared(row[1], row[2]):
             return None
-        query = tantivy.Query.term_query(self._schema, "words", word, index_option="freq")
-        for limit in (4 * self._min_patients, documents):
-            addresses = [hit[1] for hit in self._searcher.search(query, limit, count=False).hits]
-            if (
-                len(set(self._searcher.fast_field_values("patient", addresses)))
-                >= self._min_patients
-            ):
-                return query
-        return None
+        passages, first, stored, spellings = row
+        rarity = math.log((len(self._passages) // _PASSAGE_BYTES + 1) / (passages + 0.5))
+        return Term(stored, first, rarity, spellings)
+
+    def _is_shared(self, first: int, stored: int) -> bool:
+        patient_of = self._passages.cast("I")[2::4]
+        patients = set()
+        for passage in self._postings.cast("I")[::2][first : first + stored]:
+            patients.add(patient_of[passage])
+            if len(patients) >= self._min_patients:
+                return True
+        return False
+
+    def _find_phrase(self, candidate: str) -> bytes:
+        """The candidate's word numbers, or nothing if the corpus lacks one of its words."""
+        numbers: list[int] = []
+        for word in words(candidate):
+            row = self._lexicon.execute(
+                "SELECT number FROM words WHERE word = ?", [word]
+            ).fetchone()
+            if row is None:
+                return b""
+            numbers += row
+        return struct.pack(f"<{len(numbers)}I", *numbers)
+
+
+def _mapped(path: Path) -> memoryview:
+    if path.stat().st_size == 0:
+        return memoryview(b"")
+    with path.open("rb") as file:
+        mapped = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
+    mapped.madvise(mmap.MADV_WILLNEED)
+    return memoryview(mapped)

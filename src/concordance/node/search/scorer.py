@@ -1,20 +1,19 @@
 """The default scorer: each candidate is weighed by its mentions in the best documents."""
 
 import hashlib
+import math
 from collections import defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 
 from concordance.errors import ConcordanceError
 from concordance.node.search.index import Index
 from concordance.node.search.manifest import read_manifest
-from concordance.node.search.mentions import Mentions
-from concordance.node.search.words import words
 
 DEFAULT_MIN_PATIENTS = 5
 # Part of the fingerprint. Change it with any change that could alter a score.
-_METHOD = "bm25-mentions-2"
-_BEST_DOCUMENTS = 20
+_METHOD = "bm25-mentions-3"
+_BEST_PATIENTS = 20
 _POWER = 8
 
 
@@ -26,26 +25,29 @@ class SearchScorer:
         self.fingerprint = hashlib.sha256(identity.encode()).hexdigest()[:32]
         self._index = Index(snapshot, min_patients)
         self._min_patients = min_patients
+        self._patients = max(_BEST_PATIENTS, 10 * min_patients)
 
     def score(self, question: str, candidates: Sequence[str]) -> list[float]:
-        mentions = Mentions(candidates)
-        by_patient: dict[int, dict[int, float]] = defaultdict(dict)
-        for hit in self._index.search(
-            words(question), max(_BEST_DOCUMENTS, 10 * self._min_patients)
-        ):
-            for candidate in mentions.within(hit.words):
-                by_patient[candidate].setdefault(hit.patient, hit.score**_POWER)
-        weights = [0.0] * len(candidates)
-        for candidate, patients in by_patient.items():
-            weights[candidate] = self._private_total(list(patients.values()))
-        return weights
+        mentions = self._index.mentions(question, candidates, self._patients)
+        return weigh(mentions, len(candidates), self._min_patients)
 
-    def _private_total(self, best_first: list[float]) -> float:
-        """No patient counts for more than the last of the `min_patients` who are needed."""
-        if len(best_first) < self._min_patients:
-            return 0.0
-        cap = best_first[self._min_patients - 1]
-        return sum(min(weight, cap) for weight in best_first)
+
+def weigh(
+    mentions: Iterable[tuple[int, int, float]], candidates: int, min_patients: int
+) -> list[float]:
+    """Each patient counts once for a candidate, by their best passage that mentions it.
+
+    A candidate needs `min_patients` patients, and none counts for more than the last of those.
+    Otherwise one patient who matches the question far better than the rest would decide the reply.
+    """
+    by_patient: dict[int, dict[int, float]] = defaultdict(dict)
+    for candidate, patient, score in mentions:
+        by_patient[candidate].setdefault(patient, score**_POWER)
+    weights = [0.0] * candidates
+    for candidate, patients in by_patient.items():
+        if rest := list(patients.values())[min_patients - 1 :]:
+            weights[candidate] = math.fsum(rest) + (min_patients - 1) * rest[0]
+    return weights
 
 
 def open_scorer(name: str, options: Mapping[str, object]) -> SearchScorer:

@@ -25,3 +25,15 @@ def words(text: str) -> list[str]:
         for character in unicodedata.normalize("NFC", plain)
     )
     return _WORD.findall(letters)
+
+
+def stem(word: str) -> str:
+    """Drops common English endings. It serves the search only: a mention must match exactly."""
+    if len(word) > 3 and word.endswith("s"):
+        word = word[:-1]
+    for ending, shortest in (("ing", 3), ("ed", 3), ("e", 4)):
+        if word.endswith(ending) and len(word) - len(ending) >= shortest:
+            word = word.removesuffix(ending)
+            break
+    doubled = len(word) > 3 and word[-1] == word[-2] and word[-1].isalpha()
+    return word[:-1] if doubled else word

@@ -1,0 +1,15 @@
+def search(
+    postings: memoryview,
+    passages: memoryview,
+    words: memoryview,
+    terms: list[tuple[float, int, int, bytes]],
+    candidates: list[bytes],
+    shortlist: int,
+    patients: int,
+    /,
+) -> list[tuple[int, int, float]]:
+    """(candidate, patient, score) for each mention in the best patients' passages, best first.
+
+    A term is its rarity, its first posting, how many to read, and the words that have its stem.
+    Words are packed as uint32. Raises ValueError if the arrays contradict each other.
+    """
