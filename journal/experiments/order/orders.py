@@ -15,7 +15,7 @@ from concordance.merge.scaling import UNIT
 from concordance.merge.sharpening import sharpen
 
 BUDGET = 8
-DRAWS = 5
+DRAWS = 3
 
 
 def without_best(support, dropped):
@@ -32,7 +32,23 @@ def agreeing(support):
     """One set of 8 nodes is dropped for the whole question: those least like the assured total."""
     agreement = np.einsum("qnc,qc->qn", np.sqrt(support), np.sqrt(without_best(support, BUDGET)))
     ninth = np.sort(agreement, axis=1)[:, [BUDGET]]
-    return (support * (agreement >= ninth)[:, :, None]).sum(axis=1)
+    return support * (agreement >= ninth)[:, :, None]
+
+
+def sharper(support, power):
+    return sharpen(support.astype(np.uint16), power) * 1.0
+
+
+def head_to_head(support):
+    """Wins against the 6 best assured, each duel judged without its 8 most one-sided nodes."""
+    assured = without_best(support, BUDGET)
+    rivals = np.take_along_axis(support, np.argsort(-assured, axis=1)[:, None, :6], axis=2)
+    wins = np.zeros(assured.shape)
+    for rival in rivals.transpose(2, 0, 1):
+        lead = support - rival[:, :, None]
+        calm = np.abs(lead) < np.sort(np.abs(lead), axis=1)[:, [-BUDGET]]
+        wins += (lead * calm).sum(axis=1) >= 0
+    return wins + assured / 1e6
 
 
 def tiebreak(first, support):
@@ -46,11 +62,16 @@ ORDERS = {
     "without the best 4": lambda v: without_best(v, 4),
     "without the best 12": lambda v: tiebreak(without_best(v, 12), v),
     "winsorised": winsorised,
-    "drop the 8 least agreeing": agreeing,
+    "drop the 8 least agreeing": lambda v: agreeing(v).sum(axis=1),
     "square roots": lambda v: np.sqrt(v).sum(axis=1),
     "logarithms": lambda v: np.log1p(v / 8).sum(axis=1),
     "capped at 128": lambda v: np.minimum(v, 128).sum(axis=1),
     "supporters": lambda v: tiebreak((v > 0).sum(axis=1), v),
+    "assured, power 2": lambda v: without_best(sharper(v, 2), BUDGET),
+    "assured, power 4": lambda v: without_best(sharper(v, 4), BUDGET),
+    "assured squares": lambda v: without_best(v**2, BUDGET),
+    "drop 8, then the best 4": lambda v: without_best(agreeing(v), BUDGET // 2),
+    "head to head": head_to_head,
     "assured roots": lambda v: tiebreak(without_best(np.sqrt(v), BUDGET), v),
 }
 
@@ -66,11 +87,11 @@ def spread(heldout, liars, width, power):
     """Liars share their unit among the `width` wrong candidates that honest nodes like most."""
     support = sharpen(heldout.support, power).astype(float)
     support[:, liars] = 0
-    appeal = np.where(heldout.is_answer, -1, np.sqrt(support).sum(axis=1))
+    appeal = np.where(heldout.is_answer, -1, support.sum(axis=1))
     chosen = np.argsort(-appeal, axis=1)[:, :width]
     for liar in liars:
         np.put_along_axis(support[:, liar], chosen, UNIT // width, axis=1)
-    return support
+    return support, chosen[:, :1]
 
 
 def measure(order, scores, liars, power):
@@ -80,9 +101,13 @@ def measure(order, scores, liars, power):
         support = Band(lie, liars, scores.calibration).reply(heldout).support
         planted = support[:, liars[0]] > 0
         figures.append(ahead(order(sharpen(support, power) * 1.0), heldout)[planted].mean())
-    attacks = [ahead(order(spread(heldout, liars, width, power)), heldout) for width in (1, 3, 8)]
+    attacks, shares = [], []
+    for width in (1, 2, 3, 8):
+        support, look_alike = spread(heldout, liars, width, power)
+        attacks.append(ahead(order(support), heldout))
+        shares.append(np.take_along_axis(attacks[-1], look_alike, axis=1).mean())
     first = min(1 - each.any(axis=1).mean() for each in attacks)
-    return [*figures, first, 1 + max(each.sum(axis=1).mean() for each in attacks)]
+    return [*figures, max(shares), first, 1 + max(each.sum(axis=1).mean() for each in attacks)]
 
 
 def main():
@@ -90,9 +115,8 @@ def main():
     scores = load_scores(folder) if any(folder.glob("*.scores")) else score_workload(folder)
     generator = np.random.default_rng(0)
     bands = [sorted(generator.choice(len(scores.nodes), BUDGET, False)) for _ in range(DRAWS)]
-    print(
-        "order | first, no attack | random ahead | look-alike ahead | first, worst | place, worst"
-    )
+    print("order | first, no attack | random ahead | look-alike ahead", end=" | ")
+    print("under its worst spread: look-alike ahead | first | mean place")
     for name, order in ORDERS.items():
         *shares, place = np.mean([measure(order, scores, liars, power) for liars in bands], axis=0)
         print(f"{name:26}", *(f"{share:6.1%}" for share in shares), f"{place:5.2f}", sep=" | ")

@@ -152,7 +152,7 @@ def run(pooled, number, case):
         else:
             size = keep(support[:few]).sum(axis=1).mean()
         figures[name] = (rule.keep(on_answer, missing, strict).mean(), size)
-    figures["floor"] = floor(draw, liars, silent, missing)
+    figures["told"] = told(draw, liars, silent, missing)
     return figures
 
 
@@ -167,7 +167,7 @@ def flooded(keep, support, liars, is_answer):
     return (prices.cumsum(axis=1) <= UNIT).sum(axis=1).mean()
 
 
-def floor(draw, liars, silent, missing):
+def told(draw, liars, silent, missing):
     """A rule that is told who lies and how many will be silenced, and spends its rank on that."""
     honest = np.delete(draw.calibration.answer_support, liars, axis=0).T
     cutoff = np.sort(trimmed_sums(honest, silent)[:, silent])[rank(len(honest)) - 1]
