@@ -36,10 +36,11 @@ def test_extreme_weights():
     assert scale(np.array([1, 3], np.float32)) == [256, 768]
 
 
-@pytest.mark.parametrize("bad", [float("nan"), float("inf"), -1e-300])
-def test_a_bad_weight_is_refused(bad):
+@pytest.mark.parametrize("others", [[], [1.0], [1.7e308] * 2, [-1.7e308] * 2, [float("inf")]])
+@pytest.mark.parametrize("bad", [float("nan"), float("inf"), float("-inf"), -5e-324])
+def test_a_bad_weight_is_refused(others, bad):
     with pytest.raises(ValueError, match="finite and not negative"):
-        scale([1.0, bad])
+        scale([*others, bad])
 
 
 def test_pack_rounds_down_to_a_step():

@@ -9,31 +9,34 @@ import struct
 from array import array
 from collections.abc import Sequence
 
+from concordance.merge import _scaling
+from concordance.merge.errors import RuleError
+
 UNIT = 1024
 
 
 def scale(weights: Sequence[float]) -> list[int]:
     """Returns floor(1024 * weight / total) for each weight, or zeros if the total is zero."""
-    values = array("d", weights)
-    if not all(map(math.isfinite, values)) or min(values, default=0) < 0:
-        raise ValueError("each weight must be finite and not negative")
-    if max(values, default=0) > 2.0**900:
-        # The total could overflow. Dividing by a power of two changes no share.
-        values = array("d", [value / 2.0**100 for value in values])
-    total = math.fsum(values)  # rounded once, so the candidates' order can't change it
-    if total == 0:
-        return [0] * len(values)
-    return [int(value / total * UNIT) for value in values]
+    reply = pack(weights)
+    return list(struct.unpack(f"<{len(reply) // 2}H", reply))
 
 
 def pack(weights: Sequence[float], step: int = 1) -> bytes:
     """Scales weights, rounds each down to a multiple of `step`, and encodes them as a reply."""
-    support = scale(weights)
-    if step > 1:
-        support = [value - value % step for value in support]
-    return struct.pack(f"<{len(support)}H", *support)
+    values = array("d", weights)
+    try:
+        total = math.fsum(values)  # rounded once, so the candidates' order can't change it
+    except OverflowError:
+        # Dividing by a power of two changes no share. A negative weight must not round to zero.
+        return pack([value / 2**64 if value > 0 else max(value, -1) for value in values], step)
+    except ValueError:
+        total = math.nan  # infinities of both signs
+    reply = _scaling.shares(values, total, UNIT, step)
+    if reply is None:
+        raise RuleError("each weight must be finite and not negative")
+    return reply
 
 
 def fits(reply: bytes, candidates: int) -> bool:
     """Whether a reply has one value for each candidate, and spends at most one unit."""
-    return len(reply) == 2 * candidates and sum(struct.unpack(f"<{candidates}H", reply)) <= UNIT
+    return len(reply) == 2 * candidates and _scaling.spent(reply) <= UNIT
