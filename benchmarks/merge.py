@@ -29,6 +29,10 @@ LIVE_QUESTIONS = 1500
 BOUNDARY_QUESTIONS = 8  # of each shape, with 50 candidates each
 
 
+def read_scores(folder: Path) -> Scored:
+    return (load_scores if any(folder.glob("*.scores")) else score_workload)(folder).pooled()
+
+
 def answers_of(scored: Scored) -> np.ndarray:
     return scored.of_answer(sharpen(scored.support, POWER))
 
@@ -117,8 +121,7 @@ def main() -> None:
     parser.add_argument("--questions", type=int, default=2000, help="for calibration")
     parser.add_argument("--only", choices=["ordinary", "boundary"])
     options = parser.parse_args()
-    recorded = any(options.folder.glob("*.scores"))
-    pooled = (load_scores if recorded else score_workload)(options.folder).pooled()
+    pooled = read_scores(options.folder)
     if len(pooled) < options.questions + LIVE_QUESTIONS:
         parser.error(f"{options.folder} has only {len(pooled)} questions")
     calibration = pooled.take(range(options.questions))

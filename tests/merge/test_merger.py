@@ -41,6 +41,7 @@ def test_rank_follows_alpha_unless_it_is_given(merger):
         (CALIBRATION[:, :134], {}, "at least 135"),
         (np.zeros((10, 65_536), int), {}, "limit of 65535"),
         (np.zeros((1025, 135), int), {}, "limit of 1024"),
+        (np.zeros((1000, 5001), np.uint8), {}, "at most 5000 questions"),
         (CALIBRATION, {"budget": -1}, "negative"),
         (CALIBRATION, {"budget": 2.5}, "integer"),
         (CALIBRATION, {"rank": 0}, "rank must be from 1"),
@@ -123,8 +124,9 @@ def test_the_saved_sample_opens_and_equals_a_fresh_build():
 @pytest.mark.parametrize(
     ("field", "change", "cause"),
     [
-        ("table", lambda table: table - 1, "checksum"),
-        ("table", lambda table: table[:-1], "table"),
+        ("cutoffs", lambda table: table - 1, "checksum"),
+        ("cutoffs", lambda table: table[:-1], "table"),
+        ("calibration", lambda support: support // 2, "checksum"),
         ("format_version", lambda version: 99, "format is 99"),
     ],
 )

@@ -2,6 +2,7 @@
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
 
+#include "certify.h"
 #include "fill.h"
 #include "question.h"
 
@@ -11,7 +12,7 @@
 
 typedef struct {
     Tree tree;
-    Py_buffer table;
+    Py_buffer cutoffs;
 } OwnedTree;
 
 typedef struct {
@@ -27,7 +28,7 @@ static PyObject *refuse(const char *reason) {
 
 static void free_tree(PyObject *capsule) {
     OwnedTree *owned = PyCapsule_GetPointer(capsule, "tree");
-    PyBuffer_Release(&owned->table);
+    PyBuffer_Release(&owned->cutoffs);
     free(owned->tree.minima);
     free(owned);
 }
@@ -48,23 +49,48 @@ static PyObject *new_capsule(size_t size, const char *name, PyCapsule_Destructor
     return capsule;
 }
 
+static bool is_size(int nodes, int budget) {
+    return 0 <= budget && budget < nodes && nodes <= MAX_NODES && 3 * budget < MAX_NODES;
+}
+
+static PyObject *py_measure(PyObject *module, PyObject *args) {
+    int nodes, budget;
+    if (!PyArg_ParseTuple(args, "ii", &nodes, &budget)) return NULL;
+    if (!is_size(nodes, budget)) return refuse("the nodes or the budget are out of range");
+    Tree *tree = malloc(sizeof(Tree));
+    if (!tree) return PyErr_NoMemory();
+    tree->nodes = nodes, tree->budget = budget;
+    PyObject *result = Py_None;
+    if (lay_out(tree)) {
+        long long entries = size_of(tree, root(tree)), subtrees = tree->subtrees[nodes][budget];
+        result = Py_BuildValue("LL", entries, entries * 2 + subtrees * (long long)sizeof(Minima));
+    } else {
+        Py_INCREF(result);
+    }
+    free(tree);
+    return result;
+}
+
 static PyObject *open_tree(PyObject *capsule, PyObject *args) {
     OwnedTree *owned = PyCapsule_GetPointer(capsule, "tree");
     Tree *tree = &owned->tree;
     const char *slopes;
     Py_ssize_t slopes_size;
-    if (!PyArg_ParseTuple(args, "iiiy#w*", &tree->nodes, &tree->budget, &tree->base, &slopes,
-                          &slopes_size, &owned->table))
+    int exact;
+    if (!PyArg_ParseTuple(args, "iiiy#pw*", &tree->nodes, &tree->budget, &tree->base, &slopes,
+                          &slopes_size, &exact, &owned->cutoffs))
         return NULL;
-    size_t row_size = tree->nodes * sizeof(int32_t);
-    if (tree->nodes < 1 || tree->nodes > MAX_NODES || tree->budget < 0 ||
-        tree->budget > MAX_BUDGET || !lay_out(tree) || (size_t)slopes_size != SLOPES * row_size ||
-        owned->table.len != size_of(tree, root(tree)) * (Py_ssize_t)sizeof(int16_t))
+    size_t row_size = tree->nodes * sizeof(int32_t), size = owned->cutoffs.len;
+    if (!is_size(tree->nodes, tree->budget) || (size_t)slopes_size != SLOPES * row_size ||
+        (exact && !lay_out(tree)) ||
+        size != (exact ? size_of(tree, root(tree)) * sizeof(int16_t) : sizeof(Minima)))
         return refuse("the table or the slopes don't match the nodes and the budget");
     for (int s = 0; s < SLOPES; s++) memcpy(tree->slopes[s], slopes + s * row_size, row_size);
-    tree->table = owned->table.buf;
-    tree->minima = calloc(tree->subtrees[tree->nodes][tree->budget], sizeof(Minima));
-    return tree->minima ? Py_NewRef(capsule) : PyErr_NoMemory();
+    tree->minima = calloc(exact ? tree->subtrees[tree->nodes][tree->budget] : 1, sizeof(Minima));
+    if (!tree->minima) return PyErr_NoMemory();
+    if (exact) tree->table = owned->cutoffs.buf;
+    else memcpy(tree->minima, owned->cutoffs.buf, size);
+    return Py_NewRef(capsule);
 }
 
 static PyObject *py_tree(PyObject *module, PyObject *args) {
@@ -83,8 +109,9 @@ static PyObject *open_questions(PyObject *capsule, PyObject *args) {
     if (!(all->tree = PyCapsule_GetPointer(tree, "tree"))) return NULL;
     all->support = owned->support.buf;
     all->questions = owned->support.len / sizeof(uint16_t) / all->tree->nodes;
-    if (all->rank < 1 || (size_t)all->rank > all->questions || all->questions > UINT16_MAX)
-        return refuse("the rank or the number of questions is out of range");
+    if (all->rank < 1 || (size_t)all->rank > all->questions || all->questions > UINT16_MAX ||
+        !all->tree->table)
+        return refuse("there is no table, or the rank or the questions are out of range");
     PyThreadState *state = PyEval_SaveThread();
     bool allocated = prepare_questions(all);
     PyEval_RestoreThread(state);
@@ -113,12 +140,42 @@ static PyObject *py_fill(PyObject *module, PyObject *args) {
 static PyObject *py_summarise(PyObject *module, PyObject *capsule) {
     const Tree *tree = PyCapsule_GetPointer(capsule, "tree");
     if (!tree) return NULL;
+    if (!tree->table) return PyLong_FromLong(tree->base + tree->minima[0][0]);
     PyThreadState *state = PyEval_SaveThread();
     Lanes lanes[SLOPES];
     for (int s = 0; s < SLOPES; s++) sum_lanes(tree, tree->slopes[s], 0, lanes[s]);
     summarise(tree, root(tree), lanes);
     PyEval_RestoreThread(state);
     return PyLong_FromLong(tree->base + tree->minima[0][0]);
+}
+
+static PyObject *py_prove(PyObject *module, PyObject *args) {
+    Py_buffer takes, by_take, first_gaps;
+    int budget, rank;
+    long long work;
+    if (!PyArg_ParseTuple(args, "y*y*y*iiL", &takes, &by_take, &first_gaps, &budget, &rank, &work))
+        return NULL;
+    size_t count = first_gaps.len / sizeof(int32_t);
+    int nodes = count ? takes.len / sizeof(int16_t) / count : 0;
+    Proof proof = {nodes, rank, takes.buf, by_take.buf, work};
+    PyObject *result = NULL;
+    Gap *gaps = NULL;
+    if (!is_size(nodes, budget) || count > UINT16_MAX || takes.len != by_take.len) {
+        refuse("the takes don't match the gaps and the budget");
+    } else if (!(gaps = malloc((budget + 1) * count * sizeof(Gap)))) {
+        PyErr_NoMemory();
+    } else {
+        bool open[MAX_NODES];
+        for (int i = 0; i < nodes; i++) open[i] = true;
+        for (size_t j = 0; j < count; j++) gaps[j] = (Gap){j, ((int32_t *)first_gaps.buf)[j]};
+        PyThreadState *state = PyEval_SaveThread();
+        bool proved = holds(&proof, gaps, count, open, budget);
+        PyEval_RestoreThread(state);
+        result = Py_BuildValue("OL", proved ? Py_True : Py_False, (long long)proof.work);
+    }
+    free(gaps);
+    PyBuffer_Release(&takes), PyBuffer_Release(&by_take), PyBuffer_Release(&first_gaps);
+    return result;
 }
 
 static bool is_power(int power) { return power == 1 || power == 2 || power == 4; }
@@ -139,7 +196,7 @@ static bool read_replies(const Tree *tree, PyObject *replies, int power, Questio
     size_t size = question->candidates * sizeof(uint16_t);
     for (int i = 0; i < tree->nodes; i++) {
         PyObject *reply = PyTuple_GET_ITEM(replies, i);
-        uint16_t *support = question->support + i * question->candidates, most = 0;
+        uint16_t *support = question->support + i * question->stride, most = 0;
         question->missing_count += question->missing[i] = reply == Py_None;
         if (reply == Py_None) continue;
         if (!PyBytes_Check(reply) || (size_t)PyBytes_GET_SIZE(reply) != size)
@@ -166,11 +223,11 @@ static PyObject *list_kept(const Question *question, bool everything) {
 /* A typical question takes microseconds, far less than winning the GIL back can. */
 static void release_gil(void *state) { *(PyThreadState **)state = PyEval_SaveThread(); }
 
-static void run_search(const Tree *tree, Question *question, ByBudget *cheapest) {
+static void run_search(const Tree *tree, Question *question, int32_t *cheapest) {
     PyThreadState *state = NULL;
     Search search;
     search.tree = tree, search.steps = 0, search.when_long = release_gil, search.context = &state;
-    for (int s = 0; s < SLOPES; s++) search.cheapest[s] = cheapest + s * (tree->nodes + 1);
+    for (int s = 0; s < SLOPES; s++) search.cheapest[s] = cheapest + s * places(tree);
     decide(&search, question);
     if (state) PyEval_RestoreThread(state);
 }
@@ -186,18 +243,18 @@ static PyObject *py_decide(PyObject *module, PyObject *args) {
     if (!tree) return NULL;
     if (PyTuple_GET_SIZE(replies) != tree->nodes || count < 0 || !is_power(power))
         return refuse("the replies, the candidates or the power are out of range");
-    Question question = {.candidates = count, .strict = strict};
-    question.support = calloc(count + 1, (tree->nodes + tree->budget + 1) * sizeof(uint16_t));
-    question.totals = calloc(count + 1, 2 * sizeof(int32_t) + sizeof(bool));
-    ByBudget *cheapest = malloc(SLOPES * (tree->nodes + 1) * sizeof(ByBudget));
+    size_t stride = (count / WIDTH + 1) * WIDTH;
+    Question question = {.candidates = count, .stride = stride, .strict = strict};
+    question.support = calloc(stride, tree->nodes * sizeof(uint16_t));
+    question.totals = calloc(stride, 2 * sizeof(int32_t) + sizeof(bool));
+    int32_t *cheapest = malloc(SLOPES * places(tree) * sizeof(int32_t));
     if (!question.support || !question.totals || !cheapest) {
         PyErr_NoMemory();
     } else if (read_replies(tree, replies, power, &question)) {
-        question.strongest = question.support + tree->nodes * count;
-        question.assured = question.totals + count;
-        question.kept = (bool *)(question.assured + count);
-        if (everything) add_up(tree, &question);
-        else run_search(tree, &question, cheapest);
+        question.assured = question.totals + stride;
+        question.kept = (bool *)(question.assured + stride);
+        add_up(tree, &question);
+        if (!everything) run_search(tree, &question, cheapest);
         result = list_kept(&question, everything);
     }
     free(question.support), free(question.totals), free(cheapest);
@@ -205,10 +262,12 @@ static PyObject *py_decide(PyObject *module, PyObject *args) {
 }
 
 static PyMethodDef methods[] = {
+    {"measure", py_measure, METH_VARARGS, NULL},
     {"tree", py_tree, METH_VARARGS, NULL},
     {"questions", py_questions, METH_VARARGS, NULL},
     {"fill", py_fill, METH_VARARGS, NULL},
     {"summarise", py_summarise, METH_O, NULL},
+    {"prove", py_prove, METH_VARARGS, NULL},
     {"sharpen", py_sharpen, METH_VARARGS, NULL},
     {"decide", py_decide, METH_VARARGS, NULL},
     {NULL, NULL, 0, NULL},

@@ -8,8 +8,16 @@ from numpy.typing import NDArray
 Tree = NewType("Tree", object)
 Questions = NewType("Questions", object)
 
-def tree(nodes: int, budget: int, base: int, slopes: bytes, table: NDArray[np.int16], /) -> Tree:
-    """Lays a tree over a table. `slopes` is int32 (slope, node), and the first slope is zero."""
+def measure(nodes: int, budget: int, /) -> tuple[int, int] | None:
+    """Returns a table's entries and its bytes with the minima, or None if it can't be indexed."""
+
+def tree(
+    nodes: int, budget: int, base: int, slopes: bytes, exact: bool, cutoffs: NDArray[np.integer], /
+) -> Tree:
+    """Lays a tree over an int16 table or, unless `exact`, over an int32 floor for each slope.
+
+    Both are less `base`. `slopes` is int32 (slope, node), and the first slope is zero.
+    """
 
 def questions(tree: Tree, support: NDArray[np.uint16], rank: int, /) -> Questions:
     """Prepares calibration support of shape (nodes, questions) for `fill`."""
@@ -19,6 +27,17 @@ def fill(questions: Questions, first: int, last: int, /) -> None:
 
 def summarise(tree: Tree, /) -> int:
     """Finds each subtree's minima in a full table. Returns the smallest cutoff."""
+
+def prove(
+    takes: NDArray[np.int16],
+    by_take: NDArray[np.uint16],
+    gaps: NDArray[np.int32],
+    budget: int,
+    rank: int,
+    work: int,
+    /,
+) -> tuple[bool, int]:
+    """Tries to prove that no `budget` nodes close `rank` gaps. Also returns the work left."""
 
 def sharpen(support: NDArray[np.uint16], candidates: int, power: int, /) -> None:
     """Sharpens each run of `candidates` values in place."""

@@ -8,8 +8,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from concordance.merge import _kernel
+from concordance.merge.certify import WORK, certify_floor
 from concordance.merge.errors import OverBudget, RuleError
-from concordance.merge.limits import check_questions, count_cutoffs
+from concordance.merge.limits import table_entries
 from concordance.merge.slopes import cutoff, fit_slopes
 
 DEFAULT_THREADS = 2  # a hub builds while it serves, and so may its neighbours on the machine
@@ -17,7 +18,11 @@ CUTOFFS_PER_TASK = 1 << 20
 
 
 class Cutoffs:
-    """Immutable once built, so any number of threads may call `decide`."""
+    """The exact table where it fits and `table` allows, and otherwise two certified floors.
+
+    `saved` is the `values` of an earlier build from the same arguments. Cutoffs never change once
+    built, so any number of threads may call `decide`.
+    """
 
     def __init__(
         self,
@@ -25,37 +30,38 @@ class Cutoffs:
         budget: int,
         rank: int,
         threads: int,
-        table: NDArray[np.int16] | None = None,
+        table: bool = True,
+        saved: NDArray[np.integer] | None = None,
     ) -> None:
         nodes, questions = support.shape
-        check_questions(questions, rank)
+        if not 1 <= rank <= questions:
+            raise RuleError(f"the rank must be from 1 to the {questions} questions, not {rank}")
         if threads < 1:
             raise RuleError(f"a build needs at least 1 thread, not {threads}")
         self.budget = budget
-        self.exact = True
         slopes = fit_slopes(support, budget, rank)
         # The walk and the search settle the last nodes first, and those should matter most.
         order = np.argsort(slopes, kind="stable")
         self._order: list[int] = order.tolist()
-        self.table = np.empty(count_cutoffs(nodes, budget), np.int16) if table is None else table
+        support, planes = support[order], np.stack([np.zeros_like(slopes), slopes[order]])
         base = int(cutoff(support.sum(axis=0, dtype=np.int32), rank))
-        planes = np.stack([np.zeros_like(slopes), slopes[order]])
-        self._tree = _kernel.tree(nodes, budget, base, planes.tobytes(), self.table)
-        if table is None:
-            self._fill(np.ascontiguousarray(support[order]), rank, threads)
+        entries = table_entries(nodes, budget) if table else None
+        self.exact = entries is not None
+        self.values: NDArray[np.integer]
+        if saved is not None:
+            self.values = saved
+        elif entries is None:
+            self.values = _certify(support, planes, budget, rank, threads) - base
+        else:
+            self.values = np.empty(entries, np.int16)
+        self._tree = _kernel.tree(nodes, budget, base, planes.tobytes(), self.exact, self.values)
+        if self.exact and saved is None:
+            _fill(_kernel.questions(self._tree, support, rank), len(self.values), threads)
         self.smallest = _kernel.summarise(self._tree)
-        digest = hashlib.sha256(repr((budget, base, self._order)).encode())
-        digest.update(self.table.data)
+        digest = hashlib.sha256(repr((budget, rank, self._order)).encode())
+        digest.update(support.data)
+        digest.update(self.values.data)
         self.checksum = digest.hexdigest()
-
-    def _fill(self, support: NDArray[np.uint16], rank: int, threads: int) -> None:
-        questions = _kernel.questions(self._tree, support, rank)
-
-        def fill_from(first: int) -> None:
-            _kernel.fill(questions, first, first + CUTOFFS_PER_TASK)
-
-        with ThreadPoolExecutor(threads, "cutoffs") as pool:
-            list(pool.map(fill_from, range(0, len(self.table), CUTOFFS_PER_TASK)))
 
     def decide(
         self,
@@ -71,3 +77,19 @@ class Cutoffs:
         if missing > self.budget:
             raise OverBudget(f"{missing} nodes are missing, and the budget is {self.budget}")
         return _kernel.decide(self._tree, ordered, candidates, power, strict, everything)
+
+
+def _fill(questions: "_kernel.Questions", entries: int, threads: int) -> None:
+    def fill_from(first: int) -> None:
+        _kernel.fill(questions, first, first + CUTOFFS_PER_TASK)
+
+    with ThreadPoolExecutor(threads, "cutoffs") as pool:
+        list(pool.map(fill_from, range(0, entries, CUTOFFS_PER_TASK)))
+
+
+def _certify(
+    support: NDArray[np.uint16], planes: NDArray[np.int32], budget: int, rank: int, threads: int
+) -> NDArray[np.int32]:
+    with ThreadPoolExecutor(threads, "cutoffs") as pool:
+        floors = pool.map(lambda slopes: certify_floor(support, slopes, budget, rank, WORK), planes)
+        return np.array(list(floors), np.int32)

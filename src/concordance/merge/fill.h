@@ -8,17 +8,15 @@
 
 #include "tree.h"
 
-enum { WIDTH = 32 }; /* cutoffs that are bisected at once */
-
 /* What every part of the walk reads. */
 typedef struct {
     const Tree *tree;
     size_t questions;
     int rank;
     const uint16_t *support; /* [node][question] */
-    int16_t *sums;  /* [question]: all nodes' support, less the base */
-    int16_t *most;  /* [k][m][question]: the most that subtree (m, k) takes from the sum */
-    int16_t *taken; /* [k][question][lane]: what each set of a block takes */
+    int16_t *sums;           /* [question]: all nodes' support, less the base */
+    int16_t *most;           /* [k][m][question]: the most that subtree (m, k) takes from the sum */
+    int16_t *taken;          /* [k][question][lane]: what each set of a block takes */
 } Questions;
 
 typedef struct {
@@ -36,7 +34,7 @@ typedef struct {
 } Walk;
 
 INLINE int16_t *most_of(const Questions *all, int m, int k) {
-    return all->most + (k * (all->tree->nodes + 1) + m) * all->questions;
+    return all->most + place_of(all->tree, m, k) * all->questions;
 }
 
 INLINE int16_t *taken_of(const Questions *all, int k, size_t question) {
@@ -48,13 +46,12 @@ VECTORISED static bool prepare_questions(Questions *all) {
     const Tree *tree = all->tree;
     size_t levels = (tree->budget + 1) * all->questions;
     all->sums = malloc(all->questions * sizeof(int16_t));
-    all->most = malloc(levels * (tree->nodes + 1) * sizeof(int16_t));
+    all->most = malloc(all->questions * places(tree) * sizeof(int16_t));
     all->taken = aligned_alloc(64, levels * BLOCK * sizeof(int16_t));
     if (!all->sums || !all->most || !all->taken) return false;
 
     Lanes lanes = {{0}};
-    ByBudget least[tree->nodes + 1];
-    int32_t cost[MAX_NODES], reach = UNIT * tree->budget;
+    int32_t least[places(tree)], cost[MAX_NODES], reach = UNIT * tree->budget;
     for (size_t j = 0; j < all->questions; j++) {
         int32_t sum = -tree->base;
         for (int i = 0; i < tree->nodes; i++) sum -= cost[i] = -all->support[i * all->questions + j];
@@ -64,7 +61,8 @@ VECTORISED static bool prepare_questions(Questions *all) {
         find_cheapest(tree, cost, 0, least);
         for (int k = 0; k <= tree->budget; k++) {
             for (int l = 0; l < BLOCK; l++) taken_of(all, k, j)[l] = -lanes[k][l];
-            for (int m = 0; m <= tree->nodes; m++) most_of(all, m, k)[j] = -least[m][k];
+            for (int m = 0; m <= tree->nodes; m++)
+                most_of(all, m, k)[j] = -least[place_of(tree, m, k)];
         }
     }
     return true;
@@ -189,5 +187,6 @@ VECTORISED static void summarise(const Tree *tree, Subtree at, const Lanes *lane
     summarise(tree, in, lanes);
     summarise(tree, out, lanes);
     for (int s = 0; s < SLOPES; s++)
-        minima[s] = MIN(tree->minima[in.index][s], tree->minima[out.index][s] + tree->slopes[s][in.m]);
+        minima[s] = MIN(tree->minima[in.index][s],
+                        tree->minima[out.index][s] + tree->slopes[s][in.m]);
 }

@@ -24,6 +24,7 @@ class Merger:
 
     `calibration` is each node's support for each calibration question's right answer: integers
     from 0 to 1024, of shape (nodes, questions). `rank` overrides the rank that `alpha` gives.
+    Where the table of cutoffs doesn't fit, or with `table=False`, sets are certified supersets.
     `threads` is for the build, and never changes a result. Threads may share a built merger.
     """
 
@@ -34,10 +35,11 @@ class Merger:
         *,
         alpha: float = 0.05,
         rank: int | None = None,
+        table: bool = True,
         threads: int = DEFAULT_THREADS,
     ) -> None:
         self._configure(calibration, budget, alpha, rank)
-        self._cutoffs = Cutoffs(self._calibration, self.budget, self.rank, threads)
+        self._cutoffs = Cutoffs(self._calibration, self.budget, self.rank, threads, table)
 
     def _configure(
         self, calibration: ArrayLike, budget: int, alpha: float, rank: int | None
@@ -46,19 +48,19 @@ class Merger:
         self.nodes: int = self._calibration.shape[0]
         self.questions: int = self._calibration.shape[1]
         self.budget = as_integer(budget, "the budget")
-        check_size(self.nodes, self.budget)
+        check_size(self.nodes, self.budget, self.questions)
         check_alpha(alpha)
         self.alpha = alpha
         self.rank = safe_rank(self.questions, alpha) if rank is None else as_integer(rank, "rank")
 
     @property
     def smallest_cutoff(self) -> int:
-        """The lowest cutoff of any group. At zero, every candidate is always kept."""
+        """The lowest cutoff of any group, or a floor under it. At zero, everything is kept."""
         return self._cutoffs.smallest
 
     @property
     def exact(self) -> bool:
-        """Whether sets are exactly the rule's."""
+        """Whether sets are exactly the rule's. If not, each contains the rule's set."""
         return self._cutoffs.exact
 
     @property
@@ -112,7 +114,8 @@ class Merger:
                 budget=self.budget,
                 alpha=self.alpha,
                 rank=self.rank,
-                table=self._cutoffs.table,
+                exact=self.exact,
+                cutoffs=self._cutoffs.values,
                 checksum=self.checksum,
             )
 
@@ -133,7 +136,12 @@ class Merger:
         settings = (saved[name].item() for name in ("budget", "alpha", "rank"))
         merger._configure(saved["calibration"], *settings)
         merger._cutoffs = Cutoffs(
-            merger._calibration, merger.budget, merger.rank, 1, saved["table"]
+            merger._calibration,
+            merger.budget,
+            merger.rank,
+            1,
+            saved["exact"].item(),
+            saved["cutoffs"],
         )
         if merger.checksum != saved["checksum"].item():
             raise RuleError("its checksum doesn't match")

@@ -7,13 +7,12 @@
 enum { FORCED = 2 * UNIT * MAX_NODES };
 
 typedef struct {
-    size_t candidates;
+    size_t candidates, stride; /* the stride is rounded up to whole vectors */
     bool strict;
     int missing_count;
     bool missing[MAX_NODES];
-    uint16_t *support;          /* [node][candidate], zero for a missing node */
-    uint16_t *strongest;        /* scratch: [budget + 1][candidate], zeroed */
-    int32_t *totals, *assured;  /* [candidate], zeroed */
+    uint16_t *support; /* [node][candidate], zero for a missing node */
+    int32_t *totals, *assured;
     bool *kept;
 } Question;
 
@@ -33,24 +32,31 @@ static void sharpen(uint16_t *support, size_t candidates, int power) {
     }
 }
 
-/* Totals each candidate's support, with and without its strongest supporters. */
-VECTORISED static void add_up(const Tree *tree, Question *question) {
-    size_t count = question->candidates;
+/* Totals WIDTH candidates' support, with and without their strongest supporters. */
+INLINE void add_up_lanes(const Tree *tree, Question *question, size_t first) {
     int suspects = tree->budget - question->missing_count;
-    uint16_t *restrict passed = question->strongest;
+    int16_t strongest[suspects + 1][WIDTH], passed[WIDTH];
+    int32_t totals[WIDTH] = {0}, assured[WIDTH] = {0};
+    memset(strongest, 0, sizeof strongest);
     for (int i = 0; i < tree->nodes; i++) {
-        memcpy(passed, question->support + i * count, count * sizeof(uint16_t));
-        for (size_t y = 0; y < count; y++) question->totals[y] += passed[y];
-        for (int place = 1; place <= suspects; place++) {
-            uint16_t *restrict held = question->strongest + place * count;
-            for (size_t y = 0; y < count; y++) {
-                uint16_t weaker = MIN(held[y], passed[y]);
-                held[y] = MAX(held[y], passed[y]);
-                passed[y] = weaker;
+        memcpy(passed, question->support + i * question->stride + first, sizeof passed);
+        for (int l = 0; l < WIDTH; l++) totals[l] += passed[l];
+        for (int place = 0; place < suspects; place++) {
+            for (int l = 0; l < WIDTH; l++) {
+                int16_t held = strongest[place][l], weaker = MIN(held, passed[l]);
+                strongest[place][l] = MAX(held, passed[l]);
+                passed[l] = weaker;
             }
         }
-        for (size_t y = 0; y < count; y++) question->assured[y] += passed[y];
+        for (int l = 0; l < WIDTH; l++) assured[l] += passed[l];
     }
+    memcpy(question->totals + first, totals, sizeof totals);
+    memcpy(question->assured + first, assured, sizeof assured);
+}
+
+VECTORISED static void add_up(const Tree *tree, Question *question) {
+    for (size_t first = 0; first < question->candidates; first += WIDTH)
+        add_up_lanes(tree, question, first);
 }
 
 static void decide(Search *search, Question *question) {
@@ -59,14 +65,14 @@ static void decide(Search *search, Question *question) {
     int32_t smallest = tree->base + tree->minima[0][0];
     search->cost = cost;
     search->spare = question->strict ? question->missing_count : 0;
-    add_up(tree, question);
     for (size_t y = 0; y < question->candidates; y++) {
         int32_t total = question->totals[y] + search->spare * UNIT;
         question->kept[y] = total >= tree->base; /* no group's cutoff is higher */
         if (question->kept[y] || total < smallest) continue;
+        const uint16_t *support = question->support + y;
         for (int i = 0; i < tree->nodes; i++)
-            cost[i] = question->missing[i] ? missing_cost : question->support[i * question->candidates + y];
+            cost[i] = question->missing[i] ? missing_cost : support[i * question->stride];
         int32_t limit = question->totals[y] + question->missing_count * missing_cost - tree->base;
-        question->kept[y] = search_table(search, limit);
+        question->kept[y] = search_tree(search, limit);
     }
 }

@@ -47,7 +47,7 @@ class Rule:
     ) -> None:
         support = as_support(answer_support, "calibration", "questions")
         self._members = len(support)
-        check_size(self._members, budget)
+        check_size(self._members, budget, support.shape[1])
         check_power(power)
         muted = as_nodes(muted, self._members, "muted")
         self._unmuted = [node for node in range(self._members) if node not in muted]

@@ -3,7 +3,7 @@
  * For any slope, entry + cost = (entry + slope) + (cost - slope). The tree stores the least of the
  * first term for each subtree, and the least of the second is a sum of the cheapest nodes. Together
  * they bound the subtree from below. The more promising branch goes first, so the first descent is
- * the greedy witness.
+ * the greedy witness. With no table, a candidate that the root's bound can't rule out is kept.
  */
 #pragma once
 
@@ -13,7 +13,7 @@ typedef struct {
     const Tree *tree;
     const int32_t *cost;
     int spare;
-    ByBudget *cheapest[SLOPES]; /* of cost - slope */
+    int32_t *cheapest[SLOPES]; /* of cost - slope */
     bool has_lanes;
     Lanes lanes;
     int64_t steps;
@@ -24,8 +24,9 @@ enum { LONG_STEPS = 4000 };
 
 INLINE int32_t lower_bound(const Search *search, Subtree at) {
     int32_t bound = INT32_MIN;
+    size_t place = place_of(search->tree, at.m, at.k);
     for (int s = 0; s < SLOPES; s++)
-        bound = MAX(bound, search->tree->minima[at.index][s] + search->cheapest[s][at.m][at.k]);
+        bound = MAX(bound, search->tree->minima[at.index][s] + search->cheapest[s][place]);
     return bound;
 }
 
@@ -39,13 +40,14 @@ VECTORISED static bool has_witness(Search *search, Subtree at, int32_t limit) {
     }
     Subtree next[2] = {staying_in(at), leaving_out(tree, at)};
     int32_t limits[2] = {limit, limit - search->cost[at.m - 1]}, room[2];
-    for (int side = 0; side < 2; side++) room[side] = limits[side] - lower_bound(search, next[side]);
+    for (int side = 0; side < 2; side++)
+        room[side] = limits[side] - lower_bound(search, next[side]);
     int first = room[1] > room[0], second = !first;
     return (room[first] >= 0 && has_witness(search, next[first], limits[first])) ||
            (room[second] >= 0 && has_witness(search, next[second], limits[second]));
 }
 
-VECTORISED static bool search_table(Search *search, int32_t limit) {
+VECTORISED static bool search_tree(Search *search, int32_t limit) {
     const Tree *tree = search->tree;
     int32_t reduced[MAX_NODES];
     for (int s = 0; s < SLOPES; s++) {
@@ -53,5 +55,6 @@ VECTORISED static bool search_table(Search *search, int32_t limit) {
         find_cheapest(tree, reduced, search->spare, search->cheapest[s]);
     }
     search->has_lanes = false;
-    return lower_bound(search, root(tree)) <= limit && has_witness(search, root(tree), limit);
+    if (lower_bound(search, root(tree)) > limit) return false;
+    return !tree->table || has_witness(search, root(tree), limit);
 }

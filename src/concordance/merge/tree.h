@@ -19,9 +19,10 @@
 enum {
     UNIT = 1024,
     BLOCK = 256,
+    WIDTH = 32, /* 16-bit lanes in the widest vector */
     SLOPES = 2,
     MAX_NODES = 1024,
-    MAX_BUDGET = 15, /* twice UNIT * budget must fit an int16_t */
+    MAX_BUDGET = 15, /* of a table: twice UNIT * budget must fit an int16_t */
     NEVER = 1 << 30, /* the cost of a set that is too large */
 };
 
@@ -47,7 +48,7 @@ typedef struct {
     ByBudget entries[MAX_NODES + 1];  /* the size of subtree (m, k) in the table */
     ByBudget subtrees[MAX_NODES + 1]; /* how many subtrees it holds, with itself */
     int32_t slopes[SLOPES][MAX_NODES];
-    int16_t *table;
+    int16_t *table; /* NULL past its size: the root is then the only subtree */
     /* For each subtree, depth first, and each slope: its least entry + slope(X), where X counts
      * only the nodes that the subtree decides. */
     Minima *minima;
@@ -60,6 +61,7 @@ typedef struct {
 
 /* Returns false if the table is too large to index. */
 static bool lay_out(Tree *tree) {
+    if (tree->budget > MAX_BUDGET) return false;
     for (int m = 0; m <= tree->nodes; m++)
         for (int k = 0; k <= tree->budget; k++) {
             int32_t size = m && k ? tree->entries[m - 1][k] + tree->entries[m - 1][k - 1] : 1;
@@ -96,14 +98,19 @@ INLINE void sum_lanes(const Tree *tree, const int32_t *cost, int spare, Lanes la
     }
 }
 
-/* Sets least[m][k] to the least cost(X) of any set X in subtree (m, k). */
-INLINE void find_cheapest(const Tree *tree, const int32_t *cost, int spare, ByBudget *least) {
-    for (int k = 0; k <= tree->budget; k++) {
-        int32_t best = least[0][k] = k < spare ? NEVER : 0;
-        for (int m = 0; m < tree->nodes; m++) {
-            if (k) best = MIN(best, least[m][k - 1] + cost[m]);
-            least[m + 1][k] = best;
-        }
+/* Where (m, k) is in an array that has a place for every m and k. */
+INLINE size_t place_of(const Tree *tree, int m, int k) { return k * (tree->nodes + 1) + m; }
+
+INLINE size_t places(const Tree *tree) { return place_of(tree, 0, tree->budget + 1); }
+
+/* Sets `least` at each (m, k) to the least cost(X) of any set X in that subtree. */
+INLINE void find_cheapest(const Tree *tree, const int32_t *cost, int spare, int32_t *least) {
+    int nodes = tree->nodes;
+    for (int m = 0; m <= nodes; m++) least[m] = spare ? NEVER : 0;
+    for (int k = 1; k <= tree->budget; k++) {
+        const int32_t *fewer = least + place_of(tree, 0, k - 1);
+        int32_t *row = least + place_of(tree, 0, k), best = row[0] = k < spare ? NEVER : 0;
+        for (int m = 0; m < nodes; m++) row[m + 1] = best = MIN(best, fewer[m] + cost[m]);
     }
 }
 
