@@ -173,18 +173,22 @@ async def test_a_lone_replica_says_which_epoch_it_lost_and_goes_on(world):
     assert await hub.ask() == 2
 
 
-@story(hubs=1)
-async def test_p4_a_number_repeated_after_losing_every_disk_is_replaced_by_a_new_one(world):
-    (hub,) = world.hubs
-    await hub.calibrate("first")
-    world.cut(hub)
-    await hub.restart(wipe=True)
-    world.digests.clear()  # a majority of disks is lost, so P3 no longer applies
-    assert not (await hub.calibrate("second")).acknowledged
-    world.heal()
-    assert await hub.ask() is None
-    await world.until(lambda: hub.epoch == 2)
-    assert await hub.ask() == 2
+@pytest.mark.parametrize("labels", ["ab", "ba"])  # so that either digest is the higher
+def test_p4_a_number_repeated_after_losing_every_disk_is_replaced_by_a_new_one(tmp_path, labels):
+    async def main(world):
+        (hub,) = world.hubs
+        await hub.calibrate(labels[0])
+        world.cut(hub)
+        await hub.restart(wipe=True)
+        world.digests.clear()  # a majority of disks is lost, so P3 no longer applies
+        assert not (await hub.calibrate(labels[1])).acknowledged
+        world.heal()
+        assert await hub.ask() is None
+        await world.until(lambda: hub.epoch == 2)
+        assert await hub.ask() == 2
+        assert hub.replication.active[1] == make_calibration(labels[1])
+
+    simulate(main, tmp_path, hubs=1)
 
 
 @story()

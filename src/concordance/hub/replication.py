@@ -81,7 +81,6 @@ class Replication:
         self._loaded: dict[Entry, Epoch] = {}  # only those that the state names
         self._drafts: dict[object, Epoch] = {}  # being saved, so no need to read them back
         self._prepared: set[Entry] = set()
-        self._disputed = Entry()
 
     @property
     def problem(self) -> str | None:
@@ -137,16 +136,9 @@ class Replication:
             self._blobs.received(peer, message)
 
     def hint(self, activation: Activation) -> None:
-        settled = entry_of(self._replica.state.settled)
-        if activation.number < settled.number or entry_of(activation) == settled:
-            return
-        self._replica.hint(activation)
-        if activation.number == settled.number:
-            # Only the loss of a majority of disks leads here. Nodes take no second digest for a
-            # number, so the way out is a new number.
-            log.error("nodes show another record as epoch %d", activation.number)
-            self._disputed = entry_of(self._replica.state.settled)
-        self._publish()
+        if activation.number > entry_of(self._replica.state.settled).number:
+            self._replica.hint(activation)
+            self._publish()
 
     async def save(self, draft: EpochRecord, calibration: Calibration, *, derived: bool) -> Saved:
         """Save and activate an epoch. If `derived`, only while `draft.parent` is the newest."""
@@ -283,19 +275,22 @@ class Replication:
 
     def _is_stranded(self) -> bool:
         """Whether the newest record can only take effect under a new number."""
-        state = self._replica.state
-        outbid = self._replica.saved < state.written and state.promise.number > state.written.number
-        idle = state.written in self._loaded and not self._proposer.busy.locked()
-        return idle and (outbid or state.written == self._disputed)
+        state, shown = self._replica.state, entry_of(self._host.shown())
+        written = state.written
+        outbid = self._replica.saved < written and state.promise.number > written.number
+        # Only after a majority of disks were lost. Nodes take no second digest for a number.
+        repeated = shown.number == written.number and shown != written
+        return (outbid or repeated) and written in self._loaded and not self._proposer.busy.locked()
 
     async def _finish(self) -> None:
-        """Propose again a record whose proposer was outbid by one that then wrote nothing."""
+        """Propose a stranded record again, once nobody else seems to be at work."""
         while True:
             await self._signal.until(self._is_stranded)
             state = self._replica.state
             await asyncio.sleep(self._proposer.jitter(self._waits.takeover_s))
             if self._replica.state == state and self._is_stranded():
                 record, calibration = self._loaded[state.written]
+                log.warning("epoch %d cannot take effect; giving it a new number", record.number)
                 draft = msgspec.structs.replace(record, parent=record.number)
                 try:
                     await self._proposer.propose(draft, calibration, derived=True)
