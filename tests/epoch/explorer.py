@@ -4,18 +4,13 @@ A step is a proposal's next move, an exchange between two replicas (whole, or wi
 held back for later), a node's hint, or a restart on the same, an older or an empty disk. Nothing is
 sent between a step and its fsync, so the two are one step here.
 
-Nodes don't affect each other, so they aren't stepped one by one. Each state carries the set of all
-conditions that a node could be in by now, with any number of restarts and any choice of
-announcements. The fence must hold for every way to draw the honest nodes from that set.
-
     python -m tests.epoch.explorer    # every scope, with its size and time
 """
 
 import time
 from collections import deque
 from dataclasses import dataclass
-from functools import cache
-from itertools import combinations_with_replacement, pairwise, permutations
+from itertools import permutations
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -25,6 +20,7 @@ from concordance.epoch.protocol import Ask, Replica, Votes
 from concordance.epoch.state import Entry, State, activated, entry_of
 from concordance.node.pin import Pin
 from concordance.wire.activation import Activation
+from tests.epoch.observer import Observer, Table, Violation, cache_pure_methods
 
 
 @dataclass(frozen=True)
@@ -38,10 +34,6 @@ class Scope:
     budget: int = 1
 
 
-class Violation(Exception):
-    """A broken promise. The explorer adds the steps that lead to it."""
-
-
 class World(NamedTuple):
     hubs: tuple[int, ...]
     history: int
@@ -49,14 +41,6 @@ class World(NamedTuple):
     proposers: tuple[int, ...]
     restarts: int
     damaged: frozenset[int]  # lost writes, and not yet voting again
-
-
-class History(NamedTuple):
-    written: frozenset[Entry]
-    saved: frozenset[Entry]
-    shown: frozenset[Activation]
-    announcements: tuple[tuple[Activation | None, bool], ...]
-    nodes: frozenset[tuple[int, int]]  # a pin, and the highest that the node ever pinned
 
 
 def activation_of(entry):
@@ -68,39 +52,14 @@ FIRST = activation_of(Entry(1, b"1;"))
 START = replace(activated(FIRST), settled=FIRST)
 
 
-class Table:
-    """Numbers for values, so that a world is a few integers and each real call is made once."""
-
-    def __init__(self):
-        self.values, self._numbers = [], {}
-
-    def add(self, value, key=None):
-        number = self._numbers.setdefault(value if key is None else key, len(self.values))
-        if number == len(self.values):
-            self.values.append(value)
-        return number
-
-    def add_object(self, value):
-        fields = (tuple(f.items()) if isinstance(f, dict) else f for f in vars(value).values())
-        return self.add(value, tuple(fields))
-
-    def copy(self, number):
-        original = self.values[number]
-        clone = object.__new__(type(original))
-        vars(clone).update(
-            {k: dict(v) if isinstance(v, dict) else v for k, v in vars(original).items()}
-        )
-        return clone
-
-
 class Explorer:
     def __init__(self, scope, replica=Replica, pin=Pin, enough=fence.enough):
-        self.scope, self.new_replica, self.enough = scope, replica, enough
+        self.scope, self.new_replica = scope, replica
         self.names = [chr(ord("A") + index) for index in range(scope.hubs)]
-        self.replicas, self.messages, self.pins, self.histories = Table(), Table(), Table(), Table()
-        self.fresh_pin = self.pins.add_object(pin(scope.hubs))
-        for name in [name for name in vars(Explorer) if name.startswith("_pure_")]:
-            setattr(self, name, cache(getattr(self, name)))
+        self.replicas, self.messages = Table(), Table()
+        self.observer = Observer(scope, self.names, self.replicas, pin, enough)
+        self.histories = self.observer.histories
+        cache_pure_methods(self)
 
     def run(self):
         """Returns the number of states, and the highest epoch that any node was shown."""
@@ -130,45 +89,42 @@ class Explorer:
 
     def _start(self):
         """Epoch 1 is active, and every replica has recovered."""
-        hubs = [self._pure_start(index, f"{name}'", START) for index, name in enumerate(self.names)]
+        hubs = [self.pure_start(index, f"{name}'", START) for index, name in enumerate(self.names)]
         for a, b in permutations(range(len(hubs)), 2):
-            _, reply = self._pure_deliver(b, hubs[b], a, self._pure_ask(hubs[a]))
-            hubs[a], _ = self._pure_deliver(a, hubs[a], b, reply)
-        silence, nodes = ((None, False),) * len(hubs), frozenset({(self.fresh_pin, 0)})
-        history = self.histories.add(History(*[frozenset()] * 3, silence, nodes))
+            _, reply = self.pure_deliver(b, hubs[b], a, self.pure_ask(hubs[a]))
+            hubs[a], _ = self.pure_deliver(a, hubs[a], b, reply)
+        history = self.observer.empty
         for index, hub in enumerate(hubs):
-            history = self._pure_observe(history, index, hub)
+            history = self.observer.pure_observe(history, index, hub)
         return World(
             tuple(hubs), history, (), self.scope.proposers, self.scope.restarts, frozenset()
         )
 
     def _steps(self, world):
         for a, hub in enumerate(world.hubs):
-            for label, after in self._pure_moves(
-                a, hub, self.histories.values[world.history].shown
-            ):
+            for label, after in self.pure_moves(a, hub, self.histories.values[world.history].shown):
                 yield (label, a), self._set(world, a, after)
             if a in world.proposers:
                 rest = list(world.proposers)
                 rest.remove(a)
-                after = self._set(world, a, self._pure_reserve(a, hub))
+                after = self._set(world, a, self.pure_reserve(a, hub))
                 yield ("{} reserves", a), after._replace(proposers=tuple(rest))
             if world.restarts:
                 yield from self._restarts(world, a, hub)
             for b in range(len(world.hubs)):
                 if a != b:
-                    yield from self._carry(world, a, b, self._pure_ask(hub), "{} asks {}")
-                    yield from self._hold(world, a, b, self._pure_ask(hub), "{} asks {}, slowly")
+                    yield from self._carry(world, a, b, self.pure_ask(hub), "{} asks {}")
+                    yield from self._hold(world, a, b, self.pure_ask(hub), "{} asks {}, slowly")
         for held in world.in_flight:
             rest = world._replace(in_flight=tuple(m for m in world.in_flight if m != held))
             yield from self._carry(rest, *held, "{}'s late message reaches {}")
 
     def _carry(self, world, a, b, message, label):
-        hub, reply = self._pure_deliver(b, world.hubs[b], a, message)
+        hub, reply = self.pure_deliver(b, world.hubs[b], a, message)
         world = self._set(world, b, hub)
         yield (label, a, b), world
         if reply is not None:
-            hub, _ = self._pure_deliver(a, world.hubs[a], b, reply)
+            hub, _ = self.pure_deliver(a, world.hubs[a], b, reply)
             yield (label + ", who replies", a, b), self._set(world, a, hub)
             if len(world.in_flight) < self.scope.delayed:
                 for _, after in self._hold(world, b, a, reply, label):
@@ -196,7 +152,7 @@ class Explorer:
                 run = self.replicas.values[hub].run + "'"
                 yield (
                     ("{} restarts on " + label, a),
-                    self._set(after, a, self._pure_start(a, run, disk)),
+                    self._set(after, a, self.pure_start(a, run, disk)),
                 )
 
     def _set(self, world, index, hub):
@@ -206,11 +162,11 @@ class Explorer:
         hubs = (*hubs[:index], hub, *hubs[index + 1 :])
         if index in damaged and self.replicas.values[hub].voting:
             damaged -= {index}
-        history = self._pure_observe(history, index, hub)
+        history = self.observer.pure_observe(history, index, hub)
         return World(hubs, history, in_flight, proposers, restarts, damaged)
 
     def _check(self, world):
-        saved = self._pure_check(world.history)
+        saved = self.observer.pure_check(world.history)
         keepers = sum(
             index in world.damaged or self.replicas.values[hub].state.written >= saved
             for index, hub in enumerate(world.hubs)
@@ -241,13 +197,13 @@ class Explorer:
         }
         return self.replicas.add_object(replica)
 
-    def _pure_start(self, index, run, state):
+    def pure_start(self, index, run, state):
         return self._settle(index, self.new_replica(self.names[index], self.names, run, state))
 
-    def _pure_ask(self, hub):
+    def pure_ask(self, hub):
         return self.messages.add(self.replicas.values[hub].ask())
 
-    def _pure_deliver(self, index, hub, sender, message):
+    def pure_deliver(self, index, hub, sender, message):
         replica, message = self.replicas.copy(hub), self.messages.values[message]
         replica.receive(self.names[sender], message)
         hub = self._settle(index, replica)
@@ -255,12 +211,12 @@ class Explorer:
             return hub, None
         return hub, self.messages.add(replica.reply(message, has_record=True))
 
-    def _pure_reserve(self, index, hub):
+    def pure_reserve(self, index, hub):
         replica = self.replicas.copy(hub)
         replica.reserve()
         return self._settle(index, replica)
 
-    def _pure_moves(self, index, hub, shown):
+    def pure_moves(self, index, hub, shown):
         now = self.replicas.values[hub]
         moves = [("{} takes a node's hint", "hint", a) for a in sorted(shown, key=entry_of)]
         if number := now.reserved:
@@ -274,57 +230,6 @@ class Explorer:
             getattr(replica, method)(argument)
             results.append((label, self._settle(index, replica)))
         return [(label, after) for label, after in results if after != hub]
-
-    def _pure_observe(self, history, index, hub):
-        written, saved, shown, announcements, nodes = self.histories.values[history]
-        replica = self.replicas.values[hub]
-        written |= {replica.state.written} - {Entry()}
-        saved |= {replica.saved} - {Entry()}
-        shown |= {replica.announcement[0]} - {None}
-        announcements = (*announcements[:index], replica.announcement, *announcements[index + 1 :])
-        nodes = self._pure_listen(nodes, announcements)
-        return self.histories.add(History(written, saved, shown, announcements, nodes))
-
-    def _pure_listen(self, nodes, announcements):
-        """Every condition that nodes can reach by restarting and hearing these announcements."""
-        reached, queue = set(nodes), list(nodes)
-        while queue:
-            pin, highest = queue.pop()
-            pins = [self._pure_take(pin, *heard) for heard in enumerate(announcements)]
-            for after in (self.fresh_pin, *pins):
-                node = after, max(highest, self.pins.values[after].number)
-                if node not in reached:
-                    reached.add(node)
-                    queue.append(node)
-        return frozenset(reached)
-
-    def _pure_take(self, pin, index, announcement):
-        pin = self.pins.copy(pin)
-        pin.take(self.names[index], *announcement)
-        return self.pins.add_object(pin)
-
-    def _pure_check(self, history):
-        """Check all that doesn't depend on the disks. Returns the highest saved epoch."""
-        written, saved, _, _, nodes = self.histories.values[history]
-        if len({entry.number for entry in written}) < len(written):
-            raise Violation("P3: one number has two records")
-        for older, newer in pairwise(sorted(saved)):
-            if not newer.digest.startswith(older.digest):
-                raise Violation(f"P3: saved epoch {newer.number} ignores saved {older.number}")
-        pins = self.pins.values
-        self._pure_fence(frozenset((pins[p].number, pins[p].confirmed, h) for p, h in nodes))
-        return max(saved)
-
-    def _pure_fence(self, conditions):
-        """Liars pin everything, reply in every epoch, and claim to be confirmed."""
-        members, liars = self.scope.nodes, self.scope.budget
-        for honest in combinations_with_replacement(sorted(conditions), members - liars):
-            # The highest epoch that K - A nodes have pinned, and that a client may have seen.
-            seen = sorted(highest for _, _, highest in honest)[liars]
-            for epoch in range(1, seen):
-                replies = [confirmed for number, confirmed, _ in honest if number == epoch]
-                if self.enough(len(replies) + liars, sum(replies) + liars, members, liars):
-                    raise Violation(f"P4: epoch {epoch} is answered after {seen}, by {honest}")
 
 
 SMALL = {

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from concordance.node.pin import Pin
 from concordance.wire.activation import sign, verify
-from tests.epoch.world import make_consortium
+from tests.epoch.builders import make_consortium
 
 CONSORTIUM, KEYS = make_consortium(3)
 

@@ -6,7 +6,8 @@ from msgspec.structs import replace
 from concordance.epoch.protocol import Ask, Replica, Reply
 from concordance.epoch.state import Promise, State, merge
 from concordance.node.pin import Pin
-from tests.epoch.explorer import LARGE, SMALL, Explorer, Scope, Violation
+from tests.epoch.explorer import LARGE, SMALL, Explorer, Scope
+from tests.epoch.observer import Violation
 
 SCOPES = [*SMALL, *(pytest.param(name, marks=pytest.mark.long) for name in LARGE)]
 

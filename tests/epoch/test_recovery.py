@@ -7,8 +7,9 @@ import pytest
 
 from concordance.epoch.backup import back_up, restore
 from concordance.epoch.store import DiskError
-from concordance.hub.replication_support import NoMajority, UnknownEpoch
-from tests.epoch.world import make_calibration, simulate, story
+from concordance.hub.replication.contract import NoMajority, UnknownEpoch
+from tests.epoch.builders import make_calibration
+from tests.epoch.world import simulate, story
 
 
 def damage(hub, pattern):

@@ -8,8 +8,9 @@ from msgspec.structs import replace
 
 from concordance.epoch.record import Calibration
 from concordance.epoch.state import entry_of
-from concordance.hub.replication_support import NoMajority, Superseded
-from tests.epoch.world import make_calibration, simulate, story
+from concordance.hub.replication.contract import NoMajority, Superseded
+from tests.epoch.builders import make_calibration
+from tests.epoch.world import simulate, story
 
 
 async def derive(hub, **changes):
@@ -177,7 +178,7 @@ async def test_a_record_that_was_outbid_by_a_hub_that_then_died_is_finished(worl
     a.spawn(a.calibrate("second"))
     await world.until(lambda: a.replication._replica.reserved, poll_s=0.0001)
     world.cut(a)
-    await world.until(lambda: a.state.written.number == 2)
+    await world.until(lambda: a.store.read_state().written.number == 2)
     await a.kill()
     b.spawn(b.calibrate("third"))
     await world.until(lambda: c.state.promise.number == 3, poll_s=0.0001)

@@ -4,7 +4,11 @@ The world checks P3 and P4 as it goes. A failure's seed is in the test's name.
 """
 
 import asyncio
+import os
+import subprocess
+import sys
 from contextlib import suppress
+from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
@@ -125,7 +129,7 @@ async def endure(world, faults=60):
     for record in world.acknowledged:
         assert (await world.hubs[0].replication.load(record.number))[0] == record
     assert (await world.hubs[-1].calibrate("last")).acknowledged
-    return world.answers, len(world.acknowledged)
+    return world.answers, len(world.acknowledged), world.bytes_sent
 
 
 def run(folder, hubs, seed):
@@ -137,7 +141,23 @@ def run(folder, hubs, seed):
     "seed", [0, 1, *(pytest.param(seed, marks=pytest.mark.long) for seed in range(2, 40))]
 )
 def test_p3_p4_hold_under_faults_and_service_returns_after_them(tmp_path, hubs, seed):
-    run(tmp_path, hubs, seed)
+    answers, _, _ = run(tmp_path, hubs, seed)
+    assert answers > hubs  # so some were given while the faults went on
+
+
+@pytest.mark.long
+def test_a_seed_gives_the_same_run_in_any_process(tmp_path):
+    script = "import sys, pathlib, tests.epoch.test_simulation as t;"
+    script += "print(t.run(pathlib.Path(sys.argv[1]), 5, 0))"
+    first, second = (
+        subprocess.check_output(
+            [sys.executable, "-c", script, tmp_path / salt],
+            cwd=Path(__file__).parents[2],
+            env={**os.environ, "PYTHONHASHSEED": salt},
+        )
+        for salt in "12"
+    )
+    assert first == second
 
 
 @pytest.mark.long

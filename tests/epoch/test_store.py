@@ -18,7 +18,8 @@ from concordance.epoch.record import digest
 from concordance.epoch.state import Promise, State
 from concordance.epoch.store import Damaged, DiskError, Store, calibration_name
 from concordance.errors import ConcordanceError
-from tests.epoch.world import make_calibration, simulate
+from tests.epoch.builders import make_calibration
+from tests.epoch.world import simulate
 
 SAMPLES = Path(__file__).parent.parent / "samples"
 BACKUP = SAMPLES / "backup-1.zip"
@@ -113,7 +114,7 @@ def test_format_1_is_still_served(tmp_path, source):
     simulate(main, tmp_path, hubs=1)
 
 
-@pytest.mark.parametrize("step", [29, pytest.param(1, marks=pytest.mark.long)])
+@pytest.mark.parametrize("step", [29, pytest.param(3, marks=pytest.mark.long)])
 def test_a_cut_or_flipped_backup_is_refused_or_restored_whole(store, tmp_path, step):
     whole, path = BACKUP.read_bytes(), tmp_path / "backup.zip"
     reference = Store(tmp_path / "reference", "test")

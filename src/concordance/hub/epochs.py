@@ -16,8 +16,8 @@ from concordance.hub.links import Link, NodeLinks
 from concordance.hub.peers import Peers
 from concordance.hub.refusal import Refusal
 from concordance.hub.replay import Replays
-from concordance.hub.replication import Replication, Saved
-from concordance.hub.replication_support import Superseded, UnknownEpoch
+from concordance.hub.replication.contract import Superseded, UnknownEpoch
+from concordance.hub.replication.driver import Replication, Saved
 from concordance.hub.served import ServedEpoch
 from concordance.merge.rule import Rule
 from concordance.wire.activation import Activation

@@ -21,20 +21,14 @@ from concordance.epoch.record import Calibration, EpochRecord
 from concordance.epoch.state import Entry, entry_of
 from concordance.epoch.store import DiskError, Store
 from concordance.errors import ConcordanceError
-from concordance.hub.replication_archive import Archive
-from concordance.hub.replication_blobs import Blobs
-from concordance.hub.replication_proposer import Proposer
-from concordance.hub.replication_support import (
-    Epoch,
-    Gossip,
-    Host,
-    Piece,
-    Pull,
-    Signal,
-    UnknownEpoch,
-    Waits,
-)
-from concordance.hub.replication_voter import Voter, named_in
+from concordance.hub.replication import waiting
+from concordance.hub.replication.archive import Archive
+from concordance.hub.replication.blobs import Blobs
+from concordance.hub.replication.contract import Epoch, Host, UnknownEpoch
+from concordance.hub.replication.messages import Gossip, Piece, Pull
+from concordance.hub.replication.proposer import Proposer
+from concordance.hub.replication.voter import Voter, named_in
+from concordance.hub.replication.waiting import Signal
 from concordance.wire.activation import Activation, sign
 from concordance.wire.consortium import Consortium
 
@@ -57,7 +51,6 @@ class Replication:
         signing_key: Ed25519PrivateKey,
         data_dir: Path,
         host: Host,
-        waits: Waits = Waits(),  # noqa: B008 - frozen
     ) -> None:
         self.voting = False
         self.announcement: tuple[Activation | None, bool] = None, False
@@ -67,17 +60,16 @@ class Replication:
         self._consortium_id = consortium.id
         self._signing_key = signing_key
         self._host = host
-        self._waits = waits
         self._signal = signal = Signal()
         store = Store(data_dir, consortium.id)
         self._lock = store.lock()
         replicas = [hub.name for hub in consortium.hubs]
         self._replica = Replica(name, replicas, secrets.token_hex(16), store.read_state())
-        self._blobs = Blobs(store, host, signal, waits)
+        self._blobs = Blobs(store, host, signal)
         self._blobs.held = store.names()
         self._archive = Archive(self._blobs)
-        self._voter = Voter(name, self._replica, store, self._archive, host, signal, waits)
-        self._proposer = Proposer(self._voter, self._archive, host, signal, waits)
+        self._voter = Voter(name, self._replica, store, self._archive, host, signal)
+        self._proposer = Proposer(self._voter, self._archive, host, signal)
         self._loaded: dict[Entry, Epoch] = {}  # only those that the state names
         self._drafts: dict[object, Epoch] = {}  # being saved, so no need to read them back
         self._prepared: set[Entry] = set()
@@ -150,12 +142,12 @@ class Replication:
             del self._drafts[key]
 
     async def _acknowledgement(self, record: EpochRecord) -> bool:
-        tables_s = self._waits.own_table_s + self._waits.other_tables_s
+        tables_s = waiting.OWN_TABLE_S + waiting.OTHER_TABLES_S
         settled = await self._proposer.wait(
             lambda: entry_of(self._replica.state.settled).number >= record.number, tables_s
         )
         return settled and await self._signal.until(
-            lambda: self._is_acknowledged(record), self._waits.pins_s, _PIN_POLL_S
+            lambda: self._is_acknowledged(record), waiting.PINS_S, _PIN_POLL_S
         )
 
     async def load(self, number: int) -> Epoch:
@@ -214,7 +206,7 @@ class Replication:
         failed: set[Entry] = set()
         while True:
             if not await self._signal.until(
-                lambda: set(self._unprepared()) - failed, self._waits.piece_s
+                lambda: set(self._unprepared()) - failed, waiting.PIECE_S
             ):
                 failed.clear()
                 continue
@@ -251,7 +243,7 @@ class Replication:
     async def _activate(self) -> None:
         while True:
             await self._signal.until(self._may_activate)
-            await self._signal.until(self._peers_are_ready, self._waits.other_tables_s)
+            await self._signal.until(self._peers_are_ready, waiting.OTHER_TABLES_S)
             if self._may_activate():
                 number, digest = self._replica.saved.number, self._replica.saved.digest
                 self._replica.activate(
@@ -287,7 +279,7 @@ class Replication:
         while True:
             await self._signal.until(self._is_stranded)
             state = self._replica.state
-            await asyncio.sleep(self._proposer.jitter(self._waits.takeover_s))
+            await asyncio.sleep(self._proposer.jitter(waiting.TAKEOVER_S))
             if self._replica.state == state and self._is_stranded():
                 record, calibration = self._loaded[state.written]
                 log.warning("epoch %d cannot take effect; giving it a new number", record.number)
@@ -305,4 +297,4 @@ class Replication:
                 await self._archive.repair(self._replica.saved, self._proposer.linked_peers())
             except DiskError as error:
                 log.error("cannot repair this replica's epochs: %s", error)
-            await asyncio.sleep(self._waits.piece_s)
+            await asyncio.sleep(waiting.PIECE_S)

@@ -12,8 +12,8 @@ from concordance.epoch.codec import decode_calibration, encode_calibration
 from concordance.epoch.record import FORMAT_VERSION, Calibration, EpochRecord, digest
 from concordance.epoch.state import Entry
 from concordance.epoch.store import DiskError, calibration_name, record_name, records_among
-from concordance.hub.replication_blobs import Blobs
-from concordance.hub.replication_support import Epoch
+from concordance.hub.replication.blobs import Blobs
+from concordance.hub.replication.contract import Epoch
 
 
 class Archive:

@@ -9,8 +9,11 @@ import msgspec
 from concordance.epoch.protocol import Ask, Replica, Reply
 from concordance.epoch.state import Entry, State, entry_of
 from concordance.epoch.store import DiskError, Store
-from concordance.hub.replication_archive import Archive
-from concordance.hub.replication_support import Gossip, Host, Signal, Waits
+from concordance.hub.replication import waiting
+from concordance.hub.replication.archive import Archive
+from concordance.hub.replication.contract import Host
+from concordance.hub.replication.messages import Gossip
+from concordance.hub.replication.waiting import Signal
 
 log = logging.getLogger(__name__)
 
@@ -29,19 +32,17 @@ class Voter:
         archive: Archive,
         host: Host,
         signal: Signal,
-        waits: Waits,
     ) -> None:
         self.replica = replica
         self.voting = False  # recovered, and all that it recovered is on disk
         self.disk_error: DiskError | None = None
-        self.prepared = dict.fromkeys(replica.unheard, 0)  # each other replica's highest table
+        self.prepared = dict.fromkeys(sorted(replica.unheard), 0)  # each peer's highest table
         self._own_table = 0
         self._name = name
         self._store = store
         self._archive = archive
         self._host = host
         self._signal = signal
-        self._waits = waits
         self._on_disk = replica.state
         self._unanswered: dict[str, Ask] = {}
         self._held_back: dict[str, dict[type, Gossip]] = {peer: {} for peer in self.prepared}
@@ -73,12 +74,12 @@ class Voter:
                 await self._flush()
                 if self.disk_error:
                     publish()
-                    await asyncio.sleep(self._waits.resend_s)
+                    await asyncio.sleep(waiting.RESEND_S)
                 continue
             self.voting = self.replica.voting
             publish()  # before any vote: it must stop vouching for an activation that it outgrew
             if clock() >= self._ask_at_s:
-                self._ask_at_s = clock() + self._waits.resend_s
+                self._ask_at_s = clock() + waiting.RESEND_S
                 self._ask()
             self._answer()
             self._signal.notify()
@@ -95,7 +96,7 @@ class Voter:
                     await self._archive.fetch(entry, [peer])
             except DiskError as error:
                 log.error("cannot copy an epoch from %s: %s", peer, error)
-                await asyncio.sleep(self._waits.piece_s)
+                await asyncio.sleep(waiting.PIECE_S)
             if not self._lacking(gossip):
                 self._take(peer, gossip.message)
                 self._signal.notify()

@@ -8,7 +8,10 @@ from dataclasses import dataclass, field
 import msgspec
 
 from concordance.epoch.store import Damaged, DiskError, Store
-from concordance.hub.replication_support import Host, Piece, Pull, Signal, Waits
+from concordance.hub.replication import waiting
+from concordance.hub.replication.contract import Host
+from concordance.hub.replication.messages import Piece, Pull
+from concordance.hub.replication.waiting import Signal
 
 PIECE_BYTES = 128 * 1024
 WINDOW_BYTES = 8 * PIECE_BYTES  # in flight for one blob, so that votes never queue for long
@@ -27,14 +30,13 @@ class _Download:
 
 
 class Blobs:
-    def __init__(self, store: Store, host: Host, signal: Signal, waits: Waits) -> None:
+    def __init__(self, store: Store, host: Host, signal: Signal) -> None:
         self.held: set[str] = set()  # durable here, and not known to be damaged
         self.disk_error: DiskError | None = None
         self.losses = 0
         self._store = store
         self._host = host
         self._signal = signal
-        self._waits = waits
         self._fetching: set[str] = set()
         self._downloads: dict[tuple[str, str], _Download] = {}
         self._pulls: asyncio.Queue[tuple[str, Pull]] = asyncio.Queue(_MAX_QUEUED_PULLS)
@@ -116,7 +118,7 @@ class Blobs:
         while True:
             for name in sorted(self.held):
                 await self.check(name)
-            await asyncio.sleep(self._waits.scrub_s)
+            await asyncio.sleep(waiting.SCRUB_S)
 
     async def _download(self, name: str, peer: str) -> list[bytes] | None:
         download = self._downloads[peer, name] = _Download()
@@ -136,7 +138,7 @@ class Blobs:
     async def _take_window(self, download: _Download) -> None:
         end = download.size + WINDOW_BYTES
         while download.total is None or download.size < min(end, download.total):
-            if not await self._signal.until(_grows(download.pieces), self._waits.piece_s):
+            if not await self._signal.until(_grows(download.pieces), waiting.PIECE_S):
                 return
 
     def _disown(self, name: str) -> None:

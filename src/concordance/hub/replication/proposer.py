@@ -10,9 +10,11 @@ from msgspec.structs import replace
 from concordance.epoch import fence
 from concordance.epoch.record import Calibration, EpochRecord
 from concordance.epoch.state import Entry
-from concordance.hub.replication_archive import Archive
-from concordance.hub.replication_support import Host, NoMajority, Signal, Superseded, Waits
-from concordance.hub.replication_voter import Voter
+from concordance.hub.replication import waiting
+from concordance.hub.replication.archive import Archive
+from concordance.hub.replication.contract import Host, NoMajority, Superseded
+from concordance.hub.replication.voter import Voter
+from concordance.hub.replication.waiting import Signal
 
 _MAX_ATTEMPTS = 10
 _FIRST_BACKOFF_S = 0.05
@@ -22,16 +24,13 @@ log = logging.getLogger(__name__)
 
 
 class Proposer:
-    def __init__(
-        self, voter: Voter, archive: Archive, host: Host, signal: Signal, waits: Waits
-    ) -> None:
+    def __init__(self, voter: Voter, archive: Archive, host: Host, signal: Signal) -> None:
         self.busy = asyncio.Lock()
         self._voter = voter
         self._replica = voter.replica
         self._archive = archive
         self._host = host
         self._signal = signal
-        self._waits = waits
         self._random = random.Random(self._replica.run)
 
     def linked_peers(self) -> list[str]:
@@ -57,7 +56,7 @@ class Proposer:
         """Wait for what needs a majority, but not for long if the disk or the links rule it out."""
         deadline_s = asyncio.get_running_loop().time() + timeout_s
         while not await self._signal.until(
-            lambda: condition() or self._voter.disk_error, min(timeout_s, self._waits.majority_s)
+            lambda: condition() or self._voter.disk_error, min(timeout_s, waiting.MAJORITY_S)
         ):
             reachable = 1 + len(self.linked_peers())
             late = asyncio.get_running_loop().time() >= deadline_s
@@ -76,7 +75,7 @@ class Proposer:
         replica.reserve()
         self._signal.notify()
         if not await self.wait(
-            lambda: replica.reserved or not replica.reserving, self._waits.majority_s
+            lambda: replica.reserved or not replica.reserving, waiting.MAJORITY_S
         ):
             raise self._failure("nothing was saved")
         self._check_parent(draft, parents)
@@ -92,7 +91,7 @@ class Proposer:
             parents.add(number)  # if it is outbid, the next try may follow this one
         if not await self.wait(
             lambda: replica.saved >= entry or replica.state.promise.number > number,
-            self._waits.save_s,
+            waiting.SAVE_S,
         ):
             raise self._failure(f"epoch {number} is not saved, but may still take effect")
         return record if replica.saved == entry else None
