@@ -1,1 +1,1 @@
-"""Keeping sets small: the choice of power, and of the nodes to mute."""
+"""Keeps sets small and quick, by choosing the sharpening power and which nodes to mute."""

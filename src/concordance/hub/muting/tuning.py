@@ -1,9 +1,36 @@
-"""The choices that a calibration makes: the power, and the nodes to mute."""
+"""The choices that a calibration makes: the power, and the nodes to mute. No I/O and no clock.
 
+They read the set-aside questions only. A choice steered by the cutoff questions' scores would
+favour cutoffs that are high by luck, and so break coverage.
+"""
+
+import math
 from collections.abc import Collection, Sequence
 from typing import NamedTuple
 
+import numpy as np
+from numpy.typing import NDArray
+
 from concordance.epoch.record import EpochRecord, Mute, ScoredQuestion
+from concordance.hub.muting.forecast import AT_THE_CUTOFF, LEVELS, Floats, Forecast, Nodes
+from concordance.hub.muting.search import Suspects
+from concordance.hub.muting.terms import Mutes
+from concordance.merge.scaling import UNIT
+
+# Forecasts of different powers differ by a few percent by chance, and 2 was never the worst.
+_HANDICAP_OF_POWER = {1: 1.0, 2: 0.97, 4: 1.03}
+_USELESS_UNDER = 0.25  # of the median node's support for hard answers
+_BACKING = UNIT // 64
+_SURPRISE = 6.0  # minus the logarithm of the chance that an honest node does as badly
+_SLY_SHARES = (0.5, 0.65, 0.8, 1.0, 1.25, 1.6)  # of the hard questions
+_CLEAR_GAIN = 1.15
+_TOLERABLE_LOSS = 1.08
+
+_DOWN = "it answered under half of the calibration questions"
+_TOO_FEW = (
+    "too few questions to set some aside, so support is not sharpened and no node is muted for "
+    "swelling sets; calibrate on more questions to turn both on"
+)
 
 
 class Choice(NamedTuple):
@@ -20,10 +47,118 @@ def choose(
     alpha: float,
     down: Collection[int],
     previous: EpochRecord | None,
-    now_s: int,
+    now_s: float,
 ) -> Choice:
-    """The bare rule, without the nodes that were down."""
-    detail = "it answered under half of the calibration questions"
-    return Choice(
-        1, tuple(Mute(members[seat], "down", detail, now_s, None) for seat in down), (), []
+    """`down` holds indices into `members`."""
+    mutes, notes = _carried_over(previous, members, budget)
+    # An operator's muting outlasts a node's absence.
+    absent = {members[node] for node in down} - {mute.name for mute in mutes.muted}
+    mutes = mutes.muting(absent, "down", _DOWN, now_s)
+    if not set_aside:
+        return Choice(1, mutes.muted, mutes.released, [*notes, _TOO_FEW])
+
+    forecasts = {
+        power: Forecast(set_aside, budget=budget, alpha=alpha, power=power)
+        for power in _HANDICAP_OF_POWER
+    }
+    for find in (_find_useless, _find_flooding):
+        found = find(forecasts[2], _nodes(mutes, members), mutes.free_places(budget))
+        for node, detail in found.items():
+            mutes = mutes.muting([members[node]], "useless", detail, now_s)
+    power = _best_power(forecasts, _nodes(mutes, members))
+    return Choice(power, mutes.muted, mutes.released, notes)
+
+
+def _carried_over(
+    previous: EpochRecord | None, members: Sequence[str], budget: int
+) -> tuple[Mutes, list[str]]:
+    """Operators' mutings and all strikes. A calibration follows a clean-up, so terms end."""
+    if previous is None:
+        return Mutes(), []
+    mutes = Mutes.of(previous).among(members)
+    ordered = [mute.name for mute in mutes.muted if mute.cause == "operator"]
+    notes = [f"{name} is no longer muted: the budget is now {budget}" for name in ordered[budget:]]
+    return mutes.releasing(set(members) - set(ordered[:budget])), notes
+
+
+def _nodes(mutes: Mutes, members: Sequence[str]) -> Nodes:
+    return frozenset(members.index(mute.name) for mute in mutes.muted)
+
+
+def _best_power(forecasts: dict[int, Forecast], muted: Nodes) -> int:
+    def size(power: int) -> float:
+        forecast = forecasts[power]
+        return forecast.mean_size(forecast.set_aside, muted, AT_THE_CUTOFF)
+
+    return min(forecasts, key=lambda power: size(power) * _HANDICAP_OF_POWER[power])
+
+
+def _find_useless(forecast: Forecast, muted: Nodes, most: int) -> dict[int, str]:
+    """Nodes that give hard answers next to nothing. That lowers cutoffs, and cheapens a flood."""
+    unmuted = np.delete(np.arange(forecast.answers.shape[1]), list(muted))
+    support = forecast.answers[:, unmuted]
+    support = support[np.argsort(support.sum(axis=1), kind="stable")]
+    hard = forecast.hard_questions
+    # A small hospital backs fewer answers everywhere. A sly liar does so only where it counts.
+    counts = [(round(share * hard), support[2 * hard : 8 * hard]) for share in _SLY_SHARES]
+    tests = [_withholding(support[:count], easier, most) for count, easier in counts]
+    tests.append(_withholding(support[: 4 * hard], support[:0], most))
+    surprise, details = max(tests, key=lambda test: test[0])
+    found = {int(unmuted[place]): detail for place, detail in details.items()}
+    before, after = (
+        forecast.mean_size(forecast.set_aside, each, AT_THE_CUTOFF)
+        for each in (muted, muted.union(found))
     )
+    return found if surprise > _SURPRISE and after <= before * _TOLERABLE_LOSS else {}
+
+
+def _withholding(hardest: Floats, easier: Floats, most: int) -> tuple[float, dict[int, str]]:
+    """The group whose lack of support for the hardest answers is least likely to be chance.
+
+    Both arrays are (questions, nodes). One node that misses a dozen answers proves little, and
+    eight that miss the same dozen prove a lot.
+    """
+    seen, habit = _times_backing(hardest), _times_backing(easier) + 1
+    usual = np.quantile(seen, 0.6)  # the median honest node, if a fifth are liars
+    expected = usual * habit / np.median(habit) + 1e-9
+    given = hardest.mean(axis=0)
+    is_low = (given < _USELESS_UNDER * np.median(given)) & (seen < expected)
+    surprises = is_low * (expected - seen + seen * np.log(np.maximum(seen, 1) / expected))
+    order = np.argsort(-surprises, kind="stable")[: min(most, int(is_low.sum()))]
+    # There are many groups to pick from, and the least likely of them is always somewhat so.
+    joint = [
+        surprises[order[:count]].sum() - math.log(math.comb(len(seen), count))
+        for count in range(len(order) + 1)
+    ]
+    return max(joint), {
+        int(place): f"it backed the answer to {seen[place]} of the {len(hardest)} hardest "
+        f"set-aside questions, where {expected[place]:.0f} would be usual"
+        for place in order[: int(np.argmax(joint))]
+    }
+
+
+def _times_backing(support: Floats) -> NDArray[np.int64]:
+    times: NDArray[np.int64] = (support >= _BACKING).sum(axis=0)
+    return times
+
+
+def _find_flooding(forecast: Forecast, muted: Nodes, most: int) -> dict[int, str]:
+    """Liars that flood already would set the size that the live watch takes as usual."""
+    sample, best_gain, found = forecast.set_aside, _CLEAR_GAIN, {}
+    for level in LEVELS[1:-1]:
+        habits = forecast.habits(sample, muted, level)
+        suspects = Suspects([habits.aim, habits.blame], muted)
+        if not suspects.standouts:
+            continue
+        group = suspects.best_group(
+            lambda nodes, wide=level.widened(): forecast.mean_size(sample, muted | nodes, wide), most
+        )
+        before, after = (forecast.mean_size(sample, each, level) for each in (muted, muted | group))
+        if before / after > best_gain:
+            best_gain = before / after
+            detail = (
+                f"on the set-aside questions, forecast sets hold {before:.1f} candidates, and "
+                f"{after:.1f} with {len(group)} more muted"
+            )
+            found = dict.fromkeys(group, detail)
+    return found

@@ -1,0 +1,29 @@
+"""What a search for nodes to mute is given, and what it hands back."""
+
+from dataclasses import dataclass
+
+from concordance.hub.muting.forecast import Nodes
+
+
+@dataclass(frozen=True)
+class Places:
+    """At most the budget's worth of nodes may be muted, so a new one may have to replace another."""
+
+    muted: Nodes
+    free: int
+    replaceable: tuple[int, ...]  # muted nodes, in the order in which they would be released
+
+    @property
+    def most(self) -> int:
+        return self.free + len(self.replaceable)
+
+    def after(self, group: Nodes) -> Nodes:
+        """Who is muted once `group` is."""
+        return self.muted.difference(self.replaceable[: max(0, len(group) - self.free)]) | group
+
+
+@dataclass(frozen=True)
+class Finding:
+    nodes: Nodes
+    detail: str  # the evidence, in plain words
+    replaced: Nodes = frozenset()

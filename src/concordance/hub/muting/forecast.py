@@ -1,0 +1,174 @@
+"""Forecasts set sizes for any choice of muted nodes, from the set-aside questions alone.
+
+The exact rule reads the cutoff questions, which no choice of muting may do, and takes seconds to
+build. The forecast takes a millisecond. It treats a group's cutoff as the weakest group's, plus
+what each node that is swapped in usually gives to a hard answer. A few hundred questions place
+the true cutoff only roughly, and a flood that stops just short of the forecast one would go
+unseen. So sizes are forecast at several levels. Nothing here decides a set, so floats are safe.
+"""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from functools import lru_cache
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from concordance.epoch.record import ScoredQuestion
+from concordance.merge.sharpening import sharpen
+
+Floats = NDArray[np.floating]
+Nodes = frozenset[int]
+
+MOST_CELLS = 6_000_000  # questions times candidates times nodes, in one sample
+# In multiples of alpha: the quantiles that are averaged for a cutoff.
+_CUTOFF_BAND = (0.3, 1.1)
+_FEWEST_HARD_QUESTIONS = 8
+_NEVER = -1e6
+
+
+class Level(NamedTuple):
+    """A candidate counts for nothing up to `low` times the cutoff, and in full from `high`."""
+
+    low: float
+    high: float
+
+    def count(self, reach: Floats) -> Floats:
+        return ((reach - self.low) / (self.high - self.low)).clip(0, 1)
+
+    def widened(self) -> "Level":
+        """Reaches down to where lifted candidates began, so that each liar's part in it shows."""
+        return Level(0.55 * self.high, self.high)
+
+
+LEVELS = tuple(Level(1.3 ** -(step + 1), 1.3**-step) for step in range(-1, 5))
+AT_THE_CUTOFF = Level(0.6, 1.2)
+
+
+@dataclass(frozen=True, slots=True)
+class Reading:
+    """One question's replies, sharpened."""
+
+    support: NDArray[np.uint16]  # (candidates, nodes)
+    missing: NDArray[np.bool_]  # (nodes,)
+
+    @staticmethod
+    def of(replies: Sequence[bytes | None], candidates: int, power: int) -> "Reading":
+        zeros = bytes(2 * candidates)
+        joined = b"".join([reply or zeros for reply in replies])
+        support = np.frombuffer(joined, "<u2").reshape(len(replies), candidates)
+        return Reading(sharpen(support, power).T, np.array([not reply for reply in replies]))
+
+
+class Sample:
+    """Many questions' candidates in one table, the best supported first."""
+
+    def __init__(self, readings: Sequence[Reading]) -> None:
+        self.lengths = np.array([len(reading.support) for reading in readings])
+        self.missing = np.stack([reading.missing for reading in readings])
+        support = np.concatenate([reading.support for reading in readings])
+        totals = support.sum(axis=1, dtype=np.int64)
+        order = np.argsort(-totals)[: np.count_nonzero(totals)]
+        self._negated_totals = -totals[order]
+        self.question = np.repeat(np.arange(len(readings)), self.lengths)[order]
+        self.support = support[order]
+        self.is_runner_up = np.ones(len(order), np.bool_)
+        self.is_runner_up[np.unique(self.question, return_index=True)[1]] = False
+        self.spent_on_runners_up = self.support[self.is_runner_up].sum(axis=0)
+
+    def __len__(self) -> int:
+        return len(self.lengths)
+
+    def reaching(self, total: float) -> slice:
+        """The rows whose support, over all nodes, is at least `total`."""
+        return slice(int(np.searchsorted(self._negated_totals, -total, side="right")))
+
+
+class Habits(NamedTuple):
+    """How each node spends its support. A muted node has zeros."""
+
+    blame: Floats  # its share, per question, of candidates kept only by their best supporters
+    aim: Floats  # of what it gives to runners-up, the share that lands close to the cutoff
+
+
+@dataclass(frozen=True, slots=True)
+class _Cutoffs:
+    unmuted: NDArray[np.intp]
+    weakest: float  # the cutoff of the group that lacks the strongest nodes
+    worth: Floats  # each node's mean support for a hard answer
+    weakest_worth: float  # the sum of `worth` over that group
+
+
+class Forecast:
+    def __init__(
+        self, set_aside: Sequence[ScoredQuestion], *, budget: int, alpha: float, power: int
+    ) -> None:
+        answers, readings, cells = [], [], 0
+        for scored in set_aside:
+            # At calibration silence is zero support, and uses none of the budget.
+            candidates = len(scored.asked.candidates)
+            replies = [reply or bytes(2 * candidates) for reply in scored.replies]
+            reading = Reading.of(replies, candidates, power)
+            answers.append(reading.support[scored.asked.answer].astype(np.float32))
+            cells += reading.support.size
+            if cells <= MOST_CELLS or not readings:
+                readings.append(reading)
+        self.budget = budget
+        self.answers = np.stack(answers)  # (questions, nodes)
+        self.set_aside = Sample(readings)
+        misses = alpha * len(answers)
+        first = int(_CUTOFF_BAND[0] * misses)
+        self._band = slice(first, max(first + 1, round(_CUTOFF_BAND[1] * misses)))
+        self.hard_questions = max(_FEWEST_HARD_QUESTIONS, round(misses))
+        self._cutoffs = lru_cache(maxsize=64)(self._find_cutoffs)
+
+    def worth(self, muted: Nodes) -> Floats:
+        """Each node's mean support for the answers that the unmuted nodes find hardest."""
+        return self._cutoffs(muted).worth
+
+    def sizes(self, sample: Sample, muted: Nodes, levels: Sequence[Level]) -> Floats:
+        """The size of each question's set, as (levels, questions)."""
+        rows, reach = self._reach(sample, muted, min(levels).low)
+        owners = sample.question[rows]
+        sizes = np.array([np.bincount(owners, each.count(reach), len(sample)) for each in levels])
+        # An empty set is no better than one answer, and must not count as a gain.
+        return sizes.clip(1.0)
+
+    def mean_size(self, sample: Sample, muted: Nodes, level: Level) -> float:
+        return float(self.sizes(sample, muted, [level]).mean())
+
+    def habits(self, sample: Sample, muted: Nodes, level: Level) -> Habits:
+        cutoffs, wide = self._cutoffs(muted), level.widened()
+        rows, reach = self._reach(sample, muted, wide.low)
+        support = sample.support[rows].astype(np.float32)
+        support[:, list(muted)] = 0
+        rising = np.sort(support, axis=1)
+        without_best = rising[:, : rising.shape[1] - self.budget].sum(axis=1) / cutoffs.weakest
+        doubt = (wide.count(reach) - wide.count(without_best)).clip(0)
+        shares = support * (doubt / np.maximum(rising.sum(axis=1), 1))[:, None]
+        is_close = sample.is_runner_up[rows] & (level.low < reach) & (reach < 1.4 * level.high)
+        aim = support[is_close].sum(axis=0) / np.maximum(sample.spent_on_runners_up, 1)
+        return Habits(shares.sum(axis=0) / len(sample), aim)
+
+    def _find_cutoffs(self, muted: Nodes) -> _Cutoffs:
+        group = unmuted = np.delete(np.arange(self.answers.shape[1]), list(muted))
+        # The hard questions depend on the group, and the weakest group on the hard questions.
+        for _ in range(2):
+            hardest = np.argsort(self.answers[:, group].sum(axis=1))[: self.hard_questions]
+            worth = self.answers[hardest].mean(axis=0)
+            group = unmuted[np.argsort(worth[unmuted])[: len(unmuted) - self.budget]]
+        weakest = np.sort(self.answers[:, group].sum(axis=1))[self._band].mean()
+        return _Cutoffs(unmuted, max(float(weakest), 1.0), worth, float(worth[group].sum()))
+
+    def _reach(self, sample: Sample, muted: Nodes, low: float) -> tuple[slice, Floats]:
+        """How far its best group lifts each candidate that might pass `low`. The cutoff is 1."""
+        cutoffs = self._cutoffs(muted)
+        rows = sample.reaching(low * cutoffs.weakest)
+        excess = sample.support[rows].take(cutoffs.unmuted, axis=1) - cutoffs.worth[cutoffs.unmuted]
+        missing = sample.missing[:, cutoffs.unmuted]
+        if missing.any():
+            excess[missing[sample.question[rows]]] = _NEVER
+        excess.sort(axis=1)
+        best = excess[:, self.budget :].sum(axis=1) + excess[:, : self.budget].clip(0).sum(axis=1)
+        return rows, (best + cutoffs.weakest_worth) / cutoffs.weakest

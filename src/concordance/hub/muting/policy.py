@@ -1,0 +1,161 @@
+"""Decides, from one hub's traffic, when to mute and when to release. No I/O and no clock.
+
+It is given epoch records and the set-aside questions, and never the cutoff questions, the table
+or a served set. A mistake here costs size and never coverage, so it needs no proof of guilt.
+"""
+
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+
+from concordance.epoch.record import EpochRecord, Mute, ScoredQuestion
+from concordance.hub.muting.finding import Finding, Places
+from concordance.hub.muting.forecast import AT_THE_CUTOFF, Forecast, Nodes, Sample
+from concordance.hub.muting.stalling import find_stalling, prompt
+from concordance.hub.muting.swelling import ALL_QUESTIONS, HOT_QUESTIONS, Bar, Comparison
+from concordance.hub.muting.terms import Cause, Mutes, has_served
+from concordance.hub.muting.watch import Observation, Window
+
+REVIEW_EVERY_S = 2.0
+# Each epoch costs every hub a table. Liars that take turns get a short burst of them, no more.
+EPOCHS_AT_ONCE = 6
+EPOCH_EVERY_S = 30.0
+_KEPT_FOR_RELAPSES = 3  # of that burst, which a release may not use
+_APPEAL_AFTER_S = 30
+_APPEAL_GAIN = 1.25
+
+
+@dataclass(frozen=True)
+class Proposal:
+    draft: EpochRecord
+    reason: str
+
+
+@dataclass(frozen=True)
+class _Charge:
+    cause: Cause
+    finding: Finding
+
+
+class Policy:
+    """Serves one calibration, through all the epochs derived from it."""
+
+    def __init__(self, record: EpochRecord, set_aside: Sequence[ScoredQuestion]) -> None:
+        self._record = record
+        self._names = [member.name for member in record.members]
+        self._window = Window()
+        self._forecast = None
+        if set_aside:
+            self._forecast = Forecast(
+                set_aside, budget=record.budget, alpha=record.alpha, power=record.power
+            )
+        self._allowance = float(EPOCHS_AT_ONCE)
+        self._reviewed_s: float | None = None
+        self._charge: _Charge | None = None
+
+    def review(
+        self, record: EpochRecord, batch: Sequence[Observation], now_s: float
+    ) -> Proposal | None:
+        """Takes the active epoch and the questions sampled since the last review."""
+        self._keep_up(record, now_s)
+        views = []
+        if batch:
+            self._window.add(batch, record)
+            views = self._views()
+            # A charge stands until it can be acted on, or liars would flood between epochs.
+            self._charge = self._accuse(views) or self._charge
+        if self._charge:
+            return self._mute(self._charge, now_s) if self._allowance >= 1 else None
+        if batch and self._allowance >= 1 + _KEPT_FOR_RELAPSES:
+            return self._release(views, now_s)
+        return None
+
+    def _keep_up(self, record: EpochRecord, now_s: float) -> None:
+        """Every hub's epochs count against the allowance, so it holds for all of them together."""
+        elapsed_s = 0 if self._reviewed_s is None else max(0, now_s - self._reviewed_s)
+        self._allowance = min(EPOCHS_AT_ONCE, self._allowance + elapsed_s / EPOCH_EVERY_S)
+        self._reviewed_s = now_s
+        if record.number != self._record.number:
+            self._allowance = max(0, self._allowance - 1)
+            self._charge = None
+        self._record = record
+
+    def _views(self) -> list[tuple[Comparison, Bar]]:
+        if self._forecast is None:
+            return []
+        distinct, hot = self._window.distinct(), self._window.hot()
+        views = [(distinct, ALL_QUESTIONS)]
+        if len(hot) < max(len(distinct) / 2, ALL_QUESTIONS.questions):
+            views.append((hot, HOT_QUESTIONS))
+        return [
+            (Comparison(self._forecast, Sample(readings)), bar)
+            for readings, bar in views
+            if len(readings) >= bar.questions
+        ]
+
+    def _accuse(self, views: Sequence[tuple[Comparison, Bar]]) -> _Charge | None:
+        record = self._record
+        places = Places(
+            self._nodes(record.muted),
+            max(0, Mutes.of(record).free_places(record.budget)),
+            self._replaceable(),
+        )
+        for comparison, bar in views:
+            if finding := comparison.find(places, bar):
+                return _Charge("swelling", finding)
+        finding = find_stalling(self._window.timings, places, record.budget)
+        return _Charge("stalling", finding) if finding else None
+
+    def _replaceable(self) -> tuple[int, ...]:
+        """Liars can fill the places with honest nodes. Repeat offenders give up theirs last."""
+        mutes = [mute for mute in self._record.muted if mute.cause not in ("down", "operator")]
+        mutes.sort(key=lambda mute: (max(mute.strikes, 1), mute.cause == "useless", mute.since_s))
+        return tuple(self._names.index(mute.name) for mute in mutes)
+
+    def _mute(self, charge: _Charge, now_s: float) -> Proposal:
+        finding = charge.finding
+        names, replaced = self._named(finding.nodes), self._named(finding.replaced)
+        mutes = Mutes.of(self._record).releasing(replaced)
+        mutes = mutes.muting(names, charge.cause, finding.detail, now_s)
+        reason = f"muting {', '.join(names)} for {charge.cause}: {finding.detail}"
+        if replaced:
+            reason += f"; releasing {', '.join(replaced)} to make room"
+        return Proposal(mutes.applied_to(self._record), reason)
+
+    def _release(self, views: Sequence[tuple[Comparison, Bar]], now_s: float) -> Proposal | None:
+        record, muted = self._record, self._nodes(self._record.muted)
+        served = [mute for mute in record.muted if has_served(mute, now_s)]
+        if not views:
+            served = [mute for mute in served if mute.cause == "stalling"]
+        if nodes := self._behaving(self._nodes(served), views):
+            return self._releasing(nodes, "served their terms and now behave")
+        # A first offender may have been framed. A liar that plays along gets out once.
+        first = self._nodes(
+            mute
+            for mute in record.muted
+            if (mute.cause, mute.strikes) == ("swelling", 1)
+            and now_s - mute.since_s >= _APPEAL_AFTER_S
+        )
+        if views and (nodes := self._behaving(first, views)):
+            effect = views[0][0].effect(muted, muted - nodes, AT_THE_CUTOFF)
+            if effect.gain >= _APPEAL_GAIN:
+                return self._releasing(nodes, "make sets smaller when they are heard")
+        return None
+
+    def _behaving(self, nodes: Nodes, views: Sequence[tuple[Comparison, Bar]]) -> Nodes:
+        if nodes:
+            nodes = prompt(self._window.timings, nodes, self._record.budget)
+        for comparison, bar in views:
+            if nodes:
+                nodes = comparison.harmless(self._nodes(self._record.muted), nodes, bar)
+        return nodes
+
+    def _releasing(self, nodes: Nodes, why: str) -> Proposal:
+        names = self._named(nodes)
+        draft = Mutes.of(self._record).releasing(names).applied_to(self._record)
+        return Proposal(draft, f"releasing {', '.join(names)}, which {why}")
+
+    def _nodes(self, mutes: Iterable[Mute]) -> Nodes:
+        return frozenset(self._names.index(mute.name) for mute in mutes)
+
+    def _named(self, nodes: Nodes) -> list[str]:
+        return [self._names[node] for node in sorted(nodes)]

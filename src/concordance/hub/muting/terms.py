@@ -1,0 +1,69 @@
+"""Who is muted and for how long: terms, strikes, and the limit on places."""
+
+from collections.abc import Collection, Iterable
+from dataclasses import dataclass
+from typing import Literal
+
+import msgspec
+
+from concordance.epoch.record import EpochRecord, Mute
+
+FIRST_TERM_S = 120
+LONGEST_TERM_S = 24 * 3600
+_STRIKES_LAST_S = 7 * 24 * 3600
+
+Cause = Literal["down", "useless", "swelling", "stalling", "operator"]
+
+
+@dataclass(frozen=True)
+class Mutes:
+    muted: tuple[Mute, ...] = ()
+    released: tuple[Mute, ...] = ()
+
+    @staticmethod
+    def of(record: EpochRecord) -> "Mutes":
+        return Mutes(record.muted, record.released)
+
+    def applied_to(self, record: EpochRecord) -> EpochRecord:
+        """The draft of an epoch that differs from `record` only in who is muted."""
+        return msgspec.structs.replace(
+            record, number=0, parent=record.number, muted=self.muted, released=self.released
+        )
+
+    def free_places(self, budget: int) -> int:
+        """Nodes that were down at calibration are muted on top of the budget's worth."""
+        return budget - sum(mute.cause != "down" for mute in self.muted)
+
+    def muting(self, names: Iterable[str], cause: Cause, detail: str, now_s: float) -> "Mutes":
+        """Only a finding on live traffic is a strike, and has a term."""
+        earlier = {mute.name: mute for mute in (*self.released, *self.muted)}
+        added = []
+        for name in sorted(names):
+            last = earlier.get(name)
+            strikes = last.strikes if last and now_s - last.since_s < _STRIKES_LAST_S else 0
+            term_s = None
+            if cause in ("swelling", "stalling"):
+                term_s = min(FIRST_TERM_S * 2 ** min(strikes, 20), LONGEST_TERM_S)
+                strikes += 1
+            added.append(Mute(name, cause, detail, int(now_s), term_s, strikes))
+        changed = {mute.name for mute in added}
+        return Mutes(
+            (*_without(self.muted, changed), *added), _without(self.released, changed)
+        )
+
+    def releasing(self, names: Collection[str]) -> "Mutes":
+        leaving = [mute for mute in self.muted if mute.name in names and mute.strikes]
+        return Mutes(_without(self.muted, names), (*self.released, *leaving))
+
+    def among(self, members: Collection[str]) -> "Mutes":
+        gone = {mute.name for mute in (*self.muted, *self.released)} - set(members)
+        return Mutes(_without(self.muted, gone), _without(self.released, gone))
+
+
+def has_served(mute: Mute, now_s: float) -> bool:
+    """A start in the future means that a clock jumped. The term must not become endless."""
+    return mute.term_s is not None and abs(now_s - mute.since_s) >= mute.term_s
+
+
+def _without(mutes: Iterable[Mute], names: Collection[str]) -> tuple[Mute, ...]:
+    return tuple(mute for mute in mutes if mute.name not in names)
