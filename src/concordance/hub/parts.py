@@ -10,6 +10,7 @@ from concordance.hub.epochs import Epochs
 from concordance.hub.fanout import Fanout
 from concordance.hub.links import NodeLinks
 from concordance.hub.list_lengths import ListLengths
+from concordance.hub.muting.driver import Muting
 from concordance.hub.peers import Peers
 from concordance.hub.replay import Replays
 from concordance.hub.spot_checks import SpotChecks
@@ -41,6 +42,8 @@ class Hub:
         )
         self.list_lengths = ListLengths()
         self.answering.observers.append(self.list_lengths.observe)
+        self.muting = Muting(epochs, orders, config.automatic_muting)
+        self.answering.observers.append(self.muting.observe)
 
     def route(self, peer: Identity) -> Handler:
         """Any node that the authority signed may link. Only an epoch's members are asked."""

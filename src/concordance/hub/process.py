@@ -25,6 +25,7 @@ async def run(config: HubConfig, stopping: asyncio.Event) -> None:
         listener.run(),
         hub.epochs.replication.run(),
         hub.replays.run(),
+        hub.muting.run(),
         hub.orders.keep_saved(),
         _follow_certificates(credentials, server),
         *(part.run() for part in (hub.audit, hub.spot_checks) if part is not None),

@@ -4,6 +4,7 @@ import time
 
 from cryptography import x509
 
+from concordance.hub.muting.terms import reason
 from concordance.hub.parts import Hub
 from concordance.hub.served import ServedEpoch
 from concordance.version import __version__
@@ -26,7 +27,7 @@ def status_of(hub: Hub) -> Status:
         exact=epoch.rule.exact if epoch else None,
         table_checksum=epoch.rule.checksum if epoch else None,
         budget_in_use=sum(node.member and node.missing is not None for node in nodes),
-        automatic_muting=False,
+        automatic_muting=hub.muting.automatic,
         certificate_expires_s=int(certificate.not_valid_after_utc.timestamp()),
         calibrating=hub.calibrator.progress,
         replicas=[_replica(hub, entry.name) for entry in hub.config.consortium.hubs],
@@ -61,6 +62,7 @@ def alerts_of(hub: Hub, status: Status) -> dict[str, str | None]:
         and f"{status.budget_in_use} nodes are missing, which leaves no room for a liar",
         "replica_unreachable": away and ", ".join(away),
         "replication": hub.epochs.replication.problem,
+        "muting": hub.muting.problem,
         "certificate_expiring": expiring and f"within 30 days for {', '.join(expiring)}",
         "audit": audit
         and unaudited
@@ -74,7 +76,7 @@ def _node(hub: Hub, epoch: ServedEpoch | None, name: str, next_member: bool) -> 
     fingerprint, calibration, muted = "", None, None
     if epoch is not None and seat is not None:
         fingerprint, calibration = epoch.panel.fingerprints[seat], epoch.panel.calibration
-        muted = next((mute.detail for mute in epoch.record.muted if mute.name == name), None)
+        muted = next((reason(mute) for mute in epoch.record.muted if mute.name == name), None)
     link = hub.links.by_name.get(name)
     node = NodeStatus(
         name=name,

@@ -53,6 +53,8 @@ def make_app(hub: Hub) -> Starlette:
             route("GET", "/v1/answers/{id}", "admin", operating.audit_entry),
             route("POST", "/v1/explanations", "admin", operating.explain),
             route("PUT DELETE", "/v1/quarantines/{name}", "admin", operating.quarantine),
+            route("PUT DELETE", "/v1/mutes/{name}", "admin", operating.mute),
+            route("PUT DELETE", "/v1/automatic-muting", "admin", operating.automatic_muting),
             route("PUT DELETE", "/v1/members/{name}", "admin", operating.member),
             route("PUT", "/v1/revocations/{serial}", "admin", operating.revoke_certificate),
             route("GET POST", "/v1/tokens", "admin", operating.tokens),

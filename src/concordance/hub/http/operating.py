@@ -76,6 +76,15 @@ class Operating:
         await self._hub.orders.give("quarantine", name, caller.name)
         return _done(caller, f"{name} is quarantined, and counts as missing")
 
+    async def mute(self, request: Request, caller: TokenEntry) -> Response:
+        name, muting = _name(request), self._hub.muting
+        if request.method == "DELETE":
+            return _done(caller, await muting.lift(name))
+        return _done(caller, await muting.mute(name, caller.name))
+
+    async def automatic_muting(self, request: Request, caller: TokenEntry) -> Response:
+        return _done(caller, await self._hub.muting.switch(on=request.method == "PUT"))
+
     async def member(self, request: Request, caller: TokenEntry) -> Response:
         name = _name(request)
         if request.method == "PUT":

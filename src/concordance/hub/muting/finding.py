@@ -7,7 +7,7 @@ from concordance.hub.muting.forecast import Nodes
 
 @dataclass(frozen=True)
 class Places:
-    """At most the budget's worth of nodes may be muted, so a new one may have to replace another."""
+    """At most the budget's worth of nodes may be muted, so a new one may replace another."""
 
     muted: Nodes
     free: int
@@ -16,10 +16,6 @@ class Places:
     @property
     def most(self) -> int:
         return self.free + len(self.replaceable)
-
-    def after(self, group: Nodes) -> Nodes:
-        """Who is muted once `group` is."""
-        return self.muted.difference(self.replaceable[: max(0, len(group) - self.free)]) | group
 
 
 @dataclass(frozen=True)

@@ -9,7 +9,7 @@ unseen. So sizes are forecast at several levels. Nothing here decides a set, so 
 
 from collections.abc import Sequence
 from dataclasses import dataclass
-from functools import lru_cache
+from functools import cached_property, lru_cache
 from typing import NamedTuple
 
 import numpy as np
@@ -34,7 +34,7 @@ class Level(NamedTuple):
     low: float
     high: float
 
-    def count(self, reach: Floats) -> Floats:
+    def weigh(self, reach: Floats) -> Floats:
         return ((reach - self.low) / (self.high - self.low)).clip(0, 1)
 
     def widened(self) -> "Level":
@@ -51,6 +51,7 @@ class Reading:
     """One question's replies, sharpened."""
 
     support: NDArray[np.uint16]  # (candidates, nodes)
+    totals: NDArray[np.int32]  # (candidates,)
     missing: NDArray[np.bool_]  # (nodes,)
 
     @staticmethod
@@ -58,7 +59,9 @@ class Reading:
         zeros = bytes(2 * candidates)
         joined = b"".join([reply or zeros for reply in replies])
         support = np.frombuffer(joined, "<u2").reshape(len(replies), candidates)
-        return Reading(sharpen(support, power).T, np.array([not reply for reply in replies]))
+        by_candidate = np.ascontiguousarray(sharpen(support, power).T)
+        missing = np.array([not reply for reply in replies])
+        return Reading(by_candidate, by_candidate.sum(axis=1, dtype=np.int32), missing)
 
 
 class Sample:
@@ -66,16 +69,24 @@ class Sample:
 
     def __init__(self, readings: Sequence[Reading]) -> None:
         self.lengths = np.array([len(reading.support) for reading in readings])
-        self.missing = np.stack([reading.missing for reading in readings])
+        self.missing = np.array([reading.missing for reading in readings])
         support = np.concatenate([reading.support for reading in readings])
-        totals = support.sum(axis=1, dtype=np.int64)
+        totals = np.concatenate([reading.totals for reading in readings])
         order = np.argsort(-totals)[: np.count_nonzero(totals)]
         self._negated_totals = -totals[order]
         self.question = np.repeat(np.arange(len(readings)), self.lengths)[order]
-        self.support = support[order]
-        self.is_runner_up = np.ones(len(order), np.bool_)
-        self.is_runner_up[np.unique(self.question, return_index=True)[1]] = False
-        self.spent_on_runners_up = self.support[self.is_runner_up].sum(axis=0)
+        self.support = support.take(order, axis=0)
+
+    @cached_property
+    def is_runner_up(self) -> NDArray[np.bool_]:
+        marks = np.ones(len(self.question), np.bool_)
+        marks[np.unique(self.question, return_index=True)[1]] = False
+        return marks
+
+    @cached_property
+    def spent_on_runners_up(self) -> NDArray[np.int64]:
+        spent: NDArray[np.int64] = self.support[self.is_runner_up].sum(axis=0, dtype=np.int64)
+        return spent
 
     def __len__(self) -> int:
         return len(self.lengths)
@@ -104,7 +115,8 @@ class Forecast:
     def __init__(
         self, set_aside: Sequence[ScoredQuestion], *, budget: int, alpha: float, power: int
     ) -> None:
-        answers, readings, cells = [], [], 0
+        readings: list[Reading] = []
+        answers, cells = [], 0
         for scored in set_aside:
             # At calibration silence is zero support, and uses none of the budget.
             candidates = len(scored.asked.candidates)
@@ -131,7 +143,7 @@ class Forecast:
         """The size of each question's set, as (levels, questions)."""
         rows, reach = self._reach(sample, muted, min(levels).low)
         owners = sample.question[rows]
-        sizes = np.array([np.bincount(owners, each.count(reach), len(sample)) for each in levels])
+        sizes = np.array([np.bincount(owners, each.weigh(reach), len(sample)) for each in levels])
         # An empty set is no better than one answer, and must not count as a gain.
         return sizes.clip(1.0)
 
@@ -145,7 +157,7 @@ class Forecast:
         support[:, list(muted)] = 0
         rising = np.sort(support, axis=1)
         without_best = rising[:, : rising.shape[1] - self.budget].sum(axis=1) / cutoffs.weakest
-        doubt = (wide.count(reach) - wide.count(without_best)).clip(0)
+        doubt = (wide.weigh(reach) - wide.weigh(without_best)).clip(0)
         shares = support * (doubt / np.maximum(rising.sum(axis=1), 1))[:, None]
         is_close = sample.is_runner_up[rows] & (level.low < reach) & (reach < 1.4 * level.high)
         aim = support[is_close].sum(axis=0) / np.maximum(sample.spent_on_runners_up, 1)

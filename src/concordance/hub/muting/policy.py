@@ -20,6 +20,7 @@ REVIEW_EVERY_S = 2.0
 EPOCHS_AT_ONCE = 6
 EPOCH_EVERY_S = 30.0
 _KEPT_FOR_RELAPSES = 3  # of that burst, which a release may not use
+_SHARED_WITHIN_S = 30  # terms that end this close together share one epoch
 _APPEAL_AFTER_S = 30
 _APPEAL_GAIN = 1.25
 
@@ -124,6 +125,8 @@ class Policy:
     def _release(self, views: Sequence[tuple[Comparison, Bar]], now_s: float) -> Proposal | None:
         record, muted = self._record, self._nodes(self._record.muted)
         served = [mute for mute in record.muted if has_served(mute, now_s)]
+        if any(has_served(mute, now_s + _SHARED_WITHIN_S) for mute in set(record.muted) - set(served)):
+            served = []
         if not views:
             served = [mute for mute in served if mute.cause == "stalling"]
         if nodes := self._behaving(self._nodes(served), views):

@@ -10,11 +10,10 @@ import numpy as np
 
 from concordance.hub.muting.forecast import Floats, Nodes
 
-# Each node must pay for its place, so that bystanders aren't muted. One that stands out needn't:
-# a flood collapses once half of its liars are muted, and the rest would only aim again.
+# A node that doesn't stand out must pay for its place, so that bystanders aren't muted.
 _COST_OF_A_MUTE = 1.015
-_COST_OF_A_STANDOUT = 0.99
 _STANDS_OUT_AT = 4.0  # robust standard deviations above the median node
+_LIKE_THE_GROUP = 0.7
 _MOST_TRIALS = 100
 _MOST_PREFIXES = 8
 
@@ -24,28 +23,43 @@ class Suspects:
 
     def __init__(self, signs: Sequence[Floats], muted: Nodes) -> None:
         nodes = np.delete(np.arange(len(signs[0])), list(muted))
-        self.rankings: list[list[int]] = []
-        self.standouts: Nodes = frozenset()
-        for sign in signs:
+        self._muted = muted
+        # For each sign, how many robust standard deviations each node is above the median one.
+        self._scores = np.zeros((len(signs), len(signs[0])))
+        for scores, sign in zip(self._scores, signs, strict=True):
             above = sign[nodes] - np.median(sign[nodes])
-            spread = 1.48 * np.median(np.abs(above))
-            self.rankings.append(nodes[np.argsort(-above)].tolist())
-            self.standouts |= frozenset(nodes[above > _STANDS_OUT_AT * spread].tolist())
+            scores[nodes] = above / max(1.48 * np.median(np.abs(above)), 1e-6)
+        self._rankings = [nodes[np.argsort(-scores[nodes])].tolist() for scores in self._scores]
+        self.standouts = frozenset(np.flatnonzero(self._scores.max(axis=0) > _STANDS_OUT_AT).tolist())
+
+    def with_accomplices(self, group: Nodes, most: int) -> Nodes:
+        """Adds the nodes that stand out as the group does.
+
+        A flood collapses once half of its liars are muted, but the rest would only aim again.
+        """
+        if not group:
+            return group
+        typical = np.median(self._scores[:, list(group)], axis=1)
+        sign = int(typical.argmax())
+        least = max(_STANDS_OUT_AT, _LIKE_THE_GROUP * typical[sign])
+        alike = [node for node in self._rankings[sign] if self._scores[sign, node] >= least]
+        return group.union([node for node in alike if node not in group][: most - len(group)])
 
     def best_group(self, size: Callable[[Nodes], float], most: int) -> Nodes:
-        """The group of at most `most` nodes with the smallest size that a short search finds."""
+        """Up to `most` more nodes to mute. `size` is given all who would then be muted."""
         costs: dict[Nodes, float] = {}
 
         def cost(group: Nodes) -> float:
             if group not in costs and len(costs) < _MOST_TRIALS:
-                standouts = len(group & self.standouts)
-                places = _COST_OF_A_MUTE ** (len(group) - standouts)
-                costs[group] = size(group) * places * _COST_OF_A_STANDOUT**standouts
+                places = _COST_OF_A_MUTE ** len(group - self.standouts)
+                costs[group] = size(self._muted | group) * places
             return costs.get(group, np.inf)
 
         counts = np.linspace(0, most, _MOST_PREFIXES + 1).round().astype(int)
-        best = min((frozenset(each[:count]) for each in self.rankings for count in counts), key=cost)
-        likely = [each[place] for place in range(most + 1) for each in self.rankings]
+        best = min(
+            (frozenset(each[:count]) for each in self._rankings for count in counts), key=cost
+        )
+        likely = [each[place] for place in range(most + 1) for each in self._rankings]
         before = None
         while best != before:
             before = best

@@ -4,7 +4,9 @@ Harder questions make sets grow too, but then they grow whoever is muted. Liars 
 the growth goes when they do. Comparing both samples under the same forecast cancels its errors.
 """
 
-from dataclasses import dataclass, replace
+import math
+from dataclasses import dataclass
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -13,6 +15,7 @@ from concordance.hub.muting.finding import Finding, Places
 from concordance.hub.muting.forecast import LEVELS, Forecast, Level, Nodes, Sample
 from concordance.hub.muting.search import Suspects
 
+_LEAST_PART = 0.25  # in the swelling, as a share of the greatest part in the group
 _WORTH_A_SEARCH = 1.2  # growth at which a search runs although nobody stands out
 
 
@@ -60,24 +63,24 @@ class Comparison:
         suspects = self._suspects(muted, level)
         if growth < _WORTH_A_SEARCH and not suspects.standouts:
             return None
-        if places.replaceable:
-            at_it = self._suspects(muted - set(places.replaceable), level).standouts
-            last_if_at_it = sorted(places.replaceable, key=lambda node: node in at_it)
-            places = replace(places, replaceable=tuple(last_if_at_it))
-        group = suspects.best_group(lambda each: self._cost(places.after(each), level), places.most)
-        effect = self.effect(muted, places.after(group), level)
-        if (
-            effect.swelling < bar.swelling
-            or effect.gain < bar.gain
-            or effect.standard_errors < bar.standard_errors
-        ):
+        # The evidence must stand without the muted nodes. Otherwise they could win their places
+        # back by playing better than any honest node.
+        spare = self._live.missing.shape[1] - len(muted) - self._forecast.budget - 1
+        most = min(places.most, spare)
+        group = suspects.best_group(partial(self._cost, level=level), most)
+        group = suspects.with_accomplices(self._without_bystanders(muted, group, level), most)
+        evidence = self.effect(muted, muted | group, level)
+        if evidence.swelling < bar.swelling or evidence.standard_errors < bar.standard_errors:
             return None
-        return Finding(
-            group,
+        after = self._making_room(places, group, level)
+        effect = self.effect(muted, after, level)
+        if effect.gain < bar.gain:
+            return None
+        detail = (
             f"on {len(self._live)} live questions, forecast sets hold {effect.size_before:.1f} "
-            f"candidates, and {effect.size_after:.1f} with {len(group)} more muted",
-            replaced=muted - places.after(group),
+            f"candidates, and {effect.size_after:.1f} with this group of {len(group)} muted"
         )
+        return Finding(group, detail, replaced=muted - after)
 
     def harmless(self, muted: Nodes, nodes: Nodes, bar: Bar) -> Nodes:
         """Those of the muted `nodes` that could be heard again, going by what they send now."""
@@ -99,6 +102,23 @@ class Comparison:
         swelling = live_before / live_after * usual_after / usual_before
         errors = float(np.log(swelling) / np.sqrt(variance + 1e-9))
         return Effect(live_before, live_after, swelling, errors)
+
+    def _without_bystanders(self, muted: Nodes, group: Nodes, level: Level) -> Nodes:
+        """Drops those that got in by an error of the forecast, which both samples share."""
+        wide = level.widened()
+        alone = {node: self.effect(muted, muted | {node}, wide).swelling for node in group}
+        last = {node: self.effect(muted | group - {node}, muted | group, wide).swelling for node in group}
+        parts = {node: math.log(alone[node] * last[node]) for node in group}
+        least = _LEAST_PART * max(parts.values(), default=0)
+        return frozenset(node for node in group if parts[node] > least)
+
+    def _making_room(self, places: Places, group: Nodes, level: Level) -> Nodes:
+        """Who is muted once `group` is. Nodes that are still at it keep their places."""
+        if len(group) <= places.free:
+            return places.muted | group
+        at_it = self._suspects(places.muted - set(places.replaceable), level).standouts
+        leaving = sorted(places.replaceable, key=lambda node: node in at_it)
+        return places.muted.difference(leaving[: len(group) - places.free]) | group
 
     def _worst_growth(self, muted: Nodes) -> tuple[Level, float]:
         """A flood piles candidates up at the true cutoff, so growth is greatest just under it."""

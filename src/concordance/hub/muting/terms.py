@@ -1,5 +1,6 @@
 """Who is muted and for how long: terms, strikes, and the limit on places."""
 
+import time
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass
 from typing import Literal
@@ -47,9 +48,7 @@ class Mutes:
                 strikes += 1
             added.append(Mute(name, cause, detail, int(now_s), term_s, strikes))
         changed = {mute.name for mute in added}
-        return Mutes(
-            (*_without(self.muted, changed), *added), _without(self.released, changed)
-        )
+        return Mutes((*_without(self.muted, changed), *added), _without(self.released, changed))
 
     def releasing(self, names: Collection[str]) -> "Mutes":
         leaving = [mute for mute in self.muted if mute.name in names and mute.strikes]
@@ -63,6 +62,16 @@ class Mutes:
 def has_served(mute: Mute, now_s: float) -> bool:
     """A start in the future means that a clock jumped. The term must not become endless."""
     return mute.term_s is not None and abs(now_s - mute.since_s) >= mute.term_s
+
+
+def reason(mute: Mute) -> str:
+    """Why a node is muted and until when, for an operator."""
+    if mute.term_s is not None:
+        end = time.strftime("%Y-%m-%d %H:%M:%S UTC", time.gmtime(mute.since_s + mute.term_s))
+        until = f"strike {mute.strikes}, may earn its way back from {end}"
+    else:
+        until = "until it is lifted" if mute.cause == "operator" else "until the next calibration"
+    return f"{mute.cause}: {mute.detail} ({until})"
 
 
 def _without(mutes: Iterable[Mute], names: Collection[str]) -> tuple[Mute, ...]:

@@ -6,6 +6,7 @@ favour cutoffs that are high by luck, and so break coverage.
 
 import math
 from collections.abc import Collection, Sequence
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -15,13 +16,11 @@ from concordance.epoch.record import EpochRecord, Mute, ScoredQuestion
 from concordance.hub.muting.forecast import AT_THE_CUTOFF, LEVELS, Floats, Forecast, Nodes
 from concordance.hub.muting.search import Suspects
 from concordance.hub.muting.terms import Mutes
-from concordance.merge.scaling import UNIT
 
 # Forecasts of different powers differ by a few percent by chance, and 2 was never the worst.
 _HANDICAP_OF_POWER = {1: 1.0, 2: 0.97, 4: 1.03}
-_USELESS_UNDER = 0.25  # of the median node's support for hard answers
-_BACKING = UNIT // 64
-_SURPRISE = 6.0  # minus the logarithm of the chance that an honest node does as badly
+_USELESS_UNDER = 0.15  # of the median node's support for hard answers
+_SURPRISE = 6.5  # minus the logarithm of the chance that an honest node does as badly
 _SLY_SHARES = (0.5, 0.65, 0.8, 1.0, 1.25, 1.6)  # of the hard questions
 _CLEAR_GAIN = 1.15
 _TOLERABLE_LOSS = 1.08
@@ -138,7 +137,9 @@ def _withholding(hardest: Floats, easier: Floats, most: int) -> tuple[float, dic
 
 
 def _times_backing(support: Floats) -> NDArray[np.int64]:
-    times: NDArray[np.int64] = (support >= _BACKING).sum(axis=0)
+    """A token amount is no backing. The measure leaves out the top fifth, which liars may be."""
+    rising = np.sort(support, axis=1)[:, : math.ceil(0.8 * support.shape[1])]
+    times: NDArray[np.int64] = (support > rising.mean(axis=1, keepdims=True) / 2).sum(axis=0)
     return times
 
 
@@ -150,11 +151,10 @@ def _find_flooding(forecast: Forecast, muted: Nodes, most: int) -> dict[int, str
         suspects = Suspects([habits.aim, habits.blame], muted)
         if not suspects.standouts:
             continue
-        group = suspects.best_group(
-            lambda nodes, wide=level.widened(): forecast.mean_size(sample, muted | nodes, wide), most
-        )
+        size = partial(forecast.mean_size, sample, level=level.widened())
+        group = suspects.with_accomplices(suspects.best_group(size, most), most)
         before, after = (forecast.mean_size(sample, each, level) for each in (muted, muted | group))
-        if before / after > best_gain:
+        if before / after > best_gain and 2 * len(group & suspects.standouts) > len(group):
             best_gain = before / after
             detail = (
                 f"on the set-aside questions, forecast sets hold {before:.1f} candidates, and "

@@ -3,13 +3,15 @@
 import random
 from collections import Counter, deque
 from collections.abc import Sequence
-from typing import NamedTuple
+from typing import Generic, NamedTuple, TypeVar
 
 import numpy as np
 
 from concordance.epoch.record import EpochRecord
 from concordance.hub.muting.forecast import MOST_CELLS, Reading
 from concordance.hub.muting.stalling import Timings
+
+Item = TypeVar("Item")
 
 BATCH = 256  # questions sampled between two reviews
 _DISTINCT_QUESTIONS = 768
@@ -27,22 +29,22 @@ class Observation(NamedTuple):
     waits_ms: Sequence[float]  # NaN if not asked, infinite if there was no reply
 
 
-class Sampler:
+class Sampler(Generic[Item]):
     """A reservoir: each question has the same chance, and no node can tell which were drawn."""
 
     def __init__(self, chance: random.Random) -> None:
         self._chance = chance
-        self._batch: list[Observation] = []
+        self._batch: list[Item] = []
         self._seen = 0
 
-    def offer(self, observation: Observation) -> None:
+    def offer(self, item: Item) -> None:
         self._seen += 1
         if self._seen <= BATCH:
-            self._batch.append(observation)
+            self._batch.append(item)
         elif (place := int(self._chance.random() * self._seen)) < BATCH:
-            self._batch[place] = observation
+            self._batch[place] = item
 
-    def take(self) -> list[Observation]:
+    def take(self) -> list[Item]:
         batch, self._batch, self._seen = self._batch, [], 0
         return batch
 

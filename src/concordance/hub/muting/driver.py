@@ -1,0 +1,171 @@
+"""Runs the muting policy in a hub, and carries out operators' orders to mute and unmute.
+
+Each change is an epoch derived from the active one, and saved through the majority like any other.
+"""
+
+import asyncio
+import logging
+import math
+import random
+import time
+from collections.abc import Callable
+from typing import NamedTuple
+
+from concordance.epoch.record import Calibration, EpochRecord
+from concordance.hub.directives import StandingOrders
+from concordance.hub.epochs import Epochs
+from concordance.hub.muting.policy import REVIEW_EVERY_S, Policy, Proposal
+from concordance.hub.muting.terms import Mutes
+from concordance.hub.muting.watch import Observation, Sampler
+from concordance.hub.refusal import Refusal
+from concordance.hub.served import ServedEpoch
+from concordance.hub.tally import Tally
+
+log = logging.getLogger(__name__)
+
+_SWITCH = "automatic-muting"
+_AFTER_FAILURE_S = 10.0
+_ORDER_PATIENCE_S = 60.0  # an order that meets another hub's epoch waits for that one's table
+_ORDER_RETRY_S = 0.5
+
+
+class _Closed(NamedTuple):
+    record: EpochRecord
+    key: int
+    tally: Tally
+
+
+class Muting:
+    def __init__(self, epochs: Epochs, orders: StandingOrders, on_by_default: bool) -> None:
+        self._epochs = epochs
+        self._orders = orders
+        self._default = "on" if on_by_default else "off"
+        self._sampler = Sampler[_Closed](random.Random())
+        self._policy: tuple[object, Policy] | None = None
+        self.problem: str | None = None  # why the last change that the policy wanted isn't made
+
+    @property
+    def automatic(self) -> bool:
+        return self._orders.of("switch").get(_SWITCH, self._default) == "on"
+
+    def observe(self, epoch: ServedEpoch, question: str, _: list[str], tally: Tally) -> None:
+        """The hot path: it only keeps a reference, and only for a sample."""
+        self._sampler.offer(_Closed(epoch.record, hash(question), tally))
+
+    async def run(self) -> None:
+        """Review the traffic, until cancelled."""
+        while True:
+            # Jitter keeps the hubs from all proposing the same change at once.
+            await asyncio.sleep(REVIEW_EVERY_S * random.uniform(0.9, 1.1))
+            try:
+                await self._review()
+                self.problem = None
+            except Refusal as refusal:
+                if refusal.problem.code != "conflict":  # there, another hub acted first
+                    log.warning("cannot change who is muted: %s", refusal)
+                    self.problem = f"cannot change who is muted: {refusal}"
+                    await asyncio.sleep(_AFTER_FAILURE_S)
+            except Exception:
+                # Muting only saves size and time, so a fault in it must not stop the answers.
+                log.exception("the review of live traffic failed")
+                self._policy, self.problem = None, "the review of live traffic failed; see the log"
+                await asyncio.sleep(_AFTER_FAILURE_S)
+
+    async def mute(self, name: str, operator: str) -> str:
+        def change(record: EpochRecord) -> Mutes:
+            mutes = Mutes.of(record)
+            if any((mute.name, mute.cause) == (name, "operator") for mute in mutes.muted):
+                return mutes
+            mutes = mutes.muting([name], "operator", f"muted by {operator}", time.time())
+            if mutes.free_places(record.budget) < 0:
+                detail = f"at most {record.budget} nodes may be muted; unmute one first"
+                raise Refusal("conflict", detail)
+            return mutes
+
+        return f"{name} is muted {await self._order(name, change)}"
+
+    async def lift(self, name: str) -> str:
+        def change(record: EpochRecord) -> Mutes:
+            if any((mute.name, mute.cause) == (name, "down") for mute in record.muted):
+                detail = f"{name} was down at calibration, so only calibrating again unmutes it"
+                raise Refusal("conflict", detail)
+            return Mutes.of(record).releasing([name])
+
+        return f"{name} is not muted {await self._order(name, change)}"
+
+    async def switch(self, *, on: bool) -> str:
+        await self._orders.give("switch", _SWITCH, "on" if on else "off")
+        if on:
+            return "automatic muting is on"
+        return "automatic muting is off; nodes that are muted stay so until you lift it"
+
+    async def _review(self) -> None:
+        closed = self._sampler.take()
+        if not self.automatic:
+            self._policy = None
+        # A hub that is switching epochs holds its peace: its draft would be out of date.
+        elif epoch := self._epochs.current():
+            proposal = await asyncio.to_thread(self._consult, epoch, closed)
+            if proposal and self.automatic and self._is_newest(epoch):
+                log.warning("%s", proposal.reason)
+                await self._epochs.save(proposal.draft, epoch.calibration, derived=True)
+
+    def _consult(self, epoch: ServedEpoch, closed: list[_Closed]) -> Proposal | None:
+        record, lineage = epoch.record, _lineage(epoch.record)
+        if self._policy is None or self._policy[0] != lineage:
+            self._policy = lineage, Policy(record, epoch.calibration.set_aside)
+        batch = [
+            _observation(each)
+            for each in closed
+            if each.tally.replied and (each.record is record or _lineage(each.record) == lineage)
+        ]
+        return self._policy[1].review(record, batch, time.time())
+
+    def _is_newest(self, epoch: ServedEpoch) -> bool:
+        newest = self._epochs.replication.newest
+        return newest is not None and newest[0].number == epoch.record.number
+
+    async def _order(self, name: str, change: Callable[[EpochRecord], Mutes]) -> str:
+        """Returns where the change now holds."""
+        give_up_s = time.monotonic() + _ORDER_PATIENCE_S
+        while True:
+            record, calibration = self._epochs.replication.newest or await self._active()
+            if all(member.name != name for member in record.members):
+                raise Refusal("not_found", f"{name} is not a member of epoch {record.number}")
+            mutes = change(record)
+            if mutes == Mutes.of(record):
+                return f"in epoch {record.number}, so nothing changed"
+            try:
+                saved = await self._epochs.save(mutes.applied_to(record), calibration, derived=True)
+            except Refusal as refusal:
+                if refusal.problem.code != "conflict" or time.monotonic() > give_up_s:
+                    raise
+                await asyncio.sleep(_ORDER_RETRY_S)
+            else:
+                record, acknowledged = saved
+                pending = "" if acknowledged else ", which is saved but not yet served everywhere"
+                return f"from epoch {record.number}{pending}"
+
+    async def _active(self) -> tuple[EpochRecord, Calibration]:
+        epoch = await self._epochs.wait_for()
+        return epoch.record, epoch.calibration
+
+
+def _lineage(record: EpochRecord) -> object:
+    """What all the epochs that are derived from one calibration have in common."""
+    return (
+        record.calibration_digest,
+        record.members,
+        record.power,
+        record.budget,
+        record.deadline_ms,
+    )
+
+
+def _observation(closed: _Closed) -> Observation:
+    tally = closed.tally
+    waits_ms = [
+        (math.inf if name in tally.pending else math.nan) if wait_ms is None else wait_ms
+        for name, wait_ms in zip(tally.panel.names, tally.waits_ms, strict=True)
+    ]
+    return Observation(closed.key, tally.candidates, tally.replies, waits_ms)
