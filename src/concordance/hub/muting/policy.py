@@ -125,7 +125,9 @@ class Policy:
     def _release(self, views: Sequence[tuple[Comparison, Bar]], now_s: float) -> Proposal | None:
         record, muted = self._record, self._nodes(self._record.muted)
         served = [mute for mute in record.muted if has_served(mute, now_s)]
-        if any(has_served(mute, now_s + _SHARED_WITHIN_S) for mute in set(record.muted) - set(served)):
+        if any(
+            has_served(mute, now_s + _SHARED_WITHIN_S) for mute in set(record.muted) - set(served)
+        ):
             served = []
         if not views:
             served = [mute for mute in served if mute.cause == "stalling"]

@@ -30,7 +30,9 @@ class Suspects:
             above = sign[nodes] - np.median(sign[nodes])
             scores[nodes] = above / max(1.48 * np.median(np.abs(above)), 1e-6)
         self._rankings = [nodes[np.argsort(-scores[nodes])].tolist() for scores in self._scores]
-        self.standouts = frozenset(np.flatnonzero(self._scores.max(axis=0) > _STANDS_OUT_AT).tolist())
+        self.standouts = frozenset(
+            np.flatnonzero(self._scores.max(axis=0) > _STANDS_OUT_AT).tolist()
+        )
 
     def with_accomplices(self, group: Nodes, most: int) -> Nodes:
         """Adds the nodes that stand out as the group does.

@@ -16,6 +16,7 @@ from concordance.hub.muting.forecast import LEVELS, Forecast, Level, Nodes, Samp
 from concordance.hub.muting.search import Suspects
 
 _LEAST_PART = 0.25  # in the swelling, as a share of the greatest part in the group
+_GAIN_WITHOUT_A_SIGN = 1.25  # needed if most of a group don't stand out, and so may be framed
 _WORTH_A_SEARCH = 1.2  # growth at which a search runs although nobody stands out
 
 
@@ -74,7 +75,8 @@ class Comparison:
             return None
         after = self._making_room(places, group, level)
         effect = self.effect(muted, after, level)
-        if effect.gain < bar.gain:
+        is_plain = 2 * len(group & suspects.standouts) > len(group)
+        if effect.gain < (bar.gain if is_plain else max(bar.gain, _GAIN_WITHOUT_A_SIGN)):
             return None
         detail = (
             f"on {len(self._live)} live questions, forecast sets hold {effect.size_before:.1f} "
@@ -107,7 +109,10 @@ class Comparison:
         """Drops those that got in by an error of the forecast, which both samples share."""
         wide = level.widened()
         alone = {node: self.effect(muted, muted | {node}, wide).swelling for node in group}
-        last = {node: self.effect(muted | group - {node}, muted | group, wide).swelling for node in group}
+        last = {
+            node: self.effect(muted | group - {node}, muted | group, wide).swelling
+            for node in group
+        }
         parts = {node: math.log(alone[node] * last[node]) for node in group}
         least = _LEAST_PART * max(parts.values(), default=0)
         return frozenset(node for node in group if parts[node] > least)
