@@ -104,7 +104,7 @@ class Muting:
         if not self.automatic:
             self._policy = None
         # A hub that is switching epochs holds its peace: its draft would be out of date.
-        elif epoch := self._epochs.current():
+        elif (epoch := self._epochs.current()) and epoch.calibration.set_aside:
             proposal = await asyncio.to_thread(self._consult, epoch, closed)
             if proposal and self.automatic and self._is_newest(epoch):
                 log.warning("%s", proposal.reason)

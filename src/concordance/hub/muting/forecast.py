@@ -25,6 +25,7 @@ MOST_CELLS = 6_000_000  # questions times candidates times nodes, in one sample
 # In multiples of alpha: the quantiles that are averaged for a cutoff.
 _CUTOFF_BAND = (0.3, 1.1)
 _FEWEST_HARD_QUESTIONS = 8
+_MAY_BE_ZERO = 8  # under this forecast, the true cutoff may well keep every candidate
 _NEVER = -1e6
 
 
@@ -135,12 +136,21 @@ class Forecast:
         self.hard_questions = max(_FEWEST_HARD_QUESTIONS, round(misses))
         self._cutoffs = lru_cache(maxsize=64)(self._find_cutoffs)
 
+    def cutoff(self, muted: Nodes) -> float:
+        """The smallest cutoff of any group."""
+        return self._cutoffs(muted).weakest
+
+    def usual_size(self, muted: Nodes) -> float:
+        return self.mean_size(self.set_aside, muted, AT_THE_CUTOFF)
+
     def worth(self, muted: Nodes) -> Floats:
         """Each node's mean support for the answers that the unmuted nodes find hardest."""
         return self._cutoffs(muted).worth
 
     def sizes(self, sample: Sample, muted: Nodes, levels: Sequence[Level]) -> Floats:
         """The size of each question's set, as (levels, questions)."""
+        if self.cutoff(muted) < _MAY_BE_ZERO:
+            return np.tile(sample.lengths.astype(np.float64), (len(levels), 1))
         rows, reach = self._reach(sample, muted, min(levels).low)
         owners = sample.question[rows]
         sizes = np.array([np.bincount(owners, each.weigh(reach), len(sample)) for each in levels])

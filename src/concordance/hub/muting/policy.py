@@ -20,6 +20,7 @@ REVIEW_EVERY_S = 2.0
 EPOCHS_AT_ONCE = 6
 EPOCH_EVERY_S = 30.0
 _KEPT_FOR_RELAPSES = 3  # of that burst, which a release may not use
+_WORTH_THE_WAIT = 2.0  # times the usual size
 _SHARED_WITHIN_S = 30  # terms that end this close together share one epoch
 _APPEAL_AFTER_S = 30
 _APPEAL_GAIN = 1.25
@@ -44,11 +45,9 @@ class Policy:
         self._record = record
         self._names = [member.name for member in record.members]
         self._window = Window()
-        self._forecast = None
-        if set_aside:
-            self._forecast = Forecast(
-                set_aside, budget=record.budget, alpha=record.alpha, power=record.power
-            )
+        self._forecast = Forecast(
+            set_aside, budget=record.budget, alpha=record.alpha, power=record.power
+        )
         self._allowance = float(EPOCHS_AT_ONCE)
         self._reviewed_s: float | None = None
         self._charge: _Charge | None = None
@@ -81,8 +80,6 @@ class Policy:
         self._record = record
 
     def _views(self) -> list[tuple[Comparison, Bar]]:
-        if self._forecast is None:
-            return []
         distinct, hot = self._window.distinct(), self._window.hot()
         views = [(distinct, ALL_QUESTIONS)]
         if len(hot) < max(len(distinct) / 2, ALL_QUESTIONS.questions):
@@ -104,7 +101,12 @@ class Policy:
             if finding := comparison.find(places, bar):
                 return _Charge("swelling", finding)
         finding = find_stalling(self._window.timings, places, record.budget)
-        return _Charge("stalling", finding) if finding else None
+        if finding is None:
+            return None
+        # A slow answer is of more use than a large one.
+        limit = _WORTH_THE_WAIT * self._forecast.usual_size(places.muted)
+        is_worth_it = self._forecast.usual_size(places.muted | finding.nodes) <= limit
+        return _Charge("stalling", finding) if is_worth_it else None
 
     def _replaceable(self) -> tuple[int, ...]:
         """Liars can fill the places with honest nodes. Repeat offenders give up theirs last."""

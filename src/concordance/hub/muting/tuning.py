@@ -13,12 +13,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from concordance.epoch.record import EpochRecord, Mute, ScoredQuestion
-from concordance.hub.muting.forecast import AT_THE_CUTOFF, LEVELS, Floats, Forecast, Nodes
+from concordance.hub.muting.forecast import LEVELS, Floats, Forecast, Nodes
 from concordance.hub.muting.search import Suspects
 from concordance.hub.muting.terms import Mutes
+from concordance.merge.scaling import UNIT
 
-# Forecasts of different powers differ by a few percent by chance, and 2 was never the worst.
+# Forecasts of different powers differ by a few percent by chance. With many nodes, 2 is usual.
 _HANDICAP_OF_POWER = {1: 1.0, 2: 0.97, 4: 1.03}
+_SHARE_FLOODED = 0.1
 _USELESS_UNDER = 0.15  # of the median node's support for hard answers
 _SURPRISE = 6.5  # minus the logarithm of the chance that an honest node does as badly
 _SLY_SHARES = (0.5, 0.65, 0.8, 1.0, 1.25, 1.6)  # of the hard questions
@@ -27,8 +29,8 @@ _TOLERABLE_LOSS = 1.08
 
 _DOWN = "it answered under half of the calibration questions"
 _TOO_FEW = (
-    "too few questions to set some aside, so support is not sharpened and no node is muted for "
-    "swelling sets; calibrate on more questions to turn both on"
+    "too few questions to set some aside, so support is not sharpened and hubs mute no node by "
+    "themselves; calibrate on more questions to turn both on"
 )
 
 
@@ -87,7 +89,9 @@ def _nodes(mutes: Mutes, members: Sequence[str]) -> Nodes:
 def _best_power(forecasts: dict[int, Forecast], muted: Nodes) -> int:
     def size(power: int) -> float:
         forecast = forecasts[power]
-        return forecast.mean_size(forecast.set_aside, muted, AT_THE_CUTOFF)
+        # Sharpening lowers cutoffs. With few nodes, it can leave a flood next to nothing to pay.
+        flood = max(forecast.budget, 1) * UNIT / forecast.cutoff(muted)
+        return forecast.usual_size(muted) + _SHARE_FLOODED * flood
 
     return min(forecasts, key=lambda power: size(power) * _HANDICAP_OF_POWER[power])
 
@@ -104,10 +108,7 @@ def _find_useless(forecast: Forecast, muted: Nodes, most: int) -> dict[int, str]
     tests.append(_withholding(support[: 4 * hard], support[:0], most))
     surprise, details = max(tests, key=lambda test: test[0])
     found = {int(unmuted[place]): detail for place, detail in details.items()}
-    before, after = (
-        forecast.mean_size(forecast.set_aside, each, AT_THE_CUTOFF)
-        for each in (muted, muted.union(found))
-    )
+    before, after = forecast.usual_size(muted), forecast.usual_size(muted.union(found))
     return found if surprise > _SURPRISE and after <= before * _TOLERABLE_LOSS else {}
 
 
