@@ -9,11 +9,11 @@ demo: .venv/.product
 	$(BIN)/concordance demo
 
 test: .venv/.tools
-	$(BIN)/pytest -m "not long" --numprocesses auto --maxprocesses 6
+	$(BIN)/pytest -m "not long" --numprocesses auto --maxprocesses 6 --dist loadfile
 
 # The long tests start whole 43-process clusters, so few run at once.
 test-long: .venv/.tools
-	$(BIN)/pytest -m long --numprocesses 3 --timeout 1800
+	$(BIN)/pytest -m long --numprocesses 3 --dist loadfile --timeout 1800
 
 lint: .venv/.tools
 	$(BIN)/ruff check .

@@ -26,7 +26,6 @@ from concordance.wire.messages import Announcement
 log = logging.getLogger(__name__)
 
 _SWITCH_WAIT_S = 0.5
-_PREPARED_KEPT = 2  # replication prepares the settled epoch and the newest written one
 
 
 class Epochs:
@@ -138,12 +137,13 @@ class Epochs:
         return self._links.shown
 
     def _forget(self) -> None:
-        """Drop tables but for the active one and the last few that may still follow it."""
-        active = self.active
-        floor = active.record.number if active else 0
-        later = [e for e in self._prepared.values() if e is not active and e.record.number >= floor]
-        before = self._calibrations()
-        self._prepared = {e.record: e for e in (active, *later[-_PREPARED_KEPT:]) if e is not None}
+        """Drop every table that can no longer become active."""
+        before, wanted = self._calibrations(), self.replication.tables_wanted
+        self._prepared = {
+            record: epoch
+            for record, epoch in self._prepared.items()
+            if epoch is self.active or record.number in wanted
+        }
         self._replays.exclude(before - self._calibrations())
 
     def _calibrations(self) -> set[bytes]:

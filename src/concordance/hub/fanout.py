@@ -15,9 +15,14 @@ import msgspec
 from concordance.hub.links import Link, NodeLinks
 from concordance.hub.tally import Panel, Tally
 from concordance.hub.window import Window
+from concordance.wire.bucket import Bucket
 from concordance.wire.messages import Decline, Question, Questions, Reply
 
 _MAX_BATCH_BYTES = 256 << 10
+# A send costs the hub and the nodes far more than a question in it does. So past this many sends
+# a second, questions wait a moment for company.
+_PROMPT_SENDS_PER_S = 150
+_GATHER_S = 0.004
 # When a deadline passes, the loop gets this long to read what has already arrived.
 _LAST_READ_S = 0.002
 
@@ -43,6 +48,8 @@ class Fanout:
         self._ids = itertools.count(1)
         self._unsent: dict[Panel, list[_Flight]] = {}
         self._unsent_bytes = 0
+        self._send_is_due = False
+        self._sends = Bucket(_PROMPT_SENDS_PER_S, burst=20)
         self._flights: dict[int, _Flight] = {}
         links.on_replies = self._take_replies
 
@@ -61,8 +68,12 @@ class Fanout:
         result = self._loop.create_future()
         if window is not None:
             window.enter()
-        if not self._unsent:
-            self._loop.call_soon(self._send_all)
+        if not self._send_is_due:
+            self._send_is_due = True
+            if self._sends.take(time.monotonic()):
+                self._loop.call_soon(self._send_when_due)
+            else:
+                self._loop.call_later(_GATHER_S, self._send_when_due)
         self._unsent.setdefault(panel, []).append(
             _Flight(number, encoded, tally, result, window, on_closed, time.monotonic())
         )
@@ -79,6 +90,10 @@ class Fanout:
             for name, fingerprint in zip(panel.names, panel.fingerprints, strict=True)
             if links.absence(name, fingerprint, panel.calibration) is None
         }
+
+    def _send_when_due(self) -> None:
+        self._send_is_due = False
+        self._send_all()
 
     def _send_all(self) -> None:
         unsent, self._unsent, self._unsent_bytes = self._unsent, {}, 0
@@ -117,8 +132,9 @@ class Fanout:
             else:
                 continue
             flight = self._flights.get(message.id)
-            if flight is not None:
-                flight.tally.take(name, support, confirmed, (now_s - flight.sent_s) * 1000)
+            if flight is not None and flight.tally.take(
+                name, support, confirmed, (now_s - flight.sent_s) * 1000
+            ):
                 self._advance(flight, now_s)
 
     def _advance(self, flight: _Flight, now_s: float) -> None:

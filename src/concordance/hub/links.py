@@ -73,6 +73,7 @@ class NodeLinks:
 
     def check_revocation(self, peer: Identity) -> None:
         if self._is_revoked(peer):
+            self._endings[peer.name] = _REVOKED
             raise Violation(_REVOKED)
 
     def announce(self) -> None:

@@ -5,9 +5,9 @@ import logging
 import socket
 from collections.abc import Callable
 
+from concordance.hub.accepting import Acceptor
 from concordance.wire.bucket import Bucket
 from concordance.wire.channel import Channel, Handler
-from concordance.wire.consortium import split_address
 from concordance.wire.tls import Credentials, Identity
 
 log = logging.getLogger(__name__)
@@ -20,40 +20,18 @@ _HANDSHAKE_BURST = 300
 _MAX_ADDRESSES = 10_000
 
 
-def bind(address: str) -> socket.socket:
-    host, port = split_address(address)
-    family = socket.AF_INET6 if ":" in host else socket.AF_INET
-    listening = socket.create_server((host, port), family=family, backlog=4096)
-    listening.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)  # connections inherit it
-    listening.setblocking(False)
-    return listening
-
-
 class Listener:
     def __init__(
         self, address: str, credentials: Credentials, route: Callable[[Identity], Handler]
     ) -> None:
-        self._socket = bind(address)
+        self._acceptor = Acceptor(address)
         self._credentials = credentials
         self._route = route
         self._buckets: dict[str, Bucket] = {}
         self._complaints = Bucket(rate_per_s=0.2, burst=10)
 
     async def run(self) -> None:
-        loop = asyncio.get_running_loop()
-        with self._socket:
-            async with asyncio.TaskGroup() as handshakes:
-                while True:
-                    try:
-                        connection, (host, *_) = await loop.sock_accept(self._socket)
-                    except OSError as error:  # out of descriptors, or the peer left
-                        self._complain(f"cannot accept a link: {error}")
-                        await asyncio.sleep(0.1)
-                        continue
-                    if self._admits(host, loop.time()):
-                        handshakes.create_task(self._shake_hands(connection, host))
-                    else:
-                        connection.close()
+        await self._acceptor.run(self._shake_hands)
 
     def _admits(self, host: str, now_s: float) -> bool:
         if len(self._buckets) >= _MAX_ADDRESSES:
@@ -62,6 +40,9 @@ class Listener:
         return bucket.take(now_s)
 
     async def _shake_hands(self, connection: socket.socket, host: str) -> None:
+        if not self._admits(host, asyncio.get_running_loop().time()):
+            connection.close()
+            return
         channel = Channel(self._route, dialled=False)
         try:
             await asyncio.get_running_loop().connect_accepted_socket(

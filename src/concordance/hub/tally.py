@@ -44,17 +44,23 @@ class Tally:
     def ask(self, names: Iterable[str]) -> None:
         self.pending = set(names)
 
-    def take(self, name: str, support: bytes | None, confirmed: bool, wait_ms: float) -> None:
-        """Only a node's first response counts. None is a response without scores."""
-        if name not in self.pending:
-            return
-        self.pending.remove(name)
-        seat = self.panel.seats[name]
+    def take(self, name: str, support: bytes | None, confirmed: bool, wait_ms: float) -> bool:
+        """Only a node's first response counts. None is a response without scores.
+
+        Returns False if neither `has_quorum` nor `settled` can have changed, as with most replies.
+        """
+        pending, panel = self.pending, self.panel
+        if name not in pending:
+            return False
+        pending.remove(name)
+        seat = panel.seats[name]
         self.waits_ms[seat] = wait_ms
-        if support is not None and fits(support, self.candidates):
-            self.replies[seat] = support
-            self.replied += 1
-            self._confirmed += confirmed
+        if support is None or not fits(support, self.candidates):
+            return True
+        self.replies[seat] = support
+        self.replied += 1
+        self._confirmed += confirmed
+        return self.replied == panel.quorum or len(pending) <= len(panel.muted)
 
     @property
     def has_quorum(self) -> bool:

@@ -18,6 +18,7 @@ from concordance.wire.tls import Identity, identify
 TICK_S = 0.25
 QUIET_TICKS = 4
 DEAD_TICKS = 16
+HUNG_UP = "closed the connection"
 
 # A metered peer spends an allowance of bytes, which it earns with time and with each question.
 _MESSAGE_COST_BYTES = 128
@@ -138,7 +139,7 @@ class Channel(asyncio.Protocol):
             self.close("sent a malformed message")
 
     def connection_lost(self, exc: Exception | None) -> None:
-        self.close_reason = self.close_reason or "closed the connection"
+        self.close_reason = self.close_reason or HUNG_UP
         self.ended.set()
         if self._handler is not None:
             self._handler.closed(self)

@@ -7,7 +7,7 @@ import random
 import socket
 from urllib.parse import unquote, urlsplit
 
-from concordance.wire.channel import Channel, Handler
+from concordance.wire.channel import HUNG_UP, Channel, Handler
 from concordance.wire.consortium import HubEntry, split_address
 from concordance.wire.frames import Violation
 from concordance.wire.tls import Credentials, Identity
@@ -59,6 +59,8 @@ async def keep_linked(
             finally:
                 channel.close("was left")
             problem = str(channel.close_reason)
+            if channel.version is None and problem == HUNG_UP:
+                problem = "hung up before its hello: is this certificate revoked or expired?"
         if problem != logged:
             log.warning("%s at %s %s", hub.name, hub.link_address, problem)
             logged = problem

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import time
+from collections.abc import Callable
 
 from concordance.epoch.codec import calibration_digest
 from concordance.epoch.record import (
@@ -56,19 +57,22 @@ class Calibrator:
         self._fanout = fanout
         self.progress: Progress | None = None
 
-    async def calibrate(self, request: CalibrationRequest) -> CalibrationReport:
+    async def calibrate(
+        self, request: CalibrationRequest, abandoned: Callable[[], bool]
+    ) -> CalibrationReport:
+        """It stops if it is `abandoned` while scoring. After that, it runs to its end."""
         if self.progress is not None:
             raise Refusal("conflict", "this hub is already running a calibration")
         self.progress = Progress(0, 0)
         try:
-            return await self._calibrate(request, self.progress)
+            return await self._calibrate(request, self.progress, abandoned)
         except RuleError as error:
             raise Refusal("calibration_failed", str(error)) from error
         finally:
             self.progress = None
 
     async def _calibrate(
-        self, request: CalibrationRequest, progress: Progress
+        self, request: CalibrationRequest, progress: Progress, abandoned: Callable[[], bool]
     ) -> CalibrationReport:
         previous, stored = self._epochs.replication.newest or (None, None)
         if not request.trial:
@@ -92,7 +96,9 @@ class Calibrator:
 
         log.info("calibrating on %d questions", len(questions))
         progress.total = len(questions)
-        scored = await Scoring(self._fanout, panel, progress).run(questions, request.rate_per_s)
+        scored = await Scoring(self._fanout, panel, progress, abandoned).run(
+            questions, request.rate_per_s
+        )
         calibration = Calibration(
             tuple(each for each in scored if each.asked.question not in aside),
             tuple(each for each in scored if each.asked.question in aside),

@@ -7,7 +7,7 @@ cutoffs show it.
 import asyncio
 import random
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from concordance.epoch.record import CalibrationQuestion, ScoredQuestion
 from concordance.hub.fanout import Fanout
@@ -22,10 +22,13 @@ _POLL_S = 0.002
 
 
 class Scoring:
-    def __init__(self, fanout: Fanout, panel: Panel, progress: Progress) -> None:
+    def __init__(
+        self, fanout: Fanout, panel: Panel, progress: Progress, abandoned: Callable[[], bool]
+    ) -> None:
         self._fanout = fanout
         self._panel = panel
         self._progress = progress
+        self._abandoned = abandoned
         self._window = Window(smallest=2, first=4, largest=512, queueing_share=0.1)
         self._refused_in_a_row = 0
         self._last_missing: list[str] = []
@@ -38,8 +41,8 @@ class Scoring:
         due_s = time.monotonic()
         for index in random.sample(range(len(questions)), len(questions)):
             while self._window.full or time.monotonic() < due_s:
-                await asyncio.sleep(max(_POLL_S, due_s - time.monotonic()))
-            self._check_progress()
+                await asyncio.sleep(_POLL_S)
+                self._check_progress()
             due_s = max(due_s, time.monotonic() - _MAX_CATCH_UP_S) + 1 / rate_per_s
             asked = questions[index]
             results[index] = self._fanout.ask(
@@ -59,6 +62,8 @@ class Scoring:
             self._last_missing = tally.without_reply()
 
     def _check_progress(self) -> None:
+        if self._abandoned():
+            raise Refusal("calibration_failed", "the caller left, so nothing was saved")
         if self._refused_in_a_row >= _GIVE_UP_AFTER:
             raise too_many_down(self._last_missing, self._panel)
 

@@ -30,7 +30,11 @@ class Operating:
 
     async def calibrate(self, request: Request, caller: TokenEntry) -> Response:
         asked = await read_body(request, api.CalibrationRequest, api.MAX_CALIBRATION_BYTES)
-        return as_json(await self._hub.calibrator.calibrate(asked))
+        departure = asyncio.ensure_future(request.receive())  # after the body, nothing else comes
+        try:
+            return as_json(await self._hub.calibrator.calibrate(asked, departure.done))
+        finally:
+            departure.cancel()
 
     async def epoch(self, request: Request, caller: TokenEntry) -> Response:
         record, calibration = await self._epoch(request)
@@ -59,6 +63,9 @@ class Operating:
 
     async def quarantine(self, request: Request, caller: TokenEntry) -> Response:
         name, status = _name(request), status_of(self._hub)
+        force = request.query_params.get("force", "false")
+        if force not in ("true", "false"):
+            raise Refusal("invalid_request", "`force` is true or false")
         node = next((node for node in status.nodes if node.name == name), None)
         if node is None and name not in self._hub.links.quarantined:
             raise Refusal("not_found", f"no node is named {name}")
@@ -67,7 +74,7 @@ class Operating:
             return _done(caller, f"{name} is no longer quarantined")
         if node and node.member and not node.missing and status.epoch:
             after, budget = status.budget_in_use + 1, status.epoch.budget
-            if after > budget and request.query_params.get("force") != "true":
+            if after > budget and force == "false":
                 raise Refusal(
                     "conflict",
                     f"this would leave {after} nodes missing, over the budget of {budget}, so "

@@ -3,13 +3,15 @@
 import asyncio
 import ipaddress
 import logging
+import socket
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 import uvicorn
+from uvicorn.protocols.http.httptools_impl import HttpToolsProtocol
 
+from concordance.hub.accepting import Acceptor
 from concordance.hub.http.app import make_app
-from concordance.hub.listener import bind
 from concordance.hub.parts import Hub
 
 log = logging.getLogger(__name__)
@@ -21,8 +23,8 @@ _KEEP_ALIVE_S = 120  # above that of clients and load balancers, so that they cl
 class Server(uvicorn.Server):
     def __init__(self, hub: Hub) -> None:
         config = hub.config
-        self._socket = bind(config.http_listen)
-        plain = ipaddress.ip_address(self._socket.getsockname()[0]).is_loopback
+        self._acceptor = Acceptor(config.http_listen)
+        plain = ipaddress.ip_address(self._acceptor.socket.getsockname()[0]).is_loopback
         self._certificate = config.http_certificate or config.tls.certificate
         self._key = config.http_key or config.tls.key
         self._stamp = self._read_stamp()
@@ -37,7 +39,6 @@ class Server(uvicorn.Server):
                 access_log=False,
                 proxy_headers=False,
                 server_header=False,
-                backlog=4096,
                 timeout_keep_alive=_KEEP_ALIVE_S,
                 timeout_graceful_shutdown=_DRAIN_S,
                 ssl_certfile=None if plain else self._certificate,
@@ -48,9 +49,20 @@ class Server(uvicorn.Server):
 
     async def serve_until(self, stopping: asyncio.Event) -> None:
         """Then stop listening, and finish the requests in progress."""
-        stop = asyncio.ensure_future(stopping.wait())
-        stop.add_done_callback(lambda _: setattr(self, "should_exit", True))
-        await self.serve([self._socket])
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self.serve(sockets=[]))
+            accepting = tasks.create_task(self._acceptor.run(self._take))
+            await stopping.wait()
+            accepting.cancel()
+            self.should_exit = True
+
+    async def _take(self, connection: socket.socket, host: str) -> None:
+        config = self.config
+        protocol = HttpToolsProtocol(config, self.server_state, app_state={})
+        with suppress(OSError):  # a failed handshake is the caller's to report
+            await asyncio.get_running_loop().connect_accepted_socket(
+                lambda: protocol, connection, ssl=config.ssl
+            )
 
     def refresh_certificate(self) -> None:
         try:

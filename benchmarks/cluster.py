@@ -1,0 +1,224 @@
+"""Times a whole cluster on one machine, and prints one line for each run.
+
+    concordance synth WORKLOAD --documents 2000000 --indexed --jobs 30 --heldout 100000
+    python benchmarks/cluster.py WORKLOAD liars cut-off hub-killed ladder
+
+Load is open loop and timed from the intended send time. A refusal is an infinite wait. No question
+repeats within a run, except the hot ones. Each run checks coverage and 30 sampled sets.
+"""
+
+import argparse
+import os
+import sys
+import tempfile
+import threading
+import time
+from contextlib import contextmanager
+from pathlib import Path
+
+from concordance import Client
+from concordance.client.profile import read_profile
+from concordance.files.questions import read_questions
+from concordance.lab.cluster.cluster import Cluster
+from concordance.lab.cluster.layout import Recipe
+from concordance.lab.load.run import run_load
+from concordance.lab.load.schedule import Traffic, schedule
+from concordance.wire.api import CalibrationRequest
+
+LIMIT_MS = 100
+
+
+def cpu_seconds(processes):
+    ticks = 0
+    for process in processes:
+        if process.running:
+            fields = Path(f"/proc/{process.pid}/stat").read_text().rpartition(")")[2].split()
+            ticks += int(fields[11]) + int(fields[12])
+    return ticks / os.sysconf("SC_CLK_TCK")
+
+
+def resident_mb(process):
+    pages = int(Path(f"/proc/{process.pid}/statm").read_text().split()[1])
+    return pages * os.sysconf("SC_PAGE_SIZE") / 1e6
+
+
+class Bench:
+    def __init__(self, options):
+        self.options = options
+        self.heldout = read_questions(options.workload / "heldout.jsonl").questions
+        self.seed = options.seed
+        self.cluster = None
+
+    @contextmanager
+    def running(self, scorer=None):
+        recipe = Recipe(self.options.workload, deadline_ms=self.options.deadline_ms, scorer=scorer)
+        folder = tempfile.TemporaryDirectory(dir=self.options.workload.parent)
+        with folder, Cluster.create(Path(folder.name) / "cluster", recipe) as self.cluster:
+            self.cluster.up()
+            path = self.options.workload / "calibration.jsonl"
+            self.calibrate(questions=read_questions(path).questions, force=True)
+            yield
+
+    def calibrate(self, **settings):
+        with Client.from_profile(self.cluster.profile) as client:
+            return client.calibrate(CalibrationRequest(**settings))
+
+    def set_liars(self, count):
+        """Hiding liars reply on time and swell no set, so that muting leaves them in."""
+        nodes = self.cluster.nodes
+        self.cluster.restart(*nodes[count:8])
+        self.cluster.restart(*nodes[:count], lie="hide")
+
+    def run(self, label, *, hub=None, event=None, **traffic):
+        """`event` is called a third of the way in."""
+        cluster, self.seed = self.cluster, self.seed + 1
+        traffic = Traffic(**{"duration_s": self.options.seconds, **traffic}, seed=self.seed)
+        arrivals = schedule(traffic, len(self.heldout))
+        hubs = [cluster.processes[name] for name in cluster.hubs]
+        samples = []
+        timer = threading.Timer(traffic.duration_s / 3, event or (lambda: None))
+
+        def sample(done, total):
+            if not samples:
+                timer.start()
+            if len(samples) == done:
+                everyone = cluster.processes.values()
+                samples.append((time.monotonic(), cpu_seconds(everyone), cpu_seconds(hubs)))
+
+        report = run_load(
+            read_profile(cluster.profile),
+            self.heldout,
+            arrivals,
+            direct_url=cluster.urls[hub] if hub else None,
+            sets_to_check=30,
+            progress=sample,
+        )
+        timer.join()
+        span_s, cpu_s, hub_cpu_s = (b - a for a, b in zip(samples[0], samples[-1], strict=True))
+        words = [
+            f"{label} {traffic.rate_per_s:g}/s:",
+            f"p50 {report.p50_ms:.1f} p99 {report.p99_ms:.1f} ms,",
+            f"{report.answered}/{report.questions} answered,",
+            f"cover {report.coverage:.3f} size {report.mean_set_size:.2f}",
+            f"missing {report.mean_missing:.3f},",
+            f"wrong {len(report.wrong_sets)}/{report.sets_checked}",
+        ]
+        if event is None:
+            words.append(f"cores {cpu_s / span_s:.1f} (hubs {hub_cpu_s / span_s:.2f})")
+        if len(arrivals) > len(self.heldout):
+            words.append("REPEATS")
+        if report.refusals:
+            words.append(f"answered p99 {report.answered_p99_ms:.0f}")
+        for code, each in report.refusals.items():
+            words.append(f"{code} {each.count} in {each.p50_ms:.1f}/{each.p99_ms:.1f} ms")
+        print(*words, flush=True)
+        return report
+
+    def ladder(self, label, hub=None):
+        """The highest rate with p99 within the limit, and then twice that rate."""
+        highest = 0
+        for rate in self.options.rates:
+            if self.run(label, hub=hub, rate_per_s=rate, duration_s=10).p99_ms > LIMIT_MS:
+                break
+            highest = rate
+        print(f"{label}: highest {highest}/s", flush=True)
+        if highest:
+            self.run(f"{label} doubled", hub=hub, rate_per_s=2 * highest, duration_s=10)
+
+
+def liars(bench):
+    bench.set_liars(8)
+    bench.run("8 liars")
+    bench.run("8 liars, hot, bursts", hot_share=0.3, burst_factor=3)
+    nodes = [bench.cluster.processes[name] for name in bench.cluster.nodes]
+    hub = bench.cluster.processes["hub-0"]
+    print(
+        f"resident: largest node {max(map(resident_mb, nodes)):.0f}, hub {resident_mb(hub):.0f} MB"
+    )
+
+
+def cut_off(bench):
+    bench.set_liars(5)
+    bench.cluster.pause(*bench.cluster.nodes[5:8])
+    time.sleep(2)  # until their heartbeats are missed; each question before that takes the deadline
+    bench.run("5 liars, 3 cut off")
+    bench.cluster.resume(*bench.cluster.nodes[5:8])
+    bench.cluster.wait_ready(*bench.cluster.nodes)
+
+
+def hub_killed(bench):
+    bench.run("hub killed", duration_s=60, event=lambda: bench.cluster.kill("hub-1"))
+    bench.cluster.restart("hub-1")
+
+
+def hub_paused(bench):
+    bench.run("hub paused", duration_s=60, event=lambda: bench.cluster.pause("hub-1"))
+    bench.cluster.resume("hub-1")
+    bench.cluster.wait_ready("hub-1")
+
+
+def recalibration(bench):
+    report = bench.run("recalibration", duration_s=60, event=bench.calibrate)
+    print("epochs seen:", *report.epochs)
+
+
+def stragglers(bench):
+    bench.set_liars(5)
+    bench.run("5 liars, stragglers")
+
+
+def many_epochs(bench):
+    """A hub's memory across 50 epochs, under load."""
+
+    def turn_over():
+        for count in range(1, 51):
+            bench.calibrate()
+            if count in (1, 2, 5) or count % 10 == 0:
+                hubs = (bench.cluster.processes[name] for name in bench.cluster.hubs)
+                print(f"epoch {count}:", *(f"{resident_mb(hub):.0f}" for hub in hubs), "MB")
+
+    worker = threading.Thread(target=turn_over)
+    worker.start()
+    while worker.is_alive():
+        bench.run("during recalibrations", duration_s=120)
+
+
+# Each case, and the scorer that its cluster needs.
+CASES = {
+    "honest": (lambda bench: bench.run("no liars"), None),
+    "ladder": (lambda bench: bench.ladder("3 hubs"), None),
+    "hub-killed": (hub_killed, None),
+    "hub-paused": (hub_paused, None),
+    "recalibration": (recalibration, None),
+    "many-epochs": (many_epochs, None),
+    "liars": (liars, None),
+    "cut-off": (cut_off, None),
+    "stragglers": (stragglers, "scorers:Straggling"),
+    "one-hub": (lambda bench: bench.ladder("1 hub, free scorers", "hub-0"), "scorers:Free"),
+}
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__.partition("\n")[0])
+    parser.add_argument("workload", type=Path)
+    parser.add_argument("cases", nargs="+", choices=CASES)
+    parser.add_argument("--seconds", type=float, default=30)
+    parser.add_argument("--deadline-ms", type=int, default=80)
+    parser.add_argument("--seed", type=int, default=int(time.time()))
+    rates = [500, 1000, 1500, 2000, 2500, 3000, 4000, 5000, 6000, 8000]
+    parser.add_argument("--rates", type=int, nargs="+", default=rates)
+    options = parser.parse_args()
+    options.workload = options.workload.resolve()
+    import_path = [sys.path[0], *os.environ.get("PYTHONPATH", "").split(os.pathsep)]
+    os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, import_path))  # for scorers.py
+    os.environ["BENCHMARK_WORKLOAD"] = str(options.workload)
+    bench = Bench(options)
+    for scorer in dict.fromkeys(CASES[case][1] for case in options.cases):
+        with bench.running(scorer):
+            for case in options.cases:
+                if CASES[case][1] == scorer:
+                    CASES[case][0](bench)
+
+
+if __name__ == "__main__":
+    main()
