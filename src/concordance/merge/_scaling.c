@@ -3,11 +3,13 @@
 #include <Python.h>
 #include <stdint.h>
 
+#include "unit.h"
+
 static PyObject *shares(PyObject *module, PyObject *args) {
     Py_buffer weights;
     double total;
-    int unit, step;
-    if (!PyArg_ParseTuple(args, "y*dii", &weights, &total, &unit, &step)) return NULL;
+    int step;
+    if (!PyArg_ParseTuple(args, "y*di", &weights, &total, &step)) return NULL;
     Py_ssize_t count = weights.len / sizeof(double);
     PyObject *reply = PyBytes_FromStringAndSize(NULL, 2 * count);
     for (Py_ssize_t y = 0; reply && y < count; y++) {
@@ -16,7 +18,7 @@ static PyObject *shares(PyObject *module, PyObject *args) {
             Py_SETREF(reply, Py_NewRef(Py_None));
             break;
         }
-        int support = weight ? (int)(weight / total * unit) : 0;
+        int support = weight ? (int)(weight / total * UNIT) : 0;
         if (step > 1) support -= support % step;
         PyBytes_AS_STRING(reply)[2 * y] = support & 255;
         PyBytes_AS_STRING(reply)[2 * y + 1] = support >> 8;
@@ -25,21 +27,28 @@ static PyObject *shares(PyObject *module, PyObject *args) {
     return reply;
 }
 
-static PyObject *spent(PyObject *module, PyObject *reply) {
-    const uint8_t *bytes = (const uint8_t *)PyBytes_AsString(reply);
+static PyObject *fits(PyObject *module, PyObject *const *args, Py_ssize_t count) {
+    if (count != 2) return PyErr_Format(PyExc_TypeError, "fits takes a reply and a count");
+    const uint8_t *bytes = (const uint8_t *)PyBytes_AsString(args[0]);
     if (!bytes) return NULL;
+    Py_ssize_t size = PyBytes_GET_SIZE(args[0]), candidates = PyLong_AsSsize_t(args[1]);
+    if (candidates == -1 && PyErr_Occurred()) return NULL;
+    if (size % 2 || size / 2 != candidates) Py_RETURN_FALSE;
     uint64_t total = 0;
-    for (Py_ssize_t y = 0, count = PyBytes_GET_SIZE(reply) / 2; y < count; y++)
-        total += bytes[2 * y] | bytes[2 * y + 1] << 8;
-    return PyLong_FromUnsignedLongLong(total);
+    for (Py_ssize_t y = 0; y < candidates; y++) total += bytes[2 * y] | bytes[2 * y + 1] << 8;
+    return PyBool_FromLong(total <= UNIT);
 }
 
 static PyMethodDef methods[] = {
     {"shares", shares, METH_VARARGS, NULL},
-    {"spent", spent, METH_O, NULL},
+    {"fits", (PyCFunction)(void (*)(void))fits, METH_FASTCALL, NULL},
     {NULL, NULL, 0, NULL},
 };
 
 static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_scaling", NULL, 0, methods};
 
-PyMODINIT_FUNC PyInit__scaling(void) { return PyModule_Create(&definition); }
+PyMODINIT_FUNC PyInit__scaling(void) {
+    PyObject *module = PyModule_Create(&definition);
+    if (module && PyModule_AddIntConstant(module, "UNIT", UNIT) < 0) Py_CLEAR(module);
+    return module;
+}

@@ -2,8 +2,10 @@
 
 from array import array
 
-def shares(weights: array[float], total: float, unit: int, step: int, /) -> bytes | None:
-    """Packs floor(unit * weight / total). None if a weight is negative or not finite."""
+UNIT: int
 
-def spent(reply: bytes, /) -> int:
-    """The sum of a reply's little-endian uint16 values."""
+def shares(weights: array[float], total: float, step: int, /) -> bytes | None:
+    """Packs floor(UNIT * weight / total). None if a weight is negative or not finite."""
+
+def fits(reply: bytes, candidates: int, /) -> bool:
+    """Whether a reply has one value for each candidate, and spends at most one unit."""

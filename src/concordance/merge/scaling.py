@@ -9,10 +9,10 @@ import struct
 from array import array
 from collections.abc import Sequence
 
-from concordance.merge import _scaling
+from concordance.merge._scaling import UNIT, fits, shares
 from concordance.merge.errors import RuleError
 
-UNIT = 1024
+__all__ = ["UNIT", "fits", "pack", "scale"]
 
 
 def scale(weights: Sequence[float]) -> list[int]:
@@ -31,12 +31,7 @@ def pack(weights: Sequence[float], step: int = 1) -> bytes:
         return pack([value / 2**64 if value > 0 else max(value, -1) for value in values], step)
     except ValueError:
         total = math.nan  # infinities of both signs
-    reply = _scaling.shares(values, total, UNIT, step)
+    reply = shares(values, total, step)
     if reply is None:
         raise RuleError("each weight must be finite and not negative")
     return reply
-
-
-def fits(reply: bytes, candidates: int) -> bool:
-    """Whether a reply has one value for each candidate, and spends at most one unit."""
-    return len(reply) == 2 * candidates and _scaling.spent(reply) <= UNIT

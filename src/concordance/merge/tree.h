@@ -16,8 +16,9 @@
 #include <stdlib.h>
 #include <string.h>
 
+#include "unit.h"
+
 enum {
-    UNIT = 1024,
     BLOCK = 256,
     WIDTH = 32, /* 16-bit lanes in the widest vector */
     SLOPES = 2,
