@@ -1,12 +1,14 @@
 """The procedures of docs/recovery.md, on real processes."""
 
 import shutil
+from itertools import cycle
 
 import pytest
 from msgspec.structs import replace
 
 from concordance.client.blocking import Client
 from concordance.client.profile import read_profile
+from concordance.wire.api import CalibrationRequest
 from tests.clusters import calibrate, concordance, eventually, labelled
 
 pytestmark = pytest.mark.long
@@ -54,3 +56,21 @@ def test_p4_backup_and_restore(make_cluster, tmp_path):
     concordance("hub", "restore", config, new)
     cluster.restart(*cluster.hubs, *cluster.nodes)
     assert [epoch_served(cluster, hub) for hub in cluster.hubs] == [2, 2, 2]
+
+
+def test_p3_a_wiped_replica_recovers_20000_questions_over_its_real_links(make_cluster):
+    cluster = make_cluster()
+    known = [each for each in labelled(cluster, "calibration") if each.group != "rare"]
+    questions = [
+        replace(each, question=f"{each.question} Visit {index}.")
+        for index, each in zip(range(20_000), cycle(known))
+    ]
+    with Client.from_profile(cluster.profile) as client:
+        client.calibrate(CalibrationRequest(questions=questions, rate_per_s=1000, force=True))
+    before = eventually(lambda: cluster.status("hub-2").epoch)
+    cluster.kill("hub-2")
+    shutil.rmtree(cluster.processes["hub-2"].data_dir)
+    cluster.restart("hub-2")
+    assert epoch_served(cluster, "hub-2") == 1
+    assert cluster.status("hub-2").epoch == before
+    assert cluster.status("hub-2").table_checksum == cluster.status("hub-0").table_checksum

@@ -1,5 +1,6 @@
 """The files that a replica keeps, and backups of them."""
 
+import asyncio
 import os
 import resource
 import shutil
@@ -12,12 +13,13 @@ import pytest
 from msgspec.structs import replace
 
 from concordance.epoch import store as store_module
-from concordance.epoch.backup import back_up, restore
 from concordance.epoch.codec import calibration_digest, decode_calibration, encode_calibration
 from concordance.epoch.record import digest
 from concordance.epoch.state import Promise, State
 from concordance.epoch.store import Damaged, DiskError, Store, calibration_name
 from concordance.errors import ConcordanceError
+from concordance.hub.backup import back_up, restore
+from concordance.hub.directives import StandingOrders
 from tests.epoch.builders import make_calibration
 from tests.epoch.world import simulate
 
@@ -159,3 +161,19 @@ def test_a_backup_names_damaged_history_and_refuses_a_damaged_active_epoch(store
     with pytest.raises(Damaged, match="no sound copy of epoch 2"):
         back_up(store, target)
     assert target.read_bytes() == good
+
+
+def test_a_restore_brings_back_revocations_and_undoes_no_later_order(store, tmp_path):
+    def give(data_dir, *order):
+        asyncio.run(StandingOrders(data_dir).give(*order))
+
+    data_dir, target = store.folder.parent, tmp_path / "backup.zip"
+    restore(store, BACKUP)
+    give(data_dir, "revocation", "1234", "stolen")
+    give(data_dir, "quarantine", "hospital-00", "hacked")
+    back_up(store, target)
+    give(data_dir, "quarantine", "hospital-00", None)
+    restore(store, target)
+    assert not StandingOrders(data_dir).in_force("quarantine")
+    restore(Store(tmp_path / "empty", "test"), target)
+    assert StandingOrders(tmp_path / "empty").in_force("revocation") == {"1234"}

@@ -1,9 +1,7 @@
 """A replica's disk: its protocol state, and every record and calibration as a file of its own.
 
-Each file is written beside its place, fsynced, renamed, and its folder fsynced. So a crash leaves
-the old file or the new one, and a write that failed is redone from nothing: after a failed fsync,
-a second fsync of the same file proves nothing. Blobs are named by their SHA-256, so damage is found
-on reading, costs one file, and is repaired by copying that file from any other replica.
+Blobs are named by their SHA-256, so damage is found on reading, costs one file, and is repaired by
+copying that file from any other replica.
 """
 
 import fcntl
@@ -11,7 +9,6 @@ import hashlib
 import logging
 import os
 import re
-import tempfile
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -19,14 +16,13 @@ from typing import IO
 
 import msgspec
 
+from concordance.durable import DRAFT_SUFFIX, replacing, sync_path
 from concordance.epoch.state import Entry, Promise, State
 from concordance.errors import ConcordanceError
-from concordance.files.durable import sync_path
 
 FORMAT_VERSION = 1
 BLOB_NAME = re.compile(r"(record-\d{10,19}|calibration)-[0-9a-f]{64}")
 STATE_FILE = "state"
-_UNFINISHED = ".unfinished"
 _CHECKSUM_BYTES = 32
 
 log = logging.getLogger(__name__)
@@ -80,17 +76,10 @@ def decode_state(data: bytes, consortium_id: str, source: Path) -> State:
 
 @contextmanager
 def writing(path: Path) -> Iterator[IO[bytes]]:
-    """Give a file that takes the place of `path`, durably, if the block ends without an error."""
+    """`replacing`, with a failure that a user can read."""
     try:
-        with tempfile.NamedTemporaryFile(dir=path.parent, suffix=_UNFINISHED, delete=False) as file:
-            try:
-                yield file
-                file.flush()
-                os.fsync(file.fileno())
-                Path(file.name).replace(path)
-            finally:
-                Path(file.name).unlink(missing_ok=True)
-        sync_path(path.parent)
+        with replacing(path) as file:
+            yield file
     except OSError as error:
         raise DiskError(f"cannot write to {path.parent}: {error.strerror}") from error
 
@@ -114,7 +103,7 @@ class Store:
             raise DiskError(f"cannot open {self.folder}: {error.strerror}") from error
         try:
             fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            for path in self.folder.glob(f"*{_UNFINISHED}"):
+            for path in self.folder.glob(f"*{DRAFT_SUFFIX}"):
                 path.unlink()
             # The last run may have died between a rename and this fsync.
             os.fsync(descriptor)

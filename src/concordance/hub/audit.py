@@ -16,7 +16,7 @@ from pathlib import Path
 
 import msgspec
 
-from concordance.files.durable import sync_path
+from concordance.durable import sync_path
 from concordance.hub.config import AuditConfig
 from concordance.hub.served import ServedEpoch
 from concordance.wire.api import AuditEntry

@@ -13,8 +13,8 @@ from typing import Literal
 
 import msgspec
 
+from concordance.durable import write_durably
 from concordance.errors import ConcordanceError
-from concordance.files.durable import write_durably
 from concordance.hub.refusal import Refusal
 from concordance.wire.messages import Directive
 

@@ -12,9 +12,9 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
+from concordance.durable import write_durably
 from concordance.epoch.record import CalibrationQuestion
 from concordance.errors import ConcordanceError
-from concordance.files.durable import write_durably
 from concordance.lab.scored import Scored, join
 from concordance.merge.scaling import UNIT
 

@@ -12,6 +12,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 
+from concordance.durable import sync_path
 from concordance.errors import ConcordanceError
 from concordance.files.documents import Document, read_documents, source_files
 from concordance.node.search.manifest import (
@@ -131,17 +132,9 @@ def _new_snapshot(data_dir: Path) -> Iterator[Path]:
         try:
             yield building
             for path in [*building.iterdir(), building]:
-                _sync(path)
+                sync_path(path)
             newest = max((int(snapshot.name) for snapshot in listed(data_dir)), default=0)
             building.rename(folder / f"{newest + 1:06}")
-            _sync(folder)
+            sync_path(folder)
         finally:
             shutil.rmtree(building, ignore_errors=True)
-
-
-def _sync(path: Path) -> None:
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)

@@ -1,7 +1,5 @@
 """Reading and writing the files of a kit. A running process never sees one half written."""
 
-import os
-import tempfile
 from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import Any, TypeVar
@@ -12,6 +10,7 @@ from cryptography import x509
 from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric.types import PrivateKeyTypes
 
+from concordance.durable import write_durably
 from concordance.errors import ConcordanceError
 
 Loaded = TypeVar("Loaded")
@@ -19,11 +18,7 @@ Loaded = TypeVar("Loaded")
 
 def write_file(path: Path, content: bytes, *, private: bool = False) -> None:
     path.parent.mkdir(parents=True, exist_ok=True)
-    with tempfile.NamedTemporaryFile(dir=path.parent, delete=False) as draft:  # born with mode 600
-        draft.write(content)
-        if not private:
-            os.fchmod(draft.fileno(), 0o644)
-    Path(draft.name).replace(path)
+    write_durably(path, content, private=private)
 
 
 def write_settings(

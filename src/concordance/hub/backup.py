@@ -1,9 +1,10 @@
-"""A replica's epochs as one ZIP file, and merging such a file back.
+"""A replica's epochs and standing orders as one ZIP file, and merging such a file back.
 
-A restore adds to what the disk has and merges the two states, so it can only move a replica
-forwards. The replica then recovers from the others, as after any start.
+A restore only merges, so it neither takes the epoch backwards nor undoes a later order. The replica
+then recovers from the others, as after any start.
 """
 
+import asyncio
 import hashlib
 import os
 import zipfile
@@ -27,7 +28,10 @@ from concordance.epoch.store import (
     writing,
 )
 from concordance.errors import ConcordanceError
+from concordance.hub.directives import StandingOrders
+from concordance.wire.messages import Directive
 
+_ORDERS_FILE = "orders.json"
 _PIECE_BYTES = 1 << 20
 
 
@@ -55,6 +59,8 @@ def back_up(store: Store, target: Path) -> Backup:
         zipfile.ZipFile(file, "w", zipfile.ZIP_DEFLATED, compresslevel=1) as archive,
     ):
         archive.writestr(STATE_FILE, encode_state(state, store.consortium_id))
+        orders = StandingOrders(store.folder.parent).entries
+        archive.writestr(_ORDERS_FILE, msgspec.json.encode(orders))
         for name in sorted(store.names()):
             if (data := store.read(name)) is None:
                 damaged.append(name)
@@ -77,11 +83,16 @@ def restore(store: Store, source: Path) -> Restored:
                 if not store.is_sound(name):
                     with archive.open(name) as blob:
                         store.write(name, iter(lambda: blob.read(_PIECE_BYTES), b""))
+            orders = msgspec.json.decode(archive.read(_ORDERS_FILE), type=dict[str, Directive])
+        if orders:
+            standing = StandingOrders(store.folder.parent)
+            standing.merge(orders)
+            asyncio.run(standing.save())
         store.write_state(state)
     except (zipfile.BadZipFile, zlib.error, EOFError, RuntimeError, UnicodeError) as error:
         raise Damaged(f"{source} is damaged, or is not a hub's backup: {error}") from error
     except OSError as error:
-        raise ConcordanceError(f"cannot read {source}: {error.strerror}") from error
+        raise ConcordanceError(f"cannot restore {source}: {error.strerror}") from error
     finally:
         os.close(lock)
     return Restored(entry_of(theirs.settled).number, entry_of(state.settled).number)
