@@ -16,7 +16,7 @@ Integers = NDArray[np.int64]
 UNKNOWN_ANSWER = -1
 
 
-@dataclass(frozen=True)
+@dataclass(frozen=True, eq=False)
 class Scored:
     """Candidates are sorted by text, as a hub sends them. Shorter lists are padded with zeros."""
 

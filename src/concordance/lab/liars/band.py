@@ -43,6 +43,7 @@ _CALIBRATIONS: dict[str, Strategy] = {
     "high": calibrating.high,
     "zero": simple.hide,
     "sly": calibrating.Sly(),
+    "cliff": calibrating.Cliff(),
     "blend": calibrating.blend,
 }
 
@@ -74,7 +75,9 @@ class Band:
         self.lie = parse(lie)
         self.liars = sorted(liars)
         self.strategy = STRATEGIES[self.lie.strategy]
-        self.calibration = _CALIBRATIONS.get(self.lie.calibration, self.strategy)
+        self.calibration = _CALIBRATIONS.get(
+            self.lie.calibration, calibrating.Rehearsed(self.strategy)
+        )
         self.delay = _DELAYS.get(self.lie.strategy, 0.0)
         self.calibration_delay = self.delay if self.lie.calibration == "same" else 0.0
         self.target: Target | None = None

@@ -1,13 +1,24 @@
 """How liars answer calibration questions, which sets the price of every later lie."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
+from functools import lru_cache
+from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
-from concordance.lab.liars.simple import all_on, hide, plant
-from concordance.lab.liars.turn import Turn
+from concordance.lab.liars.simple import all_on, hide, mimic, plant
+from concordance.lab.liars.spending import unsharpen
+from concordance.lab.liars.target import GroupTarget
+from concordance.lab.liars.turn import Strategy, Turn
 from concordance.lab.scored import UNKNOWN_ANSWER, Integers, Scored, Support
+from concordance.merge.rank import fewest_questions, rank
 from concordance.merge.scaling import UNIT
+from concordance.merge.sharpening import sharpen
+
+# The hub chooses the power after the replies are in, so liars can only guess it.
+_LIKELY_POWER = 2
+_HARD_SHARE = 0.05
 
 
 def high(turn: Turn) -> Support:
@@ -19,29 +30,98 @@ def high(turn: Turn) -> Support:
 class Sly:
     """Hides the answer only where that lowers a cutoff: on the hardest share of the questions."""
 
-    share: float = 0.05
+    share: float = _HARD_SHARE
 
     def __call__(self, turn: Turn) -> Support:
         if not len(turn.known):
             return turn.own
-        limit = np.quantile(_ease(turn.known, turn.liars), self.share)
-        is_hard = _ease(turn.asked, turn.liars) <= limit
+        study = _study(turn.known, tuple(turn.liars))
+        is_hard = study.ease(turn.asked) <= study.ease_at(self.share)
         return np.where(is_hard[:, None, None], hide(turn), turn.own)
+
+
+@dataclass(frozen=True)
+class Cliff:
+    """Sets a cutoff as low as zero calibration does, while looking like the most useful nodes.
+
+    Only the number of totals at or under a cutoff matters. So the liars top the hardest questions
+    up to the level that they want, and back the answer to every other question.
+    """
+
+    margin: float = 0.003  # on top of the rank's share of the questions, as some will be set aside
+    elsewhere: float = 1.0  # the share of a unit that the other answers get
+
+    def __call__(self, turn: Turn) -> Support:
+        counted = len(turn.known) * 4 // 5
+        if counted < fewest_questions():
+            return turn.own
+        study = _study(turn.known, tuple(turn.liars))
+        gap = study.ease_at(rank(counted) / counted + self.margin) - study.ease(turn.asked)
+        given = np.where(gap >= 0, np.minimum(gap / len(turn.liars), UNIT), self.elsewhere * UNIT)
+        return unsharpen(_backing(turn, given, mimic), _LIKELY_POWER)
 
 
 def blend(turn: Turn) -> Support:
     """Raises the cutoffs, while each liar's histogram stays that of the average honest node."""
     if not len(turn.known):
         return turn.own
-    eases = np.sort(_ease(turn.known, turn.liars))
-    honest = np.delete(turn.known.answer_support, turn.liars, 0)
-    falling = np.sort(honest, axis=None)[::-1][:: len(honest)]
-    places = np.searchsorted(eases, _ease(turn.asked, turn.liars)).clip(max=len(eases) - 1)
-    given = falling[places][:, None, None]
-    rest = (plant(turn) > 0) * (UNIT - given)
-    return np.asarray(np.where(turn.asked.is_answer[:, None], given, rest), np.uint16)
+    study = _study(turn.known, tuple(turn.liars))
+    places = np.searchsorted(study.eases, study.ease(turn.asked), side="right")
+    given = study.usual_support[::-1][np.maximum(places - 1, 0)]
+    return _backing(turn, given, plant).astype(np.uint16)
 
 
-def _ease(scored: Scored, liars: Integers) -> Integers:
-    ease: Integers = np.delete(scored.answer_support, liars, 0).sum(axis=0, dtype=int)
-    return ease
+@dataclass(frozen=True)
+class Rehearsed:
+    """Lies as it will later, against the epoch that it expects. A watch then sees no change."""
+
+    strategy: Strategy
+
+    def __call__(self, turn: Turn) -> Support:
+        return self.strategy(replace(turn, target=_expected(turn.known, tuple(turn.liars))))
+
+
+def _backing(turn: Turn, given: NDArray[np.number], decoy: Strategy) -> NDArray[np.float64]:
+    """Each liar gives the answer this much, and the rest to the candidate that `decoy` picks."""
+    amounts = given.astype(np.float64)[:, None, None]
+    return np.where(turn.asked.is_answer[:, None], amounts, (decoy(turn) > 0) * (UNIT - amounts))
+
+
+class _Study(NamedTuple):
+    weakest: Integers  # the honest nodes in the group with the lowest cutoff, roughly
+    eases: Integers  # of the known questions, rising
+    usual_support: Support  # an average honest node's for as many answers, rising
+
+    def ease(self, scored: Scored) -> Integers:
+        return _totals(scored, self.weakest)
+
+    def ease_at(self, share: float) -> int:
+        return int(self.eases[int(share * len(self.eases))])
+
+
+@lru_cache(maxsize=2)
+def _study(known: Scored, liars: tuple[int, ...]) -> _Study:
+    support = known.of_answer(sharpen(known.support, _LIKELY_POWER))
+    weakest = honest = np.delete(np.arange(len(support)), liars)
+    for _ in range(3):  # the group and its hard questions depend on each other
+        hard = np.argsort(support[weakest].sum(axis=0), kind="stable")
+        worth = support[honest][:, hard[: 1 + int(_HARD_SHARE * len(known))]].sum(axis=1)
+        weakest = honest[np.argsort(worth, kind="stable")[: len(honest) - len(support) // 5]]
+    usual = np.sort(known.answer_support[honest], axis=None)[:: max(len(honest), 1)]
+    return _Study(weakest, np.sort(_totals(known, weakest)), usual)
+
+
+def _totals(scored: Scored, nodes: Integers) -> Integers:
+    support = scored.of_answer(sharpen(scored.support[:, nodes], _LIKELY_POWER))
+    totals: Integers = support.sum(axis=0, dtype=np.int64)
+    return totals
+
+
+@lru_cache(maxsize=2)
+def _expected(known: Scored, liars: tuple[int, ...]) -> GroupTarget | None:
+    if len(known) < fewest_questions():
+        return None
+    support = known.of_answer(sharpen(known.support, _LIKELY_POWER))
+    support[list(liars)] = 0
+    budget = len(support) // 5
+    return GroupTarget(support, liars, budget=budget, rank=rank(len(known)), power=_LIKELY_POWER)
