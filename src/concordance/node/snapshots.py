@@ -8,13 +8,14 @@ import fcntl
 import hashlib
 import os
 import shutil
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence, Set
 from contextlib import contextmanager
 from pathlib import Path
 
 from concordance.durable import sync_path
 from concordance.errors import ConcordanceError
 from concordance.files.documents import Document, read_documents, source_files
+from concordance.files.durable import sync_path, write_durably
 from concordance.node.search.manifest import (
     FILE_NAME,
     FORMAT,
@@ -39,13 +40,26 @@ def retire(snapshot: Path) -> None:
 def build(
     data_dir: Path,
     sources: Sequence[Path],
-    exclude: Callable[[Document], bool] = lambda document: False,
+    exclude: Collection[str] = (),
     progress: Callable[[int], None] = lambda documents: None,
+    *,
+    matched: Callable[[Set[str]], None] = lambda ids: None,
 ) -> Path:
-    """Index the sources, without the excluded documents, as the newest snapshot."""
+    """Index the sources as the newest snapshot.
+
+    `exclude` holds the ids of documents and patients to leave out. `matched` hears of those found.
+    """
+    unwanted = frozenset(exclude)
+
+    def kept() -> Iterator[Document]:
+        for document in read_documents(sources):
+            if ids := unwanted & {document.id, document.patient}:
+                matched(ids)
+            else:
+                yield document
+
     with _new_snapshot(data_dir) as directory:
-        kept = (each for each in read_documents(sources) if not exclude(each))
-        write_snapshot(directory, kept, progress)
+        write_snapshot(directory, kept(), progress)
     return listed(data_dir)[-1]
 
 
@@ -65,7 +79,7 @@ def ensure(data_dir: Path, corpus: Path) -> None:
         build(data_dir, [corpus])
     for snapshot in older:
         retire(snapshot)
-    marker.write_text(digest)
+    write_durably(marker, digest.encode())
 
 
 def write_snapshot(

@@ -22,7 +22,7 @@ def index(
     """Index all of the hospital's documents as a new snapshot. The node may keep running."""
     from rich.console import Console
 
-    from concordance.files.documents import Document, read_ids
+    from concordance.files.documents import read_ids
     from concordance.files.settings import read_settings
     from concordance.node import snapshots
     from concordance.node.config import NodeConfig
@@ -31,15 +31,13 @@ def index(
     data_dir = read_settings(config, NodeConfig).data_dir
     unwanted = read_ids(exclude) if exclude else frozenset[str]()
     unmatched = set(unwanted)
-
-    def is_excluded(document: Document) -> bool:
-        matches = unwanted & {document.id, document.patient}
-        unmatched.difference_update(matches)
-        return bool(matches)
-
     with Console(stderr=True).status("Reading") as status:
         snapshot = snapshots.build(
-            data_dir, sources, is_excluded, lambda count: status.update(f"{count:,} documents read")
+            data_dir,
+            sources,
+            unwanted,
+            lambda count: status.update(f"{count:,} documents read"),
+            matched=unmatched.difference_update,
         )
     manifest = read_manifest(snapshot)
     typer.echo(

@@ -14,6 +14,7 @@ from concordance.node.search.words import stem, words
 
 _CACHED = 20_000
 _MAX_TERMS = 256
+_MAX_WORD_LENGTH = 100  # which bounds the cache's memory
 _SHORTLIST_PER_PATIENT = 4
 _PASSAGE_BYTES = 16
 
@@ -38,13 +39,15 @@ class Index:
         address = (directory / layout.LEXICON).resolve().as_uri()
         self._lexicon = sqlite3.connect(f"{address}?immutable=1", uri=True, check_same_thread=False)
         self._term = lru_cache(_CACHED)(self._find_term)
+        self._number = lru_cache(_CACHED)(self._find_number)
         self._phrase = lru_cache(_CACHED)(self._find_phrase)
 
     def mentions(
         self, question: str, candidates: Sequence[str], patients: int
     ) -> list[tuple[int, int, float]]:
         """(candidate, patient, BM25 score) for each mention by the best patients, best first."""
-        terms = sorted(filter(None, set(map(self._term, words(question)))))[:_MAX_TERMS]
+        found = {self._term(word) for word in words(question) if len(word) <= _MAX_WORD_LENGTH}
+        terms = sorted(filter(None, found))[:_MAX_TERMS]
         return _kernel.search(
             self._postings,
             self._passages,
@@ -86,15 +89,12 @@ class Index:
 
     def _find_phrase(self, candidate: str) -> bytes:
         """The candidate's word numbers, or nothing if the corpus lacks one of its words."""
-        numbers: list[int] = []
-        for word in words(candidate):
-            row = self._lexicon.execute(
-                "SELECT number FROM words WHERE word = ?", [word]
-            ).fetchone()
-            if row is None:
-                return b""
-            numbers += row
-        return struct.pack(f"<{len(numbers)}I", *numbers)
+        numbers = list(map(self._number, words(candidate)))
+        return b"".join(numbers) if all(numbers) else b""
+
+    def _find_number(self, word: str) -> bytes:
+        row = self._lexicon.execute("SELECT number FROM words WHERE word = ?", [word]).fetchone()
+        return struct.pack("<I", *row) if row else b""
 
 
 def _mapped(path: Path) -> memoryview:

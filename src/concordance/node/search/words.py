@@ -12,19 +12,25 @@ _UNSPACED = (
 _WORD = re.compile(f"[{_UNSPACED}]|[^ {_UNSPACED}]+")
 # Accents, Hebrew and Arabic vowel points and invisible joiners: writers often leave them out.
 _OPTIONAL = re.compile("[\u0300-\u036f\u0591-\u05bd\u064b-\u065f\u0640\u00ad\u200c\u200d]")
-_ASCII = {code: chr(code).lower() if chr(code).isalnum() else " " for code in range(128)}
+
+
+class _Spacing(dict[int, int]):
+    """For `str.translate`: a space in place of all but letters, marks and digits."""
+
+    def __missing__(self, code: int) -> int:
+        self[code] = code if unicodedata.category(chr(code))[0] in "LMN" else ord(" ")
+        return self[code]
+
+
+_SPACING = _Spacing()
 
 
 def words(text: str) -> list[str]:
     """The words of a text, without case, accents or punctuation."""
     if text.isascii():
-        return text.translate(_ASCII).split()
+        return text.lower().translate(_SPACING).split()
     plain = _OPTIONAL.sub("", unicodedata.normalize("NFKD", text).casefold())
-    letters = "".join(
-        character if unicodedata.category(character)[0] in "LMN" else " "
-        for character in unicodedata.normalize("NFC", plain)
-    )
-    return _WORD.findall(letters)
+    return _WORD.findall(unicodedata.normalize("NFC", plain).translate(_SPACING))
 
 
 def stem(word: str) -> str:
