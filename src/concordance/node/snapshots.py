@@ -12,10 +12,9 @@ from collections.abc import Callable, Collection, Iterable, Iterator, Sequence, 
 from contextlib import contextmanager
 from pathlib import Path
 
-from concordance.durable import sync_path
+from concordance.durable import sync_path, write_durably
 from concordance.errors import ConcordanceError
 from concordance.files.documents import Document, read_documents, source_files
-from concordance.files.durable import sync_path, write_durably
 from concordance.node.search.manifest import (
     FILE_NAME,
     FORMAT,
