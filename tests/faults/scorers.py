@@ -1,0 +1,41 @@
+"""A plug-in scorer that is the built-in one, until a file named for its node scripts it."""
+
+import json
+import time
+from pathlib import Path
+
+from concordance.node.search.scorer import open_scorer
+
+FACTORY = "tests.faults.scorers:Scripted"
+
+
+def script(cluster, name, **settings):
+    """`delay_s`, on the questions in `only` if given; `drifted`; `raises`. None changes its
+    fingerprint.
+    """
+    draft = cluster.processes[name].data_dir / "script.draft"
+    draft.write_text(json.dumps(settings))
+    draft.rename(draft.with_suffix(".json"))
+
+
+class Scripted:
+    def __init__(self, name, options):
+        self._scorer = open_scorer(name, options)
+        self._path = Path(options["snapshot"]).parents[1] / "script.json"
+        self._script = None, {}
+        self.fingerprint = self._scorer.fingerprint
+
+    def score(self, question, candidates):
+        settings = self._settings()
+        if settings.get("raises"):
+            raise RuntimeError(f"cannot score {question}")
+        if "only" not in settings or question in settings["only"]:
+            time.sleep(settings.get("delay_s", 0))
+        weights = list(self._scorer.score(question, candidates))
+        return weights[::-1] if settings.get("drifted") else weights
+
+    def _settings(self):
+        stamp = self._path.stat().st_mtime_ns if self._path.exists() else None
+        if stamp != self._script[0]:
+            self._script = stamp, json.loads(self._path.read_text())
+        return self._script[1]

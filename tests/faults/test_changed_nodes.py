@@ -1,0 +1,105 @@
+"""A node whose scores have changed since calibration is missing, and new snapshots roll in."""
+
+import json
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from msgspec.structs import replace
+
+from concordance.hub.replay import DRIFTED
+from concordance.node import snapshots
+from concordance.node.config import BUILT_IN_SCORER
+from tests.clusters import concordance, eventually, node_status
+from tests.faults.scorers import FACTORY, script
+from tests.faults.trials import FORTY, ask, load, more_calls, new_epoch
+
+pytestmark = pytest.mark.long
+
+NODE = "hospital-03"
+
+
+def if_changed(cluster):
+    done = concordance("calibrate", "--if-changed", "--json", "--profile", cluster.profile)
+    return json.loads(done.stdout)
+
+
+@pytest.mark.parametrize("change", ["corpus", "scorer", "min_patients", "support_step"])
+def test_p1_a_changed_node_is_missing_until_the_next_epoch(make_rig, change):
+    rig = make_rig(scorer=FACTORY)
+    cluster, first = rig.cluster, new_epoch(rig)
+    cluster.restart(NODE)
+    assert ask(rig).missing == []
+    assert if_changed(cluster)["outcome"] == "unchanged"
+
+    changes = {
+        "corpus": cluster.workload / "hospital-04.jsonl",
+        "scorer": replace(cluster.config(NODE).scorer, factory=BUILT_IN_SCORER),
+        "min_patients": 2,
+        "support_step": 8,
+    }
+    cluster.configure(NODE, **{change: changes[change]})
+    cluster.restart(NODE)
+    assert [ask(rig, hub).missing for hub in cluster.hubs] == [[NODE]] * 3
+    assert "fingerprint has changed" in concordance("status", "--profile", cluster.profile).stdout
+
+    assert if_changed(cluster)["epoch"] > first
+    assert [ask(rig, hub).missing for hub in cluster.hubs] == [[]] * 3
+
+
+def test_p1_a_node_whose_fingerprint_hides_a_change_never_counts_after_a_restart(make_rig):
+    rig = make_rig(scorer=FACTORY)
+    cluster = rig.cluster
+    new_epoch(rig)
+    cluster.stop(NODE)
+    script(cluster, NODE, drifted=True)
+    with load(rig, 200):
+        for _ in range(5):
+            cluster.restart(NODE)
+            more_calls(rig, 50)
+    assert {tuple(call.answer.missing) for call in rig.history.calls} == {(NODE,)}
+    assert {node_status(cluster, NODE, hub).missing for hub in cluster.hubs} == {DRIFTED}
+
+    new_epoch(rig, draw=1)
+    assert ask(rig).missing == []
+
+
+def test_p1_a_node_that_drifts_while_connected_is_caught_and_counts_again_once_mended(make_rig):
+    rig = make_rig(scorer=FACTORY, hubs=1)
+    new_epoch(rig)
+    script(rig.cluster, NODE, drifted=True)
+    eventually(lambda: node_status(rig.cluster, NODE).missing == DRIFTED, limit_s=90)
+    assert ask(rig).missing == [NODE]
+    script(rig.cluster, NODE)
+    eventually(lambda: ask(rig).missing == [])
+
+
+@pytest.mark.parametrize("nodes", [7, FORTY])
+def test_p4_every_node_rolls_over_to_a_new_snapshot_under_load(make_rig, nodes, tmp_path):
+    rig = make_rig(nodes)
+    cluster, first = rig.cluster, new_epoch(rig)
+    before = ask(rig, trace=True).trace.support
+    asked = rig.history.questions[0]
+    note = {"text": f"{asked.question} Diagnosis: {asked.candidates[0]}."}
+    night = tmp_path / "night.jsonl"
+    night.write_text("".join(json.dumps({"id": f"new-{n}", **note}) + "\n" for n in range(20)))
+
+    def index(name):
+        corpus = cluster.workload / f"{name}.jsonl"
+        concordance("node", "index", cluster.config_path(name), corpus, night)
+
+    def held(name):
+        return len(snapshots.listed(cluster.processes[name].data_dir))
+
+    with load(rig, 150), ThreadPoolExecutor(4) as threads:
+        list(threads.map(index, cluster.nodes))
+        for hub in cluster.hubs:
+            eventually(lambda hub=hub: all(n.new_snapshot for n in cluster.status(hub).nodes))
+        assert ask(rig, trace=True).trace.support == before
+        assert if_changed(cluster)["epoch"] > first
+        eventually(lambda: all(held(name) == 1 for name in cluster.nodes))
+        more_calls(rig, 100)
+    assert {call.code for call in rig.history.calls} == {"answered"}
+    assert not any(call.answer.missing for call in rig.history.calls)
+    after = ask(rig, trace=True).trace.support
+    assert all(after[name] != before[name] for name in cluster.nodes)
+    assert if_changed(cluster)["outcome"] == "unchanged"

@@ -1,0 +1,118 @@
+"""New epochs under load: plain ones, racing ones, a cut-off hub's, and ones with nodes down."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from concordance.lab.chaos.history import Fault
+from concordance.lab.chaos.rig import two_way
+from tests.clusters import eventually
+from tests.faults.trials import (
+    FORTY,
+    LIBRARY,
+    ask,
+    load,
+    more_calls,
+    new_epoch,
+    recovers,
+    request,
+)
+
+pytestmark = pytest.mark.long
+
+
+def digests(rig):
+    return {rig.cluster.status(hub).epoch.digest for hub in rig.cluster.hubs}
+
+
+@pytest.mark.parametrize("nodes", [7, FORTY])
+def test_p4_recalibration_under_load_fails_no_question_and_mixes_no_epochs(make_rig, nodes):
+    rig = make_rig(nodes)
+    epochs = [new_epoch(rig)]
+    with load(rig, 150):
+        for draw, hub in enumerate(rig.cluster.hubs, 1):
+            more_calls(rig, 50)
+            epochs.append(new_epoch(rig, hub, draw))
+        more_calls(rig, 50)
+    calls = rig.history.calls
+    assert {call.code for call in calls} == {"answered"}  # plain HTTP too, with no retry
+    assert not any(call.answer.missing for call in calls)
+    assert sorted({call.answer.epoch for call in calls}) == epochs
+
+
+@pytest.mark.parametrize("hubs", [3, 5])
+def test_p3_racing_hubs_end_in_one_agreed_epoch(make_rig, hubs):
+    rig = make_rig(hubs=hubs)
+    new_epoch(rig)
+    requests = [request(rig, draw) for draw in range(1, hubs + 1)]
+    with load(rig), ThreadPoolExecutor(hubs) as threads:
+        for _ in range(3):
+            results = list(threads.map(rig.calibrate, rig.cluster.hubs, requests))
+            assert {each.outcome for each in results} <= {"acknowledged", "saved", "not_saved"}
+            newest = max(each.epoch for each in results if each.outcome == "acknowledged")
+            recovers(rig)
+            assert len(digests(rig)) == 1
+            assert ask(rig).epoch >= newest
+    assert all(call.answer for call in rig.history.calls if call.caller in LIBRARY)
+
+
+@pytest.mark.parametrize("cut_while_scoring", [False, True])
+def test_p3_a_hub_cut_off_from_the_others_saves_nothing_alone(make_rig, cut_while_scoring):
+    rig = make_rig()
+    first = new_epoch(rig)
+    slow = request(rig, 1)
+    slow.rate_per_s = 100
+    with load(rig), ThreadPoolExecutor(1) as thread:
+        if cut_while_scoring:
+            alone = thread.submit(rig.calibrate, "hub-0", slow)
+            eventually(lambda: rig.cluster.status("hub-0").calibrating)
+        with rig.during(Fault("partition", cuts=two_way(["hub-0"], rig.cluster.hubs))):
+            if not cut_while_scoring:
+                alone = thread.submit(rig.calibrate, "hub-0", slow)
+            assert alone.result().outcome == "not_saved"
+            assert "cannot reach hub-1, hub-2" in alone.result().detail
+            assert {call.answer.epoch for call in more_calls(rig, 30)} == {first}
+            second = new_epoch(rig, "hub-1", 2)
+            assert {c.code for c in more_calls(rig, 30) if c.caller in LIBRARY} == {"answered"}
+        recovers(rig)
+        assert len(digests(rig)) == 1
+        assert ask(rig).epoch >= second
+
+
+@pytest.mark.parametrize("after_s", [0, 0.005, 0.01, 0.02, 0.05, 0.1])
+def test_p3_a_hub_that_dies_while_saving_leaves_one_agreed_epoch(make_rig, after_s):
+    """The simulation kills a proposer at each step. This checks that real ones end the same."""
+    rig = make_rig()
+    new_epoch(rig)
+    state = rig.cluster.processes["hub-0"].data_dir / "epochs" / "state"
+    with load(rig), ThreadPoolExecutor(1) as thread:
+        before = state.read_bytes()
+        dying = thread.submit(rig.calibrate, "hub-0", request(rig, 1))
+        while state.read_bytes() == before and not dying.done():
+            time.sleep(0.0005)
+        time.sleep(after_s)
+        with rig.during(Fault("kill", ("hub-0",))):
+            assert dying.result().outcome in ("acknowledged", "unreachable")
+            last = new_epoch(rig, "hub-1", 2)
+        recovers(rig)
+        assert len(digests(rig)) == 1
+        assert ask(rig).epoch >= last
+    assert all(call.answer for call in rig.history.calls if call.caller in LIBRARY)
+
+
+def test_p2_calibration_finishes_with_eight_nodes_down_and_fails_with_nine(make_rig):
+    rig = make_rig(40)
+    nodes = rig.cluster.nodes
+    rig.enlist(nodes[:2], "stall")
+    rig.enlist(nodes[2:4], "garbage")
+    rig.cluster.kill(*nodes[4:6])
+    rig.cluster.pause(*nodes[6:8])
+    epoch = new_epoch(rig)
+    assert set(nodes[:8]) <= set(ask(rig).muted)
+
+    rig.cluster.restart(nodes[8], lie="stall")
+    failed = rig.calibrate("hub-0", request(rig, 1))
+    assert failed.outcome == "too_many_missing"
+    assert all(name in failed.detail for name in nodes[:9])
+    assert {rig.cluster.status(hub).epoch.number for hub in rig.cluster.hubs} == {epoch}

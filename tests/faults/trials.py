@@ -1,0 +1,78 @@
+"""What the fault tests share: recorded load, calibrations, and the checker's verdict."""
+
+from contextlib import contextmanager
+
+import pytest
+
+from concordance.lab.chaos.callers import MIXED, calling
+from concordance.lab.chaos.checker import check
+from concordance.lab.chaos.history import Fault
+from concordance.lab.chaos.rig import two_way
+from concordance.lab.chaos.witness import client_of, witnessing
+from concordance.wire.api import CalibrationRequest
+from tests.clusters import eventually, labelled
+
+FORTY = pytest.param(40, marks=pytest.mark.long)
+LIBRARY = ("library-0", "library-1")
+
+
+def request(rig, draw=0, count=300):
+    """Each draw is another stretch of the calibration file, and so gives other cutoffs.
+
+    Among a few hundred questions, a handful that no hospital can answer would make a cutoff zero.
+    """
+    questions = labelled(rig.cluster, "calibration")
+    if count < len(questions):
+        questions = [each for each in questions if each.group == "common"]
+    return CalibrationRequest(questions[draw * count :][:count])
+
+
+def new_epoch(rig, hub="hub-0", draw=0, count=300):
+    calibrated = rig.calibrate(hub, request(rig, draw, count))
+    assert calibrated.outcome == "acknowledged", calibrated
+    return calibrated.epoch
+
+
+def isolate(rig, hub):
+    return Fault("partition", cuts=two_way([hub], rig.cluster.processes))
+
+
+def ask(rig, hub="hub-0", index=0, **options):
+    """A new client each time, which has seen no epoch and knows no other hub."""
+    asked = rig.history.questions[index]
+    with client_of(rig.cluster, hub) as client:
+        return client.ask(asked.question, asked.candidates, **options)
+
+
+@contextmanager
+def load(rig, rate_per_s=40, callers=MIXED):
+    """Runs the block under recorded load, then has the checker judge P1 to P5."""
+    with (
+        witnessing(rig.cluster, rig.history),
+        calling(rig.cluster, rig.history, rate_per_s, callers),
+    ):
+        yield
+    assert [each for each in check(rig.history) if each.promise != "progress"] == []
+
+
+def more_calls(rig, count):
+    """Waits until this many more questions have been sent and have come back, and gives them."""
+    first = len(rig.history.calls)
+    eventually(lambda: len(rig.history.calls) >= first + count, limit_s=300)
+    calls = rig.history.calls[first : first + count]
+    eventually(lambda: all(call.returned_s for call in calls), limit_s=60)
+    return calls
+
+
+def recovers(rig):
+    assert rig.settle().obstacle is None
+
+
+def coverage(rig, calls):
+    questions = rig.history.questions
+    covered = {
+        call.question: questions[call.question].answer in {k.text for k in call.answer.answers}
+        for call in calls
+        if call.answer
+    }
+    return sum(covered.values()) / len(covered)
