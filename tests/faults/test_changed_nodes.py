@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from concordance.hub.replay import DRIFTED
 from concordance.node import snapshots
 from concordance.node.config import BUILT_IN_SCORER
+from concordance.wire.api import LabelledQuestion
 from tests.clusters import concordance, eventually, node_status
 from tests.faults.scorers import FACTORY, script
 from tests.faults.trials import FORTY, ask, load, more_calls, new_epoch
@@ -77,9 +78,10 @@ def test_p1_a_node_that_drifts_while_connected_is_caught_and_counts_again_once_m
 def test_p4_every_node_rolls_over_to_a_new_snapshot_under_load(make_rig, nodes, tmp_path):
     rig = make_rig(nodes)
     cluster, first = rig.cluster, new_epoch(rig)
+    finding, diagnosis = "zanzibar quills", "hedgehog fever"  # in no document until tonight
+    rig.history.questions[0] = LabelledQuestion(finding, diagnosis, [diagnosis, "gout"])
     before = ask(rig, trace=True).trace.support
-    asked = rig.history.questions[0]
-    note = {"text": f"{asked.question} Diagnosis: {asked.candidates[0]}."}
+    note = {"text": f"{finding}: {diagnosis}"}
     night = tmp_path / "night.jsonl"
     night.write_text("".join(json.dumps({"id": f"new-{n}", **note}) + "\n" for n in range(20)))
 

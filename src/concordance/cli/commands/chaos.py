@@ -78,6 +78,7 @@ def _say_report(report: "ChaosReport") -> None:
                 "Sets checked",
                 f"{report.traced_sets:,} here, {report.recomputed_sets:,} on replicas",
             ),
+            ("Callers' own lag", f"p99 {report.lag_p99_ms:,.0f} ms"),
             ("Slowest recovery", f"{report.slowest_recovery_s:.1f} s"),
         ]
     )

@@ -8,7 +8,7 @@ from concordance.lab.chaos import coverage
 from concordance.lab.chaos.checker import Violation, check
 from concordance.lab.chaos.history import PLAIN, History
 from concordance.lab.chaos.silence import needlessly_unanswered
-from concordance.lab.figures import mean
+from concordance.lab.figures import mean, percentile
 
 
 class ChaosReport(Struct, kw_only=True):
@@ -27,6 +27,7 @@ class ChaosReport(Struct, kw_only=True):
     traced_sets: int
     recomputed_sets: int
     slowest_recovery_s: float
+    lag_p99_ms: float  # how late the callers themselves sent
 
 
 def report_on(history: History) -> ChaosReport:
@@ -49,4 +50,5 @@ def report_on(history: History) -> ChaosReport:
         traced_sets=sum(answer.trace is not None for answer in answers),
         recomputed_sets=len(history.recomputed),
         slowest_recovery_s=max((c.ended_s - c.started_s for c in history.calms), default=0.0),
+        lag_p99_ms=1000 * percentile(sorted(c.sent_s - c.due_s for c in calls), 0.99),
     )

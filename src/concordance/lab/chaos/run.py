@@ -5,11 +5,9 @@ import time
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from dataclasses import dataclass
-from itertools import islice
 from pathlib import Path
 
 from concordance.errors import ConcordanceError
-from concordance.files.documents import read_documents
 from concordance.files.questions import read_questions
 from concordance.lab.chaos.callers import calling
 from concordance.lab.chaos.history import Calibrated, Fault, History, save
@@ -25,7 +23,6 @@ HISTORY_FILE = "history.json.gz"
 _LIES = ("hide", "flood", "flood:zero", "plant", "split", "turns", "garbage", "stall")
 _CALM_S = 1.0
 _HOLD_FOR_CALIBRATION_S = 15.0
-_MOST_REINDEXED_DOCUMENTS = 20_000
 
 
 @dataclass(frozen=True)
@@ -132,9 +129,8 @@ class _Run:
         for name in episode.reindexed:
             corpus = self._cluster.workload / f"{name}.jsonl"
             if corpus.exists():
-                documents = islice(read_documents([corpus]), _MOST_REINDEXED_DOCUMENTS)
-                left_out = {each.id for each in documents if draw.random() < 0.1}
-                snapshots.build(self._cluster.processes[name].data_dir, [corpus], left_out)
+                data_dir = self._cluster.processes[name].data_dir
+                snapshots.build(data_dir, [corpus], lambda document: draw.random() < 0.1)
                 self._reindexed.add(name)
 
     def _repair(self, episode: Episode) -> bool:

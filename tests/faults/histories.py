@@ -1,0 +1,93 @@
+"""A made-up history that keeps every promise, for the checker's tests to doctor.
+
+Its sets come from the brute-force rule. Question i is asked at second i. Epoch 2 is acknowledged
+at second 600.5, node-0 lies, and node-1 is dead from second 99.5 to 199.5.
+"""
+
+import numpy as np
+
+from concordance.lab.chaos.history import (
+    ANSWERED,
+    PLAIN,
+    Calibrated,
+    Call,
+    Calm,
+    Fault,
+    History,
+    Injection,
+    Recomputed,
+    Sighting,
+)
+from concordance.merge.rank import rank
+from concordance.wire import api
+from tests.merge.specification import keep
+
+HUBS = ["hub-0", "hub-1", "hub-2"]
+NODES = [f"node-{index}" for index in range(7)]
+CANDIDATES = ["a", "b", "c", "d"]
+BUDGET, QUESTIONS, CALIBRATION = 2, 1200, 400
+DEAD = range(100, 200)
+
+
+def sound_history():
+    generator = np.random.default_rng(0)
+    history = History(hubs=HUBS, lies={"node-0": "plant"})
+    history.questions = [api.LabelledQuestion(f"q{i}", "a", CANDIDATES) for i in range(QUESTIONS)]
+    history.epochs = {number: _epoch(number, generator) for number in (1, 2)}
+    history.calibrations = [
+        Calibrated("hub-0", -5, -1, "acknowledged", 1),
+        Calibrated("hub-1", 600.2, 600.5, "acknowledged", 2),
+    ]
+    history.injections = [Injection(Fault("kill", ("node-1",)), 99.4, 99.5, 199.5, 210)]
+    history.calms = [Calm(199.5, 210)]
+    history.calls = [_call(history, index, generator) for index in range(QUESTIONS)]
+    history.kept = {hub: [1, 2] for hub in HUBS}
+    history.sightings = [
+        Sighting(hub, number, f"digest {number}", f"table {number}", f"support {number}")
+        for hub in HUBS
+        for number in (1, 2)
+    ]
+    first = history.calls[0].answer
+    history.recomputed = [Recomputed(first.answer_id, hub, list(first.answers)) for hub in HUBS]
+    return history
+
+
+def _epoch(number, generator):
+    summary = api.EpochSummary(
+        number=number,
+        parent=number - 1,
+        digest=f"digest {number}",
+        members=NODES,
+        muted=[],
+        budget=BUDGET,
+        alpha=0.05,
+        rank=rank(CALIBRATION),
+        deadline_ms=400,
+        power=1,
+        strict=False,
+        questions=CALIBRATION,
+        longest_list=len(CANDIDATES),
+        default_candidates=[],
+    )
+    return api.EpochDetail(summary, generator.integers(0, 700, (len(NODES), CALIBRATION)).tolist())
+
+
+def _call(history, index, generator):
+    number, hub = 1 if index <= 600 else 2, HUBS[index // 2 % 3]
+    epoch, missing = history.epochs[number], [1] if index in DEAD else []
+    support = generator.integers(0, (700, 300, 10, 10), (len(NODES), len(CANDIDATES)))
+    support[0] = 0, 1024, 0, 0
+    kept = keep(epoch.support, support, BUDGET, epoch.summary.rank, missing)
+    replies = {name: support[i].tolist() for i, name in enumerate(NODES) if i not in missing}
+    answer = api.Answer(
+        f"{hub}-{index:x}-0",
+        number,
+        0.95,
+        True,
+        [api.KeptCandidate(text, 0.1) for text, k in zip(CANDIDATES, kept, strict=True) if k],
+        [NODES[i] for i in missing],
+        [],
+        api.Trace(CANDIDATES, replies, {}) if index % 10 == 0 else None,
+    )
+    caller = PLAIN if index % 2 else "library-0"
+    return Call(caller, index, index, index, hub, index + 0.1, ANSWERED, answer)

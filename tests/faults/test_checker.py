@@ -1,0 +1,233 @@
+"""The checker passes a sound history, and names the promise that a doctored one breaks."""
+
+import copy
+from pathlib import Path
+
+import pytest
+
+from concordance.errors import ConcordanceError
+from concordance.lab.chaos.checker import check
+from concordance.lab.chaos.history import (
+    PLAIN,
+    Calibrated,
+    Fault,
+    Injection,
+    load,
+    save,
+)
+from concordance.lab.chaos.rig import one_way
+from concordance.wire.api import KeptCandidate
+from tests.faults.histories import NODES, sound_history
+
+SAMPLE = Path(__file__).parents[1] / "samples" / "history-1.json.gz"
+# Calls at multiples of ten are traced. Odd ones are by plain HTTP.
+UNTRACED = [index for index in range(1200) if index % 10]
+
+
+@pytest.fixture(scope="module")
+def saved(tmp_path_factory):
+    path = tmp_path_factory.mktemp("history") / "sound.json.gz"
+    save(sound_history(), path)
+    return path
+
+
+@pytest.fixture
+def history(saved):
+    return load(saved)
+
+
+def breaks(history, promise, words):
+    """That promise, for that reason, and no other promise."""
+    violations = check(history)
+    assert {each.promise for each in violations} == {promise}, violations
+    assert any(words in each.detail for each in violations), violations
+
+
+def hide_answer(history, indices):
+    for index in indices:
+        answer = history.calls[index].answer
+        answer.answers = [kept for kept in answer.answers if kept.text != "a"]
+
+
+def refuse(history, indices, code="too_many_missing"):
+    for index in indices:
+        history.calls[index].answer, history.calls[index].code = None, code
+
+
+def ask_again(history, index):
+    """The same question and replies, from another hub in the same epoch."""
+    call = copy.deepcopy(history.calls[index])
+    call.hub, call.answer.answer_id = "hub-1", "hub-1-again-0"
+    history.calls.append(call)
+    return call.answer
+
+
+def test_a_sound_history_passes(history):
+    assert check(history) == []
+
+
+def test_p1_low_coverage_in_one_epoch_is_not_hidden_by_another(history):
+    hide_answer(history, [i for i in UNTRACED if i > 600][:55])
+    breaks(history, "P1 coverage", "epoch 2 covered")
+
+
+def test_p1_is_not_judged_while_liars_and_silent_nodes_exceed_the_budget(history):
+    hide_answer(history, [i for i in UNTRACED if 700 <= i < 900])
+    breaks(history, "P1 coverage", "covered")
+    history.injections.append(Injection(Fault("kill", ("node-1", "node-2")), 650, 650, 650, 950))
+    assert check(history) == []
+
+
+def test_p1_repeats_of_a_covered_question_make_up_for_nothing(history):
+    hide_answer(history, UNTRACED[::8])
+    history.calls += [history.calls[3]] * 5000
+    breaks(history, "P1 coverage", "covered")
+
+
+def test_p1_one_set_without_the_honest_nodes_choice_is_enough(history):
+    hide_answer(history, [20])
+    assert {each.promise for each in check(history)} == {"P1 coverage", "P5 agreement"}
+
+
+def test_p2_an_answer_that_lists_too_many_missing(history):
+    history.calls[5].answer.missing = NODES[:3]
+    breaks(history, "P2 refusal", "3 nodes silent")
+
+
+@pytest.mark.parametrize(
+    "fault",
+    [
+        Fault("pause", tuple(NODES[:3])),
+        Fault("one-way", cuts=one_way(NODES[:3], ["hub-1"])),
+        Fault("one-way", cuts=one_way(["hub-1"], NODES[:3])),
+    ],
+)
+def test_p2_an_answer_that_admits_nothing_while_too_many_nodes_could_not_reply(history, fault):
+    history.injections.append(Injection(fault, 2.5, 2.6, 3.5, 4))
+    breaks(history, "P2 refusal", "hub-1-3-0 was given with 3 nodes silent")
+
+
+def test_p2_nodes_cut_off_from_another_hub_are_no_reason_to_refuse(history):
+    fault = Fault("one-way", cuts=one_way(NODES[:3], ["hub-0"]))
+    history.injections.append(Injection(fault, 2.5, 2.6, 3.5, 4))
+    assert check(history) == []
+
+
+def test_p2_a_dead_node_that_is_not_listed_as_missing(history):
+    history.calls[151].answer.missing = []
+    breaks(history, "P2 refusal", "does not list node-1")
+
+
+def test_p2_an_error_that_is_no_explicit_refusal(history):
+    refuse(history, [5], "malformed")
+    breaks(history, "P2 refusal", "got malformed")
+
+
+@pytest.mark.parametrize(("field", "words"), [("digest", "digests"), ("support_digest", "scores")])
+def test_p3_an_epoch_that_changed(history, field, words):
+    setattr(history.sightings[0], field, "another")
+    breaks(history, "P3 durability", words)
+
+
+def test_p3_one_number_for_two_calibrations(history):
+    history.calibrations.append(Calibrated("hub-2", 600.1, 600.6, "saved", 2))
+    breaks(history, "P3 durability", "both saved as epoch 2")
+
+
+def test_p3_an_epoch_that_a_replica_lost(history):
+    history.kept["hub-2"] = [2]
+    breaks(history, "P3 durability", "hub-2 could not show it")
+
+
+def test_p3_an_old_epoch_served_after_the_acknowledgement(history):
+    history.calls[601].answer.epoch = 1
+    breaks(history, "P3 durability", "after 2 was acknowledged")
+
+
+def test_p4_an_older_epoch_than_another_caller_had_seen(history):
+    history.calibrations[1].outcome = "saved"
+    history.calibrations[1].started_s = 0
+    history.calls[603].answer.epoch = 1
+    breaks(history, "P4 order", "after 2 was seen")
+
+
+@pytest.mark.parametrize("caller", [PLAIN, "library-0"])
+def test_p4_only_plain_calls_that_overlap_may_finish_out_of_order(history, caller):
+    history.calls[599].caller, history.calls[599].returned_s = caller, 700
+    if caller == PLAIN:
+        assert check(history) == []
+    else:
+        breaks(history, "P4 order", "returned epoch 1 after 2")
+
+
+def test_p4_scores_from_another_snapshot(history):
+    ask_again(history, 20).trace.support["node-3"][3] += 1
+    breaks(history, "P4 order", "scores from node-3")
+
+
+def test_p4_another_epochs_muted_nodes(history):
+    history.calls[5].answer.muted = ["node-4"]
+    breaks(history, "P4 order", "mutes other nodes")
+
+
+def test_p5_different_tables(history):
+    history.sightings[0].table_checksum = "another"
+    breaks(history, "P5 agreement", "different tables")
+
+
+@pytest.mark.parametrize("answers", [[], None])
+def test_p5_a_replica_that_computes_another_set_or_none(history, answers):
+    history.recomputed[2].answers = answers
+    breaks(history, "P5 agreement", "hub-2 did not compute the same set")
+
+
+def test_p5_two_hubs_that_rank_the_same_replies_differently(history):
+    ask_again(history, 20).answers[0].assured_support = 0.2
+    breaks(history, "P5 agreement", "differ on the same replies")
+
+
+def test_p5_a_set_larger_than_the_rule_gives(history):
+    history.calls[20].answer.answers.append(KeptCandidate("d", 0))
+    breaks(history, "P5 agreement", "is not the rule's set")
+
+
+def test_refusing_nearly_everything_is_no_pass(history):
+    refuse(history, range(220, 1200))
+    history.injections.append(Injection(Fault("kill", tuple(NODES)), 219, 219, 1300, 1300))
+    breaks(history, "progress", "answers to only 110 of 600")
+
+
+def test_refusing_without_a_fault_to_explain_it_is_no_pass(history):
+    refuse(history, range(300, 400))
+    breaks(history, "progress", "no fault to explain it")
+    history.injections.append(Injection(Fault("pause", tuple(history.hubs)), 299, 299, 400, 400))
+    assert check(history) == []
+
+
+def test_a_run_that_is_never_within_the_budget_is_no_pass(history):
+    history.lies = dict.fromkeys(NODES[:3], "plant")
+    breaks(history, "progress", "only 0 distinct questions")
+
+
+def test_a_hub_that_never_answers_again_is_no_pass(history):
+    refuse(history, [i for i in range(200, 211) if history.calls[i].hub == "hub-2"])
+    breaks(history, "progress", "hub-2 answered nothing")
+
+
+def test_a_replica_that_never_votes_again_is_no_pass(history):
+    history.calms[0].obstacle = "hub-1 does not vote"
+    breaks(history, "progress", "hub-1 does not vote")
+
+
+def test_a_last_calibration_that_fails_is_no_pass(history):
+    history.calibrations.append(Calibrated("hub-2", 1300, 1310, "not_saved", None))
+    breaks(history, "progress", "ended not_saved")
+
+
+def test_format_1_opens_and_another_file_is_named(tmp_path):
+    sample = load(SAMPLE)
+    assert sample.calls[0].answer.trace.support["node-0"] == [0, 1024, 0, 0]
+    assert sample.injections[0].fault == Fault("kill", ("node-1",))
+    (tmp_path / "cut.gz").write_bytes(SAMPLE.read_bytes()[:100])
+    with pytest.raises(ConcordanceError, match="is not a history"):
+        load(tmp_path / "cut.gz")
