@@ -4,9 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from concordance.lab.liars.hideout import Hideout
-from concordance.lab.liars.recording import record_honest
-from concordance.lab.scores import load_scores
+from concordance.lab.scoring import score_workload
 from tests.clusters import PATIENT_DEADLINE_MS
 from tests.faults.scorers import FACTORY, script
 from tests.faults.trials import LIBRARY, coverage, load, more_calls, new_epoch
@@ -31,12 +29,7 @@ def scripted_rig(make_rig, liars, concurrency):
 
 def best_informed(cluster, honest, count):
     """By question: the honest nodes with the most support for its answer."""
-    hideout, configs = (
-        Hideout(cluster.directory),
-        {n: cluster.config_path(n) for n in cluster.nodes},
-    )
-    record_honest(hideout, cluster.workload, configs)
-    scores, best = load_scores(hideout.scores), {}
+    scores, best = score_workload(cluster.workload), {}
     for part in (scores.calibration, scores.heldout):
         support = part.answer_support[[scores.nodes.index(name) for name in honest]].astype(int)
         for asked, column in zip(part.questions, support.T, strict=True):

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from concordance.errors import ConcordanceError
+from concordance.files.documents import read_documents
 from concordance.files.questions import read_questions
 from concordance.lab.chaos.callers import calling
 from concordance.lab.chaos.history import Calibrated, Fault, History, save
@@ -129,8 +130,8 @@ class _Run:
         for name in episode.reindexed:
             corpus = self._cluster.workload / f"{name}.jsonl"
             if corpus.exists():
-                data_dir = self._cluster.processes[name].data_dir
-                snapshots.build(data_dir, [corpus], lambda document: draw.random() < 0.1)
+                left_out = {each.id for each in read_documents([corpus]) if draw.random() < 0.1}
+                snapshots.build(self._cluster.processes[name].data_dir, [corpus], left_out)
                 self._reindexed.add(name)
 
     def _repair(self, episode: Episode) -> bool:
