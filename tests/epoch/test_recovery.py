@@ -282,3 +282,15 @@ def test_p4_after_losing_every_disk_a_backup_is_served_only_if_current(tmp_path,
         assert (await a.calibrate("next")).record.number == (2 if backup_is_current else 3)
 
     simulate(main, tmp_path)
+
+
+@story()
+async def test_a_wiped_replica_that_hears_from_nodes_first_serves_once_it_has_the_record(world):
+    a, _, c = world.hubs
+    await a.calibrate()
+    world.cut(c, world.hubs)
+    await c.restart(wipe=True)
+    c.shown_by(world.nodes[0], a.replication.announcement[0])
+    await asyncio.sleep(0.1)
+    world.heal()
+    await world.until(lambda: c.epoch == 1, timeout_s=c.table_s + 0.3)

@@ -197,27 +197,27 @@ class Replication:
             self._host.changed()
         self._signal.notify()
 
-    def _unprepared(self) -> list[Entry]:
-        state = self._replica.state
-        return sorted({entry_of(state.settled), state.written} - {Entry()} - self._prepared)
-
     async def _prepare(self) -> None:
         """Build the tables of the settled epoch and the next."""
-        failed: set[Entry] = set()
+        failed: set[tuple[Entry, bool]] = set()  # tried again later, or as soon as it is on disk
+
+        def pending() -> list[Entry]:
+            state = self._replica.state
+            wanted = {entry_of(state.settled), state.written} - {Entry()} - self._prepared
+            return sorted(e for e in wanted if (e, self._archive.holds(e)) not in failed)
+
         while True:
-            if not await self._signal.until(
-                lambda: set(self._unprepared()) - failed, waiting.PIECE_S
-            ):
+            if not await self._signal.until(pending, waiting.RETRY_S):
                 failed.clear()
                 continue
-            entry = min(set(self._unprepared()) - failed)
+            entry = pending()[0]
             try:
                 ready = await self._prepare_one(entry)
             except Exception as error:  # one bad epoch must not stop the hub from serving the last
                 log.error("cannot prepare epoch %d: %r", entry.number, error)
                 ready = False
             if not ready:
-                failed.add(entry)
+                failed.add((entry, self._archive.holds(entry)))
 
     async def _prepare_one(self, entry: Entry) -> bool:
         peers = self._proposer.linked_peers()
@@ -297,4 +297,4 @@ class Replication:
                 await self._archive.repair(self._replica.saved, self._proposer.linked_peers())
             except DiskError as error:
                 log.error("cannot repair this replica's epochs: %s", error)
-            await asyncio.sleep(waiting.PIECE_S)
+            await asyncio.sleep(waiting.RETRY_S)

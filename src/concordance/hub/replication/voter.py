@@ -96,7 +96,7 @@ class Voter:
                     await self._archive.fetch(entry, [peer])
             except DiskError as error:
                 log.error("cannot copy an epoch from %s: %s", peer, error)
-                await asyncio.sleep(waiting.PIECE_S)
+                await asyncio.sleep(waiting.RETRY_S)
             if not self._lacking(gossip):
                 self._take(peer, gossip.message)
                 self._signal.notify()

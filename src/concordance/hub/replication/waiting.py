@@ -7,6 +7,7 @@ from contextlib import suppress
 # These bound how long things take. No promise depends on any of them.
 RESEND_S = 0.5
 PIECE_S = 2.0  # for the next piece of a blob, before asking again
+RETRY_S = 2.0  # after a copy, a repair or a table has failed
 MAJORITY_S = 10.0  # for a majority that is out of reach, or does not vote
 SAVE_S = 120.0  # for a reachable majority to copy a calibration
 OWN_TABLE_S = 300.0
