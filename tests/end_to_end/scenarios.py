@@ -34,7 +34,8 @@ def the_budget_is_answered_and_one_more_is_refused(cluster, silence):
             assert refusal.value.missing == names
     finally:
         switch(cluster, names, "honest")
-        cluster.restart(*names)
+        if silence in ("dead", "paused"):
+            cluster.restart(*names)
 
 
 def hubs_may_die(cluster):

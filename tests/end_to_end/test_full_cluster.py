@@ -15,21 +15,28 @@ LIES = ("hide", "plant", "flood", "garbage", "stall", "obey")
 
 
 @pytest.fixture(scope="module")
-def cluster(tmp_path_factory):
-    workload = tmp_path_factory.mktemp("forty")
-    write_workload(workload)
-    with Cluster.create(tmp_path_factory.mktemp("full"), Recipe(workload, scorer=FACTORY)) as made:
-        made.up()
-        calibrate(made)
-        yield made
+def workload(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("forty")
+    write_workload(directory)
+    return directory
 
 
-@pytest.mark.parametrize("silence", ["dead", "paused", "raise"])
-def test_p2_eight_missing_get_an_answer_and_nine_a_refusal(cluster, silence):
-    scenarios.the_budget_is_answered_and_one_more_is_refused(cluster, silence)
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory, workload):
+    with Cluster.create(tmp_path_factory.mktemp("full"), Recipe(workload)) as cluster:
+        cluster.up()
+        yield cluster
+
+
+def test_p2_eight_missing_get_an_answer_and_nine_a_refusal(make_cluster, workload):
+    cluster = make_cluster(workload=workload, budget=8, scorer=FACTORY)
+    calibrate(cluster, 1000)
+    for silence in scenarios.SILENCES:
+        scenarios.the_budget_is_answered_and_one_more_is_refused(cluster, silence)
 
 
 def test_p3_p5_work_goes_on_without_a_hub_and_the_epoch_outlives_all_three(cluster):
+    calibrate(cluster)
     scenarios.hubs_may_die(cluster)
 
 

@@ -27,6 +27,5 @@ def test_p3_p5_work_goes_on_without_a_hub_and_the_epoch_outlives_all_three(clust
     scenarios.hubs_may_die(cluster)
 
 
-@pytest.mark.parametrize(("lie", "liars", "killed"), [("hide", 2, 0), ("flood", 1, 1)])
-def test_p1_coverage_holds_under_attack(cluster, lie, liars, killed):
-    scenarios.coverage_holds(cluster, lie, liars, killed, calibration=1000, heldout=1000)
+def test_p1_coverage_holds_with_one_liar_and_one_node_dead(make_cluster):
+    scenarios.coverage_holds(make_cluster(hubs=1), "plant", 1, 1, calibration=1000, heldout=1000)

@@ -12,7 +12,7 @@ from cryptography import x509
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from concordance.hub.config import HubConfig
+from concordance.hub.config import SHORTEST_SECRET_BYTES, HubConfig
 from concordance.node import snapshots
 from concordance.node.config import NodeConfig
 from concordance.node.scorer import open_configured
@@ -71,8 +71,8 @@ def hub_keys(config: HubConfig) -> Verdicts:
         yield "problem", f"[consortium] lists no hub named {config.name}"
     elif public.hex() != entry.signing_key:
         yield "problem", f"{config.signing_key} is not the signing key that [consortium] lists"
-    elif len(config.secret.read_bytes()) < 16:
-        yield "problem", f"{config.secret} has under 16 bytes"
+    elif len(config.secret.read_bytes()) < SHORTEST_SECRET_BYTES:
+        yield "problem", f"{config.secret} has under {SHORTEST_SECRET_BYTES} bytes"
     else:
         yield "ok", "the signing key is the one that nodes expect"
 

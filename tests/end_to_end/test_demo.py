@@ -1,0 +1,45 @@
+"""`concordance demo --small`: its report, and that it leaves only what it is asked to."""
+
+import os
+import re
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from concordance import Client
+from concordance.lab.cluster.cluster import Cluster
+from tests.clusters import concordance, labelled
+
+
+@pytest.mark.long
+def test_p1_the_demo_covers_where_averaging_fails_and_can_be_kept(tmp_path):
+    output = concordance("demo", "--small", "--keep", env={"TMPDIR": str(tmp_path)}).stdout
+    with Cluster(Path(re.search(r"cluster down (.*)", output)[1])) as cluster:
+        coverage, averaging = re.search(r"2 liars +([\d.]+)%.* ([\d.]+)%", output).groups()
+        assert float(coverage) >= 95 > float(averaging)
+        assert "Refused with too_many_missing" in output
+        assert f"{cluster.urls['hub-0']}/#token={cluster.token}" in output
+        first = labelled(cluster)[0]
+        with Client.from_profile(cluster.profile) as client:
+            assert client.ask(first.question, first.candidates).missing == []
+
+
+@pytest.mark.parametrize(
+    "ending", [signal.SIGINT, pytest.param(signal.SIGTERM, marks=pytest.mark.long)]
+)
+def test_an_interrupted_demo_leaves_nothing(tmp_path, ending):
+    command = [sys.executable, "-m", "concordance", "demo", "--small"]
+    environment = {**os.environ, "TMPDIR": str(tmp_path)}
+    with subprocess.Popen(command, env=environment, stdout=subprocess.PIPE, text=True) as demo:
+        next(line for line in demo.stdout if line.startswith("Calibrating"))
+        [directory] = tmp_path.glob("*/cluster")
+        pids = [process.pid for process in Cluster(directory).processes.values()]
+        demo.send_signal(ending)
+        assert demo.wait() != 0
+    assert not any(tmp_path.iterdir())
+    for pid in pids:
+        with pytest.raises(ProcessLookupError):
+            os.kill(pid, 0)

@@ -1,0 +1,116 @@
+"""Each test breaks one thing in a stopped cluster's files, and `doctor` must name it."""
+
+import shutil
+import socket
+from datetime import timedelta
+
+import pytest
+
+from concordance.node import snapshots
+from concordance.node.config import ScorerConfig
+from concordance.provision import certificates
+from concordance.provision.authority import Authority
+from concordance.provision.doctor.examination import examine
+from concordance.wire.consortium import split_address
+from tests.clusters import concordance
+
+NODE = "hospital-00"
+
+
+@pytest.fixture
+def cluster(make_cluster):
+    return make_cluster(start=False, hubs=2)
+
+
+def kit(cluster, name):
+    return cluster.config_path(name).parent
+
+
+def found(cluster, name, subject, level="problem"):
+    findings = examine(cluster.config_path(name))
+    return " ".join(
+        each.text for each in findings if (each.subject, each.level) == (subject, level)
+    )
+
+
+class Failing:
+    fingerprint = "failing"
+
+    def __init__(self, name, options):
+        pass
+
+    def score(self, question, candidates):
+        return [float("nan")] * len(candidates)
+
+
+def test_a_hub_that_has_not_started_has_no_problem(cluster):
+    assert "problem" not in concordance("doctor", cluster.config_path("hub-0")).stdout
+
+
+def test_a_node_that_reaches_no_hub_fails_with_one_line(cluster):
+    done = concordance("doctor", cluster.config_path(NODE), check=False)
+    assert done.returncode == 1
+    [line] = done.stderr.splitlines()
+    assert "hub-0" in line
+    assert "can't be reached" in line
+
+
+@pytest.mark.parametrize(
+    ("name", "source", "file", "subject", "cause"),
+    [
+        (NODE, "hospital-01", "tls.key", "identity", "is not the key of"),
+        (NODE, "hospital-01", "tls.crt", "identity", "is for node 'hospital-01'"),
+        ("hub-0", "hub-1", "signing.key", "signing", "is not the signing key"),
+    ],
+)
+def test_a_file_from_another_kit(cluster, name, source, file, subject, cause):
+    shutil.copy(kit(cluster, source) / file, kit(cluster, name))
+    assert cause in found(cluster, name, subject)
+
+
+def test_another_consortiums_authority(cluster, authority):
+    shutil.copy(authority.certificate_path, kit(cluster, NODE))
+    assert "was not signed by" in found(cluster, NODE, "identity")
+
+
+def test_missing_damaged_and_exposed_files(cluster):
+    (kit(cluster, NODE) / "tls.crt").write_text("<html>")
+    assert "is not a certificate" in found(cluster, NODE, "identity")
+    (kit(cluster, "hub-0") / "secret").unlink()
+    assert "secret" in found(cluster, "hub-0", "signing")
+    (kit(cluster, "hub-1") / "tls.key").chmod(0o644)
+    assert "chmod 600" in found(cluster, "hub-1", "permissions")
+
+
+def test_expiry_and_a_clock_that_is_behind(cluster, monkeypatch):
+    authority = Authority(cluster.directory)
+    authority.renew(NODE, days=5)
+    assert "expires on" in found(cluster, NODE, "expiry", "warning")
+    monkeypatch.setattr(certificates, "_BACKDATING", timedelta(days=2))
+    authority.renew(NODE, days=-1)
+    assert "expired on" in found(cluster, NODE, "expiry")
+    monkeypatch.setattr(certificates, "_BACKDATING", timedelta(days=-2))
+    authority.renew(NODE, days=100)
+    assert "clock behind" in found(cluster, NODE, "expiry")
+
+
+def test_a_port_that_is_taken(cluster, monkeypatch):
+    monkeypatch.setattr("concordance.provision.doctor.network._TIMEOUT_S", 0.1)
+    with socket.create_server(split_address(cluster.config("hub-0").http_listen)):
+        assert "can't listen on http_listen" in found(cluster, "hub-0", "ports")
+
+
+def test_a_data_folder_that_cannot_be_made(cluster):
+    cluster.configure(NODE, data_dir=cluster.profile / "data")
+    assert "can't write in" in found(cluster, NODE, "disk")
+
+
+def test_the_scorer_and_the_privacy_floor(cluster):
+    config = cluster.config(NODE)
+    assert "min_patients is 1" in found(cluster, NODE, "privacy", "warning")
+    cluster.configure(NODE, corpus=None)
+    assert "node index" in found(cluster, NODE, "scorer")
+    snapshots.build(config.data_dir, [config.corpus])
+    assert "scored a trial question" in found(cluster, NODE, "scorer", "ok")
+    cluster.configure(NODE, scorer=ScorerConfig(f"{__name__}:Failing"))
+    assert "failed on a trial question" in found(cluster, NODE, "scorer")
