@@ -5,9 +5,11 @@ import signal
 import socket
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 
+from concordance.lab.cluster.layout import read_layout
 from concordance.lab.cluster.ports import claim_port
 from concordance.lab.cluster.process import Process, stop_all
 from tests.clusters import eventually
@@ -54,3 +56,8 @@ def test_a_claimed_port_can_be_listened_on_but_not_claimed_again(monkeypatch):
         monkeypatch.setattr("random.SystemRandom.sample", lambda *_: [taken[1], free[1]])
         with claim_port() as third:
             assert third.getsockname() == free
+
+
+def test_the_saved_sample_of_a_clusters_layout_opens():
+    layout = read_layout(Path(__file__).parents[1] / "samples" / "cluster-1")
+    assert (layout.nodes, layout.recipe.budget) == (["hospital-00", "hospital-01"], None)

@@ -2,6 +2,7 @@
 
 import shutil
 import socket
+import time
 from datetime import timedelta
 
 import pytest
@@ -41,6 +42,11 @@ class Failing:
 
     def score(self, question, candidates):
         return [float("nan")] * len(candidates)
+
+
+class Hanging(Failing):
+    def score(self, question, candidates):
+        time.sleep(5)
 
 
 def test_a_hub_that_has_not_started_has_no_problem(cluster):
@@ -105,7 +111,7 @@ def test_a_data_folder_that_cannot_be_made(cluster):
     assert "can't write in" in found(cluster, NODE, "disk")
 
 
-def test_the_scorer_and_the_privacy_floor(cluster):
+def test_the_scorer_and_the_privacy_floor(cluster, monkeypatch):
     config = cluster.config(NODE)
     assert "min_patients is 1" in found(cluster, NODE, "privacy", "warning")
     cluster.configure(NODE, corpus=None)
@@ -114,3 +120,6 @@ def test_the_scorer_and_the_privacy_floor(cluster):
     assert "scored a trial question" in found(cluster, NODE, "scorer", "ok")
     cluster.configure(NODE, scorer=ScorerConfig(f"{__name__}:Failing"))
     assert "failed on a trial question" in found(cluster, NODE, "scorer")
+    monkeypatch.setattr("concordance.provision.doctor.local._SCORER_LIMIT_S", 0.1)
+    cluster.configure(NODE, scorer=ScorerConfig(f"{__name__}:Hanging"))
+    assert "no scores within" in found(cluster, NODE, "scorer")

@@ -6,6 +6,7 @@ from pathlib import Path
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
+from concordance.client.profile import Profile
 from concordance.errors import ConcordanceError
 from concordance.hub.config import AuditConfig, HubConfig, TokenEntry
 from concordance.hub.tokens import hash_token, new_token
@@ -62,12 +63,8 @@ def _write_profile(authority: Authority) -> tuple[TokenEntry, ...]:
     tokens: dict[Role, str] = {"ask": new_token(), "admin": new_token()}
     urls = [hub.url for hub in authority.consortium.hubs]
     uses_tls = any(url.startswith("https:") for url in urls)
-    profile = {
-        "hubs": urls,
-        "token": tokens["ask"],
-        "admin_token": tokens["admin"],
-        "ca_file": authority.certificate_path.resolve() if uses_tls else None,
-    }
+    ca_file = authority.certificate_path.resolve() if uses_tls else None
+    profile = Profile(urls, tokens["ask"], tokens["admin"], ca_file)
     write_settings(authority.directory / PROFILE, profile, private=True)
     return tuple(TokenEntry(role, role, hash_token(token)) for role, token in tokens.items())
 

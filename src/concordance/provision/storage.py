@@ -1,6 +1,6 @@
 """Reading and writing the files of a kit. A running process never sees one half written."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -22,7 +22,7 @@ def write_file(path: Path, content: bytes, *, private: bool = False) -> None:
 
 
 def write_settings(
-    path: Path, settings: msgspec.Struct | Mapping[str, Any], *, private: bool = False
+    path: Path, settings: msgspec.Struct, *, private: bool = False
 ) -> None:
     """Write TOML. A path inside the file's folder is made relative, so that a kit can be moved."""
     folder = path.resolve().parent

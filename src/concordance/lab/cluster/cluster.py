@@ -190,6 +190,8 @@ class Cluster:
                     silent.add(hub)
             except OSError:
                 pass
+        if not statuses:
+            silent.clear()  # they may only have been slow
         return statuses
 
     def _check_running(self, names: Collection[str]) -> None:

@@ -1,11 +1,13 @@
 """Checks that need no network: keys, certificates, the disk and the scorer."""
 
+import multiprocessing
 import shutil
 import ssl
 import stat
 import tempfile
 import time
 from datetime import UTC, datetime, timedelta
+from multiprocessing.pool import ThreadPool
 from pathlib import Path
 
 from cryptography import x509
@@ -24,6 +26,7 @@ from concordance.wire.tls import TlsFiles
 
 _EXPIRY_WARNING = timedelta(days=30)
 _LOW_DISK_BYTES = 1 << 30
+_SCORER_LIMIT_S = 60.0  # the longest deadline
 _PROBE = ("fever and a cough for three days", ["influenza", "pneumonia"])
 
 
@@ -118,10 +121,13 @@ def scorer(config: NodeConfig) -> Verdicts:
 
 def _try_scorer(config: NodeConfig, snapshot: Path | None) -> Verdicts:
     opened = open_configured(config, snapshot)
-    question, candidates = _PROBE
     started_s = time.monotonic()
     try:
-        opened.support(opened.scorer.score(question, candidates), len(candidates))
+        with ThreadPool(1) as thread:  # a daemon, so a scorer that hangs can be left behind
+            weights = thread.apply_async(opened.scorer.score, _PROBE).get(_SCORER_LIMIT_S)
+        opened.support(weights, len(_PROBE[1]))
+    except multiprocessing.TimeoutError:
+        yield "problem", f"{config.scorer.factory} gave no scores within {_SCORER_LIMIT_S:g} s"
     except Exception as error:  # a plug-in may raise anything
         yield "problem", f"{config.scorer.factory} failed on a trial question: {error!r}"
     else:
