@@ -21,9 +21,7 @@ def write_file(path: Path, content: bytes, *, private: bool = False) -> None:
     write_durably(path, content, private=private)
 
 
-def write_settings(
-    path: Path, settings: msgspec.Struct, *, private: bool = False
-) -> None:
+def write_settings(path: Path, settings: msgspec.Struct, *, private: bool = False) -> None:
     """Write TOML. A path inside the file's folder is made relative, so that a kit can be moved."""
     folder = path.resolve().parent
 
