@@ -5,15 +5,18 @@ raised only after the kernel has proved it for every group. Work is counted, nev
 every replica stops at the same floor.
 """
 
+from collections.abc import Callable
+
 import numpy as np
 from numpy.typing import NDArray
 
 from concordance.merge import _kernel
+from concordance.merge.quadratic import QuadraticProof
 from concordance.merge.slopes import cutoff
 
-WORK = 30_000_000_000  # about 15 core-seconds for each floor
-# A proof's cost grows steeply with the floor, and the last attempt's work is lost. So go gently.
-STRIDES = 32
+WORK = 30_000_000_000  # for each floor and kind of proof: 2 to 9 core-seconds
+
+Attempt = Callable[[int, int], tuple[bool, int]]  # (floor, work) -> (proved, work left)
 
 
 def certify_floor(
@@ -25,19 +28,28 @@ def certify_floor(
     """
     sums = support.sum(axis=0, dtype=np.int32)
     takes = np.ascontiguousarray(support.T - slopes, np.int16)
-    by_take = np.argsort(-takes, axis=1, kind="stable")
+    by_take = np.argsort(-takes, axis=1, kind="stable").astype(np.uint16)
+
+    def branch(floor: int, work: int) -> tuple[bool, int]:
+        return _kernel.prove(takes, by_take, sums - floor + 1, budget, rank, work)
+
     # The first floor needs no search: each question loses its own strongest supporters.
-    most = (
-        np.take_along_axis(takes, by_take[:, :budget], axis=1).clip(0).sum(axis=1, dtype=np.int32)
-    )
-    floor = int(cutoff(sums - most, rank))
-    stride = (int(cutoff(sums, rank)) - floor) // STRIDES + 1
-    nodes_by_take = by_take.astype(np.uint16)
-    while stride and work >= 0:
-        gaps = sums - (floor + stride - 1)
-        proved, work = _kernel.prove(takes, nodes_by_take, gaps, budget, rank, work)
+    strongest = np.take_along_axis(takes, by_take[:, :budget], axis=1).clip(0)
+    floor = int(cutoff(sums - strongest.sum(axis=1, dtype=np.int32), rank))
+    ceiling = int(cutoff(sums, rank))
+    # Branching costs steeply more as the floor rises, and the last attempt is lost. So go gently.
+    floor, left = _raise(floor, (ceiling - floor) // 32 + 1, 1, branch, work)
+    if left < 0 and not slopes.any():
+        room, proof = ceiling - floor, QuadraticProof(support, budget, rank)
+        floor, _ = _raise(floor, room // 8 + 1, room // 200 + 1, proof.attempt, work)
+    return floor
+
+
+def _raise(floor: int, stride: int, finest: int, attempt: Attempt, work: int) -> tuple[int, int]:
+    while stride >= finest and work >= 0:
+        proved, work = attempt(floor + stride, work)
         if proved:
             floor += stride
         else:
             stride //= 2
-    return floor
+    return floor, work
