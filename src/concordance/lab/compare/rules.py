@@ -8,13 +8,18 @@ from typing import Protocol
 
 import numpy as np
 
+from concordance.hub.calibration.questions import FEWEST_TO_SET_ASIDE
 from concordance.lab import rivals
-from concordance.lab.liars.band import Replies
+from concordance.lab.liars.band import Band, Replies
 from concordance.lab.liars.target import GroupTarget, Mask, Target
 from concordance.lab.scored import Scored
+from concordance.lab.timeline import Consortium, Simulation, Traffic
 from concordance.merge.rank import rank
 from concordance.merge.rule import Rule
 from concordance.merge.sharpening import sharpen
+
+_WATCHED_S = 30
+_WATCHED_RATE_PER_S = 150
 
 
 class Merging(Target, Protocol):
@@ -31,11 +36,14 @@ class GroupRule(GroupTarget):
         budget: int,
         power: int = 1,
         muted: Collection[int] = (),
+        built: Rule | None = None,
     ) -> None:
         answers = calibration.of_answer(sharpen(calibration.support, power))
         nth = rank(len(calibration))
         super().__init__(answers, liars, budget=budget, rank=nth, power=power, muted=muted)
-        self._rule = Rule(answers, budget=budget, rank=nth, power=power, muted=muted, threads=1)
+        self._rule = built or Rule(
+            answers, budget=budget, rank=nth, power=power, muted=muted, threads=1
+        )
 
     def keep(self, replies: Replies) -> Mask:
         questions, _, candidates = replies.support.shape
@@ -47,9 +55,10 @@ class GroupRule(GroupTarget):
 
 @dataclass(frozen=True)
 class Recorded:
-    """One calibration, as a hub would hold it."""
+    """One calibration as a hub would hold it, and the questions that will follow."""
 
     calibration: Scored
+    heldout: Scored
     budget: int
     liars: Sequence[int]
 
@@ -57,8 +66,25 @@ class Recorded:
     def bare(self) -> GroupRule:
         return GroupRule(self.calibration, self.liars, self.budget)
 
+    @cached_property
+    def consortium(self) -> Consortium:
+        return Consortium(self.calibration, self.budget)
+
     def rival(self, statistic: rivals.Statistic, dropped: Collection[int] = ()) -> rivals.Rival:
         return rivals.calibrated(self.calibration, self.budget, statistic, dropped=dropped)
+
+    def product(self, band: Band | None, watched_s: float) -> GroupRule:
+        """The epoch that hubs with default settings serve after watching traffic for so long."""
+        if len(self.calibration) < FEWEST_TO_SET_ASIDE:
+            return self.bare
+        consortium = self.consortium
+        traffic = Traffic(duration_s=watched_s, rate_per_s=_WATCHED_RATE_PER_S)
+        simulation = Simulation(consortium, self.heldout, band, traffic, seed=0)
+        simulation.run()
+        muted = consortium.muted_in(simulation.record)
+        cutoff = Scored.from_records(consortium.calibration.cutoff, len(consortium.names))
+        power, rule = simulation.record.power, consortium.rule(muted)
+        return GroupRule(cutoff, self.liars, self.budget, power, muted, rule)
 
 
 def _unscaled(recorded: Recorded) -> Merging:
@@ -77,13 +103,15 @@ def _filtered(recorded: Recorded) -> Merging:
     return recorded.rival(rivals.mean, rivals.outliers(recorded.calibration, recorded.budget))
 
 
-RULES: dict[str, Callable[[Recorded], Merging]] = {
-    "honest alone": lambda recorded: recorded.rival(rivals.mean, recorded.liars),
-    "plain average": lambda recorded: recorded.rival(rivals.mean),
-    "median": lambda recorded: recorded.rival(rivals.median),
-    "trimmed mean": lambda recorded: recorded.rival(rivals.trimmed),
-    "certified trim": _certified,
-    "Rob-FCP filter": _filtered,
-    "no scaling": _unscaled,
-    "bare rule": lambda recorded: recorded.bare,
+RULES: dict[str, Callable[[Recorded, Band | None], Merging]] = {
+    "honest alone": lambda recorded, _: recorded.rival(rivals.mean, recorded.liars),
+    "plain average": lambda recorded, _: recorded.rival(rivals.mean),
+    "median": lambda recorded, _: recorded.rival(rivals.median),
+    "trimmed mean": lambda recorded, _: recorded.rival(rivals.trimmed),
+    "certified trim": lambda recorded, _: _certified(recorded),
+    "Rob-FCP filter": lambda recorded, _: _filtered(recorded),
+    "no scaling": lambda recorded, _: _unscaled(recorded),
+    "bare rule": lambda recorded, _: recorded.bare,
+    "defaults, 0 s": lambda recorded, band: recorded.product(band, 0),
+    f"defaults, {_WATCHED_S} s": lambda recorded, band: recorded.product(band, _WATCHED_S),
 }

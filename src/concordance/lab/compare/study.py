@@ -27,6 +27,8 @@ ATTACKS = (
 )
 # Sizes vary little between draws. It is the share of bad draws that needs many.
 _MOST_DRAWS_FOR_SIZES = 10
+# A task's trials share their cutoff tables, but a long task leaves other workers idle.
+_MOST_TRIALS_IN_A_TASK = 4 * len(RULES)
 
 
 @dataclass(frozen=True)
@@ -100,7 +102,9 @@ def _check(questions: int, nodes: int, budget: int) -> None:
 def _worst_attacks(rule: str, survey: Iterable[Figures]) -> tuple[str, str, str]:
     tried = [each for each in survey if each.rule == rule and each.attack != NO_ATTACK]
     least_covering = min(tried, key=lambda each: each.coverage)
-    return NO_ATTACK, least_covering.attack, max(tried, key=lambda each: each.mean_set_size).attack
+    # Several attacks may keep every candidate. This one will on any other draw too.
+    largest = max(tried, key=lambda each: (each.mean_set_size, each.attack == "flood:zero"))
+    return NO_ATTACK, least_covering.attack, largest.attack
 
 
 def _run(
@@ -108,9 +112,13 @@ def _run(
 ) -> dict[tuple[str, str], Figures]:
     batches: dict[tuple[int, str], list[tuple[str, str]]] = defaultdict(list)
     for number, pairs in plan.items():
-        for rule, attack in pairs:
+        for rule, attack in sorted(pairs, key=lambda pair: pair[1]):
             batches[number, _way_of_calibrating(attack)].append((rule, attack))
-    tasks = [(number, pairs) for (number, _), pairs in batches.items()]
+    tasks = [
+        (number, pairs[start : start + _MOST_TRIALS_IN_A_TASK])
+        for (number, _), pairs in batches.items()
+        for start in range(0, len(pairs), _MOST_TRIALS_IN_A_TASK)
+    ]
     by_pair: dict[tuple[str, str], list[Trial]] = defaultdict(list)
     for trials in in_parallel(arena.run, tasks, progress):
         for trial in trials:

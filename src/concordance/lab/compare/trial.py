@@ -30,7 +30,6 @@ class Draw:
 class Trial:
     rule: str
     attack: str
-    draw: int
     coverage: float
     mean_set_size: float
 
@@ -65,13 +64,13 @@ class Arena:
         draw = make_draw(_load(self.scores)[1], self.budget, self.seed, number)
         first = self._band(pairs[0][1], draw)
         calibration = first.calibrate(draw.calibration) if first else draw.calibration
-        recorded = Recorded(calibration, self.budget, draw.liars)
-        built = {rule: RULES[rule](recorded) for rule in {rule for rule, _ in pairs}}
-        bands = {attack: self._band(attack, draw) for attack in {attack for _, attack in pairs}}
-        return [
-            Trial(rule, attack, number, *measure(built[rule], bands[attack], draw.heldout))
-            for rule, attack in pairs
-        ]
+        recorded = Recorded(calibration, draw.heldout, self.budget, draw.liars)
+        trials = []
+        for rule, attack in pairs:
+            band = self._band(attack, draw)
+            figures = measure(RULES[rule](recorded, band), band, draw.heldout)
+            trials.append(Trial(rule, attack, *figures))
+        return trials
 
     def _band(self, attack: str, draw: Draw) -> Band | None:
         if attack == NO_ATTACK:

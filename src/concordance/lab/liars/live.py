@@ -134,6 +134,8 @@ class Liar(Node):
                 absent = [index for index, name in enumerate(self._nodes) if name in missing]
                 seen = (epoch.record, epoch.calibration, self._nodes, absent)
                 await asyncio.to_thread(band.see, *seen)
+            if len(known := self._memory.known):  # the first question is slow, so spend it here
+                await asyncio.to_thread(band.calibrate, known.take([0]))
             self._band = band
             log.info("%s in epoch %d, as one of %d", self._lie, situation[1], len(fellows))
         return situation
