@@ -54,6 +54,8 @@ class Bench:
         recipe = Recipe(self.options.workload, deadline_ms=self.options.deadline_ms, scorer=scorer)
         folder = tempfile.TemporaryDirectory(dir=self.options.workload.parent)
         with folder, Cluster.create(Path(folder.name) / "cluster", recipe) as self.cluster:
+            for name in self.cluster.hubs:
+                self.cluster.configure(name, audit=None)  # as in a real hub's configuration
             self.cluster.up()
             path = self.options.workload / "calibration.jsonl"
             self.calibrate(questions=read_questions(path).questions, force=True)

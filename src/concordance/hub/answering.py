@@ -1,12 +1,13 @@
 """Turns a request into a set or a refusal."""
 
 import asyncio
-import secrets
+import random
 import time
 from array import array
 from collections import Counter
 from collections.abc import Callable
 from functools import partial
+from typing import cast
 
 from concordance.hub.audit import Audit
 from concordance.hub.epochs import Epochs
@@ -16,7 +17,7 @@ from concordance.hub.refusal import Refusal
 from concordance.hub.served import ServedEpoch
 from concordance.hub.tally import Panel, Tally
 from concordance.hub.window import Window
-from concordance.wire.api import Answer, AskRequest, Trace
+from concordance.wire.api import Answer, AskRequest, Candidate, Trace
 
 _MAX_ATTEMPTS = 3
 _MAX_IN_PROGRESS = 20_000
@@ -46,12 +47,12 @@ class Answering:
     async def answer(self, request: AskRequest, caller: str) -> Answer:
         if request.question.isspace():
             raise Refusal("invalid_request", "the question is blank")
-        ids = None if request.candidates is None else _ids_by_text(request)
+        texts, ids = _read_candidates(request.candidates or [])
         self._in_progress += 1
         try:
             for _ in range(_MAX_ATTEMPTS):
                 epoch = await self._epoch(request.min_epoch or 0)
-                candidates = _sorted_candidates(ids, epoch)
+                candidates = _candidates_in(epoch, texts)
                 self.admit()
                 observe = partial(self._observe, epoch, request.question, candidates)
                 tally = await self._fanout.ask(
@@ -96,18 +97,17 @@ class Answering:
         request: AskRequest,
         caller: str,
         candidates: list[str],
-        ids: dict[str, str | None] | None,
+        ids: dict[str, str | None],
         tally: Tally,
     ) -> Answer:
         if not tally.answerable:
             raise _refusal(tally)
         kept = epoch.rule.decide(tally.replies, len(candidates))
         answers = epoch.describe(kept, candidates)
-        if ids is not None:
-            for each in answers:
-                each.id = ids[each.text]
+        for each in answers:
+            each.id = ids.get(each.text)
         time_ms = time.time_ns() // 1_000_000
-        answer_id = f"{self._name}-{time_ms:x}-{secrets.token_hex(5)}"
+        answer_id = f"{self._name}-{time_ms:x}-{random.getrandbits(40):010x}"
         if self._audit is not None:
             self._audit.add(
                 answer_id, time_ms, caller, epoch, request.question, candidates, tally.replies, kept
@@ -128,33 +128,36 @@ def _gaps(tally: Tally) -> bool:
     return tally.replied < len(tally.replies)
 
 
-def _ids_by_text(request: AskRequest) -> dict[str, str | None]:
-    pairs = [
-        (each, None) if isinstance(each, str) else (each.text, each.id)
-        for each in request.candidates or ()
-    ]
-    ids = dict(pairs)
-    if len(ids) < len(pairs):
-        [(text, _)] = Counter(text for text, _ in pairs).most_common(1)
+def _read_candidates(given: list[str | Candidate]) -> tuple[list[str], dict[str, str | None]]:
+    """The candidates' texts, sorted, and the ids that any of them carry.
+
+    Sorted, so that nodes learn nothing from the order, and ties come out by text.
+    """
+    ids = {}
+    if Candidate in map(type, given):
+        ids = {each.text: each.id for each in given if isinstance(each, Candidate)}
+        given = [each.text if isinstance(each, Candidate) else each for each in given]
+    texts = sorted(cast(list[str], given))
+    if len(set(texts)) < len(texts):
+        [(text, _)] = Counter(texts).most_common(1)
         raise Refusal("invalid_request", f"duplicate candidates: {text!r} is listed twice")
-    if any(map(str.isspace, ids)):
+    if any(map(str.isspace, texts)):
         raise Refusal("invalid_request", "a candidate is blank")
-    return ids
+    return texts, ids
 
 
-def _sorted_candidates(ids: dict[str, str | None] | None, epoch: ServedEpoch) -> list[str]:
-    """Sorted, so that nodes learn nothing from the order, and ties come out by text."""
-    if ids is None:
+def _candidates_in(epoch: ServedEpoch, texts: list[str]) -> list[str]:
+    if not texts:
         if not epoch.summary.default_candidates:
             raise Refusal("invalid_request", "no candidates, and this epoch has no default list")
         return epoch.summary.default_candidates
-    if len(ids) > epoch.summary.longest_list:
+    if len(texts) > epoch.summary.longest_list:
         raise Refusal(
             "invalid_request",
-            f"too many candidates: {len(ids)}, but the guarantee holds only up to the longest "
+            f"too many candidates: {len(texts)}, but the guarantee holds only up to the longest "
             f"calibration list, which had {epoch.summary.longest_list}",
         )
-    return sorted(ids)
+    return texts
 
 
 def _refusal(tally: Tally) -> Refusal:

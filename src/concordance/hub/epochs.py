@@ -15,7 +15,7 @@ from concordance.hub.config import HubConfig
 from concordance.hub.links import Link, NodeLinks
 from concordance.hub.peers import Peers
 from concordance.hub.refusal import Refusal
-from concordance.hub.replay import Replays
+from concordance.hub.replay import Replays, replay_key
 from concordance.hub.replication.contract import Superseded, UnknownEpoch
 from concordance.hub.replication.driver import Replication, Saved
 from concordance.hub.served import ServedEpoch
@@ -138,16 +138,16 @@ class Epochs:
 
     def _forget(self) -> None:
         """Drop every table that can no longer become active."""
-        before, wanted = self._calibrations(), self.replication.tables_wanted
+        before, wanted = self._replay_keys(), self.replication.tables_wanted
         self._prepared = {
             record: epoch
             for record, epoch in self._prepared.items()
             if epoch is self.active or record.number in wanted
         }
-        self._replays.exclude(before - self._calibrations())
+        self._replays.exclude(before - self._replay_keys())
 
-    def _calibrations(self) -> set[bytes]:
-        return {record.calibration_digest for record in self._prepared}
+    def _replay_keys(self) -> set[bytes]:
+        return set(map(replay_key, self._prepared))
 
     def _announcement_for(self, name: str) -> Announcement:
         activation, vouches = self.replication.announcement

@@ -88,7 +88,7 @@ class Fanout:
         return {
             name: links.by_name[name]
             for name, fingerprint in zip(panel.names, panel.fingerprints, strict=True)
-            if links.absence(name, fingerprint, panel.calibration) is None
+            if links.absence(name, fingerprint, panel.replay_key) is None
         }
 
     def _send_when_due(self) -> None:

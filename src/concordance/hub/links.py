@@ -27,7 +27,7 @@ class Link:
     activation: Activation | None = None  # verified
     confirmed: bool = False
     fingerprints: tuple[str, ...] = ()
-    # By calibration digest: why the node failed the replay check, or None if it passed.
+    # By replay key: why the node failed the replay check, or None if it passed.
     verdicts: dict[bytes, str | None] = field(default_factory=dict)
 
     @property
@@ -53,8 +53,8 @@ class NodeLinks:
         orders.listeners.append(self._obey_orders)
         self._obey_orders()
 
-    def absence(self, name: str, fingerprint: str, calibration: bytes | None) -> str | None:
-        """Why the node can't be asked now, or None. `calibration` is one that it must repeat."""
+    def absence(self, name: str, fingerprint: str, replay_key: bytes | None) -> str | None:
+        """Why the node can't be asked now, or None. `replay_key` names a check it must pass."""
         link = self.by_name.get(name)
         if name in self.quarantined:
             return "an operator has quarantined it"
@@ -69,7 +69,7 @@ class NodeLinks:
             return (
                 "its fingerprint has changed since calibration: another corpus, scorer or setting"
             )
-        return None if calibration is None else link.verdicts.get(calibration, UNCHECKED)
+        return None if replay_key is None else link.verdicts.get(replay_key, UNCHECKED)
 
     def check_revocation(self, peer: Identity) -> None:
         if self._is_revoked(peer):

@@ -5,11 +5,13 @@ recognise a replay and pass it, and is then the rule's business.
 """
 
 import asyncio
+import hashlib
 import logging
 import random
 import time
 from dataclasses import dataclass, field
 
+import msgspec
 import numpy as np
 
 from concordance.epoch.record import Calibration, EpochRecord, ScoredQuestion
@@ -29,6 +31,12 @@ _TOLERANCE = 16
 _SHORTEST_DEADLINE_MS = 1_500
 _TICK_S = 0.1
 _AGAIN_AFTER_S = {None: 30.0, DRIFTED: 1.0, SILENT: 0.25}
+
+
+def replay_key(record: EpochRecord) -> bytes:
+    """Names what a node must repeat. New fingerprints can give the very same calibration."""
+    fingerprints = msgspec.msgpack.encode(record.members)
+    return hashlib.sha256(record.calibration_digest + fingerprints).digest()
 
 
 @dataclass(eq=False)
@@ -56,23 +64,23 @@ class Replays:
 
     async def include(self, record: EpochRecord, calibration: Calibration) -> None:
         """Check nodes against this calibration from now on, and wait for the first verdicts."""
-        digest = record.calibration_digest
-        if digest in self._subjects:
+        key = replay_key(record)
+        if key in self._subjects:
             return
         subject = _Subject(record, calibration.set_aside or calibration.cutoff)
-        self._subjects[digest] = subject
+        self._subjects[key] = subject
         self.news.set()
         give_up_s = time.monotonic() + subject.deadline_ms / 1000 + _TICK_S
         while time.monotonic() < give_up_s and any(
-            digest not in link.verdicts for _, link in self._reachable(subject)
+            key not in link.verdicts for _, link in self._reachable(subject)
         ):
             await asyncio.sleep(0.01)
 
-    def exclude(self, digests: set[bytes]) -> None:
-        for digest in self._subjects.keys() & digests:
-            del self._subjects[digest]
+    def exclude(self, keys: set[bytes]) -> None:
+        for key in self._subjects.keys() & keys:
+            del self._subjects[key]
             for link in self._links.by_name.values():
-                link.verdicts.pop(digest, None)
+                link.verdicts.pop(key, None)
 
     async def run(self) -> None:
         loop = asyncio.get_running_loop()
@@ -104,14 +112,14 @@ class Replays:
         return due
 
     async def _check(self, subject: _Subject, seat: int, link: Link) -> None:
-        digest = subject.record.calibration_digest
+        key = replay_key(subject.record)
         verdict = await self._judge(subject, seat)
         if verdict == SILENT:  # says nothing new about drift
-            verdict = link.verdicts.get(digest, SILENT)
-        if verdict != link.verdicts.get(digest):
+            verdict = link.verdicts.get(key, SILENT)
+        if verdict != link.verdicts.get(key):
             log.warning("%s: %s", link.channel.peer.name, verdict or "it passes the replay check")
-        if digest in self._subjects:
-            link.verdicts[digest] = verdict
+        if key in self._subjects:
+            link.verdicts[key] = verdict
         wait_s = _AGAIN_AFTER_S[verdict] * self._random.uniform(0.5, 1)
         subject.due_s[link] = time.monotonic() + wait_s
 

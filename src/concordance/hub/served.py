@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from statistics import fmean
 
 from concordance.epoch.record import Calibration, EpochRecord, digest
+from concordance.hub.replay import replay_key
 from concordance.hub.tally import Panel
 from concordance.merge.rule import Rule
 from concordance.merge.scaling import UNIT
@@ -24,7 +25,7 @@ class ServedEpoch:
             record.budget,
             record.deadline_ms,
             frozenset(self.summary.muted),
-            record.calibration_digest,
+            replay_key(record),
         )
         # The fewest honest nodes whose support can count, times the support that each has.
         self._assured_unit = UNIT * (len(record.members) - len(record.muted) - record.budget)

@@ -73,9 +73,9 @@ def alerts_of(hub: Hub, status: Status) -> dict[str, str | None]:
 
 def _node(hub: Hub, epoch: ServedEpoch | None, name: str, next_member: bool) -> NodeStatus:
     seat = epoch.panel.seats.get(name) if epoch else None
-    fingerprint, calibration, muted = "", None, None
+    fingerprint, replay_key, muted = "", None, None
     if epoch is not None and seat is not None:
-        fingerprint, calibration = epoch.panel.fingerprints[seat], epoch.panel.calibration
+        fingerprint, replay_key = epoch.panel.fingerprints[seat], epoch.panel.replay_key
         muted = next((reason(mute) for mute in epoch.record.muted if mute.name == name), None)
     link = hub.links.by_name.get(name)
     node = NodeStatus(
@@ -83,7 +83,7 @@ def _node(hub: Hub, epoch: ServedEpoch | None, name: str, next_member: bool) -> 
         connected=link is not None,
         member=seat is not None,
         next_member=next_member,
-        missing=hub.links.absence(name, fingerprint, calibration),
+        missing=hub.links.absence(name, fingerprint, replay_key),
         muted=muted,
         quarantined=name in hub.links.quarantined,
     )

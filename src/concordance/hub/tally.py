@@ -22,7 +22,7 @@ class Panel:
     budget: int
     deadline_ms: int
     muted: frozenset[str] = frozenset()
-    calibration: bytes | None = None  # the digest of one that a node must repeat before it counts
+    replay_key: bytes | None = None  # names the replay check that a node must pass to be asked
     seats: dict[str, int] = field(init=False)
 
     def __post_init__(self) -> None:

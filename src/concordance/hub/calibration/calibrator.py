@@ -86,7 +86,7 @@ class Calibrator:
         _check_default(default, questions)
         aside = await asyncio.to_thread(set_aside, questions, self._secret)
         cutoff_rank = rank(len(questions) - len(aside), self._config.alpha)
-        panel = self._panel(request, previous)
+        panel = self._panel(request, previous, len(questions) - len(aside))
         strict = bool(previous and previous.strict) if request.strict is None else request.strict
         if request.if_changed and previous and stored:
             same_questions = set(questions) == set(_stored_questions(stored))
@@ -130,7 +130,9 @@ class Calibrator:
             detail = f"no majority of hub replicas: cannot reach {', '.join(away)}"
             raise Refusal("not_saved", detail)
 
-    def _panel(self, request: CalibrationRequest, previous: EpochRecord | None) -> Panel:
+    def _panel(
+        self, request: CalibrationRequest, previous: EpochRecord | None, questions: int
+    ) -> Panel:
         """Each member at its newest snapshot."""
         names = self._orders.roster(self._config.members)
         if not names:
@@ -139,7 +141,7 @@ class Calibrator:
             )
         budgets = request.budget, previous and previous.budget, self._config.budget, len(names) // 5
         budget = next(each for each in budgets if isinstance(each, int))
-        check_size(len(names), budget)
+        check_size(len(names), budget, questions)
         deadline_ms = request.deadline_ms or (previous or self._config).deadline_ms
         away = [name for name in names if self._links.absence(name, "", None)]
         fingerprints = [

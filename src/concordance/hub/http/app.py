@@ -4,9 +4,10 @@ from collections.abc import Awaitable, Callable
 
 from starlette.applications import Starlette
 from starlette.exceptions import HTTPException
-from starlette.requests import ClientDisconnect, Request
+from starlette.requests import Request
 from starlette.responses import Response
 from starlette.routing import Route
+from starlette.types import ASGIApp, Receive, Scope, Send
 
 from concordance.hub.config import TokenEntry
 from concordance.hub.http.asking import Asking
@@ -22,7 +23,7 @@ from concordance.wire.api import Role
 Endpoint = Callable[[Request, TokenEntry], Awaitable[Response]]
 
 
-def make_app(hub: Hub) -> Starlette:
+def make_app(hub: Hub) -> ASGIApp:
     metrics = Metrics(hub)
     asking, operating = Asking(hub, metrics), Operating(hub)
 
@@ -37,9 +38,10 @@ def make_app(hub: Hub) -> Starlette:
 
         return Route(path, guarded, methods=methods.split())
 
+    answers = route("POST", "/v1/answers", "ask", asking.answer)
     app = Starlette(
         routes=[
-            route("POST", "/v1/answers", "ask", asking.answer),
+            answers,
             route("GET", "/v1/status", "ask", asking.status),
             route("GET", "/metrics", "ask", asking.metrics),
             route("GET", "/openapi.json", "ask", _openapi),
@@ -60,10 +62,19 @@ def make_app(hub: Hub) -> Starlette:
             route("GET POST", "/v1/tokens", "admin", operating.tokens),
             route("DELETE", "/v1/tokens/{name}", "admin", operating.revoke_token),
         ],
-        exception_handlers=dict.fromkeys((Refusal, HTTPException, ClientDisconnect), _explain),
+        exception_handlers=dict.fromkeys((Refusal, HTTPException), _explain),
     )
     app.router.redirect_slashes = False
-    return app
+
+    async def with_shortcut(scope: Scope, receive: Receive, send: Send) -> None:
+        """Questions skip Starlette's middleware and router, which cost a tenth of an answer."""
+        if scope["path"] == answers.path and scope["method"] == "POST":
+            response = await answers.endpoint(Request(scope, receive))
+            await response(scope, receive, send)
+        else:
+            await app(scope, receive, send)
+
+    return with_shortcut
 
 
 async def _openapi(request: Request, caller: TokenEntry) -> Response:
@@ -73,9 +84,7 @@ async def _openapi(request: Request, caller: TokenEntry) -> Response:
 async def _explain(request: Request, error: Exception) -> Response:
     if isinstance(error, Refusal):
         return as_problem(error)
-    if not isinstance(error, HTTPException):
-        return as_problem(Refusal("invalid_request", "the caller left before sending the body"))
-    if error.status_code == 405:
+    if isinstance(error, HTTPException) and error.status_code == 405:
         response = as_problem(Refusal("method_not_allowed", "see the Allow header"))
         response.headers.update(error.headers or {})
         return response

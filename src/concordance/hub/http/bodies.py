@@ -23,12 +23,13 @@ async def read_body(
     request: Request, kind: type[Body], limit_bytes: int = MAX_REQUEST_BYTES
 ) -> Body:
     size = int(request.headers.get("content-length", 0))
-    body = bytearray()
-    if size <= limit_bytes:
-        async for piece in request.stream():
-            body += piece
-            if (size := len(body)) > limit_bytes:
-                break
+    body, more = bytearray(), True
+    while more and size <= limit_bytes:
+        message = await request.receive()
+        if message["type"] == "http.disconnect":
+            raise Refusal("invalid_request", "the caller left before sending the body")
+        body += message.get("body", b"")
+        size, more = len(body), message.get("more_body", False)
     if size > limit_bytes:
         raise Refusal("too_large", f"the body is over the limit of {limit_bytes:,} bytes")
     try:
