@@ -1,3 +1,4 @@
+import gc
 import json
 import os
 import random
@@ -161,3 +162,15 @@ def test_serving_loads_no_numpy():
         "sys.exit('numpy' in sys.modules)"
     )
     subprocess.run([sys.executable, "-c", script], check=True)
+
+
+def test_a_dropped_scorer_lets_go_of_its_files_without_the_garbage_collector(tmp_path):
+    gc.disable()
+    try:
+        scorer = scorer_of(tmp_path, ["fever flu"] * 5)
+        assert any(scorer.score("fever", ["flu"]))
+        assert str(tmp_path) in Path("/proc/self/maps").read_text()
+        del scorer
+        assert str(tmp_path) not in Path("/proc/self/maps").read_text()
+    finally:
+        gc.enable()

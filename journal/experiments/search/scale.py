@@ -3,7 +3,6 @@
 With `--long-notes`, each note gains 400 words from a Zipf vocabulary of a million, and an accent.
 """
 
-import resource
 import subprocess
 import sys
 import tempfile
@@ -73,7 +72,8 @@ def serve(folder):
 if __name__ == "__main__":
     if step := {"build": build, "serve": serve}.get(sys.argv[1]):
         step(Path(sys.argv[2]))
-        print(f"peak resident {resource.getrusage(resource.RUSAGE_SELF).ru_maxrss / 1e3:.0f} MB")
+        peak_kb = Path("/proc/self/status").read_text().split("VmHWM:")[1].split()[0]
+        print(f"peak resident {int(peak_kb) * 1024 / 1e6:.0f} MB")
     else:
         with tempfile.TemporaryDirectory() as name:
             write(Path(name), int(sys.argv[1]), "--long-notes" in sys.argv)

@@ -2,28 +2,17 @@
 
 import math
 import mmap
-import sqlite3
-import struct
 from collections.abc import Sequence
 from functools import lru_cache
 from pathlib import Path
-from typing import NamedTuple
 
 from concordance.node.search import _kernel, layout
-from concordance.node.search.words import stem, words
+from concordance.node.search.lexicon import CACHED, Lexicon, Term
+from concordance.node.search.words import words
 
-_CACHED = 20_000
 _MAX_TERMS = 256
 _MAX_WORD_LENGTH = 100  # which bounds the cache's memory
 _SHORTLIST_PER_PATIENT = 4
-_PASSAGE_BYTES = 16
-
-
-class Term(NamedTuple):
-    stored: int
-    first: int
-    rarity: float
-    spellings: bytes
 
 
 class Index:
@@ -32,15 +21,13 @@ class Index:
     def __init__(
         self, directory: Path, min_patients: int, budget: int = layout.POSTINGS_BUDGET
     ) -> None:
-        self._min_patients, self._budget = min_patients, budget
+        self._budget = budget
         self._postings = _mapped(directory / layout.POSTINGS)
         self._passages = _mapped(directory / layout.PASSAGES)
         self._words = _mapped(directory / layout.WORDS)
-        address = (directory / layout.LEXICON).resolve().as_uri()
-        self._lexicon = sqlite3.connect(f"{address}?immutable=1", uri=True, check_same_thread=False)
-        self._term = lru_cache(_CACHED)(self._find_term)
-        self._number = lru_cache(_CACHED)(self._find_number)
-        self._phrase = lru_cache(_CACHED)(self._find_phrase)
+        lexicon = Lexicon(directory / layout.LEXICON, self._postings, self._passages, min_patients)
+        self._term = lru_cache(CACHED)(lexicon.term)
+        self._phrase = lru_cache(CACHED)(lexicon.phrase)
 
     def mentions(
         self, question: str, candidates: Sequence[str], patients: int
@@ -68,33 +55,6 @@ class Index:
             budget -= share
             rarities -= rarity
         return shares
-
-    def _find_term(self, word: str) -> Term | None:
-        query = "SELECT passages, first, stored, spellings FROM stems WHERE stem = ?"
-        row = self._lexicon.execute(query, [stem(word)]).fetchone()
-        if row is None or not self._is_shared(row[1], row[2]):
-            return None
-        passages, first, stored, spellings = row
-        rarity = math.log((len(self._passages) // _PASSAGE_BYTES + 1) / (passages + 0.5))
-        return Term(stored, first, rarity, spellings)
-
-    def _is_shared(self, first: int, stored: int) -> bool:
-        patient_of = self._passages.cast("I")[2::4]
-        patients = set()
-        for passage in self._postings.cast("I")[::2][first : first + stored]:
-            patients.add(patient_of[passage])
-            if len(patients) >= self._min_patients:
-                return True
-        return False
-
-    def _find_phrase(self, candidate: str) -> bytes:
-        """The candidate's word numbers, or nothing if the corpus lacks one of its words."""
-        numbers = list(map(self._number, words(candidate)))
-        return b"".join(numbers) if all(numbers) else b""
-
-    def _find_number(self, word: str) -> bytes:
-        row = self._lexicon.execute("SELECT number FROM words WHERE word = ?", [word]).fetchone()
-        return struct.pack("<I", *row) if row else b""
 
 
 def _mapped(path: Path) -> memoryview:

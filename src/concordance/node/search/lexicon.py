@@ -1,0 +1,56 @@
+"""Looks up a question's words and a candidate's words in an index's SQLite tables."""
+
+import math
+import sqlite3
+import struct
+from functools import lru_cache, partial
+from pathlib import Path
+from typing import NamedTuple
+
+from concordance.node.search.words import stem, words
+
+CACHED = 20_000
+
+
+class Term(NamedTuple):
+    stored: int
+    first: int
+    rarity: float
+    spellings: bytes
+
+
+class Lexicon:
+    def __init__(
+        self, path: Path, postings: memoryview, passages: memoryview, min_patients: int
+    ) -> None:
+        address = f"{path.resolve().as_uri()}?immutable=1"
+        self._tables = sqlite3.connect(address, uri=True, check_same_thread=False)
+        self._number = lru_cache(CACHED)(partial(_number, self._tables))
+        # One field of each record in layout.py.
+        self._passage_of, self._patient_of = postings.cast("I")[::2], passages.cast("I")[2::4]
+        self._min_patients = min_patients
+
+    def term(self, word: str) -> Term | None:
+        """The word's stem, unless fewer than `min_patients` patients share it."""
+        query = "SELECT passages, first, stored, spellings FROM stems WHERE stem = ?"
+        row = self._tables.execute(query, [stem(word)]).fetchone()
+        if row is None:
+            return None
+        passages, first, stored, spellings = row
+        rarity = math.log((len(self._patient_of) + 1) / (passages + 0.5))
+        patients = set()
+        for passage in self._passage_of[first : first + stored]:
+            patients.add(self._patient_of[passage])
+            if len(patients) >= self._min_patients:
+                return Term(stored, first, rarity, spellings)
+        return None
+
+    def phrase(self, candidate: str) -> bytes:
+        """The candidate's word numbers, or nothing if the corpus lacks one of its words."""
+        numbers = list(map(self._number, words(candidate)))
+        return b"".join(numbers) if all(numbers) else b""
+
+
+def _number(tables: sqlite3.Connection, word: str) -> bytes:
+    row = tables.execute("SELECT number FROM words WHERE word = ?", [word]).fetchone()
+    return struct.pack("<I", *row) if row else b""
