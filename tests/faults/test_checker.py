@@ -12,6 +12,7 @@ from concordance.lab.chaos.history import (
     Calibrated,
     Fault,
     Injection,
+    Sighting,
     load,
     save,
 )
@@ -142,6 +143,13 @@ def test_p3_an_epoch_that_a_replica_lost(history):
 def test_p3_an_old_epoch_served_after_the_acknowledgement(history):
     history.calls[601].answer.epoch = 1
     breaks(history, "P3 durability", "after 2 was acknowledged")
+
+
+def test_p3_a_muting_that_undoes_a_calibration(history):
+    history.sightings.append(Sighting("hub-0", 3, "digest 3", support_digest="support 2"))
+    assert check(history) == []
+    history.sightings[-1].support_digest = "support 1"
+    breaks(history, "P3 durability", "epoch 3 went back")
 
 
 def test_p4_an_older_epoch_than_another_caller_had_seen(history):

@@ -78,6 +78,17 @@ def _acknowledgements_ignored(history: History) -> Iterator[str]:
         yield f"{answer.answer_id} is in epoch {answer.epoch}, after {newer} was acknowledged"
 
 
+def _calibrations_undone(history: History) -> Iterator[str]:
+    """An epoch that only mutes a node must not bring back scores that a calibration replaced."""
+    reported = {each.epoch for each in history.calibrations}
+    support = {s.epoch: s.support_digest for s in history.sightings if s.support_digest}
+    numbers = sorted(support)
+    for at, number in enumerate(numbers[1:], 1):
+        replaced = {support[older] for older in numbers[:at]} - {support[numbers[at - 1]]}
+        if support[number] in replaced and number not in reported:
+            yield f"epoch {number} went back to calibration scores that had been replaced"
+
+
 def _older_epochs_served(history: History) -> Iterator[str]:
     """Between any two callers: a call that starts after another ended has no older epoch."""
     seen = [(call.returned_s or 0.0, answer.epoch) for call, answer in history.answers()]
@@ -186,7 +197,12 @@ def _disputed(claims: Iterable[tuple[int, object]]) -> list[int]:
 _TESTS: dict[str, tuple[Callable[[History], Iterator[str]], ...]] = {
     "P1 coverage": (coverage.too_low, coverage.honest_sets_dropped),
     "P2 refusal": (_answers_past_the_budget, _refusals_not_explicit),
-    "P3 durability": (_epochs_changed, _epochs_lost, _acknowledgements_ignored),
+    "P3 durability": (
+        _epochs_changed,
+        _epochs_lost,
+        _acknowledgements_ignored,
+        _calibrations_undone,
+    ),
     "P4 order": (_older_epochs_served, _library_went_back, _epochs_mixed),
     "P5 agreement": (_replicas_disagree, _sets_off_the_rule),
     "progress": (_too_little_done, _service_stayed_away),
