@@ -33,8 +33,7 @@ def test_p3_each_replica_in_turn_is_replaced_by_an_empty_one(make_cluster):
         shutil.rmtree(folder)
         cluster.restart(hub)
         assert epoch_served(cluster, hub) == 2
-        copies = [folder / "epochs" / name for name in files]
-        eventually(lambda copies=copies: all(path.exists() for path in copies))
+        assert all((folder / "epochs" / name).exists() for name in files)
     assert len(files) == 4
 
 

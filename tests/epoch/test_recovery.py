@@ -74,8 +74,7 @@ def test_p3_dead_replicas_are_replaced_in_turn_by_empty_ones_and_nothing_is_lost
         for hub in world.hubs:
             await hub.restart(wipe=True)
             await world.until(lambda hub=hub: hub.replication.voting)
-            assert hub.has(saved[-1].record)
-            await world.until(lambda hub=hub: all(hub.has(each.record) for each in saved))
+            assert all(hub.has(each.record) for each in saved)
         assert await world.agreed() == saved[-1].record
         assert (await world.hubs[-1].calibrate("next")).record.number == 4
 
@@ -167,7 +166,7 @@ async def test_a_lone_replica_says_which_epoch_it_lost_and_goes_on(world):
     hub.start()
     hub.shown_by(world.nodes[0], world.nodes[0].pin.activation)
     await asyncio.sleep(5)
-    assert hub.replication.problem == "no sound copy of epoch 1 is within reach"
+    assert hub.replication.problem == "this replica has no sound copy of epoch 1"
     with pytest.raises(UnknownEpoch):
         await hub.replication.load(1)
     assert (await hub.calibrate("second")).record.number == 2

@@ -131,20 +131,14 @@ class World:
         def is_agreed():
             views = {(hub.epoch, entry_of(hub.state.settled), hub.state.written) for hub in live}
             epoch, settled, written = views.pop()
-            vouch = all(hub.replication.announcement[1] for hub in live)
+            vouch = all(hub.replication.voting and hub.replication.announcement[1] for hub in live)
             return not views and vouch and settled == written and epoch == settled.number > 0
 
         await self.until(is_agreed, timeout_s)
         return live[0].replication.active[0]
 
     def check_durable(self, record):
-        """A disk lost since may have got back only a later epoch so far."""
-        keepers = sum(
-            hub.lost_writes
-            or hub.has(record)
-            or hub.store.read_state().written.number > record.number
-            for hub in self.hubs
-        )
+        keepers = sum(hub.lost_writes or hub.has(record) for hub in self.hubs)
         assert keepers >= self.majority, f"P3: epoch {record.number} is on {keepers} disks"
 
     def check_one_digest(self, entry):

@@ -63,9 +63,8 @@ class EpochRecord(msgspec.Struct, frozen=True, kw_only=True):
     format_version: int = FORMAT_VERSION
     number: int  # 0 in a draft: the majority protocol gives the number
     parent: int  # 0 for the first epoch
-    # The majority protocol fills in these two as well.
-    parent_digest: bytes = b""
-    earlier: tuple[Membership, ...] = ()  # other memberships that must pin this before it serves
+    # Other memberships that must pin this epoch before it serves. The majority protocol adds them.
+    earlier: tuple[Membership, ...] = ()
     members: tuple[Member, ...]
     budget: int
     alpha: float

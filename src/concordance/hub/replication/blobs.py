@@ -1,16 +1,17 @@
 """The blobs on this replica's disk, and copying them from and to other replicas in pieces."""
 
 import asyncio
+import hashlib
 import logging
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 
 import msgspec
 
-from concordance.epoch.store import Damaged, DiskError, Store
+from concordance.epoch.store import BLOB_NAME, Damaged, DiskError, Store
 from concordance.hub.replication import waiting
 from concordance.hub.replication.contract import Host
-from concordance.hub.replication.messages import Piece, Pull
+from concordance.hub.replication.messages import LISTING, Piece, Pull
 from concordance.hub.replication.waiting import Signal
 
 PIECE_BYTES = 128 * 1024
@@ -31,15 +32,28 @@ class _Download:
 
 class Blobs:
     def __init__(self, store: Store, host: Host, signal: Signal) -> None:
-        self.held: set[str] = set()  # durable here, and not known to be damaged
+        self.held = store.names()  # durable here, and not known to be damaged
         self.disk_error: DiskError | None = None
         self.losses = 0
+        self._inventory: bytes | None = None
         self._store = store
         self._host = host
         self._signal = signal
         self._fetching: set[str] = set()
         self._downloads: dict[tuple[str, str], _Download] = {}
         self._pulls: asyncio.Queue[tuple[str, Pull]] = asyncio.Queue(_MAX_QUEUED_PULLS)
+
+    @property
+    def inventory(self) -> bytes:
+        if self._inventory is None:
+            self._inventory = hashlib.sha256(self._listing()).digest()
+        return self._inventory
+
+    async def names_at(self, peer: str) -> set[str] | None:
+        if (pieces := await self._download(LISTING, peer)) is None:
+            return None
+        # A long listing that changes between two pulls may have a torn line. The next one won't.
+        return set(filter(BLOB_NAME.fullmatch, b"".join(pieces).decode().split()))
 
     async def write(self, name: str, pieces: Iterable[bytes]) -> None:
         if name in self.held:
@@ -51,6 +65,7 @@ class Blobs:
             raise
         self.disk_error = None
         self.held.add(name)
+        self._inventory = None
         self._signal.notify()
 
     async def read(self, name: str, peers: Sequence[str] = ()) -> bytes | None:
@@ -63,10 +78,9 @@ class Blobs:
             self._disown(name)
         return None
 
-    async def check(self, name: str) -> bool:
+    async def check(self, name: str) -> None:
         if name in self.held and not await asyncio.to_thread(self._store.is_sound, name):
             self._disown(name)
-        return name in self.held
 
     async def fetch(self, name: str, peers: Sequence[str]) -> bool:
         """Get the blob onto this disk, from the first of `peers` that supplies it."""
@@ -103,11 +117,7 @@ class Blobs:
         """Answer other replicas' pulls, until cancelled."""
         while True:
             peer, pull = await self._pulls.get()
-            part = None
-            if await self.check(pull.name) if pull.offset == 0 else pull.name in self.held:
-                read = self._store.read_part
-                part = await asyncio.to_thread(read, pull.name, pull.offset, WINDOW_BYTES)
-            data, total = part or (b"", 0)
+            data, total = await self._window(pull) or (b"", 0)
             for start in range(0, max(len(data), 1), PIECE_BYTES):
                 piece = data[start : start + PIECE_BYTES]
                 message = Piece(pull.name, pull.offset + start, total, piece)
@@ -119,6 +129,19 @@ class Blobs:
             for name in sorted(self.held):
                 await self.check(name)
             await asyncio.sleep(waiting.SCRUB_S)
+
+    def _listing(self) -> bytes:
+        return "\n".join(sorted(self.held)).encode() + b"\n"
+
+    async def _window(self, pull: Pull) -> tuple[bytes, int] | None:
+        if pull.name == LISTING:
+            listing = self._listing()
+            return listing[pull.offset : pull.offset + WINDOW_BYTES], len(listing)
+        if pull.offset == 0:
+            await self.check(pull.name)
+        if pull.name not in self.held:
+            return None
+        return await asyncio.to_thread(self._store.read_part, pull.name, pull.offset, WINDOW_BYTES)
 
     async def _download(self, name: str, peer: str) -> list[bytes] | None:
         download = self._downloads[peer, name] = _Download()
@@ -144,6 +167,7 @@ class Blobs:
     def _disown(self, name: str) -> None:
         log.warning("%s is damaged or gone; it will be copied from another replica", name)
         self.held.discard(name)
+        self._inventory = None
         self.losses += 1
         self._signal.notify()
 

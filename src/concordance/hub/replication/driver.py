@@ -26,6 +26,7 @@ from concordance.hub.replication.archive import Archive
 from concordance.hub.replication.blobs import Blobs
 from concordance.hub.replication.contract import Epoch, Host, UnknownEpoch
 from concordance.hub.replication.messages import Gossip, Piece, Pull
+from concordance.hub.replication.mirror import Mirror
 from concordance.hub.replication.proposer import Proposer
 from concordance.hub.replication.voter import Voter, named_in
 from concordance.hub.replication.waiting import Signal
@@ -66,9 +67,9 @@ class Replication:
         replicas = [hub.name for hub in consortium.hubs]
         self._replica = Replica(name, replicas, secrets.token_hex(16), store.read_state())
         self._blobs = Blobs(store, host, signal)
-        self._blobs.held = store.names()
         self._archive = Archive(self._blobs)
-        self._voter = Voter(name, self._replica, store, self._archive, host, signal)
+        self._mirror = Mirror(sorted(self._replica.unheard), self._blobs, signal)
+        self._voter = Voter(name, self._replica, store, self._archive, self._mirror, host, signal)
         self._proposer = Proposer(self._voter, self._archive, host, signal)
         self._loaded: dict[Entry, Epoch] = {}  # only those that the state names
         self._drafts: dict[object, Epoch] = {}  # being saved, so no need to read them back
@@ -81,10 +82,13 @@ class Replication:
             return str(error)
         if unheard := self._replica.unheard:
             return f"recovering: waiting to hear from {', '.join(sorted(unheard))}"
+        if not self.voting and (differing := self._mirror.differing()):
+            return f"recovering: exchanging past epochs with {', '.join(differing)}"
         if self._unfenced():
             return "too few of the previous members have pinned the newest epoch"
-        if self._archive.unrepaired:
-            return f"no sound copy of epoch {self._archive.unrepaired[0]} is within reach"
+        settled = entry_of(self._replica.state.settled)
+        if settled.number and not self._archive.holds(settled):
+            return f"this replica has no sound copy of epoch {settled.number}"
         return None
 
     @property
@@ -102,13 +106,8 @@ class Replication:
                 tasks.create_task(self._blobs.scrub())
                 for peer in self._voter.prepared:
                     tasks.create_task(self._voter.catch_up(peer))
-                for duty in (
-                    self._prepare,
-                    self._activate,
-                    self._fence,
-                    self._finish,
-                    self._repair,
-                ):
+                    tasks.create_task(self._mirror.follow(peer))
+                for duty in (self._prepare, self._activate, self._fence, self._finish, self._mend):
                     tasks.create_task(duty())
         finally:
             os.close(self._lock)
@@ -152,17 +151,19 @@ class Replication:
 
     async def load(self, number: int) -> Epoch:
         """Any past epoch, copied from another replica if this disk lacks it."""
-        peers = self._proposer.linked_peers()
-        newest = self._replica.saved
-        for entry in self._archive.history(newest):
-            if entry.number <= number:
-                break
-            await self._archive.record(entry, peers)
-        for entry in (*self._archive.history(newest), *self._archive.entries()):
-            if entry.number == number <= newest.number:
+
+        def found() -> list[Entry]:
+            return [entry for entry in self._archive.entries() if entry.number == number]
+
+        def may_arrive() -> bool:
+            return any(map(self._host.is_connected, self._mirror.differing()))
+
+        if number <= self._replica.saved.number:
+            await self._signal.until(lambda: found() or not may_arrive(), waiting.RETRY_S)
+            peers = self._proposer.linked_peers()
+            for entry in found():
                 if epoch := await self._archive.load(entry, peers, self._in_memory()):
                     return epoch
-                break
         raise UnknownEpoch(f"no replica within reach has epoch {number}")
 
     def _in_memory(self) -> list[Epoch]:
@@ -289,12 +290,12 @@ class Replication:
                 except ConcordanceError as error:
                     log.warning("could not finish epoch %d: %s", record.number, error)
 
-    async def _repair(self) -> None:
+    async def _mend(self) -> None:
+        """Rewrite from memory any current epoch whose files were damaged."""
         while True:
             try:
                 for record, calibration in list(self._loaded.values()):
                     await self._archive.write(record, calibration)
-                await self._archive.repair(self._replica.saved, self._proposer.linked_peers())
             except DiskError as error:
                 log.error("cannot repair this replica's epochs: %s", error)
             await asyncio.sleep(waiting.RETRY_S)

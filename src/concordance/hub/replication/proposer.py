@@ -102,16 +102,16 @@ class Proposer:
             raise Superseded(f"epoch {draft.parent} is no longer the newest: {newest} is")
 
     async def _number(self, draft: EpochRecord, number: int, parent: Entry) -> EpochRecord:
-        record = replace(draft, number=number, parent=parent.number, parent_digest=parent.digest)
+        record = replace(draft, number=number, parent=parent.number, earlier=())
         if not parent.number:
-            return replace(record, earlier=())
+            return record
         older = [entry for entry in self._archive.entries() if entry < parent]
         for entry in (parent, *reversed(older)):
             if previous := await self._archive.record(entry, self.linked_peers()):
                 earlier = fence.inherited(record, previous, self._replica.state.fenced)
                 return replace(record, earlier=earlier)
             log.error("epoch %d is lost, so its members can't be made to pin this", entry.number)
-        return replace(record, earlier=())
+        return record
 
     def _failure(self, outcome: str) -> Exception:
         if self._voter.disk_error:

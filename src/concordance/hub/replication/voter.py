@@ -6,13 +6,14 @@ from collections.abc import Callable
 
 import msgspec
 
-from concordance.epoch.protocol import Ask, Replica, Reply
+from concordance.epoch.protocol import Ask, Replica, Reply, Votes
 from concordance.epoch.state import Entry, State, entry_of
 from concordance.epoch.store import DiskError, Store
 from concordance.hub.replication import waiting
 from concordance.hub.replication.archive import Archive
 from concordance.hub.replication.contract import Host
 from concordance.hub.replication.messages import Gossip
+from concordance.hub.replication.mirror import Mirror
 from concordance.hub.replication.waiting import Signal
 
 log = logging.getLogger(__name__)
@@ -30,6 +31,7 @@ class Voter:
         replica: Replica,
         store: Store,
         archive: Archive,
+        mirror: Mirror,
         host: Host,
         signal: Signal,
     ) -> None:
@@ -41,6 +43,8 @@ class Voter:
         self._name = name
         self._store = store
         self._archive = archive
+        self._mirror = mirror
+        self._recovered = False
         self._host = host
         self._signal = signal
         self._on_disk = replica.state
@@ -58,6 +62,7 @@ class Voter:
 
     def received(self, peer: str, gossip: Gossip) -> None:
         self.prepared[peer] = gossip.prepared
+        self._mirror.inventories[peer] = gossip.inventory
         if self._lacking(gossip):
             # A state is merged only with the records that it names. Otherwise a replica could
             # count as recovered, or build on an epoch, while the only copy is on another disk.
@@ -76,7 +81,10 @@ class Voter:
                     publish()
                     await asyncio.sleep(waiting.RESEND_S)
                 continue
-            self.voting = self.replica.voting
+            if self._has_just_recovered():
+                log.info("recovered: this replica holds what every other holds, and votes")
+                self._recovered, self._ask_at_s = True, 0.0
+            self.voting = self._recovered
             publish()  # before any vote: it must stop vouching for an activation that it outgrew
             if clock() >= self._ask_at_s:
                 self._ask_at_s = clock() + waiting.RESEND_S
@@ -112,22 +120,22 @@ class Voter:
         else:
             self.disk_error, self._on_disk, self._ask_at_s = None, state, 0.0
 
+    def _has_just_recovered(self) -> bool:
+        # Past epochs count too. Were they copied later, disks lost in turn could take them all.
+        return not self._recovered and self.replica.voting and not self._mirror.differing()
+
     def _has_work(self) -> bool:
-        stale = self.replica.state != self._on_disk or self.voting != self.replica.voting
-        return stale or bool(self._unanswered) or not self._ask_at_s
+        news = self.replica.state != self._on_disk or self._has_just_recovered()
+        return news or bool(self._unanswered) or not self._ask_at_s
 
     def _lacking(self, gossip: Gossip) -> list[Entry]:
         settled = entry_of(self.replica.state.settled)
         return [e for e in gossip.holds if e >= settled and not self._archive.holds(e)]
 
     def _take(self, sender: str, message: Ask | Reply) -> None:
-        was_voting = self.replica.voting
         self.replica.receive(sender, message)
         if isinstance(message, Ask):
             self._unanswered[sender] = message
-        if self.replica.voting and not was_voting:
-            log.info("recovered: every other replica has been heard from")
-            self._ask_at_s = 0.0
 
     def _ask(self) -> None:
         ask = self._unanswered[self._name] = self.replica.ask()
@@ -136,16 +144,18 @@ class Voter:
 
     def _answer(self) -> None:
         asks, self._unanswered = self._unanswered, {}
-        replies = {
-            asker: self.replica.reply(ask, self._archive.holds(ask.state.written))
-            for asker, ask in asks.items()
-        }
+        replies = {asker: self._reply(ask) for asker, ask in asks.items()}
         for asker, reply in replies.items():
             if asker == self._name:
                 self.replica.receive(asker, reply)
             else:
                 self._send(asker, reply)
 
+    def _reply(self, ask: Ask) -> Reply:
+        reply = self.replica.reply(ask, self._archive.holds(ask.state.written))
+        return reply if self.voting else msgspec.structs.replace(reply, votes=Votes())
+
     def _send(self, peer: str, message: Ask | Reply) -> None:
         holds = tuple(filter(self._archive.holds, named_in(message.state)))
-        self._host.send(peer, msgspec.msgpack.encode(Gossip(message, holds, self._own_table)))
+        gossip = Gossip(message, holds, self._mirror.inventory, self._own_table)
+        self._host.send(peer, msgspec.msgpack.encode(gossip))
