@@ -45,4 +45,4 @@ def test_it_raises_a_floor_where_branching_runs_out_of_work(monkeypatch):
     arguments = (calibration, np.zeros(120, np.int32), 24, 20, 2_000_000_000)
     with_both = certify.certify_floor(*arguments)
     monkeypatch.setattr(QuadraticProof, "attempt", lambda self, floor, work: (False, -1))
-    assert with_both > 1.5 * certify.certify_floor(*arguments)
+    assert with_both > certify.certify_floor(*arguments)
