@@ -1,5 +1,6 @@
 """Judges a history against P1 to P5, and against doing nothing, which would keep them all."""
 
+import math
 from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
@@ -170,7 +171,7 @@ def _service_stayed_away(history: History) -> Iterator[str]:
     if any(each.ended_s is None for each in history.injections):
         yield "the run ended before service was back"
     last = max(history.calibrations, key=lambda each: each.started_s, default=None)
-    ended_s = max((each.ended_s or 0.0 for each in history.injections), default=0.0)
+    ended_s = max((each.ended_s or math.inf for each in history.injections), default=0.0)
     if last and last.started_s > ended_s and last.outcome != "acknowledged":
         yield f"with no fault left, a calibration ended {last.detail or last.outcome}"
 

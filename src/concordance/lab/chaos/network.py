@@ -12,7 +12,7 @@ from concordance.errors import ConcordanceError
 from concordance.lab.chaos import relay
 from concordance.lab.chaos.history import Cut
 from concordance.lab.cluster.cluster import Cluster
-from concordance.lab.cluster.ports import HOST
+from concordance.lab.cluster.ports import HOST, claim_port
 
 
 class Network:
@@ -22,9 +22,11 @@ class Network:
         self._relays: dict[str, _Relay] = {}
         for hub in cluster.config(cluster.hubs[0]).consortium.hubs:
             diallers = [name for name in cluster.processes if name != hub.name]
-            self._relays[hub.name] = _Relay([hub.link_address, *diallers], stack)
-            for name, port in zip(diallers, json.loads(self._relays[hub.name].hear()), strict=True):
+            ports = {name: stack.enter_context(claim_port()).getsockname()[1] for name in diallers}
+            self._relays[hub.name] = _Relay([hub.link_address, json.dumps(ports)], stack)
+            for name, port in ports.items():
                 cluster.route(name, hub.name, f"{HOST}:{port}")
+        self._apply()  # returns once they all listen
 
     def cut(self, cuts: Iterable[Cut]) -> None:
         self._cuts += Counter(cuts)
@@ -46,7 +48,9 @@ class Network:
 class _Relay:
     def __init__(self, arguments: list[str], stack: ExitStack) -> None:
         command, pipe = [sys.executable, "-P", "-m", relay.__name__, *arguments], subprocess.PIPE
-        process = stack.enter_context(subprocess.Popen(command, stdin=pipe, stdout=pipe, text=True))
+        process = stack.enter_context(
+            subprocess.Popen(command, stdin=pipe, stdout=pipe, text=True, start_new_session=True)
+        )
         stack.callback(process.kill)
         self._input = cast(IO[str], process.stdin)
         self._output = cast(IO[str], process.stdout)

@@ -1,7 +1,7 @@
 """A process that carries the links to one hub, and can cut either direction of any of them.
 
-Its arguments are the hub's address and the diallers' names. It prints a loopback port for each
-dialler. Each line that it then reads replaces the cuts, and it prints a line once they hold.
+Its arguments are the hub's address, and a loopback port for each dialler by name. Each line that it
+reads replaces the cuts, and it prints a line once they hold. It ends when its input does.
 
 A cut is silent, like a lost route: nothing is refused or reset. What was sent meanwhile, a close
 included, arrives late when the cut ends.
@@ -9,7 +9,6 @@ included, arrives late when the cut ends.
 
 import asyncio
 import json
-import signal
 import sys
 from functools import partial
 from typing import cast
@@ -97,15 +96,12 @@ class _Accepted(_End):
         far.pass_on()
 
 
-async def _serve(address: str, diallers: list[str]) -> None:
+async def _serve(address: str, ports: dict[str, int]) -> None:
     loop = asyncio.get_running_loop()
     host, _ = split_address(address)
-    links = {name: (_Direction(), _Direction()) for name in diallers}
-    servers = [
-        await loop.create_server(partial(_Accepted, address, *links[name]), host, 0)
-        for name in diallers
-    ]
-    print(json.dumps([server.sockets[0].getsockname()[1] for server in servers]), flush=True)
+    links = {name: (_Direction(), _Direction()) for name in ports}
+    for name, port in ports.items():
+        await loop.create_server(partial(_Accepted, address, *links[name]), host, port)
     while line := await asyncio.to_thread(sys.stdin.readline):
         cuts = json.loads(line)  # diallers that the hub can't hear, then those that can't hear it
         for name, directions in links.items():
@@ -117,5 +113,4 @@ async def _serve(address: str, diallers: list[str]) -> None:
 
 
 if __name__ == "__main__":
-    signal.signal(signal.SIGINT, signal.SIG_IGN)  # it ends when its parent closes the pipe
-    uvloop.run(_serve(sys.argv[1], sys.argv[2:]))
+    uvloop.run(_serve(sys.argv[1], json.loads(sys.argv[2])))
