@@ -5,7 +5,7 @@ import random
 import time
 from array import array
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Set
 from functools import partial
 from typing import cast
 
@@ -37,6 +37,7 @@ class Answering:
         self._audit = audit
         self._door = Window(smallest=8, first=1_024, largest=4_096, queueing_share=0.3)
         self._in_progress = 0
+        self._late_when_calm: Set[str] = frozenset()
         self.observers: list[Observer] = []  # each gets every live question's closed tally
 
     def admit(self) -> None:
@@ -91,6 +92,14 @@ class Answering:
         for observer in self.observers:
             observer(epoch, question, candidates, tally)
 
+    def _check_strain(self, tally: Tally) -> None:
+        """Load must not spend the budget. A node that is late only under it is likely honest."""
+        late = tally.pending - tally.panel.muted if tally.expired else frozenset()
+        if not self._door.is_strained(time.monotonic()):
+            self._late_when_calm = late
+        elif not late <= self._late_when_calm:
+            raise Refusal("overloaded", "the load made nodes miss the deadline")
+
     def _decide(
         self,
         epoch: ServedEpoch,
@@ -100,6 +109,7 @@ class Answering:
         ids: dict[str, str | None],
         tally: Tally,
     ) -> Answer:
+        self._check_strain(tally)
         if not tally.answerable:
             raise _refusal(tally)
         kept = epoch.rule.decide(tally.replies, len(candidates))

@@ -12,17 +12,13 @@ from typing import Any
 
 import msgspec
 
+from concordance.hub.gathering import Gathering
 from concordance.hub.links import Link, NodeLinks
 from concordance.hub.tally import Panel, Tally
 from concordance.hub.window import Window
-from concordance.wire.bucket import Bucket
 from concordance.wire.messages import Decline, Question, Questions, Reply
 
 _MAX_BATCH_BYTES = 256 << 10
-# A send costs the hub and the nodes far more than a question in it does. So past this many sends
-# a second, questions wait a moment for company.
-_PROMPT_SENDS_PER_S = 150
-_GATHER_S = 0.004
 # When a deadline passes, the loop gets this long to read what has already arrived.
 _LAST_READ_S = 0.002
 
@@ -37,7 +33,6 @@ class _Flight:
     result: asyncio.Future[Tally]
     window: Window | None  # until the question has its quorum
     on_closed: Callable[[Tally], None] | None
-    asked_s: float
     sent_s: float = 0.0
 
 
@@ -49,7 +44,7 @@ class Fanout:
         self._unsent: dict[Panel, list[_Flight]] = {}
         self._unsent_bytes = 0
         self._send_is_due = False
-        self._sends = Bucket(_PROMPT_SENDS_PER_S, burst=20)
+        self._gathering = Gathering()
         self._flights: dict[int, _Flight] = {}
         links.on_replies = self._take_replies
 
@@ -68,14 +63,12 @@ class Fanout:
         result = self._loop.create_future()
         if window is not None:
             window.enter()
+        gather_s = self._gathering.wait_s(time.monotonic())
         if not self._send_is_due:
             self._send_is_due = True
-            if self._sends.take(time.monotonic()):
-                self._loop.call_soon(self._send_when_due)
-            else:
-                self._loop.call_later(_GATHER_S, self._send_when_due)
+            self._loop.call_later(gather_s, self._send_when_due)
         self._unsent.setdefault(panel, []).append(
-            _Flight(number, encoded, tally, result, window, on_closed, time.monotonic())
+            _Flight(number, encoded, tally, result, window, on_closed)
         )
         self._unsent_bytes += len(encoded)
         if self._unsent_bytes >= _MAX_BATCH_BYTES:
@@ -107,9 +100,9 @@ class Fanout:
             flight.sent_s = now_s
             flight.tally.ask(present)
             self._flights[flight.id] = flight
-        ids = [flight.id for flight in flights]
         if flights[0].tally.settled:  # too few are there, so spare them the work
-            self._close_all(ids)
+            for flight in flights:
+                self._close(flight)
             return
         questions = msgspec.Raw(_encode([flight.encoded for flight in flights]))
         support_bytes = 2 * sum(flight.tally.candidates for flight in flights)
@@ -120,6 +113,7 @@ class Fanout:
             link.channel.send_now(
                 Questions(panel.epoch, fingerprint, sent_ms, panel.deadline_ms, questions)
             )
+        ids = [flight.id for flight in flights]
         self._loop.call_later(panel.deadline_ms / 1000, self._pass_deadline, ids)
 
     def _take_replies(self, name: str, batch: list[Any]) -> None:
@@ -140,7 +134,7 @@ class Fanout:
     def _advance(self, flight: _Flight, now_s: float) -> None:
         tally = flight.tally
         if flight.window is not None and tally.has_quorum:
-            flight.window.leave(flight.asked_s, now_s, tally.panel.deadline_ms / 1000)
+            flight.window.leave(flight.sent_s, now_s, tally.panel.deadline_ms / 1000)
             flight.window = None
         if not tally.pending:
             self._close(flight)
@@ -149,11 +143,12 @@ class Fanout:
 
     def _pass_deadline(self, ids: list[int]) -> None:
         if any(number in self._flights for number in ids):
-            self._loop.call_later(_LAST_READ_S, self._close_all, ids)
+            self._loop.call_later(_LAST_READ_S, self._expire, ids)
 
-    def _close_all(self, ids: list[int]) -> None:
+    def _expire(self, ids: list[int]) -> None:
         for number in ids:
             if flight := self._flights.get(number):
+                flight.tally.expired = True
                 self._close(flight)
 
     def _close(self, flight: _Flight) -> None:

@@ -38,6 +38,7 @@ class Tally:
         self.replies: list[bytes | None] = [None] * len(panel.names)
         self.waits_ms: list[float | None] = [None] * len(panel.names)
         self.pending: set[str] = set()  # asked, and not yet heard from
+        self.expired = False  # whether the deadline ended it
         self.replied = 0
         self._confirmed = 0
 

@@ -8,6 +8,7 @@ the hub or in the nodes. Up to A nodes that stall cannot raise it.
 import math
 
 _MEMORY_S = 10.0
+_STRAIN_S = 3.0
 _SHRINK = 0.7
 _SLOW_STREAK = 16  # fewer slow questions in a row may be chance
 
@@ -30,12 +31,17 @@ class Window:
     def full(self) -> bool:
         return self._inside >= self._limit
 
+    def is_strained(self, now_s: float) -> bool:
+        """Whether a queue is building up, or has only just been cut back."""
+        return self._slow_streak >= _SLOW_STREAK or now_s - self._shrunk_s < _STRAIN_S
+
     def enter(self) -> None:
         self._inside += 1
 
     def abandon(self) -> None:
         """Leave without a quorum. That shows missing nodes, and says nothing about load."""
         self._inside -= 1
+        self._slow_streak = 0
 
     def leave(self, entered_s: float, now_s: float, deadline_s: float) -> None:
         allowed_s = self._queueing_share * deadline_s
