@@ -93,11 +93,15 @@ class Answering:
             observer(epoch, question, candidates, tally)
 
     def _check_strain(self, tally: Tally) -> None:
-        """Load must not spend the budget. A node that is late only under it is likely honest."""
+        """Load must not spend the budget.
+
+        If even the quorum was slow, a node that is late only under load is likely honest. If it
+        was quick, the node is a straggler, and refusing would only add a retry to the load.
+        """
         late = tally.pending - tally.panel.muted if tally.expired else frozenset()
         if not self._door.is_strained(time.monotonic()):
             self._late_when_calm = late
-        elif not late <= self._late_when_calm:
+        elif not late <= self._late_when_calm and tally.quorum_ms > tally.panel.deadline_ms / 2:
             raise Refusal("overloaded", "the load made nodes miss the deadline")
 
     def _decide(

@@ -5,6 +5,7 @@ eight honest nodes not waited for would make sixteen. It waits for a muted node 
 replies in hand are too few to answer at all.
 """
 
+import math
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 
@@ -66,6 +67,13 @@ class Tally:
     @property
     def has_quorum(self) -> bool:
         return self.replied >= self.panel.quorum
+
+    @property
+    def quorum_ms(self) -> float:
+        """How long the first K - A replies took."""
+        pairs = zip(self.replies, self.waits_ms, strict=True)
+        waits_ms = sorted(wait_ms or 0 for reply, wait_ms in pairs if reply is not None)
+        return waits_ms[self.panel.quorum - 1] if self.has_quorum else math.inf
 
     @property
     def answerable(self) -> bool:
