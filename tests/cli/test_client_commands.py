@@ -76,6 +76,13 @@ def test_an_operators_day(make_cluster, tmp_path):
     epoch = json.loads(run("calibrate", file, "--json").stdout)["epoch"]
     assert f"epoch {epoch} stays" in run("calibrate", "--if-changed").stdout
 
+    run("automatic-muting", "off")
+    eventually(lambda: not any(cluster.status(hub).automatic_muting for hub in cluster.hubs))
+    run("mute", "hospital-05")
+    assert json.loads(run("status", "--json").stdout)["epoch"]["muted"] == ["hospital-05"]
+    run("mute", "hospital-05", "--lift")
+    eventually(lambda: not node_status(cluster, "hospital-05").muted)
+
     cluster.kill("hospital-00", "hospital-01")
     eventually(lambda: all(cluster.status(hub).budget_in_use == 2 for hub in cluster.hubs))
     assert "--force overrides" in one_line(run("quarantine", "hospital-02", check=False))

@@ -138,6 +138,18 @@ async def test_with_every_hub_dead_or_paused_the_error_names_each(client, three,
 
 
 @with_hubs
+async def test_the_first_question_after_an_outage_is_answered(client, three, monkeypatch):
+    monkeypatch.setattr(hubs, "_SILENCE_S", 2.0)
+    for each in three:
+        each.running.clear()
+    with pytest.raises(errors.Unreachable):
+        await client.ask("q", ["a"])
+    for each in three:
+        each.running.set()
+    assert await client.ask("q", ["a"]) == answer()
+
+
+@with_hubs
 async def test_a_question_waits_out_a_change_of_epoch(client, three):
     async def reply(body):
         return problem("epoch_not_ready") if sum(calls(three)) < 8 else answer(epoch=2)

@@ -1,14 +1,17 @@
 """The HTTP API as an integrator meets it: bad requests, the empty set, and its OpenAPI document."""
 
 import json
+import subprocess
+import sys
 import urllib.error
 import urllib.request
 
 import pytest
 
 from concordance import Client
+from concordance.hub.openapi import document
 from concordance.wire.api import MAX_REQUEST_BYTES, Candidate
-from tests.clusters import labelled
+from tests.clusters import calibrate, labelled
 
 
 def call(cluster, body=None, path="/v1/answers", token=None, method=None):
@@ -65,3 +68,35 @@ def test_ids_come_back_with_their_candidates(shared_cluster):
     with Client.from_profile(shared_cluster.profile) as client:
         kept = client.ask(case.question, [Candidate(text, text[::-1]) for text in case.candidates])
     assert kept.answers and all(each.id == each.text[::-1] for each in kept.answers)
+
+
+def test_every_documented_operation_exists_and_checks_its_role(shared_cluster):
+    assert call(shared_cluster, path="/openapi.json")[2] == document()
+    for template, operations in document()["paths"].items():
+        path = template.format(name="x", number=1, serial="1", answer_id="x")
+        for method, operation in operations.items():
+            status = call(shared_cluster, None, path, "unknown", method.upper())[0]
+            assert status == (200 if operation.get("security") == [] else 401), (method, path)
+            if "admin" in operation.get("description", ""):
+                assert call(shared_cluster, None, path, None, method.upper())[0] == 403
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("calibrated", [False, True])
+def test_schemathesis_finds_no_mismatch_with_the_document(make_cluster, tmp_path, calibrated):
+    cluster = make_cluster()
+    # A 503 is a documented refusal, and a schema can't say that candidates must differ. Any
+    # undocumented status, a 500 too, fails status_code_conformance.
+    excused = "not_a_server_error,positive_data_acceptance"
+    command = [
+        *(sys.executable, "-m", "schemathesis.cli", "run", f"{cluster.urls['hub-0']}/openapi.json"),
+        *("--header", f"Authorization: Bearer {cluster.admin_token}", "--seed", "0"),
+        *("--checks", "all", "--exclude-checks", excused, "--max-examples", "50"),
+        *("--request-timeout", "60", "--suppress-health-check", "all"),
+    ]
+    if calibrated:
+        calibrate(cluster)
+        # With stored questions, a valid request for the lowest rate would run for over an hour.
+        command += ["--exclude-operation-id", "calibrate"]
+    done = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)
+    assert done.returncode == 0, done.stdout + done.stderr

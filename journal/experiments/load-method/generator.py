@@ -3,8 +3,10 @@
 Usage: python generator.py WORKLOAD
 """
 
+import asyncio
 import multiprocessing
 import os
+import resource
 import signal
 import socket
 import sys
@@ -12,9 +14,9 @@ import threading
 import time
 from pathlib import Path
 
+import httptools
 import msgspec
 import uvloop
-from aiohttp import web
 
 from concordance import Client
 from concordance.client.profile import Profile
@@ -25,17 +27,26 @@ from concordance.lab.load.schedule import Traffic, schedule
 from concordance.wire.api import Answer
 
 REPLY = msgspec.json.encode(Answer("id", 1, 0.95, True, [], [], []))
+HEAD = b"HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n" % len(REPLY)
+
+
+class Replier(asyncio.Protocol):
+    def connection_made(self, transport):
+        self.transport, self.parser = transport, httptools.HttpRequestParser(self)
+
+    def data_received(self, data):
+        self.parser.feed_data(data)
+
+    def on_message_complete(self):
+        self.transport.write(HEAD + REPLY)
 
 
 def serve(listener):
-    async def reply(request):
-        await request.read()
-        return web.Response(body=REPLY)
+    async def run():
+        await asyncio.get_running_loop().create_server(Replier, sock=listener, backlog=4096)
+        await asyncio.Event().wait()
 
-    app = web.Application()
-    app.router.add_post("/v1/answers", reply)
-    app.router.add_get("/health/live", reply)
-    web.run_app(app, sock=listener, print=None, access_log=None, loop=uvloop.new_event_loop())
+    uvloop.run(run())
 
 
 def start_server():
@@ -43,6 +54,10 @@ def start_server():
     process = multiprocessing.Process(target=serve, args=[listener], daemon=True)
     process.start()
     return process.pid, f"http://127.0.0.1:{listener.getsockname()[1]}"
+
+
+def children_cpu_s():
+    return sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2])
 
 
 def pause_soon(pid):
@@ -57,17 +72,19 @@ def main(workload):
 
     def offer(label, rate_per_s, **options):
         arrivals = schedule(Traffic(rate_per_s, 10), len(questions))
+        before_s = children_cpu_s()
         report = run_load(profile, questions, arrivals, **options)
         print(
             f"{label}: {report.answered} of {report.questions} from {report.processes} processes,",
-            f"p50 {report.p50_ms:.1f} p99 {report.p99_ms:.1f} lag p99 {report.lag_p99_ms:.1f} ms",
+            f"p50 {report.p50_ms:.1f} p99 {report.p99_ms:.1f} lag p99 {report.lag_p99_ms:.1f} ms,",
+            f"{(children_cpu_s() - before_s) / report.questions * 1e6:.0f} µs of CPU each,",
+            f"machine load {os.getloadavg()[0]:.0f}",
             flush=True,
         )
 
     offer("300 a second", 300)
     offer("10,000 a second, client", 10_000)
     offer("10,000 a second, direct", 10_000, direct_url=urls[0])
-    offer("10,000 a second, one process", 10_000, processes=1)
     pause_soon(pids[0])
     offer("a 1 s pause, open loop", 300, direct_url=urls[0])
     pause_soon(pids[0])

@@ -76,7 +76,7 @@ class Hub:
             self._watch = asyncio.create_task(self._keep_watch())
 
     async def _keep_watch(self) -> None:
-        quiet_s = _FIRST_QUIET_S
+        quiet_s = _LONGEST_QUIET_S if self.silent else _FIRST_QUIET_S
         while True:
             replies = self._replies
             await asyncio.sleep(quiet_s)

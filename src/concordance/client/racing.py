@@ -1,6 +1,7 @@
 """Gets one reply out of several hubs: failing over at once, and hedging past a silent hub."""
 
 import asyncio
+import time
 from collections.abc import Sequence
 
 from concordance.client.allowance import Allowance
@@ -41,6 +42,7 @@ class Race:
         hedge_after_s: float,
         allowance: Allowance | None = None,
     ) -> None:
+        self._started_s = time.monotonic()
         self._untried = list(hubs)
         self._request = request
         self._silence_s = silence_s
@@ -107,9 +109,13 @@ class Race:
         return None
 
     def _hopeless(self) -> bool:
-        refused = any(isinstance(failure, Refusal) for failure in self._failures.values())
-        limit_s = min(self._silence_s, _SILENCE_AFTER_REFUSAL_S) if refused else self._silence_s
-        return all(hub.silent_for_s > limit_s for hub in self._running.values())
+        if not self._running:
+            return True
+        silent_s = min(hub.silent_for_s for hub in self._running.values())
+        if any(isinstance(failure, Refusal) for failure in self._failures.values()):
+            return silent_s > _SILENCE_AFTER_REFUSAL_S
+        # Silence from before this call doesn't count: the hub may have come back unnoticed.
+        return min(silent_s, time.monotonic() - self._started_s) > self._silence_s
 
     def _give_up(self) -> Failure:
         if sum(failure.code in _STRAIN_CODES for failure in self._failures.values()) > 1:

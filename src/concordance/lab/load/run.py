@@ -20,7 +20,7 @@ from concordance.lab.load.report import LoadReport, summarise
 from concordance.lab.load.schedule import Arrival
 from concordance.wire.api import LabelledQuestion
 
-_RATE_PER_PROCESS = 1_200  # well under a sender's limit, so that it adds little to the waits
+_RATE_PER_PROCESS = 1_000  # well under a sender's limit, so that it adds little to the waits
 _MOST_PROCESSES = 32
 _PROGRESS_EVERY_S = 0.25
 
