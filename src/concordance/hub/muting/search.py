@@ -7,6 +7,7 @@ from whole groups of suspects instead, and then tries single changes.
 from collections.abc import Callable, Sequence
 
 import numpy as np
+from numpy.typing import NDArray
 
 from concordance.hub.muting.forecast import Floats, Nodes
 
@@ -24,15 +25,14 @@ class Suspects:
     def __init__(self, signs: Sequence[Floats], muted: Nodes) -> None:
         nodes = np.delete(np.arange(len(signs[0])), list(muted))
         self._muted = muted
-        # For each sign, how many robust standard deviations each node is above the median one.
-        self._scores = np.zeros((len(signs), len(signs[0])))
-        for scores, sign in zip(self._scores, signs, strict=True):
-            above = sign[nodes] - np.median(sign[nodes])
-            scores[nodes] = above / max(1.48 * np.median(np.abs(above)), 1e-6)
+        self._scores = np.array([_above_the_median(sign, nodes) for sign in signs])
         self._rankings = [nodes[np.argsort(-scores[nodes])].tolist() for scores in self._scores]
         self.standouts = frozenset(
             np.flatnonzero(self._scores.max(axis=0) > _STANDS_OUT_AT).tolist()
         )
+
+    def mostly_stand_out(self, group: Nodes) -> bool:
+        return 2 * len(group & self.standouts) > len(group)
 
     def with_accomplices(self, group: Nodes, most: int) -> Nodes:
         """Adds the nodes that stand out as the group does.
@@ -69,3 +69,11 @@ class Suspects:
                 if len(best ^ {node}) <= most:
                     best = min(best, best ^ {node}, key=cost)
         return best
+
+
+def _above_the_median(sign: Floats, nodes: NDArray[np.intp]) -> Floats:
+    """In robust standard deviations among `nodes`. Other nodes get zero."""
+    above = sign[nodes] - np.median(sign[nodes])
+    scores = np.zeros(len(sign))
+    scores[nodes] = above / max(1.48 * np.median(np.abs(above)), 1e-6)
+    return scores

@@ -16,7 +16,8 @@ from concordance.hub.muting.forecast import LEVELS, Forecast, Level, Nodes, Samp
 from concordance.hub.muting.search import Suspects
 
 _LEAST_PART = 0.25  # in the swelling, as a share of the greatest part in the group
-_GAIN_WITHOUT_A_SIGN = 1.25  # needed if most of a group don't stand out, and so may be framed
+_GAIN_TO_REPLACE = 1.05
+_GAIN_WITHOUT_A_SIGN = 1.25  # needed to mute a group that doesn't stand out, and so may be framed
 _WORTH_A_SEARCH = 1.2  # growth at which a search runs although nobody stands out
 
 
@@ -30,7 +31,8 @@ class Bar(NamedTuple):
     standard_errors: float
 
 
-ALL_QUESTIONS = Bar(questions=60, growth=1.06, swelling=1.09, gain=1.04, standard_errors=5)
+# The forecast of a gain errs by a tenth, and misses sly calibration, so a small loss will do.
+ALL_QUESTIONS = Bar(questions=60, growth=1.06, swelling=1.09, gain=0.95, standard_errors=5)
 # Some nodes always look bad on a few questions, so these must show a plain flood.
 HOT_QUESTIONS = Bar(questions=12, growth=1.5, swelling=1.45, gain=1.4, standard_errors=5)
 
@@ -75,8 +77,10 @@ class Comparison:
             return None
         after = self._making_room(places, group, level)
         effect = self.effect(muted, after, level)
-        is_plain = 2 * len(group & suspects.standouts) > len(group)
-        if effect.gain < (bar.gain if is_plain else max(bar.gain, _GAIN_WITHOUT_A_SIGN)):
+        needed = bar.gain if after >= muted else max(bar.gain, _GAIN_TO_REPLACE)
+        if not suspects.mostly_stand_out(group):
+            needed = max(needed, _GAIN_WITHOUT_A_SIGN)
+        if effect.gain < needed:
             return None
         detail = (
             f"on {len(self._live)} live questions, forecast sets hold {effect.size_before:.1f} "

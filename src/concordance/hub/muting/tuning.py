@@ -155,7 +155,7 @@ def _find_flooding(forecast: Forecast, muted: Nodes, most: int) -> dict[int, str
         size = partial(forecast.mean_size, sample, level=level.widened())
         group = suspects.with_accomplices(suspects.best_group(size, most), most)
         before, after = (forecast.mean_size(sample, each, level) for each in (muted, muted | group))
-        if before / after > best_gain and 2 * len(group & suspects.standouts) > len(group):
+        if before / after > best_gain and suspects.mostly_stand_out(group):
             best_gain = before / after
             detail = (
                 f"on the set-aside questions, forecast sets hold {before:.1f} candidates, and "
