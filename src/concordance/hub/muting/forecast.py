@@ -7,9 +7,10 @@ the true cutoff only roughly, and a flood that stops just short of the forecast 
 unseen. So sizes are forecast at several levels. Nothing here decides a set, so floats are safe.
 """
 
+import copy
 from collections.abc import Sequence
-from dataclasses import dataclass
-from functools import cached_property, lru_cache
+from dataclasses import dataclass, replace
+from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
@@ -26,6 +27,7 @@ MOST_CELLS = 6_000_000  # questions times candidates times nodes, in one sample
 _CUTOFF_BAND = (0.3, 1.1)
 _FEWEST_HARD_QUESTIONS = 8
 _MAY_BE_ZERO = 8  # under this forecast, the true cutoff may well keep every candidate
+_CUTOFFS_KEPT = 64
 _NEVER = -1e6
 
 
@@ -134,7 +136,23 @@ class Forecast:
         first = int(_CUTOFF_BAND[0] * misses)
         self._band = slice(first, max(first + 1, round(_CUTOFF_BAND[1] * misses)))
         self.hard_questions = max(_FEWEST_HARD_QUESTIONS, round(misses))
-        self._cutoffs = lru_cache(maxsize=64)(self._find_cutoffs)
+        self._known: dict[Nodes, _Cutoffs] = {}
+        self._assumed: _Cutoffs | None = None
+
+    def wary(self, muted: Nodes) -> "Forecast":
+        """A forecast for the case that the unmuted nodes that calibrated best are the liars.
+
+        They can give nearly every answer all their support, and withhold it on just enough of the
+        cutoff questions. The set-aside ones are too few to tell whether it was enough. So this
+        one takes the cutoff that it would be, whoever is muted, and credits all nodes alike.
+        """
+        worth = self.worth(muted)
+        best = [int(node) for node in np.argsort(-worth) if node not in muted]
+        without = self._cutoffs(muted.union(best[: max(0, self.budget - len(muted))]))
+        wary = copy.copy(self)
+        wary._known = {}
+        wary._assumed = replace(without, worth=np.full_like(worth, np.median(without.worth)))
+        return wary
 
     def cutoff(self, muted: Nodes) -> float:
         """The smallest cutoff of any group."""
@@ -173,13 +191,23 @@ class Forecast:
         aim = support[is_close].sum(axis=0) / np.maximum(sample.spent_on_runners_up, 1)
         return Habits(shares.sum(axis=0) / len(sample), aim)
 
+    def _cutoffs(self, muted: Nodes) -> _Cutoffs:
+        if muted not in self._known:
+            if len(self._known) >= _CUTOFFS_KEPT:
+                del self._known[next(iter(self._known))]
+            self._known[muted] = self._find_cutoffs(muted)
+        return self._known[muted]
+
     def _find_cutoffs(self, muted: Nodes) -> _Cutoffs:
         group = unmuted = np.delete(np.arange(self.answers.shape[1]), list(muted))
+        size = len(unmuted) - self.budget
+        if assumed := self._assumed:
+            return _Cutoffs(unmuted, assumed.weakest, assumed.worth, size * float(assumed.worth[0]))
         # The hard questions depend on the group, and the weakest group on the hard questions.
         for _ in range(2):
             hardest = np.argsort(self.answers[:, group].sum(axis=1))[: self.hard_questions]
             worth = self.answers[hardest].mean(axis=0)
-            group = unmuted[np.argsort(worth[unmuted])[: len(unmuted) - self.budget]]
+            group = unmuted[np.argsort(worth[unmuted])[:size]]
         weakest = np.sort(self.answers[:, group].sum(axis=1))[self._band].mean()
         return _Cutoffs(unmuted, max(float(weakest), 1.0), worth, float(worth[group].sum()))
 

@@ -20,7 +20,7 @@ REVIEW_EVERY_S = 2.0
 EPOCHS_AT_ONCE = 6
 EPOCH_EVERY_S = 30.0
 _KEPT_FOR_RELAPSES = 3  # of that burst, which a release may not use
-_WORTH_THE_WAIT = 2.0  # times the usual size
+_WORTH_THE_WAIT = 3.0  # times the usual size
 _SHARED_WITHIN_S = 30  # terms that end this close together share one epoch
 _APPEAL_AFTER_S = 30
 _APPEAL_GAIN = 1.25
@@ -84,10 +84,11 @@ class Policy:
         views = [(distinct, ALL_QUESTIONS)]
         if len(hot) < max(len(distinct) / 2, ALL_QUESTIONS.questions):
             views.append((hot, HOT_QUESTIONS))
+        samples = [(Sample(each), bar) for each, bar in views if len(each) >= bar.questions]
+        wary = self._forecast.wary(self._nodes(self._record.muted))
         return [
-            (Comparison(self._forecast, Sample(readings)), bar)
-            for readings, bar in views
-            if len(readings) >= bar.questions
+            *((Comparison(self._forecast, sample), bar) for sample, bar in samples),
+            *((Comparison(wary, sample, is_wary=True), bar) for sample, bar in samples),
         ]
 
     def _accuse(self, views: Sequence[tuple[Comparison, Bar]]) -> _Charge | None:

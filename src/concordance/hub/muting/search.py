@@ -34,6 +34,13 @@ class Suspects:
     def mostly_stand_out(self, group: Nodes) -> bool:
         return 2 * len(group & self.standouts) > len(group)
 
+    def foremost(self, most: int) -> Nodes:
+        """The nodes that stand out the most, by the sign in which the top `most` do so most."""
+        tops = [self._scores[sign, each[:most]] for sign, each in enumerate(self._rankings)]
+        sign = int(np.argmax([top.sum() for top in tops]))
+        least = max(_STANDS_OUT_AT, tops[sign].max(initial=0) / 3)
+        return frozenset(self._rankings[sign][: int((tops[sign] >= least).sum())])
+
     def with_accomplices(self, group: Nodes, most: int) -> Nodes:
         """Adds the nodes that stand out as the group does.
 

@@ -16,6 +16,7 @@ from concordance.hub.muting.forecast import LEVELS, Forecast, Level, Nodes, Samp
 from concordance.hub.muting.search import Suspects
 
 _LEAST_PART = 0.25  # in the swelling, as a share of the greatest part in the group
+_WARY_MARGIN = 1.08
 _GAIN_TO_REPLACE = 1.05
 _GAIN_WITHOUT_A_SIGN = 1.25  # needed to mute a group that doesn't stand out, and so may be framed
 _WORTH_A_SEARCH = 1.2  # growth at which a search runs although nobody stands out
@@ -52,9 +53,10 @@ class Effect:
 
 
 class Comparison:
-    def __init__(self, forecast: Forecast, live: Sample) -> None:
+    def __init__(self, forecast: Forecast, live: Sample, *, is_wary: bool = False) -> None:
         self._forecast = forecast
         self._live = live
+        self._is_wary = is_wary
 
     def find(self, places: Places, bar: Bar) -> Finding | None:
         muted = places.muted
@@ -66,14 +68,12 @@ class Comparison:
         suspects = self._suspects(muted, level)
         if growth < _WORTH_A_SEARCH and not suspects.standouts:
             return None
+        group = self._group(suspects, places, level)
         # The evidence must stand without the muted nodes. Otherwise they could win their places
         # back by playing better than any honest node.
-        spare = self._live.missing.shape[1] - len(muted) - self._forecast.budget - 1
-        most = min(places.most, spare)
-        group = suspects.best_group(partial(self._cost, level=level), most)
-        group = suspects.with_accomplices(self._without_bystanders(muted, group, level), most)
         evidence = self.effect(muted, muted | group, level)
-        if evidence.swelling < bar.swelling or evidence.standard_errors < bar.standard_errors:
+        least = bar.swelling * (_WARY_MARGIN if self._is_wary else 1)
+        if evidence.swelling < least or evidence.standard_errors < bar.standard_errors:
             return None
         after = self._making_room(places, group, level)
         effect = self.effect(muted, after, level)
@@ -108,6 +108,14 @@ class Comparison:
         swelling = live_before / live_after * usual_after / usual_before
         errors = float(np.log(swelling) / np.sqrt(variance + 1e-9))
         return Effect(live_before, live_after, swelling, errors)
+
+    def _group(self, suspects: Suspects, places: Places, level: Level) -> Nodes:
+        spare = self._live.missing.shape[1] - len(places.muted) - self._forecast.budget - 1
+        most = min(places.most, spare)
+        if self._is_wary:  # it puts no price on a muting, so a search would mute strong nodes
+            return suspects.foremost(most)
+        group = suspects.best_group(partial(self._cost, level=level), most)
+        return suspects.with_accomplices(self._without_bystanders(places.muted, group, level), most)
 
     def _without_bystanders(self, muted: Nodes, group: Nodes, level: Level) -> Nodes:
         """Drops those that got in by an error of the forecast, which both samples share."""

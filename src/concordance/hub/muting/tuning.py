@@ -4,6 +4,7 @@ They read the set-aside questions only. A choice steered by the cutoff questions
 favour cutoffs that are high by luck, and so break coverage.
 """
 
+import itertools
 import math
 from collections.abc import Collection, Sequence
 from functools import partial
@@ -25,6 +26,7 @@ _USELESS_UNDER = 0.15  # of the median node's support for hard answers
 _SURPRISE = 6.5  # minus the logarithm of the chance that an honest node does as badly
 _SLY_SHARES = (0.5, 0.65, 0.8, 1.0, 1.25, 1.6)  # of the hard questions
 _CLEAR_GAIN = 1.15
+_CLEAR_WARY_GAIN = 1.45  # in that forecast, muting any nodes seems to gain a little
 _TOLERABLE_LOSS = 1.08
 
 _DOWN = "it answered under half of the calibration questions"
@@ -146,20 +148,24 @@ def _times_backing(support: Floats) -> NDArray[np.int64]:
 
 def _find_flooding(forecast: Forecast, muted: Nodes, most: int) -> dict[int, str]:
     """Liars that flood already would set the size that the live watch takes as usual."""
-    sample, best_gain, found = forecast.set_aside, _CLEAR_GAIN, {}
-    for level in LEVELS[1:-1]:
-        habits = forecast.habits(sample, muted, level)
-        suspects = Suspects([habits.aim, habits.blame], muted)
+    sample, best_gain, found = forecast.set_aside, 1.0, {}
+    wary = forecast.wary(muted)
+    for view, level in itertools.product((forecast, wary), LEVELS[:-1]):
+        suspects = Suspects(view.habits(sample, muted, level), muted)
         if not suspects.standouts:
             continue
-        size = partial(forecast.mean_size, sample, level=level.widened())
-        group = suspects.with_accomplices(suspects.best_group(size, most), most)
-        before, after = (forecast.mean_size(sample, each, level) for each in (muted, muted | group))
-        if before / after > best_gain and suspects.mostly_stand_out(group):
-            best_gain = before / after
+        if view is wary:
+            group = suspects.foremost(most)
+        else:
+            size = partial(view.mean_size, sample, level=level.widened())
+            group = suspects.with_accomplices(suspects.best_group(size, most), most)
+        before, after = (view.mean_size(sample, each, level) for each in (muted, muted | group))
+        gain = before / after / (_CLEAR_WARY_GAIN if view is wary else _CLEAR_GAIN)
+        if gain > best_gain and suspects.mostly_stand_out(group):
+            best_gain = gain
             detail = (
                 f"on the set-aside questions, forecast sets hold {before:.1f} candidates, and "
-                f"{after:.1f} with {len(group)} more muted"
+                f"{after:.1f} with this group of {len(group)} muted"
             )
             found = dict.fromkeys(group, detail)
     return found
