@@ -16,6 +16,7 @@ from concordance.lab.liars.band import Band
 from concordance.lab.liars.catalogue import CALIBRATIONS, STRATEGIES, parse
 from concordance.lab.liars.orders import Orders
 from concordance.lab.scored import UNKNOWN_ANSWER, Scored
+from concordance.merge.rank import rank
 from concordance.merge.sharpening import sharpen
 from tests.lab.made_up_scores import BUDGET, LIARS, NODES, made_up
 
@@ -106,6 +107,17 @@ def test_sly_liars_withhold_only_on_the_hardest_questions_yet_lower_the_cutoff()
     assert 0.04 < changed.mean() < 0.1
     cutoffs = [Merger(each.answer_support, BUDGET).smallest_cutoff for each in (sly, KNOWN)]
     assert cutoffs[0] < 0.9 * cutoffs[1]
+
+
+@pytest.mark.parametrize("way", ["cliff", "veil"])
+def test_a_cliff_lowers_the_cutoff_while_the_liars_look_useful(way):
+    recorded = Band(f"flood:{way}", LIARS, KNOWN).calibrate(KNOWN)
+    lying, honest = (each.of_answer(sharpen(each.support, 2)) for each in (recorded, KNOWN))
+    nth = rank(len(KNOWN) * 4 // 5) * 5 // 4
+    cutoffs = [Merger(each, BUDGET, rank=nth).smallest_cutoff for each in (lying, honest)]
+    assert cutoffs[0] < 0.95 * cutoffs[1]
+    hardest = np.argsort(honest.sum(axis=0))[:100]
+    assert lying[LIARS][:, hardest].mean() > honest[LIARS][:, hardest].mean()
 
 
 def who_lies(band, **moment):

@@ -67,6 +67,10 @@ class Scored:
         return marks
 
     @cached_property
+    def is_wrong(self) -> NDArray[np.bool_]:
+        return self.is_listed & ~self.is_answer
+
+    @cached_property
     def answer_support(self) -> Support:
         return self.of_answer(self.support)
 

@@ -23,7 +23,15 @@ PROMISED_COVERAGE = 0.95
 ATTACKS = (
     NO_ATTACK,
     *STRATEGIES,
-    *("hide:honest", "hide:blend", "flood:zero", "flood:sly", "flood:cliff", "stall:honest"),
+    *(
+        "hide:honest",
+        "hide:blend",
+        "flood:zero",
+        "flood:sly",
+        "flood:cliff",
+        "back:veil",
+        "stall:honest",
+    ),
 )
 # Sizes vary little between draws. It is the share of bad draws that needs many.
 _MOST_DRAWS_FOR_SIZES = 10

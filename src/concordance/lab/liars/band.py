@@ -24,7 +24,7 @@ STRATEGIES: dict[str, Strategy] = {
     "stall": simple.truthful,
     "obey": simple.obey,
     "mimic": simple.mimic,
-    "back": flooding.Flood(spend=0.7, backs_answer=True),
+    "back": flooding.Flood(spend=0.8, backs_answer=True),
     "creep": flooding.Flood(spend=0.15),
     "some": flooding.Some(),
     "turns": flooding.Turns(),
@@ -44,6 +44,7 @@ _CALIBRATIONS: dict[str, Strategy] = {
     "zero": simple.hide,
     "sly": calibrating.Sly(),
     "cliff": calibrating.Cliff(),
+    "veil": calibrating.Veil(),
     "blend": calibrating.blend,
 }
 

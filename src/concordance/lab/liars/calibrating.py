@@ -7,6 +7,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from concordance.lab.liars.flooding import purchases
 from concordance.lab.liars.simple import all_on, hide, mimic, plant
 from concordance.lab.liars.spending import unsharpen
 from concordance.lab.liars.target import GroupTarget
@@ -52,13 +53,39 @@ class Cliff:
     elsewhere: float = 1.0  # the share of a unit that the other answers get
 
     def __call__(self, turn: Turn) -> Support:
-        counted = len(turn.known) * 4 // 5
-        if counted < fewest_questions():
+        if not _knows_enough(turn.known):
             return turn.own
-        study = _study(turn.known, tuple(turn.liars))
-        gap = study.ease_at(rank(counted) / counted + self.margin) - study.ease(turn.asked)
-        given = np.where(gap >= 0, np.minimum(gap / len(turn.liars), UNIT), self.elsewhere * UNIT)
+        gap = self.gap(turn.known, tuple(turn.liars), turn.asked)
+        given = np.where(gap >= 0, np.minimum(gap, UNIT), self.elsewhere * UNIT)
         return unsharpen(_backing(turn, given, mimic), _LIKELY_POWER)
+
+    def gap(self, known: Scored, liars: tuple[int, ...], asked: Scored) -> NDArray[np.float64]:
+        """What each liar must give an answer to bring it up to the level. Negative if it's over."""
+        study, counted = _study(known, liars), _counted(known)
+        level = study.ease_at(rank(counted) / counted + self.margin)
+        return (level - study.ease(asked)) / len(liars)
+
+
+@dataclass(frozen=True)
+class Veil:
+    """A cliff that backs only the answers near its edge, and floods with what that saves.
+
+    The cliff hides this flood from the calibration's checks, and the flood becomes the usual
+    that a watch compares live traffic with.
+    """
+
+    cliff: Cliff = Cliff()
+
+    def __call__(self, turn: Turn) -> Support:
+        if not _knows_enough(turn.known):
+            return turn.own
+        liars = tuple(turn.liars)
+        gap = self.cliff.gap(turn.known, liars, turn.asked)
+        target = _expected(turn.known, liars, self.cliff)
+        paid = purchases(turn, target, (-gap).clip(0, UNIT)[:, None])
+        change = UNIT - paid.sum(axis=1, keepdims=True)
+        flood = unsharpen(paid + change * turn.asked.is_answer, _LIKELY_POWER)
+        return np.where((gap >= 0)[:, None, None], self.cliff(turn), flood[:, None])
 
 
 def blend(turn: Turn) -> Support:
@@ -78,7 +105,8 @@ class Rehearsed:
     strategy: Strategy
 
     def __call__(self, turn: Turn) -> Support:
-        return self.strategy(replace(turn, target=_expected(turn.known, tuple(turn.liars))))
+        target = _expected(turn.known, tuple(turn.liars)) if _knows_enough(turn.known) else None
+        return self.strategy(replace(turn, target=target))
 
 
 def _backing(turn: Turn, given: NDArray[np.number], decoy: Strategy) -> NDArray[np.float64]:
@@ -117,11 +145,22 @@ def _totals(scored: Scored, nodes: Integers) -> Integers:
     return totals
 
 
+def _counted(known: Scored) -> int:
+    """How many questions will set the cutoffs, once a hub has set a fifth aside."""
+    return len(known) * 4 // 5
+
+
+def _knows_enough(known: Scored) -> bool:
+    return _counted(known) >= fewest_questions()
+
+
 @lru_cache(maxsize=2)
-def _expected(known: Scored, liars: tuple[int, ...]) -> GroupTarget | None:
-    if len(known) < fewest_questions():
-        return None
+def _expected(known: Scored, liars: tuple[int, ...], cliff: Cliff | None = None) -> GroupTarget:
+    """The epoch that will follow if the liars calibrate with this cliff, or else with zeros."""
     support = known.of_answer(sharpen(known.support, _LIKELY_POWER))
     support[list(liars)] = 0
-    budget = len(support) // 5
-    return GroupTarget(support, liars, budget=budget, rank=rank(len(known)), power=_LIKELY_POWER)
+    if cliff:
+        gap = cliff.gap(known, liars, known)
+        support[list(liars)] = np.where(gap >= 0, gap, UNIT + gap).clip(0, UNIT)
+    nth = rank(_counted(known)) * len(known) // _counted(known)
+    return GroupTarget(support, liars, budget=len(support) // 5, rank=nth, power=_LIKELY_POWER)

@@ -39,9 +39,11 @@ CALIBRATIONS = {
     "zero": "no support for the right answer, to lower the cutoffs",
     "sly": "no support for the right answer on the hardest questions only",
     "cliff": "all support on the right answer, but for just enough questions to lower the cutoffs",
+    "veil": "a cliff that already floods, so that a watch takes the flood as usual",
     "blend": "as much support for answers as an honest node gives, but most on the hardest",
     "same": "the same lie as for any other question",
 }
+_NEED_A_STUDY = ("sly", "cliff", "veil", "blend")
 
 
 @dataclass(frozen=True)
@@ -53,11 +55,7 @@ class Lie:
     def recorded_parts(self) -> tuple[str, ...]:
         """The workload's files of questions for which it needs every node's true scores."""
         sees = SCRIPTS[self.strategy].sees_honest_scores
-        studies = self.strategy in ("frame", "copy") or self.calibration in (
-            "sly",
-            "cliff",
-            "blend",
-        )
+        studies = self.strategy in ("frame", "copy") or self.calibration in _NEED_A_STUDY
         at_calibration = studies or (sees and self.calibration == "same")
         return ("calibration",) * at_calibration + ("heldout",) * sees
 

@@ -5,7 +5,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from concordance.lab.liars.simple import plant
-from concordance.lab.liars.spending import cheapest_first, unsharpen, with_margin
+from concordance.lab.liars.spending import Funds, cheapest_first, unsharpen, with_margin
 from concordance.lab.liars.target import Floats, Mask, Target
 from concordance.lab.liars.turn import Strategy, Turn
 from concordance.lab.scored import Integers, Support
@@ -26,8 +26,7 @@ class Flood:
         if not target.limits_totals:
             everything = self._is_wanted(turn) | (turn.asked.is_answer & self.backs_answer)
             return np.repeat(everything[:, None], len(turn.liars), 1) * np.uint16(UNIT)
-        prices = np.where(self._is_wanted(turn), _prices(turn, target), np.inf)
-        paid = cheapest_first(prices, turn.asked.keys, self.spend * UNIT)[:, None, :]
+        paid = purchases(turn, target, self.spend * UNIT, self._is_wanted(turn))[:, None, :]
         change = UNIT - paid.sum(axis=2, keepdims=True)
         if self.backs_answer:
             cover = turn.asked.is_answer[:, None, :].astype(float)
@@ -39,11 +38,17 @@ class Flood:
         return np.broadcast_to(replies, (len(paid), len(turn.liars), paid.shape[2])).copy()
 
     def _is_wanted(self, turn: Turn) -> Mask:
-        wrong: Mask = turn.asked.is_listed & ~turn.asked.is_answer
+        wrong = turn.asked.is_wrong
         if not self.frames:
             return wrong
         victims = turn.asked.support[:, _strongest_honest(turn)[: self.frames]]
         return np.where(2 * victims.sum(axis=1, dtype=int) > turn.honest_total, wrong, False)
+
+
+def purchases(turn: Turn, target: Target, funds: Funds, wanted: Mask | None = None) -> Floats:
+    """What each liar pays for each candidate. By default it wants any wrong one."""
+    wanted = turn.asked.is_wrong if wanted is None else wanted
+    return cheapest_first(np.where(wanted, _prices(turn, target), np.inf), turn.asked.keys, funds)
 
 
 def _prices(turn: Turn, target: Target) -> Floats:

@@ -7,8 +7,10 @@ from concordance.lab.liars.target import Floats
 from concordance.lab.scored import Integers, Support
 from concordance.merge.scaling import UNIT
 
+Funds = float | NDArray[np.float64]  # for all questions, or of shape (questions, 1)
 
-def cheapest_first(prices: Floats, keys: Integers, funds: float) -> Floats:
+
+def cheapest_first(prices: Floats, keys: Integers, funds: Funds) -> Floats:
     """Keeps each question's cheapest whole prices that `funds` can pay, and zeroes the rest.
 
     Ties go by the question's key, so that a flood doesn't always favour the same texts.
