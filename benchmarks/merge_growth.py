@@ -19,7 +19,7 @@ from concordance.lab.liars.target import GroupTarget
 from concordance.lab.scored import Scored
 from concordance.merge.limits import table_entries
 from concordance.merge.sharpening import sharpen
-from concordance.merge.slopes import cutoff, fit_slopes
+from concordance.merge.slopes import cutoff, fit_slopes, sample_drops
 
 CALIBRATION_QUESTIONS = 2000
 SWAP_ROUNDS = 2
@@ -35,7 +35,7 @@ class Witnesses:
         least = np.sort(rows, axis=0)[: len(rows) - self.budget].sum(axis=0)
         self.rows = np.ascontiguousarray(rows[:, least <= cutoff(rows.sum(axis=0), rank)])
         self.sums = self.rows.sum(axis=0, dtype=np.int32)
-        self.slopes = fit_slopes(self.rows, self.budget, rank)
+        self.slopes = fit_slopes(sample_drops(self.rows, self.budget, rank), (100,))[0]
         self.lowest = self.climb(np.zeros(len(rows), np.int32), -self.slopes, 20)[1]
 
     def keeps(self, column: np.ndarray) -> bool:

@@ -80,12 +80,13 @@ static PyObject *open_tree(PyObject *capsule, PyObject *args) {
     if (!PyArg_ParseTuple(args, "iiiy#pw*", &tree->nodes, &tree->budget, &tree->base, &slopes,
                           &slopes_size, &exact, &owned->cutoffs))
         return NULL;
+    if (!is_size(tree->nodes, tree->budget)) return refuse("the size is out of range");
     size_t row_size = tree->nodes * sizeof(int32_t), size = owned->cutoffs.len;
-    if (!is_size(tree->nodes, tree->budget) || (size_t)slopes_size != SLOPES * row_size ||
-        (exact && !lay_out(tree)) ||
-        size != (exact ? size_of(tree, root(tree)) * sizeof(int16_t) : sizeof(Minima)))
+    int count = tree->slope_count = MIN(slopes_size / row_size, SLOPES);
+    if ((exact && (count != SLOPES || !lay_out(tree))) ||
+        size != (exact ? size_of(tree, root(tree)) * sizeof(int16_t) : count * sizeof(int32_t)))
         return refuse("the table or the slopes don't match the nodes and the budget");
-    for (int s = 0; s < SLOPES; s++) memcpy(tree->slopes[s], slopes + s * row_size, row_size);
+    for (int s = 0; s < count; s++) memcpy(tree->slopes[s], slopes + s * row_size, row_size);
     tree->minima = calloc(exact ? tree->subtrees[tree->nodes][tree->budget] : 1, sizeof(Minima));
     if (!tree->minima) return PyErr_NoMemory();
     if (exact) tree->table = owned->cutoffs.buf;
@@ -227,7 +228,7 @@ static void run_search(const Tree *tree, Question *question, int32_t *cheapest) 
     PyThreadState *state = NULL;
     Search search;
     search.tree = tree, search.steps = 0, search.when_long = release_gil, search.context = &state;
-    for (int s = 0; s < SLOPES; s++) search.cheapest[s] = cheapest + s * places(tree);
+    for (int s = 0; s < tree->slope_count; s++) search.cheapest[s] = cheapest + s * places(tree);
     decide(&search, question);
     if (state) PyEval_RestoreThread(state);
 }
@@ -247,7 +248,7 @@ static PyObject *py_decide(PyObject *module, PyObject *args) {
     Question question = {.candidates = count, .stride = stride, .strict = strict};
     question.support = calloc(stride, tree->nodes * sizeof(uint16_t));
     question.totals = calloc(stride, 2 * sizeof(int32_t) + sizeof(bool));
-    int32_t *cheapest = malloc(SLOPES * places(tree) * sizeof(int32_t));
+    int32_t *cheapest = malloc(tree->slope_count * places(tree) * sizeof(int32_t));
     if (!question.support || !question.totals || !cheapest) {
         PyErr_NoMemory();
     } else if (read_replies(tree, replies, power, &question)) {

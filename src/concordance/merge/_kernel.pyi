@@ -16,7 +16,8 @@ def tree(
 ) -> Tree:
     """Lays a tree over an int16 table or, unless `exact`, over an int32 floor for each slope.
 
-    Both are less `base`. `slopes` is int32 (slope, node), and the first slope is zero.
+    Both are less `base`. `slopes` is int32 (slope, node), and the first slope is zero. A table
+    needs exactly four.
     """
 
 def questions(tree: Tree, support: NDArray[np.uint16], rank: int, /) -> Questions:

@@ -11,10 +11,13 @@ from concordance.merge import _kernel
 from concordance.merge.certify import WORK, certify_floor
 from concordance.merge.errors import OverBudget, RuleError
 from concordance.merge.limits import table_entries
-from concordance.merge.slopes import cutoff, fit_slopes
+from concordance.merge.slopes import cutoff, fit_slopes, sample_drops
 
 DEFAULT_THREADS = 2  # a hub builds while it serves, and so may its neighbours on the machine
 CUTOFFS_PER_TASK = 1 << 20
+# In percent of the fitted slope. A bound is tightest where its slope resembles the live support.
+TABLE_SLOPES = (0, 25, 50, 80)
+CERTIFIED_SLOPES = (0, 100)
 
 
 class Cutoffs:
@@ -39,14 +42,16 @@ class Cutoffs:
         if threads < 1:
             raise RuleError(f"a build needs at least 1 thread, not {threads}")
         self.budget = budget
-        slopes = fit_slopes(support, budget, rank)
-        # The walk and the search settle the last nodes first, and those should matter most.
-        order = np.argsort(slopes, kind="stable")
-        self._order: list[int] = order.tolist()
-        support, planes = support[order], np.stack([np.zeros_like(slopes), slopes[order]])
-        base = int(cutoff(support.sum(axis=0, dtype=np.int32), rank))
         entries = table_entries(nodes, budget) if table else None
         self.exact = entries is not None
+        drops = sample_drops(support, budget, rank)
+        # The walk and the search settle the last nodes first. Those should be the ones that move
+        # cutoffs most, or most unevenly, so that what is left is close to a plane.
+        order = np.argsort((drops * drops).sum(axis=0), kind="stable")
+        self._order: list[int] = order.tolist()
+        support = support[order]
+        planes = fit_slopes(drops[:, order], TABLE_SLOPES if self.exact else CERTIFIED_SLOPES)
+        base = int(cutoff(support.sum(axis=0, dtype=np.int32), rank))
         self.values: NDArray[np.integer]
         if saved is not None:
             self.values = saved

@@ -30,6 +30,14 @@ INLINE int32_t lower_bound(const Search *search, Subtree at) {
     return bound;
 }
 
+/* A long search mostly waits for memory. */
+INLINE void prefetch(const Tree *tree, Subtree at) {
+    int32_t size = size_of(tree, at);
+    if (size > BLOCK) __builtin_prefetch(tree->minima + leaving_out(tree, at).index);
+    else
+        for (int l = 0; l < size; l += WIDTH) __builtin_prefetch(tree->table + at.entry + l);
+}
+
 VECTORISED static bool has_witness(Search *search, Subtree at, int32_t limit) {
     const Tree *tree = search->tree;
     if (++search->steps == LONG_STEPS) search->when_long(search->context);
@@ -40,8 +48,10 @@ VECTORISED static bool has_witness(Search *search, Subtree at, int32_t limit) {
     }
     Subtree next[2] = {staying_in(at), leaving_out(tree, at)};
     int32_t limits[2] = {limit, limit - search->cost[at.m - 1]}, room[2];
-    for (int side = 0; side < 2; side++)
+    for (int side = 0; side < 2; side++) {
         room[side] = limits[side] - lower_bound(search, next[side]);
+        if (room[side] >= 0) prefetch(tree, next[side]);
+    }
     int first = room[1] > room[0], second = !first;
     return (room[first] >= 0 && has_witness(search, next[first], limits[first])) ||
            (room[second] >= 0 && has_witness(search, next[second], limits[second]));
@@ -49,12 +59,13 @@ VECTORISED static bool has_witness(Search *search, Subtree at, int32_t limit) {
 
 VECTORISED static bool search_tree(Search *search, int32_t limit) {
     const Tree *tree = search->tree;
+    size_t whole = place_of(tree, tree->nodes, tree->budget);
     int32_t reduced[MAX_NODES];
-    for (int s = 0; s < SLOPES; s++) {
+    for (int s = 0; s < tree->slope_count; s++) {
         for (int i = 0; i < tree->nodes; i++) reduced[i] = search->cost[i] - tree->slopes[s][i];
         find_cheapest(tree, reduced, search->spare, search->cheapest[s]);
+        if (tree->minima[0][s] + search->cheapest[s][whole] > limit) return false;
     }
     search->has_lanes = false;
-    if (lower_bound(search, root(tree)) > limit) return false;
     return !tree->table || has_witness(search, root(tree), limit);
 }

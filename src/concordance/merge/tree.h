@@ -21,7 +21,7 @@
 enum {
     BLOCK = 256,
     WIDTH = 32, /* 16-bit lanes in the widest vector */
-    SLOPES = 2,
+    SLOPES = 4,
     MAX_NODES = 1024,
     MAX_BUDGET = 15, /* of a table: twice UNIT * budget must fit an int16_t */
     NEVER = 1 << 30, /* the cost of a set that is too large */
@@ -48,6 +48,7 @@ typedef struct {
     int32_t base;                     /* the cutoff of all the nodes */
     ByBudget entries[MAX_NODES + 1];  /* the size of subtree (m, k) in the table */
     ByBudget subtrees[MAX_NODES + 1]; /* how many subtrees it holds, with itself */
+    int slope_count;                  /* SLOPES with a table, and at most that without */
     int32_t slopes[SLOPES][MAX_NODES];
     int16_t *table; /* NULL past its size: the root is then the only subtree */
     /* For each subtree, depth first, and each slope: its least entry + slope(X), where X counts
