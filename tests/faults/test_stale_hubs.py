@@ -1,5 +1,6 @@
 """A hub that missed an epoch, by a pause or a rolled-back disk, never answers in the old one."""
 
+import re
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -15,6 +16,15 @@ A, B, C = "hub-0", "hub-1", "hub-2"
 def restart_nodes(rig):
     """They forget their pins."""
     rig.mend(rig.inject(Fault("kill", tuple(rig.cluster.nodes))))
+
+
+def nodes_give_up_on(rig, hub):
+    """Until then, news of an epoch would wait on the open links and reach the hub in the end."""
+    logs = [rig.cluster.processes[name].log for name in rig.cluster.nodes]
+    starts = [len(log.read_text()) for log in logs]
+    gave_up = re.compile(rf"{hub} at \S+ stopped sending heartbeats")
+    for log, start in zip(logs, starts, strict=True):
+        eventually(lambda log=log, start=start: gave_up.search(log.read_text(), start))
 
 
 def linked_to_all_nodes(rig, hub):
@@ -37,6 +47,7 @@ def test_p3_p4_a_rolled_back_and_a_lagging_hub_neither_serve_nor_replace_an_epoc
     rig.copy_disks(B)
     with load(rig, callers=(PLAIN,)):
         lagging = rig.inject(isolate(rig, C))
+        nodes_give_up_on(rig, C)
         second = new_epoch(rig, A, draw=1)
         digest = rig.cluster.status(A).epoch.digest
         with rig.during(isolate(rig, A)):
@@ -71,6 +82,7 @@ def test_p4_a_hub_paused_across_an_epoch_never_answers_in_the_old_one(make_rig, 
         others = Fault("partition", cuts=two_way([A, B], [C, *rig.cluster.nodes]))
         with rig.during(Fault("partition", cuts=two_way([C], rig.cluster.hubs))):
             paused = rig.inject(Fault("pause", (C,)))
+            nodes_give_up_on(rig, C)
             third = new_epoch(rig, A, draw=2)
             first = len(rig.history.calls)
             with rig.during(others):
@@ -80,6 +92,7 @@ def test_p4_a_hub_paused_across_an_epoch_never_answers_in_the_old_one(make_rig, 
                 eventually(lambda: rig.cluster.status(C).budget_in_use == 0)
                 assert rig.cluster.status(C).epoch.number == second
                 assert {c.code for c in more_calls(rig, 30) if c.hub == C} == {"epoch_not_ready"}
+                assert {node.pinned for node in rig.cluster.status(C).nodes} == {second}
         recovers(rig)
         assert served_by(C, rig.history.calls[first:]) == {third}
 

@@ -109,13 +109,21 @@ def _library_went_back(history: History) -> Iterator[str]:
 def _epochs_mixed(history: History) -> Iterator[str]:
     """An epoch fixes who is muted, and the snapshot that each honest node scores with."""
     first: dict[tuple[int, int, str], list[int]] = {}
+    # It has no snapshot for a node that its calibration never reached, and uses none of its scores.
+    unreached = {
+        (number, name)
+        for number, epoch in history.epochs.items()
+        for name, support in zip(epoch.summary.members, epoch.support, strict=True)
+        if name in epoch.summary.muted and not any(support)
+    }
     for call, answer in history.answers():
         epoch = history.epochs.get(answer.epoch)
         if epoch and sorted(answer.muted) != sorted(epoch.summary.muted):
             yield f"{answer.answer_id} mutes other nodes than its epoch, {answer.epoch}"
         for name, support in answer.trace.support.items() if answer.trace else ():
             earlier = first.setdefault((answer.epoch, call.question, name), support)
-            if earlier != support and name not in history.lies:
+            is_free = name in history.lies or (answer.epoch, name) in unreached
+            if earlier != support and not is_free:
                 yield f"{answer.answer_id} has scores from {name} unlike its others in that epoch"
 
 

@@ -4,18 +4,18 @@ An episode is a few overlapping faults, often with a recalibration among them. T
 repaired between episodes, and no episode loses more than a minority of the hubs' disks.
 """
 
+import itertools
 import random
 from collections.abc import Collection, Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Literal, get_args
 
 from concordance.lab.chaos.history import Fault, FaultKind
 from concordance.lab.chaos.rig import one_way, two_way
 
 Side = Literal["hubs", "nodes"]
-# "first": the faults strike a calibration that is under way. "amid": it starts while they hold.
-Timing = Literal["none", "first", "amid"]
 
+_STALE_HUB_EVERY = 6
 # Either side of the 1 s after which a link is quiet, and of the 4 s after which it is closed.
 _HOLDS_S = (0.0, 0.3, 1.5, 2.5, 5.0)
 # The last two put every certificate out of date.
@@ -27,11 +27,12 @@ class Episode:
     faults: tuple[Fault, ...]
     gaps_s: tuple[float, ...]  # after each fault is injected, then after each is mended
     mending_order: tuple[int, ...]
-    timing: Timing
     calibrating: tuple[str, ...]  # two hubs race
-    lead: float  # when the first fault strikes, as a share of a calibration's usual length
-    reindexed: tuple[str, ...]  # nodes that offer a new snapshot to this calibration
-    seed: int  # for the choice of questions and documents
+    # The faults that are in place before a calibration starts. It may then end before the rest.
+    faults_before: int
+    lead: float = 0  # with none before: when they strike, as a share of a calibration's length
+    reindexed: tuple[str, ...] = ()  # nodes that offer a new snapshot to this calibration
+    seed: int = 0  # for the choice of questions and documents
 
 
 class Planner:
@@ -50,23 +51,49 @@ class Planner:
         self._deck: list[tuple[FaultKind, Side]] = []
 
     def episodes(self) -> Iterator[Episode]:
-        draw = self._random
-        while True:
-            faults = self._faults(draw.randint(1, 3))
-            timing: Timing = draw.choice(("none", "first", "first", "amid"))
-            gaps_s = [draw.uniform(0, 0.5) for _ in range(2 * len(faults))]
-            gaps_s[len(faults) - 1] = draw.choice(_HOLDS_S)
-            calibrating = [] if timing == "none" else self._some(self._hubs, draw.choice((1, 1, 2)))
-            yield Episode(
-                faults,
-                tuple(gaps_s),
-                tuple(draw.sample(range(len(faults)), len(faults))),
-                timing,
-                tuple(calibrating),
-                1 - draw.random() ** 2,  # mostly late, where the epoch is saved and activated
-                self._some(self._honest, draw.randint(0, self._spare) if calibrating else 0),
-                draw.getrandbits(32),
+        for number in itertools.count():
+            is_due = number % _STALE_HUB_EVERY == 1 and len(self._hubs) > 2
+            episode = self._stale_hub() if is_due else self._at_random()
+            reindexed = self._random.randint(0, self._spare) if episode.calibrating else 0
+            yield replace(
+                episode,
+                reindexed=self._some(self._honest, reindexed),
+                seed=self._random.getrandbits(32),
             )
+
+    def _at_random(self) -> Episode:
+        draw = self._random
+        faults = self._faults(draw.randint(1, 3))
+        gaps_s = [draw.uniform(0, 0.5) for _ in range(2 * len(faults))]
+        gaps_s[len(faults) - 1] = draw.choice(_HOLDS_S)
+        return Episode(
+            faults,
+            tuple(gaps_s),
+            mending_order=tuple(draw.sample(range(len(faults)), len(faults))),
+            calibrating=self._some(self._hubs, draw.choice((0, 1, 1, 2))),
+            faults_before=draw.choice((0, 0, len(faults))),
+            lead=1 - draw.random() ** 2,  # mostly late, where the epoch is saved and activated
+        )
+
+    def _stale_hub(self) -> Episode:
+        """Hubs miss an epoch and are then asked, which random faults seldom bring about.
+
+        Half of the time, every node also forgets its pin and can reach only those hubs.
+        """
+        stale = self._few(self._hubs, (len(self._hubs) - 1) // 2)
+        rest = [name for name in self._hubs if name not in stale]
+        apart, calibrating = Fault("partition", cuts=two_way(stale, rest)), self._some(rest, 1)
+        if self._random.random() < 0.5:
+            return Episode((apart,), (0, 0), (0,), calibrating, faults_before=1)
+        faults = (
+            apart,
+            Fault("partition", cuts=two_way(stale, self._nodes)),
+            Fault("partition", cuts=two_way(rest, self._nodes)),
+            Fault("kill", tuple(self._nodes)),
+        )
+        long_s = max(_HOLDS_S)
+        gaps_s = (0, long_s, 0, 0, 0, long_s, 0, 0)
+        return Episode(faults, gaps_s, (3, 1, 2, 0), calibrating, faults_before=2)
 
     @property
     def _spare(self) -> int:

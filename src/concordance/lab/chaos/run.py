@@ -3,7 +3,7 @@
 import random
 import time
 from collections.abc import Callable
-from concurrent.futures import Future, ThreadPoolExecutor, wait
+from concurrent.futures import ThreadPoolExecutor, wait
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -11,7 +11,7 @@ from concordance.errors import ConcordanceError
 from concordance.files.documents import read_documents
 from concordance.files.questions import read_questions
 from concordance.lab.chaos.callers import calling
-from concordance.lab.chaos.history import Calibrated, Fault, History, save
+from concordance.lab.chaos.history import Fault, History, Injection, save
 from concordance.lab.chaos.plan import Episode, Planner
 from concordance.lab.chaos.rig import Rig
 from concordance.lab.chaos.witness import witnessing
@@ -23,7 +23,7 @@ from concordance.wire.api import CalibrationRequest
 HISTORY_FILE = "history.json.gz"
 _LIES = ("hide", "flood", "flood:zero", "plant", "split", "turns", "garbage", "stall")
 _CALM_S = 1.0
-_HOLD_FOR_CALIBRATION_S = 15.0
+_HOLD_FOR_CALIBRATION_S = 20.0
 
 
 @dataclass(frozen=True)
@@ -97,27 +97,23 @@ class _Run:
         return CalibrationRequest(random.Random(seed).sample(self._labelled, count), force=True)
 
     def _play(self, episode: Episode) -> None:
-        rig, gaps_s = self._rig, iter(episode.gaps_s)
+        rig, gaps_s, before = self._rig, iter(episode.gaps_s), episode.faults_before
+
+        def strike(fault: Fault) -> Injection:
+            injection = rig.inject(fault)
+            time.sleep(next(gaps_s))
+            return injection
+
         self._reindex(episode)
         with ThreadPoolExecutor(2) as threads:
-
-            def calibrate() -> list[Future[Calibrated]]:
-                return [
-                    threads.submit(rig.calibrate, hub, self._request(episode.seed + turn))
-                    for turn, hub in enumerate(episode.calibrating)
-                ]
-
-            running = []
-            if episode.timing == "first":
-                running = calibrate()
-                wait(running, episode.lead * self._calibration_s)
-            injections = []
-            for fault in episode.faults:
-                injections.append(rig.inject(fault))
-                time.sleep(next(gaps_s))
-            if episode.timing == "amid":
-                running = calibrate()
-                wait(running, _HOLD_FOR_CALIBRATION_S)
+            injections = [strike(fault) for fault in episode.faults[:before]]
+            running = [
+                threads.submit(rig.calibrate, hub, self._request(episode.seed + turn))
+                for turn, hub in enumerate(episode.calibrating)
+            ]
+            wait(running, _HOLD_FOR_CALIBRATION_S if before else episode.lead * self._calibration_s)
+            time.sleep(_CALM_S if before else 0)  # to ask hubs that missed the new epoch
+            injections += [strike(fault) for fault in episode.faults[before:]]
             for index in episode.mending_order:
                 rig.mend(injections[index])
                 time.sleep(next(gaps_s))
@@ -155,7 +151,7 @@ def describe(episode: Episode) -> str:
     steps = [_describe(fault) for fault in episode.faults]
     if episode.calibrating:
         calibration = f"calibrate on {' and '.join(episode.calibrating)}"
-        steps.insert(0 if episode.timing == "first" else len(steps), calibration)
+        steps.insert(episode.faults_before, calibration)
     return "; ".join(steps)
 
 
