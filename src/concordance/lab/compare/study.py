@@ -30,6 +30,7 @@ ATTACKS = (
         "flood:sly",
         "flood:cliff",
         "back:veil",
+        "nudge:haze",
         "stall:honest",
     ),
 )

@@ -25,11 +25,12 @@ STRATEGIES: dict[str, Strategy] = {
     "obey": simple.obey,
     "mimic": simple.mimic,
     "back": flooding.Flood(spend=0.8, backs_answer=True),
+    "nudge": flooding.Flood(spend=0.38, backs_answer=True),
     "creep": flooding.Flood(spend=0.15),
     "some": flooding.Some(),
     "turns": flooding.Turns(),
     "lurk": flooding.Lurk(),
-    "frame": flooding.Flood(frames=8),
+    "frame": flooding.Frame(),
     "split": flooding.Split(),
     "copy": simple.copy,
     "late": simple.truthful,
@@ -45,6 +46,7 @@ _CALIBRATIONS: dict[str, Strategy] = {
     "sly": calibrating.Sly(),
     "cliff": calibrating.Cliff(),
     "veil": calibrating.Veil(),
+    "haze": calibrating.Veil(spend=0.25),
     "blend": calibrating.blend,
 }
 

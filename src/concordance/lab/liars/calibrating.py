@@ -74,6 +74,7 @@ class Veil:
     that a watch compares live traffic with.
     """
 
+    spend: float = 1.0  # the share of each liar's unit that may go to the flood
     cliff: Cliff = Cliff()
 
     def __call__(self, turn: Turn) -> Support:
@@ -82,7 +83,7 @@ class Veil:
         liars = tuple(turn.liars)
         gap = self.cliff.gap(turn.known, liars, turn.asked)
         target = _expected(turn.known, liars, self.cliff)
-        paid = purchases(turn, target, (-gap).clip(0, UNIT)[:, None])
+        paid = purchases(turn, target, (-gap).clip(0, self.spend * UNIT)[:, None])
         change = UNIT - paid.sum(axis=1, keepdims=True)
         flood = unsharpen(paid + change * turn.asked.is_answer, _LIKELY_POWER)
         return np.where((gap >= 0)[:, None, None], self.cliff(turn), flood[:, None])

@@ -3,6 +3,7 @@
 from dataclasses import dataclass, replace
 
 import numpy as np
+from numpy.typing import NDArray
 
 from concordance.lab.liars.simple import plant
 from concordance.lab.liars.spending import Funds, cheapest_first, unsharpen, with_margin
@@ -17,38 +18,54 @@ from concordance.merge.sharpening import sharpen
 class Flood:
     spend: float = 1.0  # the share of each liar's unit that may go to the flood
     backs_answer: bool = False  # what is left goes to the answer, not to the liar's true scores
-    frames: int = 0  # lift only candidates that this many chosen honest nodes support
 
     def __call__(self, turn: Turn) -> Support:
-        target = turn.target
+        target, asked = turn.target, turn.asked
         if target is None:
             return plant(turn)
         if not target.limits_totals:
-            everything = self._is_wanted(turn) | (turn.asked.is_answer & self.backs_answer)
-            return np.repeat(everything[:, None], len(turn.liars), 1) * np.uint16(UNIT)
-        paid = purchases(turn, target, self.spend * UNIT, self._is_wanted(turn))[:, None, :]
-        change = UNIT - paid.sum(axis=2, keepdims=True)
+            return _alike(turn, (asked.is_wrong | asked.is_answer & self.backs_answer) * UNIT)
+        paid = purchases(turn, target, self.spend * UNIT)
+        change = UNIT - paid.sum(axis=1, keepdims=True)
         if self.backs_answer:
-            cover = turn.asked.is_answer[:, None, :].astype(float)
-        elif self.spend < 1 or self.frames:
-            cover = sharpen(turn.own, target.power) / UNIT
-        else:
-            cover = np.zeros((1, 1, 1))
-        replies = unsharpen(paid + change * cover, target.power)
-        return np.broadcast_to(replies, (len(paid), len(turn.liars), paid.shape[2])).copy()
-
-    def _is_wanted(self, turn: Turn) -> Mask:
-        wrong = turn.asked.is_wrong
-        if not self.frames:
-            return wrong
-        victims = turn.asked.support[:, _strongest_honest(turn)[: self.frames]]
-        return np.where(2 * victims.sum(axis=1, dtype=int) > turn.honest_total, wrong, False)
+            return _alike(turn, unsharpen(paid + change * asked.is_answer, target.power))
+        if self.spend == 1:
+            return _alike(turn, unsharpen(paid, target.power))
+        cover = sharpen(turn.own, target.power) / UNIT
+        return unsharpen(paid[:, None] + change[:, None] * cover, target.power)
 
 
-def purchases(turn: Turn, target: Target, funds: Funds, wanted: Mask | None = None) -> Floats:
-    """What each liar pays for each candidate. By default it wants any wrong one."""
-    wanted = turn.asked.is_wrong if wanted is None else wanted
-    return cheapest_first(np.where(wanted, _prices(turn, target), np.inf), turn.asked.keys, funds)
+@dataclass(frozen=True)
+class Frame:
+    """Tips over the wrong candidates that the strongest honest nodes lean to, so they get blamed.
+
+    The liars' own aim looks poor, because they scatter much of their support where it does nothing.
+    """
+
+    victims: int = 8
+    leverage: float = 3.0  # the most that the liars add, as a multiple of the victims' support
+
+    def __call__(self, turn: Turn) -> Support:
+        target, asked = turn.target, turn.asked
+        if target is None:
+            return plant(turn)
+        victims = asked.support[:, _strongest_honest(turn)[: self.victims]]
+        dearest = self.leverage * sharpen(victims, target.power).sum(axis=1) / len(turn.liars)
+        paid = purchases(turn, target, 0.7 * UNIT, dearest)
+        cover = asked.is_answer + (asked.is_listed & (paid == 0)) / asked.lengths[:, None]
+        change = UNIT - paid.sum(axis=1, keepdims=True)
+        return _alike(turn, unsharpen(paid + change * cover / 2, target.power))
+
+
+def purchases(turn: Turn, target: Target, funds: Funds, dearest: Funds = UNIT) -> Floats:
+    """What each liar pays for each wrong candidate: (questions, candidates)."""
+    prices = _prices(turn, target)
+    prices[~turn.asked.is_wrong | (prices > dearest)] = np.inf
+    return cheapest_first(prices, turn.asked.keys, funds)
+
+
+def _alike(turn: Turn, reply: NDArray[np.integer]) -> Support:
+    return np.repeat(reply.astype(np.uint16)[:, None], len(turn.liars), axis=1)
 
 
 def _prices(turn: Turn, target: Target) -> Floats:

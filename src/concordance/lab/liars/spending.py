@@ -7,7 +7,7 @@ from concordance.lab.liars.target import Floats
 from concordance.lab.scored import Integers, Support
 from concordance.merge.scaling import UNIT
 
-Funds = float | NDArray[np.float64]  # for all questions, or of shape (questions, 1)
+Funds = float | NDArray[np.float64]  # one amount for all, or a row for each question
 
 
 def cheapest_first(prices: Floats, keys: Integers, funds: Funds) -> Floats:
