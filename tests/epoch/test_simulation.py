@@ -138,7 +138,7 @@ def run(folder, hubs, seed):
 
 @pytest.mark.parametrize("hubs", [3, 5])
 @pytest.mark.parametrize(
-    "seed", [0, 1, *(pytest.param(seed, marks=pytest.mark.long) for seed in range(2, 40))]
+    "seed", [0, *(pytest.param(seed, marks=pytest.mark.long) for seed in range(1, 40))]
 )
 def test_p3_p4_hold_under_faults_and_service_returns_after_them(tmp_path, hubs, seed):
     answers, _, _ = run(tmp_path, hubs, seed)
