@@ -65,7 +65,7 @@ def test_liars_cope_with_a_question_of_which_they_know_nothing(lie, candidates):
     asked = CalibrationQuestion("?", tuple(map(str, range(candidates))), UNKNOWN_ANSWER)
     blank = Scored((asked,), np.zeros((1, NODES, candidates), np.uint16))
     ignorant = Band(f"{lie}:sly", LIARS, KNOWN.take([]))
-    for band in (armed(lie), ignorant):
+    for band in (armed(lie), ignorant, Band(f"{lie}:blend", range(NODES), KNOWN)):
         assert band.reply(blank).support.sum(axis=2).max() <= 1024
         assert band.calibrate(blank).support.sum(axis=2).max() <= 1024
 

@@ -91,7 +91,7 @@ class Veil:
 
 def blend(turn: Turn) -> Support:
     """Raises the cutoffs, while each liar's histogram stays that of the average honest node."""
-    if not len(turn.known):
+    if not len(turn.known) or len(turn.liars) == turn.known.support.shape[1]:
         return turn.own
     study = _study(turn.known, tuple(turn.liars))
     places = np.searchsorted(study.eases, study.ease(turn.asked), side="right")
