@@ -24,6 +24,7 @@ _HANDICAP_OF_POWER = {1: 1.0, 2: 0.97, 4: 1.03}
 _SHARE_FLOODED = 0.1
 _USELESS_UNDER = 0.15  # of the median node's support for hard answers
 _SURPRISE = 6.5  # minus the logarithm of the chance that an honest node does as badly
+_SURPRISE_FOR_A_FEW = 20.0  # one or two nodes can harm little, and may just be unusual
 _SLY_SHARES = (0.5, 0.65, 0.8, 1.0, 1.25, 1.6)  # of the hard questions
 _CLEAR_GAIN = 1.15
 _CLEAR_WARY_GAIN = 1.45  # in that forecast, muting any nodes seems to gain a little
@@ -111,7 +112,8 @@ def _find_useless(forecast: Forecast, muted: Nodes, most: int) -> dict[int, str]
     surprise, details = max(tests, key=lambda test: test[0])
     found = {int(unmuted[place]): detail for place, detail in details.items()}
     before, after = forecast.usual_size(muted), forecast.usual_size(muted.union(found))
-    return found if surprise > _SURPRISE and after <= before * _TOLERABLE_LOSS else {}
+    needed = _SURPRISE if len(found) > 2 else _SURPRISE_FOR_A_FEW
+    return found if surprise > needed and after <= before * _TOLERABLE_LOSS else {}
 
 
 def _withholding(hardest: Floats, easier: Floats, most: int) -> tuple[float, dict[int, str]]:
