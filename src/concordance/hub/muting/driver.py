@@ -30,7 +30,7 @@ _ORDER_RETRY_S = 0.5
 
 
 class _Closed(NamedTuple):
-    record: EpochRecord
+    epoch: int
     key: int
     tally: Tally
 
@@ -50,7 +50,7 @@ class Muting:
 
     def observe(self, epoch: ServedEpoch, question: str, _: list[str], tally: Tally) -> None:
         """The hot path: it only keeps a reference, and only for a sample."""
-        self._sampler.offer(_Closed(epoch.record, hash(question), tally))
+        self._sampler.offer(_Closed(epoch.record.number, hash(question), tally))
 
     async def run(self) -> None:
         """Review the traffic, until cancelled."""
@@ -82,7 +82,11 @@ class Muting:
                 raise Refusal("conflict", detail)
             return mutes
 
-        return f"{name} is muted {await self._order(name, change)}"
+        message = f"{name} is muted {await self._order(name, change)}"
+        active = self._epochs.active
+        if active and active.rule.smallest_cutoff == 0:
+            message += "; the smallest cutoff is now zero, so sets may hold every candidate"
+        return message
 
     async def lift(self, name: str) -> str:
         def change(record: EpochRecord) -> Mutes:
@@ -113,11 +117,12 @@ class Muting:
     def _consult(self, epoch: ServedEpoch, closed: list[_Closed]) -> Proposal | None:
         record, lineage = epoch.record, _lineage(epoch.record)
         if self._policy is None or self._policy[0] != lineage:
-            self._policy = lineage, Policy(record, epoch.calibration.set_aside)
+            cutoff_keys = {hash(each.asked.question) for each in epoch.calibration.cutoff}
+            self._policy = lineage, Policy(record, epoch.calibration.set_aside, cutoff_keys)
         batch = [
             _observation(each)
             for each in closed
-            if each.tally.replied and (each.record is record or _lineage(each.record) == lineage)
+            if each.epoch == record.number and each.tally.replied
         ]
         return self._policy[1].review(record, batch, time.time())
 

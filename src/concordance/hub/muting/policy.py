@@ -4,7 +4,7 @@ It is given epoch records and the set-aside questions, and never the cutoff ques
 or a served set. A mistake here costs size and never coverage, so it needs no proof of guilt.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from dataclasses import dataclass
 
 from concordance.epoch.record import EpochRecord, Mute, ScoredQuestion
@@ -41,10 +41,16 @@ class _Charge:
 class Policy:
     """Serves one calibration, through all the epochs derived from it."""
 
-    def __init__(self, record: EpochRecord, set_aside: Sequence[ScoredQuestion]) -> None:
+    def __init__(
+        self,
+        record: EpochRecord,
+        set_aside: Sequence[ScoredQuestion],
+        cutoff_keys: Collection[int] = (),
+    ) -> None:
+        """A caller may ask a cutoff question, and the replies are then its scores again."""
         self._record = record
         self._names = [member.name for member in record.members]
-        self._window = Window()
+        self._window = Window(cutoff_keys)
         self._forecast = Forecast(
             set_aside, budget=record.budget, alpha=record.alpha, power=record.power
         )
@@ -55,11 +61,11 @@ class Policy:
     def review(
         self, record: EpochRecord, batch: Sequence[Observation], now_s: float
     ) -> Proposal | None:
-        """Takes the active epoch and the questions sampled since the last review."""
+        """Takes the active epoch and its questions that were sampled since the last review."""
         self._keep_up(record, now_s)
         views = []
         if batch:
-            self._window.add(batch, record)
+            self._window.add(batch, record, now_s)
             views = self._views()
             # A charge stands until it can be acted on, or liars would flood between epochs.
             self._charge = self._accuse(views) or self._charge
@@ -76,7 +82,11 @@ class Policy:
         self._reviewed_s = now_s
         if record.number != self._record.number:
             self._allowance = max(0, self._allowance - 1)
+            # Liars aim anew in each epoch, and a node that was let back may have been cleaned up.
             self._charge = None
+            self._window.forget_scores()
+            if not self._nodes(record.muted) > self._nodes(self._record.muted):
+                self._window.timings.clear()
         self._record = record
 
     def _views(self) -> list[tuple[Comparison, Bar]]:

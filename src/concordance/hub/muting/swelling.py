@@ -91,7 +91,8 @@ class Comparison:
     def harmless(self, muted: Nodes, nodes: Nodes, bar: Bar) -> Nodes:
         """Those of the muted `nodes` that could be heard again, going by what they send now."""
         level, _ = self._worst_growth(muted - nodes)
-        if self.effect(muted - nodes, muted, level).swelling < bar.swelling**0.5:
+        effect = self.effect(muted - nodes, muted, level)
+        if effect.swelling < bar.swelling**0.5 or effect.standard_errors < bar.standard_errors / 2:
             return nodes
         rest = nodes - self._suspects(muted - nodes, level).standouts
         return self.harmless(muted, rest, bar) if rest and rest != nodes else frozenset()

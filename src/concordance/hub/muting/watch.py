@@ -2,7 +2,7 @@
 
 import random
 from collections import Counter, deque
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from typing import Generic, NamedTuple, TypeVar
 
 import numpy as np
@@ -15,6 +15,7 @@ Item = TypeVar("Item")
 
 BATCH = 256  # questions sampled between two reviews
 _DISTINCT_QUESTIONS = 768
+_OLDEST_S = 3600
 _ASKS_REMEMBERED = 2048
 _HOT_FROM = 6  # asks, of those remembered
 _REVIEWS_REMEMBERED = 30
@@ -50,35 +51,50 @@ class Sampler(Generic[Item]):
 
 
 class Window:
-    """The latest distinct questions under one calibration. Muting doesn't change what it holds."""
+    """The latest distinct questions, and how long each node took over the latest asks."""
 
-    def __init__(self) -> None:
+    def __init__(self, unread: Collection[int]) -> None:
+        """Questions with a key in `unread` are timed, but their scores are left alone."""
+        self._unread = unread
         self.timings: deque[Timings] = deque(maxlen=_REVIEWS_REMEMBERED)
-        self._readings: dict[int, Reading] = {}  # the oldest first
+        self._readings: dict[int, tuple[float, Reading]] = {}  # with their times, oldest first
         self._cells = 0
         self._asks: deque[int] = deque(maxlen=_ASKS_REMEMBERED)
 
-    def add(self, batch: Sequence[Observation], record: EpochRecord) -> None:
+    def add(self, batch: Sequence[Observation], record: EpochRecord, now_s: float) -> None:
         waits_ms = np.array([each.waits_ms for each in batch], np.float64)
         self.timings.append(Timings.of(waits_ms, record.budget, record.deadline_ms))
-        answered = [each for each in batch if each.replies.count(None) <= record.budget]
+        answered = [
+            each
+            for each in batch
+            if each.replies.count(None) <= record.budget and each.key not in self._unread
+        ]
         self._asks.extend(each.key for each in answered)
         # The latest asking stands for a question, or liars could behave the first time only.
         for key, each in {each.key: each for each in answered}.items():
             self._forget(key)
-            self._readings[key] = Reading.of(each.replies, each.candidates, record.power)
-            self._cells += self._readings[key].support.size
-        while len(self._readings) > _DISTINCT_QUESTIONS or self._cells > MOST_CELLS:
-            self._forget(next(iter(self._readings)))
+            reading = Reading.of(each.replies, each.candidates, record.power)
+            self._readings[key] = now_s, reading
+            self._cells += reading.support.size
+        for key, (seen_s, _) in list(self._readings.items()):
+            is_full = len(self._readings) > _DISTINCT_QUESTIONS or self._cells > MOST_CELLS
+            if not is_full and now_s - seen_s < _OLDEST_S:
+                break
+            self._forget(key)
+
+    def forget_scores(self) -> None:
+        self._readings.clear()
+        self._asks.clear()
+        self._cells = 0
 
     def distinct(self) -> list[Reading]:
-        return list(self._readings.values())
+        return [each for _, each in self._readings.values()]
 
     def hot(self) -> list[Reading]:
         """Questions asked again and again, where a flood would be lost among the distinct ones."""
         counts = Counter(self._asks)
-        return [each for key, each in self._readings.items() if counts[key] >= _HOT_FROM]
+        return [each for key, (_, each) in self._readings.items() if counts[key] >= _HOT_FROM]
 
     def _forget(self, key: int) -> None:
         if old := self._readings.pop(key, None):
-            self._cells -= old.support.size
+            self._cells -= old[1].support.size

@@ -1,0 +1,92 @@
+"""The driver, between a real policy and stand-ins for the rest of a hub."""
+
+import asyncio
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from concordance.epoch.record import Calibration
+from concordance.hub.directives import StandingOrders
+from concordance.hub.muting import driver
+from concordance.hub.refusal import Refusal
+from concordance.hub.tally import Panel, Tally
+from tests.hub.muting.stage import LIAR_NAMES, Stage, names
+
+
+class Epochs:
+    """Serves an epoch that has no rule, and whose cutoff questions have no replies or answers."""
+
+    def __init__(self, stage, refusals=()):
+        real = stage.consortium.calibration
+        texts = [SimpleNamespace(question=each.asked.question) for each in real.cutoff]
+        blind = Calibration(tuple(SimpleNamespace(asked=each) for each in texts), real.set_aside)
+        self.epoch = SimpleNamespace(record=stage.record, calibration=blind)
+        self.replication = SimpleNamespace(newest=(stage.record, blind))
+        self.active = None
+        self.refusals = list(refusals)
+
+    def current(self):
+        return self.epoch
+
+    async def save(self, draft, calibration, *, derived):
+        assert derived
+        assert draft.parent == self.epoch.record.number
+        if self.refusals:
+            raise self.refusals.pop(0)
+        self.epoch.record = replace(draft, number=draft.parent + 1)
+        self.replication.newest = self.epoch.record, calibration
+        return self.epoch.record, True
+
+
+@pytest.fixture(autouse=True)
+def quick(monkeypatch):
+    for pause in ("REVIEW_EVERY_S", "_AFTER_FAILURE_S", "_ORDER_RETRY_S"):
+        monkeypatch.setattr(driver, pause, 0.01)
+
+
+def flood(stage, epochs, muting):
+    asked, members = stage.fresh(100), stage.consortium.names
+    for question, replies in zip(
+        asked.questions, stage.band("flood").reply(asked).on_the_wire(), strict=True
+    ):
+        tally = Tally(Panel(1, members, members, 3, 400), asked.support.shape[2])
+        tally.ask(members)
+        for name, reply in zip(members, replies, strict=True):
+            tally.take(name, reply, True, 3.0)
+        muting.observe(epochs.epoch, question.question, [], tally)
+
+
+def run_until(muting, condition):
+    async def main():
+        task = asyncio.create_task(muting.run())
+        async with asyncio.timeout(60):
+            while not condition():
+                await asyncio.sleep(0.001)
+        task.cancel()
+
+    asyncio.run(main())
+
+
+def test_p1_muting_reads_neither_the_cutoff_questions_scores_nor_the_table(tmp_path):
+    stage = Stage()
+    epochs = Epochs(stage)
+    muting = driver.Muting(epochs, StandingOrders(tmp_path), on_by_default=True)
+    flood(stage, epochs, muting)
+    run_until(muting, lambda: epochs.epoch.record.muted or muting.problem)
+    assert names(epochs.epoch.record.muted) == LIAR_NAMES
+
+
+def test_a_muting_that_cannot_be_saved_is_reported_and_tried_again(tmp_path):
+    stage, problems = Stage(), set()
+    epochs = Epochs(stage, [Refusal("not_saved", "no majority")])
+    muting = driver.Muting(epochs, StandingOrders(tmp_path), on_by_default=True)
+    flood(stage, epochs, muting)
+    run_until(muting, lambda: problems.add(muting.problem) or epochs.epoch.record.muted)
+    assert "cannot change who is muted: no majority" in problems
+
+
+def test_an_operators_order_is_tried_again_if_another_hub_was_first(tmp_path):
+    epochs = Epochs(Stage(), [Refusal("conflict", "superseded")])
+    muting = driver.Muting(epochs, StandingOrders(tmp_path), on_by_default=True)
+    assert asyncio.run(muting.mute("hospital-03", "admin")) == "hospital-03 is muted from epoch 2"

@@ -1,0 +1,68 @@
+"""Muting on a real cluster of 3 hubs and 7 nodes, with a budget of 2."""
+
+import itertools
+
+import pytest
+
+from concordance import Client
+from concordance.client.errors import TooManyMissing
+from concordance.errors import ConcordanceError
+from tests.clusters import calibrate, concordance, eventually, labelled, node_status
+
+LIARS = ["hospital-01", "hospital-04"]
+
+
+def test_p2_p5_operators_mute_and_unmute_through_the_majority(make_cluster):
+    cluster = make_cluster()
+    first = calibrate(cluster, 200).epoch
+    asked = labelled(cluster)[0]
+    with Client.from_profile(cluster.profile) as client:
+        concordance("mute", LIARS[0], "--profile", cluster.profile)
+        client.mute(LIARS[1])
+        assert "nothing changed" in client.mute(LIARS[1]).message
+        with pytest.raises(ConcordanceError, match="at most 2"):
+            client.mute("hospital-00")
+        with pytest.raises(ConcordanceError, match="not a member"):
+            client.mute("nobody")
+        answer = client.ask(asked.question, asked.candidates)
+        assert (answer.muted, answer.epoch > first) == (LIARS, True)
+        eventually(
+            lambda: {cluster.status(hub).epoch.number for hub in cluster.hubs} == {answer.epoch}
+        )
+        assert len({cluster.status(hub).table_checksum for hub in cluster.hubs}) == 1
+        assert node_status(cluster, LIARS[0], "hub-2").muted.startswith("operator: ")
+
+        calibrate(cluster, 250, force=True)
+        client.mute(LIARS[1], lift=True)
+        assert client.ask(asked.question, asked.candidates).muted == LIARS[:1]
+
+        cluster.kill(LIARS[0], "hospital-00")
+        assert client.ask(asked.question, asked.candidates).missing == ["hospital-00"]
+        cluster.kill("hospital-02")  # a muted node's silence still counts
+        with pytest.raises(TooManyMissing):
+            client.ask(asked.question, asked.candidates)
+
+
+@pytest.mark.long
+def test_p4_hubs_mute_a_flood_by_themselves_unless_they_are_told_not_to(make_cluster):
+    cluster = make_cluster()
+    first = calibrate(cluster, 2000).epoch
+    cluster.restart(*LIARS, lie="flood")
+    questions, answers = itertools.cycle(labelled(cluster)), []
+    with Client.from_profile(cluster.profile) as client:
+
+        def ask():
+            asked = next(questions)
+            answers.append(client.ask(asked.question, asked.candidates))
+            return answers[-1]
+
+        client.set_automatic_muting(False)
+        eventually(lambda: not any(cluster.status(hub).automatic_muting for hub in cluster.hubs))
+        flooded = [len(ask().answers) for _ in range(1500)]
+        assert {answer.epoch for answer in answers} == {first}
+
+        client.set_automatic_muting(True)
+        eventually(lambda: [ask() for _ in range(50)][-1].muted == LIARS, limit_s=120)
+        assert sum(len(ask().answers) for _ in range(300)) / 300 < 0.75 * sum(flooded) / 1500
+    assert [answer.epoch for answer in answers] == sorted(answer.epoch for answer in answers)
+    assert "strike 1" in eventually(lambda: node_status(cluster, LIARS[0]).muted)

@@ -1,0 +1,222 @@
+"""What the live policy mutes and releases, and above all what it leaves alone."""
+
+import math
+import random
+from collections import Counter
+
+import numpy as np
+import pytest
+
+from concordance.hub.muting.policy import EPOCH_EVERY_S, EPOCHS_AT_ONCE
+from concordance.hub.muting.terms import FIRST_TERM_S, Mutes
+from concordance.hub.muting.watch import BATCH, Sampler
+from concordance.lab.scored import Scored
+from concordance.lab.timeline import Consortium
+from tests.hub.muting.stage import LIAR_NAMES, NOT_ASKED, Stage, heldout, labelled, names
+from tests.lab.made_up_scores import BUDGET, LIARS, NODES
+
+HONEST = [node for node in range(NODES) if node not in LIARS]
+HONEST_NAMES = [f"hospital-{node:02}" for node in HONEST]
+STALLING = dict.fromkeys(LIARS, math.inf)
+
+
+@pytest.fixture
+def stage():
+    return Stage()
+
+
+def mute(stage, nodes, cause):
+    mutes = Mutes.of(stage.record).muting(nodes, cause, "for a test", stage.now_s)
+    stage.serve(mutes.applied_to(stage.record))
+
+
+def test_a_flood_gets_exactly_the_liars_muted_in_a_derived_epoch(stage):
+    parent = stage.record
+    proposal = stage.review(band=stage.band("flood"))
+    assert stage.muted == LIAR_NAMES
+    assert {(each.cause, each.term_s) for each in proposal.draft.muted} == {
+        ("swelling", FIRST_TERM_S)
+    }
+    assert proposal.draft.parent == parent.number
+    assert Mutes.of(parent).applied_to(stage.record).muted == parent.muted == ()
+
+
+def test_honest_traffic_with_hot_and_hard_questions_mutes_nobody(stage):
+    generator = np.random.default_rng(0)
+    hardest = np.argsort(heldout().answer_support.sum(axis=0))
+    for pool in (hardest, hardest[:20], hardest[:150]):
+        for _ in range(8):
+            stage.review(heldout().take(generator.choice(pool, 200)))
+    assert stage.epochs_s == []
+
+
+def test_a_handful_of_flooded_questions_mutes_nobody_however_often_they_are_asked(stage):
+    band = stage.band("flood")
+    for _ in range(10):
+        stage.review(heldout().take(np.arange(200) % 8), band)
+    assert stage.epochs_s == []
+
+
+def test_slow_traffic_adds_up(stage):
+    band = stage.band("flood")
+    for _ in range(40):
+        stage.review(stage.fresh(2), band)
+    assert stage.muted == LIAR_NAMES
+
+
+def test_liars_that_behave_only_the_first_time_that_a_question_is_asked_are_muted(stage):
+    asked = stage.fresh(200)
+    assert stage.review(asked) is None
+    stage.review(asked, stage.band("flood"))
+    assert stage.muted == LIAR_NAMES
+
+
+def test_a_flood_of_the_hot_questions_alone_is_seen(stage):
+    for _ in range(4):
+        stage.review(stage.fresh(200))
+    hot = stage.fresh(20)
+    stage.review(hot.take(np.arange(200) % 20), stage.band("flood"))
+    assert stage.muted == LIAR_NAMES
+
+
+def test_p1_the_scores_of_a_cutoff_question_are_not_read_when_it_is_asked_live():
+    stage = Stage(cutoff_keys=set(heldout().keys.tolist()))
+    for _ in range(3):
+        stage.review(band=stage.band("flood"))
+    assert stage.epochs_s == []
+
+
+def test_a_node_earns_its_way_back_and_its_next_term_is_twice_as_long(stage):
+    flood = stage.band("flood")
+    for strikes, term_s in ((1, FIRST_TERM_S), (2, 2 * FIRST_TERM_S), (3, 4 * FIRST_TERM_S)):
+        stage.review(band=flood)
+        assert {(each.strikes, each.term_s) for each in stage.record.muted} == {(strikes, term_s)}
+        if strikes > 1:  # a first offender may appeal
+            stage.wait(term_s - 10)
+            assert stage.review() is None
+        stage.wait(term_s)
+        stage.review()
+        assert stage.muted == []
+        assert names(stage.record.released) == LIAR_NAMES
+
+
+def test_a_node_that_floods_on_while_muted_stays_muted(stage):
+    flood = stage.band("flood")
+    stage.review(band=flood)
+    stage.wait(10 * FIRST_TERM_S)
+    for _ in range(3):
+        stage.review(band=flood)
+    assert stage.muted == LIAR_NAMES
+    assert len(stage.epochs_s) == 1
+
+
+def test_old_evidence_does_not_mute_a_node_that_an_operator_let_back(stage):
+    flood = stage.band("flood")
+    stage.review(band=flood)
+    stage.review(band=flood)
+    stage.serve(Mutes.of(stage.record).releasing(LIAR_NAMES).applied_to(stage.record))
+    assert stage.review(stage.fresh(5)) is None
+
+
+def test_liars_take_the_places_of_the_honest_nodes_that_they_framed(stage):
+    mute(stage, HONEST_NAMES[:BUDGET], "swelling")
+    stage.review(band=stage.band("flood"))
+    assert stage.muted == LIAR_NAMES
+
+
+def test_an_operators_muting_is_neither_replaced_nor_released(stage):
+    mute(stage, HONEST_NAMES[:BUDGET], "operator")
+    stage.review(band=stage.band("flood"))
+    stage.wait(100 * FIRST_TERM_S)
+    stage.review(stage.fresh(1000))
+    assert stage.muted == HONEST_NAMES[:BUDGET]
+
+
+def test_a_framed_node_is_released_early_if_its_muting_makes_sets_larger():
+    def with_experts(scored):
+        return scored.with_rows(HONEST[-4:], scored.is_answer[:, None] * np.uint16(1024))
+
+    stage = Stage(Consortium(with_experts(labelled()), budget=4))
+    mute(stage, HONEST_NAMES[-4:], "swelling")
+    assert stage.review(with_experts(stage.fresh(100))) is None
+    stage.wait(FIRST_TERM_S / 3)
+    stage.review(with_experts(stage.fresh(100)))
+    assert stage.muted == []
+
+
+def test_epochs_are_rationed_and_a_flood_in_between_is_remembered(stage):
+    for _ in range(EPOCHS_AT_ONCE + 1):  # other hubs use up the allowance
+        stage.serve(stage.record)
+        stage.review(stage.fresh(1))
+    spent_s = stage.now_s
+    stage.review(band=stage.band("flood"))
+    while not stage.muted and stage.now_s < spent_s + 2 * EPOCH_EVERY_S:
+        stage.review(stage.fresh(200))
+    assert stage.muted == LIAR_NAMES
+    assert stage.now_s - spent_s >= EPOCH_EVERY_S - 1
+
+
+@pytest.mark.parametrize("wait_ms", [math.inf, 340])
+def test_nodes_that_keep_holding_up_answers_are_muted_until_they_stop(stage, wait_ms):
+    slow = dict.fromkeys(LIARS, wait_ms)
+    for _ in range(5):
+        stage.review(slow=slow)
+    assert stage.muted == LIAR_NAMES
+    assert {each.cause for each in stage.record.muted} == {"stalling"}
+    stage.wait(FIRST_TERM_S)
+    assert stage.review(slow=slow) is None
+    for _ in range(30):
+        stage.review(stage.fresh(10))
+    assert stage.muted == []
+
+
+def test_liars_that_take_turns_to_stall_a_few_questions_are_muted(stage):
+    turn = np.arange(100) % 50
+    slow = {node: np.where(turn == at, math.inf, 3) for at, node in enumerate(LIARS)}
+    for _ in range(10):
+        stage.review(slow=slow)
+    assert stage.muted == LIAR_NAMES
+
+
+def test_p2_a_paused_node_is_missing_and_not_muted(stage):
+    for _ in range(2):  # until its heartbeats fail
+        stage.review(slow=STALLING)
+    for _ in range(10):
+        stage.review(slow=dict.fromkeys(LIARS, NOT_ASKED))
+    assert stage.epochs_s == []
+
+
+def test_p2_a_few_stalled_questions_or_more_silence_than_the_budget_mute_nobody(stage):
+    for _ in range(10):
+        stage.review(stage.fresh(1), slow=STALLING)
+    refused = Stage()
+    for _ in range(10):
+        refused.review(slow=dict.fromkeys(range(BUDGET + 1), math.inf))
+    assert stage.epochs_s == refused.epochs_s == []
+
+
+def test_random_stragglers_and_a_slow_network_mute_nobody(stage):
+    generator = np.random.default_rng(0)
+    for _ in range(10):
+        stragglers = generator.integers(NODES, size=100)
+        stage.review(
+            slow={node: np.where(stragglers == node, 390, 20 + 10 * node) for node in range(NODES)}
+        )
+    assert stage.epochs_s == []
+
+
+def test_replies_of_all_zeros_and_a_single_candidate_are_no_trouble(stage):
+    asked = stage.fresh(100)
+    assert stage.review(Scored(asked.questions, np.zeros_like(asked.support))) is None
+    assert stage.review(Scored(asked.questions, asked.support[:, :, :1])) is None
+
+
+def test_the_sample_is_bounded_and_late_questions_have_the_same_chance_as_early_ones():
+    sampler, quarters = Sampler(random.Random(0)), Counter()
+    for _ in range(20):
+        for number in range(4000):
+            sampler.offer(number)
+        batch = sampler.take()
+        assert len(batch) == BATCH
+        quarters.update(number // 1000 for number in batch)
+    assert max(quarters.values()) < 1.15 * min(quarters.values())

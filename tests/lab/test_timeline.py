@@ -1,0 +1,40 @@
+"""The muting policy against adaptive liars, over simulated time."""
+
+import numpy as np
+import pytest
+
+from concordance.lab.liars.band import Band
+from concordance.lab.timeline import Consortium, Simulation, Traffic
+from tests.hub.muting.stage import heldout, honest_consortium, labelled
+from tests.lab.made_up_scores import BUDGET, LIARS
+
+ADAPTIVE = ["back", "creep", "turns", "frame", "split", "lurk:cliff"]
+
+
+def play(lie, duration_s):
+    band = Band(lie, LIARS, labelled())
+    consortium = Consortium(band.calibrate(labelled()), BUDGET)
+    simulation = Simulation(consortium, heldout(), band, Traffic(duration_s, 60), seed=0)
+    return simulation.run(), consortium
+
+
+@pytest.mark.parametrize("lie", ["flood", "flood:cliff"])
+def test_within_20_s_a_flood_costs_no_more_than_muting_exactly_the_liars(lie):
+    timeline, consortium = play(lie, 30)
+    ideal = consortium.mean_size(heldout(), frozenset(LIARS))
+    assert timeline.sizes[0] > 1.5 * ideal
+    assert np.mean(timeline.sizes[10:]) <= 1.1 * ideal
+
+
+def test_within_20_s_late_liars_stop_setting_the_wait():
+    timeline, _ = play("late", 30)
+    assert timeline.waits_ms[0] > 300
+    assert max(timeline.waits_ms[10:]) < 20
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("lie", ADAPTIVE)
+def test_p1_adaptive_liars_neither_break_coverage_nor_double_the_size(lie):
+    timeline, _ = play(lie, 300)
+    assert np.mean(timeline.coverages) >= 0.95
+    assert np.mean(timeline.sizes) <= 2 * honest_consortium().mean_size(heldout(), frozenset())
