@@ -55,7 +55,8 @@ class Bench:
         folder = tempfile.TemporaryDirectory(dir=self.options.workload.parent)
         with folder, Cluster.create(Path(folder.name) / "cluster", recipe) as self.cluster:
             for name in self.cluster.hubs:
-                self.cluster.configure(name, audit=None)  # as in a real hub's configuration
+                # No audit record, as in a real hub's default configuration.
+                self.cluster.configure(name, audit=None, automatic_muting=self.options.muting)
             self.cluster.up()
             path = self.options.workload / "calibration.jsonl"
             self.calibrate(questions=read_questions(path).questions, force=True)
@@ -132,10 +133,10 @@ def liars(bench):
     bench.set_liars(8)
     bench.run("8 liars")
     bench.run("8 liars, hot, bursts", hot_share=0.3, burst_factor=3)
-    nodes = [bench.cluster.processes[name] for name in bench.cluster.nodes]
+    nodes = [bench.cluster.processes[name] for name in bench.cluster.nodes[8:]]
     hub = bench.cluster.processes["hub-0"]
     print(
-        f"resident: largest node {max(map(resident_mb, nodes)):.0f}, hub {resident_mb(hub):.0f} MB"
+        f"resident: largest honest node {max(map(resident_mb, nodes)):.0f}, hub {resident_mb(hub):.0f} MB"
     )
 
 
@@ -207,6 +208,7 @@ def main():
     parser.add_argument("--seconds", type=float, default=30)
     parser.add_argument("--deadline-ms", type=int, default=80)
     parser.add_argument("--seed", type=int, default=int(time.time()))
+    parser.add_argument("--muting", action=argparse.BooleanOptionalAction, default=True)
     rates = [500, 1000, 1500, 2000, 2500, 3000, 4000, 5000, 6000, 8000]
     parser.add_argument("--rates", type=int, nargs="+", default=rates)
     options = parser.parse_args()

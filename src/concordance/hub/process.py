@@ -3,6 +3,7 @@
 import asyncio
 import gc
 import logging
+import sys
 
 from concordance.hub.config import HubConfig
 from concordance.hub.http.server import Server
@@ -14,6 +15,9 @@ from concordance.wire.tls import Credentials
 log = logging.getLogger(__name__)
 
 _CERTIFICATE_POLL_S = 1.0
+# Each TLS read and write gives up the GIL, and a question takes 80 of them. At the default of
+# 5 ms, one busy thread would make the event loop wait that long for each.
+_SWITCH_INTERVAL_S = 0.00005
 
 
 async def run(config: HubConfig, stopping: asyncio.Event) -> None:
@@ -37,6 +41,7 @@ async def run(config: HubConfig, stopping: asyncio.Event) -> None:
         ),
     ]
     gc.freeze()
+    sys.setswitchinterval(_SWITCH_INTERVAL_S)
     log.info(
         "%s takes links on %s, HTTP on %s", config.name, config.link_listen, config.http_listen
     )

@@ -6,6 +6,8 @@ import threading
 import time
 import traceback
 from collections import deque
+from contextlib import suppress
+from queue import SimpleQueue
 
 from concordance.node.config import ScorerConfig
 from concordance.node.job import Job
@@ -16,15 +18,16 @@ log = logging.getLogger(__name__)
 _MAX_QUEUED = 4_096
 _DRAIN_POLL_S = 0.02
 
+Inbox = SimpleQueue[list[Job]]
+
 
 class Desk:
     def __init__(self, config: ScorerConfig) -> None:
         self._config = config
         self._loop = asyncio.get_running_loop()
         self._queue: deque[Job] = deque()
-        self._work = threading.Condition()
-        self._threads = 0
-        self._idle_threads = 0
+        self._workers = 0
+        self._idle: list[Inbox] = []
         self._draining = False
         self._last_expiry_s = 0.0
         self._complaints = Bucket(rate_per_s=0.1, burst=3)
@@ -33,7 +36,7 @@ class Desk:
         """Fail new questions at once, and finish the queued ones unless they expire first."""
         self._draining = True
         while time.monotonic() < self._last_expiry_s and (
-            self._queue or self._idle_threads < self._threads
+            self._queue or len(self._idle) < self._workers
         ):
             await asyncio.sleep(_DRAIN_POLL_S)
         await asyncio.sleep(_DRAIN_POLL_S)  # lets the last replies leave
@@ -48,40 +51,48 @@ class Desk:
             job.fail()
         else:
             self._last_expiry_s = max(self._last_expiry_s, job.expires_s)
-            with self._work:
-                self._queue.append(job)
-                self._work.notify()
-                self._add_thread_if_needed()
+            if not self._queue:
+                self._loop.call_soon(self._dispatch)  # once the rest of its batch is in
+            self._queue.append(job)
 
-    def _add_thread_if_needed(self) -> None:
-        if len(self._queue) > self._idle_threads and self._threads < self._config.concurrency:
-            self._threads += 1
-            # A daemon, so that a scorer that hangs cannot keep the process from ending.
-            threading.Thread(target=self._serve, daemon=True).start()
-
-    def _serve(self) -> None:
-        while True:
-            jobs = self._take()
-            supports = self._score(jobs)
-            if self._loop.is_closed():
+    def _dispatch(self) -> None:
+        while self._idle or self._workers < self._config.concurrency:
+            if not (jobs := self._take()):
                 return
-            self._loop.call_soon_threadsafe(_deliver, jobs, supports)
+            # The thread that worked last, since its memory is still in the processor's cache.
+            (self._idle.pop() if self._idle else self._hire()).put(jobs)
 
     def _take(self) -> list[Job]:
-        """Wait for the next unexpired jobs that one call can score."""
+        """The next unexpired jobs that one call can score."""
         jobs: list[Job] = []
-        with self._work:
-            while not jobs:
-                self._idle_threads += 1
-                self._work.wait_for(lambda: self._queue)
-                self._idle_threads -= 1
-                scorer = self._queue[0].scorer
-                room = self._config.batch_size if hasattr(scorer.scorer, "score_batch") else 1
-                while self._queue and self._queue[0].scorer is scorer and len(jobs) < room:
-                    job = self._queue.popleft()
-                    if job.time_left_s() > 0:
-                        jobs.append(job)
+        while self._queue and (not jobs or self._joins(jobs, self._queue[0])):
+            job = self._queue.popleft()
+            if job.time_left_s() > 0:
+                jobs.append(job)
         return jobs
+
+    def _joins(self, jobs: list[Job], job: Job) -> bool:
+        batches = job.scorer is jobs[0].scorer and hasattr(job.scorer.scorer, "score_batch")
+        return batches and len(jobs) < self._config.batch_size
+
+    def _hire(self) -> Inbox:
+        inbox: Inbox = SimpleQueue()
+        self._workers += 1
+        # A daemon, so that a scorer that hangs cannot keep the process from ending.
+        threading.Thread(target=self._work, args=(inbox,), daemon=True).start()
+        return inbox
+
+    def _work(self, inbox: Inbox) -> None:
+        while not self._loop.is_closed():
+            jobs = inbox.get()
+            supports = self._score(jobs)
+            with suppress(RuntimeError):  # the loop has closed
+                self._loop.call_soon_threadsafe(self._finish, inbox, jobs, supports)
+
+    def _finish(self, inbox: Inbox, jobs: list[Job], supports: list[bytes | None]) -> None:
+        _deliver(jobs, supports)
+        self._idle.append(inbox)
+        self._dispatch()
 
     def _score(self, jobs: list[Job]) -> list[bytes | None]:
         """Support for each job, or None where the scorer failed."""

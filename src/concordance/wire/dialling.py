@@ -57,7 +57,7 @@ async def keep_linked(
             try:
                 await channel.ended.wait()
             finally:
-                channel.close("was left")
+                channel.close("is no longer dialled, as this process is stopping")
             problem = str(channel.close_reason)
             if channel.version is None and problem == HUNG_UP:
                 problem = "hung up before its hello: is this certificate revoked or expired?"

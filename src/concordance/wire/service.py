@@ -5,15 +5,11 @@ import gc
 import logging
 import resource
 import signal
-import sys
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
 import uvloop
 
-# Each TLS read and write gives up the GIL. At the default of 5 ms, one busy thread would make
-# the event loop wait that long for every one of them.
-_SWITCH_INTERVAL_S = 0.00005
 # Questions make little cyclic garbage. At the default of 700, the collector would walk each one
 # several times while it waits.
 _OBJECTS_PER_COLLECTION = 20_000
@@ -36,7 +32,6 @@ def run_service(run: Callable[[asyncio.Event], Awaitable[None]]) -> None:
     _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     with suppress(ValueError):  # macOS reports a hard limit that it won't grant
         resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
-    sys.setswitchinterval(_SWITCH_INTERVAL_S)
     gc.freeze()  # or every full collection would stall the loop to walk the imported modules
     gc.set_threshold(_OBJECTS_PER_COLLECTION)
     uvloop.run(main())
