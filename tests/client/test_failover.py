@@ -228,3 +228,10 @@ async def test_an_answer_is_not_called_unknown_while_a_hub_is_down(client, three
     await three[0].kill()
     with pytest.raises(errors.Unreachable, match=f"no hub that replied has it; {three[0].url}"):
         await client.explain("id")
+
+
+@with_hubs
+async def test_a_url_that_is_no_hub_spoils_only_its_own_status(client, three):
+    three[0].status = ["another service"]
+    kinds = [type(each) for each in (await client.statuses()).values()]
+    assert kinds == [errors.Unreachable, api.Status, api.Status]

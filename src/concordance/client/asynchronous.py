@@ -222,10 +222,13 @@ class AsyncClient:
         return _decode(await self._hubs.once(await self._choose(), request), api.Done)
 
     async def _every(self, request: Request, kind: type[Body]) -> dict[str, Body | Failure]:
-        return {
-            url: _decode(outcome, kind) if isinstance(outcome, bytes) else outcome
-            for url, outcome in (await self._hubs.every(request)).items()
-        }
+        outcomes: dict[str, Body | Failure] = {}
+        for url, each in (await self._hubs.every(request)).items():
+            try:
+                outcomes[url] = _decode(each, kind) if isinstance(each, bytes) else each
+            except Unreachable as failure:
+                outcomes[url] = failure
+        return outcomes
 
 
 def _is_sound(status: api.Status) -> bool:
