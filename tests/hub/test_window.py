@@ -44,15 +44,19 @@ def test_missing_nodes_do_not_close_the_door():
     assert window.full
 
 
-def test_one_stall_is_no_overload_but_a_growing_queue_is():
-    def strained_after(entries):
-        window = Window(smallest=8, first=1024, largest=4096, queueing_share=0.3)
+def test_one_stall_leaves_the_door_open_but_a_growing_queue_narrows_it():
+    def room_after(entries):
+        window = Window(smallest=8, first=1024, largest=1024, queueing_share=0.3)
         for entered_s, done_s in [(0, 0.01), *entries]:
             window.enter()
             window.leave(entered_s, done_s, 0.4)
-        window.enter()
-        window.leave(2, 2.01, 0.4)
-        return window.is_strained(2.01)
+        assert window.is_strained(2)
+        assert not window.is_strained(10)
+        room = 0
+        while not window.full:
+            window.enter()
+            room += 1
+        return room
 
-    assert not strained_after([(1 + n / 10_000, 1.3) for n in range(50)])
-    assert strained_after([(1 + n / 100, 1.2 + n / 90) for n in range(50)])
+    assert room_after([(1 + n / 10_000, 1.3) for n in range(50)]) == 1024
+    assert room_after([(1 + n / 100, 1.2 + n / 90) for n in range(50)]) < 100

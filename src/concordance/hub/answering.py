@@ -51,7 +51,8 @@ class Answering:
         texts, ids = _read_candidates(request.candidates or [])
         self._in_progress += 1
         try:
-            for _ in range(_MAX_ATTEMPTS):
+            attempts = 0
+            while True:
                 epoch = await self._epoch(request.min_epoch or 0)
                 candidates = _candidates_in(epoch, texts)
                 self.admit()
@@ -59,13 +60,12 @@ class Answering:
                 tally = await self._fanout.ask(
                     epoch.panel, request.question, candidates, self._door, observe
                 )
-                # Nodes that have moved on to a newer epoch are honest, and must not use up the
-                # budget. So the question is asked again in that epoch.
-                if self._epochs.current() is epoch or (tally.answerable and not _gaps(tally)):
+                if not (objection := self._objection(epoch, tally)):
                     return self._decide(epoch, request, caller, candidates, ids, tally)
+                if (attempts := attempts + 1) == _MAX_ATTEMPTS:
+                    raise objection
         finally:
             self._in_progress -= 1
-        raise Refusal("epoch_not_ready", "the epoch kept changing while the question was asked")
 
     async def _epoch(self, at_least: int) -> ServedEpoch:
         epoch = self._epochs.current(at_least) or await self._epochs.wait_for(at_least)
@@ -92,17 +92,22 @@ class Answering:
         for observer in self.observers:
             observer(epoch, question, candidates, tally)
 
-    def _check_strain(self, tally: Tally) -> None:
-        """Load must not spend the budget.
+    def _objection(self, epoch: ServedEpoch, tally: Tally) -> Refusal | None:
+        """The hub's own doing must not spend the budget on honest nodes.
 
-        If even the quorum was slow, a node that is late only under load is likely honest. If it
-        was quick, the node is a straggler, and refusing would only add a retry to the load.
+        Returns a reason to ask again, and raises where asking again would add to an overload.
         """
-        late = tally.pending - tally.panel.muted if tally.expired else frozenset()
+        if self._epochs.current() is not epoch and (_gaps(tally) or not tally.answerable):
+            return Refusal("epoch_not_ready", "the epoch kept changing while this was asked")
+        newly_late = not tally.late <= self._late_when_calm
+        if newly_late and tally.hub_stalled:
+            return Refusal("overloaded", "this hub kept stalling while the nodes were asked")
         if not self._door.is_strained(time.monotonic()):
-            self._late_when_calm = late
-        elif not late <= self._late_when_calm and tally.quorum_ms > tally.panel.deadline_ms / 2:
+            self._late_when_calm = tally.late
+        # With a quick quorum the node is a straggler, and the queue is not to blame.
+        elif newly_late and tally.quorum_ms > tally.panel.deadline_ms / 2:
             raise Refusal("overloaded", "the load made nodes miss the deadline")
+        return None
 
     def _decide(
         self,
@@ -113,7 +118,6 @@ class Answering:
         ids: dict[str, str | None],
         tally: Tally,
     ) -> Answer:
-        self._check_strain(tally)
         if not tally.answerable:
             raise _refusal(tally)
         kept = epoch.rule.decide(tally.replies, len(candidates))

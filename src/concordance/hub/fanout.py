@@ -20,7 +20,8 @@ from concordance.wire.messages import Decline, Question, Questions, Reply
 
 _MAX_BATCH_BYTES = 256 << 10
 # When a deadline passes, the loop gets this long to read what has already arrived.
-_LAST_READ_S = 0.002
+_LAST_READ_S = 0.001
+_STALL_SHARE = 0.25  # of the deadline
 
 _encode = msgspec.msgpack.Encoder().encode
 
@@ -114,7 +115,8 @@ class Fanout:
                 Questions(panel.epoch, fingerprint, sent_ms, panel.deadline_ms, questions)
             )
         ids = [flight.id for flight in flights]
-        self._loop.call_later(panel.deadline_ms / 1000, self._pass_deadline, ids)
+        deadline_s, sending_s = panel.deadline_ms / 1000, time.monotonic() - now_s
+        self._loop.call_later(max(deadline_s - sending_s, 0), self._pass_deadline, ids, sending_s)
 
     def _take_replies(self, name: str, batch: list[Any]) -> None:
         now_s = time.monotonic()
@@ -141,14 +143,18 @@ class Fanout:
         elif not flight.result.done() and tally.settled:
             flight.result.set_result(tally)
 
-    def _pass_deadline(self, ids: list[int]) -> None:
+    def _pass_deadline(self, ids: list[int], sending_s: float) -> None:
         if any(number in self._flights for number in ids):
-            self._loop.call_later(_LAST_READ_S, self._expire, ids)
+            self._loop.call_later(_LAST_READ_S, self._expire, ids, sending_s)
 
-    def _expire(self, ids: list[int]) -> None:
+    def _expire(self, ids: list[int], sending_s: float) -> None:
+        now_s = time.monotonic()
         for number in ids:
             if flight := self._flights.get(number):
-                flight.tally.expired = True
+                tally, deadline_s = flight.tally, flight.tally.panel.deadline_ms / 1000
+                overdue_s = now_s - flight.sent_s - deadline_s
+                tally.expired = True
+                tally.hub_stalled = max(sending_s, overdue_s) > _STALL_SHARE * deadline_s
                 self._close(flight)
 
     def _close(self, flight: _Flight) -> None:

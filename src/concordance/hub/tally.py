@@ -6,7 +6,7 @@ replies in hand are too few to answer at all.
 """
 
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Set
 from dataclasses import dataclass, field
 
 from concordance.epoch.fence import enough
@@ -40,6 +40,7 @@ class Tally:
         self.waits_ms: list[float | None] = [None] * len(panel.names)
         self.pending: set[str] = set()  # asked, and not yet heard from
         self.expired = False  # whether the deadline ended it
+        self.hub_stalled = False  # if so, whether the hub itself stood still for part of the time
         self.replied = 0
         self._confirmed = 0
 
@@ -89,6 +90,11 @@ class Tally:
             return False  # calibration and replays want every reply that comes in time
         hopeless = self.replied + len(self.pending) < self.panel.quorum
         return hopeless or (self.pending <= self.panel.muted and self.answerable)
+
+    @property
+    def late(self) -> Set[str]:
+        """The unmuted nodes that were asked, and let the deadline pass."""
+        return self.pending - self.panel.muted if self.expired else frozenset()
 
     def without_reply(self) -> list[str]:
         pairs = zip(self.panel.names, self.replies, strict=True)

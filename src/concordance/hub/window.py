@@ -23,7 +23,7 @@ class Window:
         self._inside = 0
         self._least_s = self._earlier_least_s = math.inf
         self._forget_at_s = 0.0
-        self._shrunk_s = -math.inf
+        self._shrunk_s = self._queued_s = -math.inf
         self._slow_streak = 0
         self._slow_since_s = 0.0
 
@@ -32,8 +32,8 @@ class Window:
         return self._inside >= self._limit
 
     def is_strained(self, now_s: float) -> bool:
-        """Whether a queue is building up, or has only just been cut back."""
-        return self._slow_streak >= _SLOW_STREAK or now_s - self._shrunk_s < _STRAIN_S
+        """Whether questions have been queueing of late."""
+        return now_s - self._queued_s < _STRAIN_S
 
     def enter(self) -> None:
         self._inside += 1
@@ -41,7 +41,6 @@ class Window:
     def abandon(self) -> None:
         """Leave without a quorum. That shows missing nodes, and says nothing about load."""
         self._inside -= 1
-        self._slow_streak = 0
 
     def leave(self, entered_s: float, now_s: float, deadline_s: float) -> None:
         allowed_s = self._queueing_share * deadline_s
@@ -52,6 +51,8 @@ class Window:
             self._limit = min(self._largest, self._limit + step)
         elif self._is_standing_queue(entered_s, allowed_s):
             self._shrink(now_s)
+        if self._slow_streak >= _SLOW_STREAK:
+            self._queued_s = now_s
         self._inside -= 1
 
     def _queueing_s(self, took_s: float, now_s: float) -> float:

@@ -4,6 +4,7 @@ import asyncio
 import logging
 import time
 from collections.abc import Callable
+from contextlib import aclosing
 
 from concordance.epoch.codec import calibration_digest
 from concordance.epoch.record import (
@@ -24,6 +25,7 @@ from concordance.hub.links import NodeLinks
 from concordance.hub.muting.tuning import choose
 from concordance.hub.refusal import Refusal
 from concordance.hub.tally import Panel
+from concordance.hub.worker import Worker
 from concordance.merge.errors import RuleError
 from concordance.merge.rank import rank
 from concordance.merge.rule import check_size
@@ -104,9 +106,7 @@ class Calibrator:
             tuple(each for each in scored if each.asked.question in aside),
             tuple(default),
         )
-        draft, notes = await asyncio.to_thread(
-            self._draft, panel, scored, calibration, cutoff_rank, strict
-        )
+        draft, notes = await self._draft(panel, scored, calibration, cutoff_rank, strict)
         rule = await self._epochs.rule(draft, calibration)
         report = await asyncio.to_thread(report_on, draft, calibration, rule)
         report.repeats = len(request.questions or questions) - len(questions)
@@ -153,7 +153,7 @@ class Calibrator:
             raise too_many_down(away, panel)
         return panel
 
-    def _draft(
+    async def _draft(
         self,
         panel: Panel,
         scored: list[ScoredQuestion],
@@ -164,15 +164,9 @@ class Calibrator:
         previous, _ = self._epochs.replication.newest or (None, None)
         alpha = self._config.alpha
         down = down_seats(scored, panel)
-        choice = choose(
-            calibration.set_aside,
-            panel.names,
-            panel.budget,
-            alpha,
-            down,
-            previous,
-            int(time.time()),
-        )
+        evidence = calibration.set_aside, panel.names, panel.budget, alpha, down, previous
+        async with aclosing(Worker()) as worker:
+            choice = await worker.run(choose, *evidence, int(time.time()))
         draft = EpochRecord(
             number=0,
             parent=previous.number if previous else 0,
@@ -188,7 +182,7 @@ class Calibrator:
             strict=strict,
             muted=choice.muted,
             released=choice.released,
-            calibration_digest=calibration_digest(calibration),
+            calibration_digest=await asyncio.to_thread(calibration_digest, calibration),
         )
         return draft, choice.notes
 

@@ -9,6 +9,7 @@ import math
 import random
 import time
 from collections.abc import Callable
+from contextlib import aclosing
 from typing import NamedTuple
 
 from concordance.epoch.record import Calibration, EpochRecord
@@ -20,6 +21,7 @@ from concordance.hub.muting.watch import Observation, Sampler
 from concordance.hub.refusal import Refusal
 from concordance.hub.served import ServedEpoch
 from concordance.hub.tally import Tally
+from concordance.hub.worker import Worker
 
 log = logging.getLogger(__name__)
 
@@ -41,7 +43,8 @@ class Muting:
         self._orders = orders
         self._default = "on" if on_by_default else "off"
         self._sampler = Sampler[_Closed](random.Random())
-        self._policy: tuple[object, Policy] | None = None
+        self._worker = Worker()
+        self._lineage: object = None  # of the policy that the worker holds
         self.problem: str | None = None  # why the last change that the policy wanted isn't made
 
     @property
@@ -54,6 +57,10 @@ class Muting:
 
     async def run(self) -> None:
         """Review the traffic, until cancelled."""
+        async with aclosing(self._worker):
+            await self._keep_reviewing()
+
+    async def _keep_reviewing(self) -> None:
         while True:
             # Jitter keeps the hubs from all proposing the same change at once.
             await asyncio.sleep(REVIEW_EVERY_S * random.uniform(0.9, 1.1))
@@ -68,7 +75,7 @@ class Muting:
             except Exception:
                 # Muting only saves size and time, so a fault in it must not stop the answers.
                 log.exception("the review of live traffic failed")
-                self._policy, self.problem = None, "the review of live traffic failed; see the log"
+                self._lineage, self.problem = None, "the review of live traffic failed; see the log"
                 await asyncio.sleep(_AFTER_FAILURE_S)
 
     async def mute(self, name: str, operator: str) -> str:
@@ -106,25 +113,26 @@ class Muting:
     async def _review(self) -> None:
         closed = self._sampler.take()
         if not self.automatic:
-            self._policy = None
+            self._lineage = None
         # A hub that is switching epochs holds its peace: its draft would be out of date.
         elif (epoch := self._epochs.current()) and epoch.calibration.set_aside:
-            proposal = await asyncio.to_thread(self._consult, epoch, closed)
+            proposal = await self._consult(epoch, closed)
             if proposal and self.automatic and self._is_newest(epoch):
                 log.warning("%s", proposal.reason)
                 await self._epochs.save(proposal.draft, epoch.calibration, derived=True)
 
-    def _consult(self, epoch: ServedEpoch, closed: list[_Closed]) -> Proposal | None:
+    async def _consult(self, epoch: ServedEpoch, closed: list[_Closed]) -> Proposal | None:
         record, lineage = epoch.record, _lineage(epoch.record)
-        if self._policy is None or self._policy[0] != lineage:
+        if self._lineage != lineage:
             cutoff_keys = {hash(each.asked.question) for each in epoch.calibration.cutoff}
-            self._policy = lineage, Policy(record, epoch.calibration.set_aside, cutoff_keys)
+            await self._worker.hold(Policy, record, epoch.calibration.set_aside, cutoff_keys)
+            self._lineage = lineage
         batch = [
             _observation(each)
             for each in closed
             if each.epoch == record.number and each.tally.replied
         ]
-        return self._policy[1].review(record, batch, time.time())
+        return await self._worker.ask(Policy.review, record, batch, time.time())
 
     def _is_newest(self, epoch: ServedEpoch) -> bool:
         newest = self._epochs.replication.newest
