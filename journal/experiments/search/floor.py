@@ -13,7 +13,7 @@ from concordance.node.snapshots import write_snapshot
 def uncapped(index, question, candidates):
     """Five patients are needed, but each counts in full."""
     by_patient = defaultdict(dict)
-    for candidate, patient, score in index.mentions(question, candidates, 50):
+    for candidate, patient, score in index.mentions(question, candidates, 100):
         by_patient[candidate].setdefault(patient, score**8)
     found = (by_patient[candidate].values() for candidate in range(len(candidates)))
     return [sum(weights) if len(weights) >= 5 else 0 for weights in found]
@@ -30,8 +30,7 @@ def ways(documents, folder):
         yield f"floor {floor}, step 8", SearchScorer(folder, floor).score, 8
     index = Index(folder, 5)
     yield "floor 5, step 8, no cap", partial(uncapped, index), 8
-    for patients in (25, 100):
-        yield f"floor 5, step 8, {patients} patients", partial(capped, index, patients), 8
+    yield "floor 5, step 8, 50 patients", partial(capped, index, 50), 8
 
 
 if __name__ == "__main__":

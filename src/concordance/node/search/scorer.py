@@ -12,9 +12,9 @@ from concordance.node.search.manifest import read_manifest
 
 DEFAULT_MIN_PATIENTS = 5
 # Part of the fingerprint. Change it with any change that could alter a score.
-_METHOD = "bm25-mentions-3"
-_BEST_PATIENTS = 20
-_POWER = 8
+_METHOD = "bm25-mentions-4"
+_PATIENTS_PER_FLOOR = 20
+_POWER = 8  # a hub can sharpen support further, but can't flatten it
 
 
 class SearchScorer:
@@ -25,7 +25,7 @@ class SearchScorer:
         self.fingerprint = hashlib.sha256(identity.encode()).hexdigest()[:32]
         self._index = Index(snapshot, min_patients)
         self._min_patients = min_patients
-        self._patients = max(_BEST_PATIENTS, 10 * min_patients)
+        self._patients = _PATIENTS_PER_FLOOR * min_patients
 
     def score(self, question: str, candidates: Sequence[str]) -> list[float]:
         mentions = self._index.mentions(question, candidates, self._patients)
