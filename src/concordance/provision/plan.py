@@ -1,10 +1,10 @@
 """Where each hub will listen, and the addresses at which others will reach it."""
 
-import ipaddress
 import re
 from dataclasses import dataclass, replace
 from urllib.parse import urlsplit
 
+from concordance.client.profile import is_loopback
 from concordance.errors import ConcordanceError
 from concordance.wire.api import NAME_PATTERN
 from concordance.wire.consortium import split_address
@@ -55,13 +55,6 @@ def parse_hub(text: str) -> HubPlan:
         http_listen=http_listen,
     )
     return replace(plan, **overrides)
-
-
-def is_loopback(host: str) -> bool:
-    try:
-        return ipaddress.ip_address(host).is_loopback
-    except ValueError:
-        return host == "localhost"
 
 
 def _check_override(key: str, value: str) -> None:
