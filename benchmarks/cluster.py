@@ -55,8 +55,7 @@ class Bench:
         folder = tempfile.TemporaryDirectory(dir=self.options.workload.parent)
         with folder, Cluster.create(Path(folder.name) / "cluster", recipe) as self.cluster:
             for name in self.cluster.hubs:
-                # No audit record, as in a real hub's default configuration.
-                self.cluster.configure(name, audit=None, automatic_muting=self.options.muting)
+                self.cluster.configure(name, automatic_muting=self.options.muting)
             self.cluster.up()
             path = self.options.workload / "calibration.jsonl"
             self.calibrate(questions=read_questions(path).questions, force=True)
