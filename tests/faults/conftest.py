@@ -29,7 +29,9 @@ def make_rig(tmp_path_factory, request):
         def make(nodes=7, *, start=True, **fields):
             workload = request.getfixturevalue("small_workload" if nodes == 7 else "forty_workload")
             budget = 2 if nodes == 7 else 8
-            recipe = Recipe(workload, budget=budget, deadline_ms=PATIENT_DEADLINE_MS, **fields)
+            recipe = Recipe(
+                workload, budget=budget, **{"deadline_ms": PATIENT_DEADLINE_MS, **fields}
+            )
             rig = stack.enter_context(Rig(tmp_path_factory.mktemp("rig"), recipe))
             stack.callback(_no_tracebacks, rig.cluster)
             rig.history.questions = labelled(rig.cluster)

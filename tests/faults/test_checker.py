@@ -16,6 +16,7 @@ from concordance.lab.chaos.history import (
     load,
     save,
 )
+from concordance.lab.chaos.report import report_on
 from concordance.lab.chaos.rig import one_way
 from concordance.wire.api import KeptCandidate
 from tests.faults.histories import NODES, sound_history
@@ -230,6 +231,12 @@ def test_a_replica_that_never_votes_again_is_no_pass(history):
 def test_a_last_calibration_that_fails_is_no_pass(history):
     history.calibrations.append(Calibrated("hub-2", 1300, 1310, "not_saved", None))
     breaks(history, "progress", "ended not_saved")
+
+
+def test_the_report_counts_missing_nodes_that_no_lie_or_fault_explains(history):
+    history.calls[5].answer.missing = ["node-0"]
+    history.calls[7].answer.missing = ["node-1"]
+    assert report_on(history).short_of_sound_nodes == 1
 
 
 def test_format_1_opens_and_another_file_is_named(tmp_path):

@@ -72,6 +72,7 @@ def _say_report(report: "ChaosReport") -> None:
             ("Client library", _counts(report.library_calls)),
             ("Needlessly refused", f"{report.needlessly_unanswered:,}"),
             ("Plain HTTP", _counts(report.plain_calls)),
+            ("Sound node missing", f"in {report.short_of_sound_nodes:,} answers"),
             ("Coverage", f"{report.coverage:.1%} of {report.judged_questions:,} within the budget"),
             ("Mean set size", f"{report.mean_set_size:.2f}"),
             (

@@ -7,7 +7,7 @@ from msgspec import Struct
 from concordance.lab.chaos import coverage
 from concordance.lab.chaos.checker import Violation, check
 from concordance.lab.chaos.history import PLAIN, History
-from concordance.lab.chaos.silence import needlessly_unanswered
+from concordance.lab.chaos.silence import needlessly_unanswered, short_of_sound_nodes
 from concordance.lab.figures import mean, percentile
 
 
@@ -21,6 +21,7 @@ class ChaosReport(Struct, kw_only=True):
     library_calls: dict[str, int]  # by outcome
     needlessly_unanswered: int  # of those, while a sound hub had enough sound nodes
     plain_calls: dict[str, int]
+    short_of_sound_nodes: int  # answers that list an honest node with no fault as missing
     judged_questions: int  # distinct, and answered within the budget
     coverage: float
     mean_set_size: float
@@ -44,6 +45,7 @@ def report_on(history: History) -> ChaosReport:
         library_calls=Counter(call.code for call in calls if call.caller != PLAIN),
         needlessly_unanswered=len(needlessly_unanswered(history)),
         plain_calls=Counter(call.code for call in calls if call.caller == PLAIN),
+        short_of_sound_nodes=len(short_of_sound_nodes(history)),
         judged_questions=len(covered),
         coverage=mean(covered),
         mean_set_size=mean([len(answer.answers) for answer in answers]),

@@ -69,3 +69,13 @@ def needlessly_unanswered(history: History) -> list[Call]:
     budget = min((epoch.summary.budget for epoch in history.epochs.values()), default=0)
     failed = (call for call in history.calls if call.caller != PLAIN and not call.answer)
     return [call for call in failed if not silences.excuse_refusal(call, budget)]
+
+
+def short_of_sound_nodes(history: History) -> list[Call]:
+    """Calls answered without an honest node that had no fault. It used budget meant for liars."""
+    silences = Silences(history)
+    return [
+        call
+        for call, answer in history.answers()
+        if answer.missing and set(answer.missing) - history.lies.keys() - silences.possible(call)
+    ]
