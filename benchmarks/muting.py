@@ -2,6 +2,7 @@
 
     python benchmarks/muting.py SCORES [--minutes 10] [--rate 60] [--lies flood lurk:sly ...]
     python benchmarks/muting.py SCORES --lies none --minutes 60 --rate 300 --hot-share 0.3
+    python benchmarks/muting.py SCORES --bare --draws 8
 
 SCORES is a folder that `concordance node score` recorded. A fifth of the nodes lie. Sizes are
 given as multiples of the usual one: the product's, with no liars at calibration or live.
@@ -12,18 +13,37 @@ from pathlib import Path
 
 import numpy as np
 
+from concordance import Merger
 from concordance.lab.compare.trial import make_draw
 from concordance.lab.liars.band import Band
 from concordance.lab.parallel import in_parallel
+from concordance.lab.scored import Scored
 from concordance.lab.scores import load_scores
 from concordance.lab.timeline import Consortium, Simulation, Traffic
 
-ADAPTIVE = ["flood", "back", "creep", "some", "turns", "lurk", "frame", "split"]
 LIES = [
-    *ADAPTIVE,
-    *(f"{lie}:sly" for lie in ADAPTIVE),
-    *("flood:zero", "flood:same", "flood:cliff", "lurk:cliff", "creep:cliff", "copy", "late"),
+    *("flood", "back", "creep", "some", "turns", "lurk", "frame", "split"),
+    *("lurk:sly", "creep:sly", "lurk:cliff", "nudge:haze", "late"),
 ]
+
+
+def bare_size(calibration: Scored, heldout: Scored, budget: int) -> float:
+    merger = Merger(calibration.answer_support, budget=budget)
+    return float(np.mean([merger.keep(support).sum() for support in heldout.support]))
+
+
+def without_attack(scores: Path, number: int) -> tuple[float, ...]:
+    pooled = load_scores(scores).pooled()
+    budget = pooled.support.shape[1] // 5
+    draw = make_draw(pooled, budget, 0, number)
+    consortium = Consortium(draw.calibration, budget)
+    cutoff = Scored.from_records(consortium.calibration.cutoff, len(consortium.names))
+    return (
+        consortium.mean_size(draw.heldout, consortium.muted_in(consortium.first)),
+        bare_size(cutoff, draw.heldout, budget),
+        bare_size(draw.calibration, draw.heldout, budget),
+        len(consortium.first.muted),
+    )
 
 
 def play(scores: Path, lie: str, traffic: Traffic, number: int) -> str:
@@ -55,7 +75,13 @@ def main() -> None:
     parser.add_argument("--rate", type=float, default=60, help="questions a second, over 3 hubs")
     parser.add_argument("--hot-share", type=float, default=0)
     parser.add_argument("--draws", type=int, default=1, help="of the questions and of the liars")
+    parser.add_argument("--bare", action="store_true", help="compare with the bare rule instead")
     options = parser.parse_args()
+    if options.bare:
+        draws = [(options.scores, number) for number in range(options.draws)]
+        print("defaults, bare on the cutoff questions, bare on all questions, nodes muted")
+        print(np.mean(in_parallel(without_attack, draws), axis=0).round(2))
+        return
     traffic = Traffic(60 * options.minutes, options.rate, hot_share=options.hot_share)
     tasks = [
         (options.scores, lie, traffic, number)

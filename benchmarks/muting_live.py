@@ -11,7 +11,7 @@ import argparse
 import random
 import tempfile
 from pathlib import Path
-from statistics import fmean
+from statistics import fmean, median
 
 from concordance.client.blocking import Client
 from concordance.files.questions import read_questions
@@ -42,8 +42,8 @@ def describe(report: LoadReport) -> str:
     return (
         f"size {fmean(each.mean_set_size for each in first):.2f} at first, "
         f"{fmean(each.mean_set_size for each in late):.2f} from {TARGET_S} s; "
-        f"worst second's p99 {max(each.p99_ms for each in first):.0f} ms at first, "
-        f"{max(each.p99_ms for each in late):.0f} ms from {TARGET_S} s; "
+        f"median second's p99 {median(each.p99_ms for each in first):.0f} ms at first, "
+        f"{median(each.p99_ms for each in late):.0f} ms from {TARGET_S} s; "
         f"p99 {report.p99_ms:.1f} ms; epochs {report.epochs}, the last from {settled_s} s; "
         f"answered {report.answered} of {report.questions}; coverage {report.coverage:.3f}"
     )

@@ -6,7 +6,6 @@ modelled as a fixed delay, in which the first proposal wins and the old epoch st
 
 import random
 from dataclasses import dataclass, field
-from functools import lru_cache
 
 import numpy as np
 from msgspec.structs import replace
@@ -24,6 +23,7 @@ from concordance.merge.rule import Rule
 
 ALPHA = 0.05
 DEADLINE_MS = 400
+_RULES_KEPT = 2
 _HONEST_WAIT_MS = 3.0  # the median
 
 
@@ -70,7 +70,7 @@ class Consortium:
             muted=choice.muted,
             calibration_digest=b"",
         )
-        self.rule = lru_cache(maxsize=2)(self._build_rule)
+        self._rules: dict[frozenset[int], Rule] = {}
 
     def muted_in(self, record: EpochRecord) -> frozenset[int]:
         return frozenset(self.names.index(mute.name) for mute in record.muted)
@@ -81,9 +81,13 @@ class Consortium:
         replies = Replies.honest(asked).on_the_wire()
         return float(np.mean([len(rule.decide(each, width)) for each in replies]))
 
-    def _build_rule(self, muted: frozenset[int]) -> Rule:
-        mutes = Mutes().muting([self.names[node] for node in muted], "operator", "", 0)
-        return rule_for(mutes.applied_to(self.first), self.calibration, threads=1)
+    def rule(self, muted: frozenset[int]) -> Rule:
+        if muted not in self._rules:
+            if len(self._rules) >= _RULES_KEPT:
+                del self._rules[next(iter(self._rules))]
+            mutes = Mutes().muting([self.names[node] for node in muted], "operator", "", 0)
+            self._rules[muted] = rule_for(mutes.applied_to(self.first), self.calibration, threads=1)
+        return self._rules[muted]
 
 
 class Simulation:

@@ -1,7 +1,9 @@
 """What the live policy mutes and releases, and above all what it leaves alone."""
 
+import gc
 import math
 import random
+import weakref
 from collections import Counter
 
 import numpy as np
@@ -209,6 +211,17 @@ def test_replies_of_all_zeros_and_a_single_candidate_are_no_trouble(stage):
     asked = stage.fresh(100)
     assert stage.review(Scored(asked.questions, np.zeros_like(asked.support))) is None
     assert stage.review(Scored(asked.questions, asked.support[:, :, :1])) is None
+
+
+def test_a_policy_frees_its_forecast_without_waiting_for_the_garbage_collector(stage):
+    gc.disable()
+    try:
+        stage.review(band=stage.band("flood"))
+        sample = weakref.ref(stage.policy._forecast.set_aside)
+        del stage.policy
+        assert sample() is None
+    finally:
+        gc.enable()
 
 
 def test_the_sample_is_bounded_and_late_questions_have_the_same_chance_as_early_ones():

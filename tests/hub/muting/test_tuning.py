@@ -31,7 +31,7 @@ def test_with_no_attack_nobody_is_muted_and_sets_are_no_larger_than_the_bare_rul
     assert consortium.mean_size(heldout(), frozenset()) <= bare_size
 
 
-@pytest.mark.parametrize("lie", ["flood:zero", "flood:sly", "flood:same"])
+@pytest.mark.parametrize("lie", ["flood:zero", "flood:sly", "flood:same", "back:veil"])
 def test_liars_that_show_themselves_at_calibration_are_muted(lie):
     choice = chosen(Band(lie, LIARS, labelled()).calibrate(labelled()))
     assert names(choice.muted) == LIAR_NAMES
