@@ -64,6 +64,7 @@ def run_until(muting, condition):
             while not condition():
                 await asyncio.sleep(0.001)
         task.cancel()
+        await asyncio.wait([task])
 
     asyncio.run(main())
 

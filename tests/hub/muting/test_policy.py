@@ -167,7 +167,7 @@ def test_nodes_that_keep_holding_up_answers_are_muted_until_they_stop(stage, wai
     assert {each.cause for each in stage.record.muted} == {"stalling"}
     stage.wait(FIRST_TERM_S)
     assert stage.review(slow=slow) is None
-    for _ in range(30):
+    for _ in range(35):
         stage.review(stage.fresh(10))
     assert stage.muted == []
 

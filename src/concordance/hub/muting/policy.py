@@ -21,6 +21,7 @@ EPOCHS_AT_ONCE = 6
 EPOCH_EVERY_S = 30.0
 _KEPT_FOR_RELAPSES = 3  # of that burst, which a release may not use
 _WORTH_THE_WAIT = 3.0  # times the usual size
+_RELEASES_EVERY_S = 10  # judging a muted node costs several reviews' work, and is not urgent
 _SHARED_WITHIN_S = 30  # terms that end this close together share one epoch
 _APPEAL_AFTER_S = 30
 _APPEAL_GAIN = 1.25
@@ -56,6 +57,7 @@ class Policy:
         )
         self._allowance = float(EPOCHS_AT_ONCE)
         self._reviewed_s: float | None = None
+        self._considered_release_s = 0.0
         self._charge: _Charge | None = None
 
     def review(
@@ -71,7 +73,9 @@ class Policy:
             self._charge = self._accuse(views) or self._charge
         if self._charge:
             return self._mute(self._charge, now_s) if self._allowance >= 1 else None
-        if batch and self._allowance >= 1 + _KEPT_FOR_RELAPSES:
+        is_due = abs(now_s - self._considered_release_s) >= _RELEASES_EVERY_S
+        if batch and is_due and self._allowance >= 1 + _KEPT_FOR_RELAPSES:
+            self._considered_release_s = now_s
             return self._release(views, now_s)
         return None
 
@@ -136,7 +140,7 @@ class Policy:
         return Proposal(mutes.applied_to(self._record), reason)
 
     def _release(self, views: Sequence[tuple[Comparison, Bar]], now_s: float) -> Proposal | None:
-        record, muted = self._record, self._nodes(self._record.muted)
+        record = self._record
         served = [mute for mute in record.muted if has_served(mute, now_s)]
         if any(
             has_served(mute, now_s + _SHARED_WITHIN_S) for mute in set(record.muted) - set(served)
@@ -153,11 +157,17 @@ class Policy:
             if (mute.cause, mute.strikes) == ("swelling", 1)
             and now_s - mute.since_s >= _APPEAL_AFTER_S
         )
-        if views and (nodes := self._behaving(first, views)):
-            effect = views[0][0].effect(muted, muted - nodes, AT_THE_CUTOFF)
-            if effect.gain >= _APPEAL_GAIN:
+        if self._are_missed(first, views):
+            nodes = self._behaving(first, views)
+            if self._are_missed(nodes, views):
                 return self._releasing(nodes, "make sets smaller when they are heard")
         return None
+
+    def _are_missed(self, nodes: Nodes, views: Sequence[tuple[Comparison, Bar]]) -> bool:
+        if not nodes or not views:
+            return False
+        muted, (comparison, _) = self._nodes(self._record.muted), views[0]
+        return comparison.effect(muted, muted - nodes, AT_THE_CUTOFF).gain >= _APPEAL_GAIN
 
     def _behaving(self, nodes: Nodes, views: Sequence[tuple[Comparison, Bar]]) -> Nodes:
         if nodes:

@@ -19,8 +19,8 @@ from concordance.hub.muting.search import Suspects
 from concordance.hub.muting.terms import Mutes
 from concordance.merge.scaling import UNIT
 
-# Forecasts of different powers differ by a few percent by chance. With many nodes, 2 is usual.
-_HANDICAP_OF_POWER = {1: 1.0, 2: 0.97, 4: 1.03}
+# Forecasts of different powers differ by a few percent by chance, so a higher one must win clearly.
+_HANDICAP_OF_POWER = {1: 1.0, 2: 1.04, 4: 1.08}
 _SHARE_FLOODED = 0.1
 _USELESS_UNDER = 0.15  # of the median node's support for hard answers
 _SURPRISE = 6.5  # minus the logarithm of the chance that an honest node does as badly
