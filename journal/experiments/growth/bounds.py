@@ -24,7 +24,7 @@ from concordance.merge.sharpening import sharpen
 from concordance.merge.slopes import cutoff
 
 QUESTIONS, RANK, POWER = 2000, 71, 2
-ROW_SEARCH_STEPS = 100_000_000  # 5 to 20 core-seconds, a little more than the shipped search gets
+ROW_SEARCH_STEPS = 100_000_000  # for each attempt: more time than the shipped search gets
 
 
 def local_minimum(rows: np.ndarray, budget: int, measure: Callable) -> int:
@@ -134,7 +134,7 @@ def main(folder: Path, budget: int) -> None:
         "row bound with branching": highest(row_search(rows, budget), low, high),
         "credits with no branching": highest(credits_at_root(rows, budget), low, high),
         "quadratic, at best": highest(quadratic(rows, budget), low, high),
-        "credits with branching": certify_floor(rows.astype(np.uint16), flat, budget, RANK, WORK),
+        "as shipped": certify_floor(rows.astype(np.uint16), flat, budget, RANK, WORK),
     }.items():
         print(f"{name:36}floor {floor:6}  set {(totals >= floor).sum(axis=1).mean():5.1f}")
 

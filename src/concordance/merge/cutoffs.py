@@ -16,7 +16,7 @@ from concordance.merge.slopes import cutoff, fit_slopes, sample_drops
 DEFAULT_THREADS = 2  # a hub builds while it serves, and so may its neighbours on the machine
 CUTOFFS_PER_TASK = 1 << 20
 # In percent of the fitted slope. A bound is tightest where its slope resembles the live support.
-TABLE_SLOPES = (0, 25, 50, 80)
+TABLE_SLOPES = (0, 30, 60, 100)
 CERTIFIED_SLOPES = (0, 100)
 
 
