@@ -54,7 +54,10 @@ VECTORISED static bool prepare_questions(Questions *all) {
     int32_t least[places(tree)], cost[MAX_NODES], reach = UNIT * tree->budget;
     for (size_t j = 0; j < all->questions; j++) {
         int32_t sum = -tree->base;
-        for (int i = 0; i < tree->nodes; i++) sum -= cost[i] = -all->support[i * all->questions + j];
+        for (int i = 0; i < tree->nodes; i++) {
+            cost[i] = -all->support[i * all->questions + j];
+            sum -= cost[i];
+        }
         /* A sum that is out of the budget's reach stays on its side of every cutoff. */
         all->sums[j] = MAX(-reach, MIN(reach, sum));
         sum_lanes(tree, cost, 0, lanes);
