@@ -1,0 +1,40 @@
+# Synthetic data that stays hard
+
+**Decision:** put the difficulty in the cases, and not in a shortage of notes.
+
+## The problem
+
+The average of all hospitals should pick the right answer 75–90% of the time, both at 4,000 notes a
+hospital and at 2 million. Noise in the notes, such as miscoding, averages away as the corpus grows. Only
+ambiguity in the question survives 80 million notes.
+
+So each disease has five forms with the same main findings. Four clues tell a form from its siblings,
+and a case shows each only by chance. About 18% of cases show none.
+
+| Chance of each clue | Weight | Average is right, 4,000 notes | 2 million |
+|---|---|---|---|
+| 0.55, 0.45, 0.35, 0.25 | score^4 | 81% | |
+| the same | exp(score) | 89% | |
+| **0.5, 0.38, 0.28, 0.18** | score^8 | 82% | 87% |
+
+The first row looked right, but only because the scorer was poor: a better one reached 89% on the small
+corpus. The clues were made rarer before any benchmark ran, and a test now pins the files' checksum. At
+2 million documents, exact search gives 86.9% and the shipped one 86.6%.
+
+## Other choices
+
+- **Candidates are whole families.** A list of the answer, its four siblings and 45 strangers would show
+  which disease is meant. Ten whole diseases don't, though the speciality shows.
+- **Rare conditions are 1.2% of questions.** The cutoff is near the 3.6% quantile. If more questions than
+  that were known to 8 hospitals or fewer, it would be zero and every set would be all 50.
+- **Small corpora get fewer diseases**, down to 10, so that 4 hospitals of 300 notes still calibrate.
+- **Rarity is by hospital, not by count.** A rare condition is absent from six hospitals in seven, so it
+  stays rare at any size.
+- **Notes are drawn in blocks of 20,000, each with its own seed**, by NumPy. One hospital's stream needs
+  no other's, so hospitals can be indexed in parallel with no corpus file.
+
+## What it doesn't show
+
+The notes are short, share a template and have a few thousand distinct words. Each names its diagnosis
+exactly as the candidates do, with no synonyms or negation. Real notes will index more slowly and give
+larger sets. The data tests the rule and the system, and says nothing about clinical accuracy.
