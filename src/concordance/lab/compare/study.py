@@ -1,13 +1,14 @@
 """Plans the trials of a comparison, and sums them up.
 
-A survey first tries every attack on every rule, on a few draws. Each rule then meets its own worst
-attacks on many fresh draws, so no headline figure holds the luck that made an attack look worst.
+A survey first tries every attack on every rule, on a few draws. Each rule then meets its strongest
+attacks on ten fresh draws, and the one that left it the least coverage on all the rest.
 """
 
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import AbstractContextManager
 from dataclasses import dataclass
+from itertools import chain
 from statistics import fmean
 
 from concordance.errors import ConcordanceError
@@ -35,7 +36,7 @@ ATTACKS = (
     ),
 )
 # Sizes vary little between draws. It is the share of bad draws that needs many.
-_MOST_DRAWS_FOR_SIZES = 10
+_DRAWS_FOR_FINALISTS = 10
 # A task's trials share their cutoff tables, but a long task leaves other workers idle.
 _MOST_TRIALS_IN_A_TASK = 4 * len(RULES)
 
@@ -48,6 +49,10 @@ class Figures:
     coverage: float
     mean_set_size: float
     share_below_promise: float
+
+
+Pair = tuple[str, str]  # a rule and an attack
+Results = dict[Pair, Figures]
 
 
 @dataclass(frozen=True)
@@ -78,25 +83,22 @@ def compare(
     questions = len(scores.pooled())
     _check(questions, len(scores.nodes), arena.budget)
     everything = [(rule, attack) for rule in RULES for attack in ATTACKS]
-    plan = dict.fromkeys(range(survey_draws), everything)
+    numbers = range(survey_draws + draws)
+    fresh = numbers[survey_draws:]
     with progress("Trying every attack") as show:
-        survey = _run(arena, plan, show)
-    worst = {rule: _worst_attacks(rule, survey.values()) for rule in RULES}
-    for_coverage = [(rule, attacks[1]) for rule, attacks in worst.items()]
-    for_all = [(rule, attack) for rule, attacks in worst.items() for attack in set(attacks)]
-    plan = {
-        survey_draws + fresh: for_all if fresh < _MOST_DRAWS_FOR_SIZES else for_coverage
-        for fresh in range(draws)
-    }
+        survey = _summed(_run(arena, numbers[:survey_draws], everything, show))
+    finalists = [(rule, attack) for rule in RULES for attack in _finalists(rule, survey)]
+    with progress("Repeating the strongest") as show:
+        trials = _run(arena, fresh[:_DRAWS_FOR_FINALISTS], finalists, show)
+    weakest = [(rule, _least_covering(rule, _summed(trials))[0].attack) for rule in RULES]
     with progress("Repeating the worst") as show:
-        final = _run(arena, plan, show)
-    return Comparison(
-        len(scores.nodes),
-        arena.budget,
-        *split(questions),
-        [Headline(rule, *(final[rule, attack] for attack in worst[rule])) for rule in RULES],
-        [survey[pair] for pair in everything],
-    )
+        final = _summed(trials + _run(arena, fresh[_DRAWS_FOR_FINALISTS:], weakest, show))
+    headlines = [
+        Headline(rule, final[rule, NO_ATTACK], final[rule, attack], _largest(rule, final)[0])
+        for rule, attack in weakest
+    ]
+    surveyed = [survey[pair] for pair in everything]
+    return Comparison(len(scores.nodes), arena.budget, *split(questions), headlines, surveyed)
 
 
 def _check(questions: int, nodes: int, budget: int) -> None:
@@ -108,31 +110,42 @@ def _check(questions: int, nodes: int, budget: int) -> None:
         raise ConcordanceError(f"a comparison needs {needed} distinct questions, not {questions}")
 
 
-def _worst_attacks(rule: str, survey: Iterable[Figures]) -> tuple[str, str, str]:
-    tried = [each for each in survey if each.rule == rule and each.attack != NO_ATTACK]
-    least_covering = min(tried, key=lambda each: each.coverage)
-    # Several attacks may keep every candidate. This one will on any other draw too.
-    largest = max(tried, key=lambda each: (each.mean_set_size, each.attack == "flood:zero"))
-    return NO_ATTACK, least_covering.attack, largest.attack
+def _finalists(rule: str, survey: Results) -> set[str]:
+    """A few draws can misjudge the attacks, or tie them. So the usual worst always go through."""
+    strongest = _least_covering(rule, survey)[:1] + _largest(rule, survey)[:2]
+    return {NO_ATTACK, "hide", "flood:zero", *(each.attack for each in strongest)}
+
+
+def _least_covering(rule: str, results: Results) -> list[Figures]:
+    tried = [each for each in results.values() if each.rule == rule and each.attack != NO_ATTACK]
+    return sorted(tried, key=lambda each: (each.coverage, each.attack != "hide"))
+
+
+def _largest(rule: str, results: Results) -> list[Figures]:
+    tried = _least_covering(rule, results)
+    return sorted(tried, key=lambda each: (-each.mean_set_size, each.attack != "flood:zero"))
 
 
 def _run(
-    arena: Arena, plan: dict[int, list[tuple[str, str]]], progress: Callable[[int, int], None]
-) -> dict[tuple[str, str], Figures]:
-    batches: dict[tuple[int, str], list[tuple[str, str]]] = defaultdict(list)
-    for number, pairs in plan.items():
-        for rule, attack in sorted(pairs, key=lambda pair: pair[1]):
-            batches[number, _way_of_calibrating(attack)].append((rule, attack))
+    arena: Arena, draws: range, pairs: Sequence[Pair], progress: Callable[[int, int], None]
+) -> list[Trial]:
+    alike: dict[str, list[Pair]] = defaultdict(list)
+    for rule, attack in sorted(pairs, key=lambda pair: pair[1]):
+        alike[_way_of_calibrating(attack)].append((rule, attack))
     tasks = [
-        (number, pairs[start : start + _MOST_TRIALS_IN_A_TASK])
-        for (number, _), pairs in batches.items()
-        for start in range(0, len(pairs), _MOST_TRIALS_IN_A_TASK)
+        (number, batch[start : start + _MOST_TRIALS_IN_A_TASK])
+        for number in draws
+        for batch in alike.values()
+        for start in range(0, len(batch), _MOST_TRIALS_IN_A_TASK)
     ]
-    by_pair: dict[tuple[str, str], list[Trial]] = defaultdict(list)
-    for trials in in_parallel(arena.run, tasks, progress):
-        for trial in trials:
-            by_pair[trial.rule, trial.attack].append(trial)
-    return {pair: _figures(trials) for pair, trials in by_pair.items()}
+    return list(chain.from_iterable(in_parallel(arena.run, tasks, progress))) if tasks else []
+
+
+def _summed(trials: Iterable[Trial]) -> Results:
+    by_pair: dict[Pair, list[Trial]] = defaultdict(list)
+    for trial in trials:
+        by_pair[trial.rule, trial.attack].append(trial)
+    return {pair: _figures(each) for pair, each in by_pair.items()}
 
 
 def _way_of_calibrating(attack: str) -> str:
