@@ -11,6 +11,7 @@ more. A synthetic question has about 14 useful words, most of them in tens of th
 
 ## What was built
 
+    pip install tantivy==0.27.0
     python journal/experiments/search/indexes.py synth:2000000
 
 All ran on the same 40 hospitals of 2 million documents, with the same weighting and 4,000 questions.
