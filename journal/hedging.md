@@ -1,0 +1,66 @@
+# Hedging: a probe, not a timer
+
+## The problem
+
+A paused hub keeps its connections open, so a question sent to it never fails. The client has to ask
+a second hub, within 100 ms. But a slow answer is no sign of a paused hub. One stalling liar makes
+every answer take the 400 ms deadline, and a language-model scorer makes it 2 s. A second request
+costs another question to every hospital, so a hedge on time alone lets one liar double the load.
+
+## What was tried
+
+`experiments/hedging/policies.py`: 300 questions a second for 12 s, 3 hubs, 7 nodes, one run a cell.
+The pause comes after 4 s. The machine was a 32-core AMD EPYC VM with a load average near 45 from
+other work, so the p99 of the first and last columns is mostly noise. The request counts are not.
+
+| Second hub asked | No fault: p99, requests a question | A hub paused | A liar stalls |
+|---|---|---|---|
+| Never | 19 ms, 1.000 | infinite, 1.000 | 465 ms, 1.000 |
+| After 50 ms | 17 ms, 1.000 | 72 ms, 1.222 | 570 ms, **2.000** |
+| After 450 ms, past the deadline | 50 ms, 1.000 | **463 ms**, 1.222 | 479 ms, 1.000 |
+| After the p95 of recent waits | 40 ms, 1.050 | **366 ms**, 1.249 | 437 ms, 1.049 |
+| When a probe goes unanswered (shipped) | 16 ms, 1.000 | 29 ms, 1.002 | 453 ms, 1.000 |
+
+The p95 looks like the natural choice, and it fails quietly. With a third of the questions hedged,
+the p95 is itself a hedged wait, so the delay keeps growing. The timers here keep no memory of a bad
+hub, which would help their middle column but not the 50 ms timer's last.
+
+The probe asks a different question: is this hub running? It goes out only while calls wait and the
+hub says nothing at all, so steady traffic sends none: 0, 6 and 26 probes in the three runs. Its
+patience is counted in ticks of the client's loop, so that a stalled client blames no hub. A long
+timer stays behind it, for a connection that is lost while the hub answers on another.
+
+## A whole minute
+
+`experiments/hedging/lost_hub.py`: 17,993 questions, with one hub lost from 20 s to the end. Every
+question was answered in every run, and none of 100 sampled sets a run was wrong.
+
+| Nodes | Machine's load average | Paused: p99 | Killed: p99 |
+|---|---|---|---|
+| 40 | 54, 68 | 219 ms | 163 ms |
+| 40 | 33, 62 | 83 ms | 87 ms |
+| 7 | 53, 64 | 44 ms | 58 ms |
+
+The first row misses the 100 ms target. Its seconds before the fault were already at 119 to 219 ms,
+so it measures the machine. No run had a quiet machine.
+
+## Wrong guesses
+
+- **"Failing over on a refusal is free."** On a machine at load 200, every hub refused or lagged,
+  and the client sent up to 1.37 requests a question, feeding the overload. Two changes followed. A
+  question that every hub refuses spends from a small allowance (`client/allowance.py`), and without
+  allowance the first refusal is final. A failover that works spends nothing, so a hub cut off from
+  its nodes still loses no question. And the estimate of a hub's round trip falls slowly, so that a
+  hub short of CPU is less often taken for paused. The allowance has a test of its request count;
+  that overload was not reproduced to measure the two together.
+- **"A hub silent for 10 s is not worth asking."** Silence was remembered between calls, so the first
+  question after an outage failed without being sent. Patience now counts from the call's start.
+- **"`/health/ready` finds a hub for a calibration."** It means that a question would be answered,
+  which is false of every hub before the first calibration. The client reads `/v1/status` instead.
+
+## Actions are not hedged
+
+A calibration, a mute or a new token must not happen twice. The client races a harmless status call
+to find a hub that votes, and sends the action there once. The probe still runs, so a pause ends in
+an error that says the action may have run. Idempotency keys would allow a retry, but hubs would
+have to agree on them, for an action that a person can simply look at and repeat.
