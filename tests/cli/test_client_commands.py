@@ -61,6 +61,7 @@ def test_evaluate_and_bench_agree_on_the_same_questions(shared_cluster, tmp_path
     assert load["mean_set_size"] == found["mean_set_size"]
 
 
+@pytest.mark.long
 def test_an_operators_day(make_cluster, tmp_path):
     cluster = make_cluster()
     run, file = runner(cluster), tmp_path / "labelled.csv"
