@@ -1,0 +1,158 @@
+# Muting: keeping sets small while 8 nodes lie
+
+Figures in threes are for the synthetic data, Banking77 and CLINC150, at 40 nodes and budget 8. The
+scorer changed twice during this work, so figures compare within a section and not between sections.
+Today's are in `docs/muting.md`.
+
+## The problem
+
+A flood took sets from 2.7/5.3/2.2 to 6.0/13.1/5.8, and after sly calibration to 7.6/17.7/8.1. Muting
+exactly the liars gave 2.9/6.4/2.5. So muting is enough, and the whole difficulty is knowing whom to
+mute, against liars who know the policy, without reading the scores that set the cutoffs.
+
+## Could a static change avoid the problem?
+
+No. `experiments/muting/score_maps.py`, mean size with no attack:
+
+| Map of each node's support | Synthetic | Banking77 | CLINC150 |
+|---|---|---|---|
+| Power 1 | 3.25 | 4.52 | 1.66 |
+| Power 1.5 | 3.05 | 4.52 | 1.68 |
+| Power 2 | 2.97 | 4.65 | 1.69 |
+| Power 4 | 2.95 | 4.92 | 1.74 |
+| Squared, not scaled again | 3.18 | 4.59 | 1.69 |
+| The best three candidates only | 3.26 | 4.54 | 1.67 |
+| Squared, capped at half a unit | 3.06 | 4.76 | 1.74 |
+| Squared, weighted by support for hard answers | 2.97 | 4.68 | 1.66 |
+| Squared, weighted by support for all answers | 2.94 | 4.51 | 1.69 |
+| Squared, strong nodes weighted down | 2.98 | 4.68 | 1.77 |
+
+Nothing beats the best of powers 1, 2 and 4 by more than 1%, and none takes away a liar's unit.
+
+Choosing the power went wrong twice. By forecast size alone, a 7-node cluster got power 4: the size
+with no attack was the same (4.1), but the smallest cutoff fell from 273 to 21, and a flood filled
+all 50 places in place of 11. At 4 nodes the cutoff was zero. An end-to-end test caught it, and the
+choice now adds a tenth of the flood that the cutoff would allow. Then I favoured power 2, which had
+won everywhere. A sharper scorer made it lose by 1 to 2% on both public sets. The forecast ratio of
+two powers has a standard deviation of 2 to 3%, so a higher power must now win by 4%.
+
+## The live watch, design by design
+
+**1. Forecast the size for any muted group, and mute the best group.** The idea was that a direct
+measure can't be dodged: whatever liars add, muting them takes away. It failed, because 500 questions
+place the cutoff only roughly. On one CLINC150 draw the forecast cutoff was 4,045 and the true
+one 2,242. A flood pays exactly up to the true cutoff, so sets of 8.1 were forecast as 1.8.
+
+**2. Six levels, and a ratio of ratios.** Sizes are forecast at 0.35 to 1.3 times the cutoff, and the
+level with the most growth is used. The evidence is the group's gain on live questions over its gain
+on the set-aside ones, which cancels the forecast's error. Over 6 draws of each data set:
+
+| Traffic | Growth | The ratio of ratios, for the best group |
+|---|---|---|
+| Honest | 0.98 to 1.05 | 1.00 |
+| Honest, the hardest third only | 1.31 to 1.46 | 1.00 to 1.01 |
+| A flood of a quarter of the questions | 1.23 to 1.43 | 1.20 to 1.43 |
+| A full flood | 2.0 to 2.6 | 2.0 to 2.6 |
+
+Growth alone would have muted on hard questions. The ratio lets the bar be as low as 1.09.
+
+**3. Whom to suspect.** Liars among the 8 top-ranked nodes, under a flood that spends a fifth:
+
+| Sign | The rest goes to true scores | The rest backs the answer |
+|---|---|---|
+| Rise in blame for doubtful candidates | 7.3 to 8 | 0 to 0.3 |
+| Rise in *aim*: the share of support for runners-up that lands near the cutoff | 7.2 to 8 | 8 |
+| Support near the cutoff over support for hard answers | 2.3 to 7.8 | 1 to 7.5 |
+| Least support for hard answers, after sly calibration | 6.3 to 7.3 | 6.3 to 7.3 |
+
+Blame alone points at honest nodes when liars back the answer, since the liars then make fewer wrong
+guesses than before. The search starts from blame, aim and least support. Adding their sum as a fourth
+sign found nothing more at the worst draw, and put an honest node in place of a liar once in 36 floods.
+
+**4. The smallest group is the wrong group.** A packed flood collapses when 4 or 5 of its liars go, so
+the search muted 4 to 7, and the rest aimed again. Nodes that stand out as the group does are now
+added: exactly the 8 in 36 of 36 full floods. Members that don't add to the ratio are dropped, since
+they got in by forecast error and would take a liar's place.
+
+**5. Muted liars won their places back.** In the first simulation, 8 muted liars that backed the answer
+looked better than any honest node, and the policy swapped them for 8 honest ones. Evidence is now
+judged with all muted nodes left out. Only the price of a swap counts those that come back.
+
+**6. The cliff.** Liars gave every answer their whole unit, except on just enough questions to lower the
+true cutoffs. The forecast took them for the best nodes, left them out of each candidate's best group,
+and missed a full flood: 2.4 to 3.3 times the usual size, for ever, in 5 of 6 runs. 500 questions can't
+tell 3.4% from 3.9%, so no better estimate helps. A second, *wary* forecast assumes that the best nodes
+lied. My first version recomputed its cutoff for each group, and muted 8 weak honest nodes because
+that raised it. With the cutoff fixed and only standouts muted, the full flood was caught in 9 of 9.
+
+**7. How much gain to ask for.** Asking for a forecast gain of 4% left creeping floods of 1.5 times
+alone on Banking77, because the forecast overprices muting after sly calibration. A group that stands
+out now needs only 0.95. One that doesn't needs 1.25: at 1.04, liars backing the answer got only honest
+nodes muted in 3 of 12 Banking77 draws. The price of a low bar is that some mutings make sets larger:
+liars that calibrate high and then hide the answer had shrunk Banking77's sets to 3.2, and muting them
+gave 5.3. That is the size that any 8 liars can force by stalling.
+
+Liars that frame can still get honest nodes muted. At power 2 on CLINC150 they had 8 muted, and sets
+stayed at 1.37 times the usual size over ten minutes, at a cost of 17 epochs. The liars that rehearse
+their flood expect power 2, and at that power `nudge:haze` reached 1.73 there.
+
+## Sly calibration
+
+Liars muted at calibration, when they withhold the answer on the hardest 5%:
+
+| Test | Synthetic | Banking77 | CLINC150 |
+|---|---|---|---|
+| Each node alone, mean of 18 draws | 2.4 | 0.1 | 0.1 |
+| The group's joint surprise, mean of 40 draws | 7.9 | 7.6 | 7.2 |
+
+A node that backs none of 16 hard answers is not unusual on the public sets. Eight that back none of
+the same 16 are. The test muted honest nodes in 2 of 120 honest calibrations, one or two each time, so
+such small groups now need far more evidence: 0 of 120. With the final scorer it finds fewer on the
+public sets, about 6 and 7, and often takes one honest node along. Liars escape it by keeping 30% of
+the hard answers. So it is a help, and what really bounds sly liars is the live bar.
+
+Muting by worst-case size can't find them. Whether zero-calibrated liars are muted or not, the smallest
+cutoff is that of the 24 weakest honest nodes. The gain comes only from knowing who the liars are.
+
+**What is still open** is liars that are sly and also flood a little at calibration. The watch then
+sees no change. At a spend of 0.3 their aim stands 3 deviations out, and honest nodes reach 5 or 6.
+Searching at calibration without asking for standouts, and before the withholding test, left the worst
+draw at 2.19, and muted 4 honest nodes in other draws. More set-aside questions should help, at a price
+in the cutoffs. I did not try that.
+
+## Time
+
+- Remembering blame across turns needs no extra state. Each squad is muted when its turn comes, and
+  strikes stay in the record. A finding that meets the rate limit is kept until it can be acted on.
+- "Release a node if its muting didn't shrink sets" would release the first squad when the second takes
+  over. A first offender is released early only if sets would clearly be smaller with it back.
+- The latest asking stands for a question. With the first, liars could behave once and flood the repeats.
+- Counting each question once hides a flood of the hot ones, so those get a second look.
+- Scores are forgotten at each new epoch. Otherwise a node that was cleaned up and let back was muted
+  again on the old evidence.
+- A calibration ends terms. Keeping them would save one flood of a few seconds, and would keep nodes
+  muted after a clean-up.
+
+A review of honest traffic takes about 20 ms of CPU at 40 nodes and 50 ms at 220. One that finds a flood
+takes 0.3 s and 2.3 s. The hot path takes 1 µs a question. `choose` takes 0.1 s and 0.3 s. In a thread, the
+review took p99 at 2,500 questions a second from 31 to 110 ms, so it runs in a child process.
+
+## Proof of guilt: measured, and not shipped
+
+Counting the liars as missing gives 2.29/3.24/1.31, against 3.12/5.46/1.91 for muting them and
+2.91/4.58/1.68 with no attack. `experiments/muting/guilt.py` convicts a node whose own replies (their
+top support and their breadth) differ from its own set-aside ones, with a chance of 1e-9 for an honest
+node on exchangeable questions. No other node can affect the test.
+
+| Nodes convicted | Synthetic | Banking77 | CLINC150 |
+|---|---|---|---|
+| Liars, full flood | 8 | 8 | 8 |
+| Liars, creeping | 0 | 0 | 8 |
+| Honest, no drift | 0 | 0 | 0 |
+| Honest, the hardest third of the questions | 1 | 0 | 2 |
+| Honest, ten topics asked over and over | 1 | 0 | 0 |
+| Honest, lists of 20 in place of 50 | 40 | 37 | 40 |
+
+Ordinary drift convicts honest nodes, and anyone who may ask questions can cause drift. A convicted
+honest node plus 8 liars is over the budget, which breaks P1 in silence. The one proof that drift can't
+touch is a node contradicting its own earlier reply, and the replay check already counts that as missing.
