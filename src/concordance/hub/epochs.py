@@ -15,7 +15,7 @@ from concordance.hub.config import HubConfig
 from concordance.hub.links import Link, NodeLinks
 from concordance.hub.peers import Peers
 from concordance.hub.refusal import Refusal
-from concordance.hub.replay import Replays, replay_key
+from concordance.hub.replay import Replays
 from concordance.hub.replication.contract import Superseded, UnknownEpoch
 from concordance.hub.replication.driver import Replication, Saved
 from concordance.hub.served import ServedEpoch
@@ -138,16 +138,14 @@ class Epochs:
 
     def _forget(self) -> None:
         """Drop every table that can no longer become active."""
-        before, wanted = self._replay_keys(), self.replication.tables_wanted
+        wanted = self.replication.tables_wanted
         self._prepared = {
             record: epoch
             for record, epoch in self._prepared.items()
             if epoch is self.active or record.number in wanted
         }
-        self._replays.exclude(before - self._replay_keys())
-
-    def _replay_keys(self) -> set[bytes]:
-        return set(map(replay_key, self._prepared))
+        # An epoch still being prepared may share its check with one that was just dropped.
+        self._replays.keep_only([*self._prepared, *(self._latest[:1] if self._latest else ())])
 
     def _announcement_for(self, name: str) -> Announcement:
         activation, vouches = self.replication.announcement

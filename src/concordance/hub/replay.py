@@ -9,6 +9,7 @@ import hashlib
 import logging
 import random
 import time
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 import msgspec
@@ -76,8 +77,8 @@ class Replays:
         ):
             await asyncio.sleep(0.01)
 
-    def exclude(self, keys: set[bytes]) -> None:
-        for key in self._subjects.keys() & keys:
+    def keep_only(self, records: Iterable[EpochRecord]) -> None:
+        for key in self._subjects.keys() - set(map(replay_key, records)):
             del self._subjects[key]
             for link in self._links.by_name.values():
                 link.verdicts.pop(key, None)

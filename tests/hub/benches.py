@@ -1,0 +1,68 @@
+"""A hub's real links and fan-out, joined to nodes that a test plays by hand."""
+
+import asyncio
+from types import SimpleNamespace
+
+import msgspec
+
+from concordance.hub.directives import StandingOrders
+from concordance.hub.fanout import Fanout
+from concordance.hub.links import NodeLinks
+from concordance.wire.messages import Decline, Question, Questions, Reply, Standing
+from concordance.wire.tls import Identity
+from tests.epoch.builders import make_consortium
+
+NAMES = ["a", "b", "c", "d"]
+
+
+class PlayedNode:
+    """Stands for a channel. `support(question)` gives bytes, "failed", or None for silence."""
+
+    version, responsive, close_reason = "1", True, None
+
+    def __init__(self, links, name, support):
+        self.links, self.peer, self.support = links, Identity(name, "node", 1, 0), support
+        self.asked = []
+
+    def send_now(self, message):
+        if type(message) is Questions:
+            for question in msgspec.msgpack.decode(message.questions, type=list[Question]):
+                self.asked.append(question.text)
+                asyncio.get_running_loop().call_soon(self._reply, question)
+
+    def _reply(self, question):
+        if support := self.support(question):
+            failed = support == "failed"
+            reply = Decline(question.id, support) if failed else Reply(question.id, True, support)
+            self.links.received(self, [reply])
+
+    def allow(self, *sizes):
+        pass
+
+    def close(self, reason="left"):
+        self.close_reason = reason
+        self.links.closed(self)
+
+    send = send_now
+
+
+def make_bench(folder):
+    consortium, keys = make_consortium(1)
+    links = NodeLinks(consortium, StandingOrders(folder))
+    links.announcement_for = links.on_standing = lambda _: None
+
+    def connect(name, support=lambda question: bytes(2 * len(question.candidates))):
+        node = PlayedNode(links, name, support)
+        links.opened(node)
+        links.received(node, [Standing(None, True, ("fingerprint",))])
+        return node
+
+    return SimpleNamespace(
+        links=links, fanout=Fanout(links), connect=connect, consortium=consortium, keys=keys
+    )
+
+
+async def until(condition):
+    async with asyncio.timeout(30):
+        while not condition():
+            await asyncio.sleep(0.005)
