@@ -42,7 +42,7 @@ class Answering:
 
     def admit(self) -> None:
         """Shed load before spending anything on it."""
-        if self._door.full or self._in_progress >= _MAX_IN_PROGRESS:
+        if self._door.full or self._fanout.congested or self._in_progress >= _MAX_IN_PROGRESS:
             raise Refusal("overloaded", "this hub has as many questions as it can answer in time")
 
     async def answer(self, request: AskRequest, caller: str) -> Answer:

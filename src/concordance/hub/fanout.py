@@ -5,6 +5,7 @@ Questions that arrive together leave together: one encoding, one write a node an
 
 import asyncio
 import itertools
+import logging
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -16,9 +17,15 @@ from concordance.hub.gathering import Gathering
 from concordance.hub.links import Link, NodeLinks
 from concordance.hub.tally import Panel, Tally
 from concordance.hub.window import Window
+from concordance.wire.api import MAX_REQUEST_BYTES
+from concordance.wire.channel import WITH_NODE
 from concordance.wire.messages import Decline, Question, Questions, Reply
 
+log = logging.getLogger(__name__)
+
 _MAX_BATCH_BYTES = 256 << 10
+# With one more question of the largest size, still less than a link may leave unread.
+_MAX_WAITING_BYTES = WITH_NODE.backlog_limit_bytes - 2 * MAX_REQUEST_BYTES
 # When a deadline passes, the loop gets this long to read what has already arrived.
 _LAST_READ_S = 0.001
 _STALL_SHARE = 0.25  # of the deadline
@@ -47,7 +54,13 @@ class Fanout:
         self._send_is_due = False
         self._gathering = Gathering()
         self._flights: dict[int, _Flight] = {}
+        self._waiting_bytes = 0  # of the questions that are in a window
         links.on_replies = self._take_replies
+
+    @property
+    def congested(self) -> bool:
+        """Whether more questions could make honest nodes look as if they had stopped reading."""
+        return self._waiting_bytes >= _MAX_WAITING_BYTES
 
     def ask(
         self,
@@ -64,6 +77,7 @@ class Fanout:
         result = self._loop.create_future()
         if window is not None:
             window.enter()
+            self._waiting_bytes += len(encoded)
         gather_s = self._gathering.wait_s(time.monotonic())
         if not self._send_is_due:
             self._send_is_due = True
@@ -138,6 +152,7 @@ class Fanout:
         if flight.window is not None and tally.has_quorum:
             flight.window.leave(flight.sent_s, now_s, tally.panel.deadline_ms / 1000)
             flight.window = None
+            self._waiting_bytes -= len(flight.encoded)
         if not tally.pending:
             self._close(flight)
         elif not flight.result.done() and tally.settled:
@@ -161,7 +176,11 @@ class Fanout:
         del self._flights[flight.id]
         if flight.window is not None:
             flight.window.abandon()
+            self._waiting_bytes -= len(flight.encoded)
         if not flight.result.done():
             flight.result.set_result(flight.tally)
         if flight.on_closed is not None:
-            flight.on_closed(flight.tally)
+            try:
+                flight.on_closed(flight.tally)
+            except Exception:  # it would strand the rest of the batch, or cut an honest node's link
+                log.exception("an observer of closed questions failed")
