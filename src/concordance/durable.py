@@ -35,6 +35,14 @@ def write_durably(path: Path, content: bytes, *, private: bool = False) -> None:
         file.write(content)
 
 
+def make_folder(path: Path, mode: int = 0o777) -> None:
+    """Make a folder and its parents. A file's fsync does not save the names that lead to it."""
+    created = [each for each in (path, *path.parents) if not each.exists()]
+    path.mkdir(mode, parents=True, exist_ok=True)
+    for each in created:
+        sync_path(each.parent)
+
+
 def sync_path(path: Path) -> None:
     """Flush a file's content, or a folder's names, to the disk."""
     descriptor = os.open(path, os.O_RDONLY)

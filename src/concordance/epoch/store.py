@@ -16,7 +16,7 @@ from typing import IO
 
 import msgspec
 
-from concordance.durable import DRAFT_SUFFIX, replacing, sync_path
+from concordance.durable import DRAFT_SUFFIX, make_folder, replacing
 from concordance.epoch.state import Entry, Promise, State
 from concordance.errors import ConcordanceError
 
@@ -94,10 +94,7 @@ class Store:
     def lock(self) -> int:
         """Become the folder's only writer, until the descriptor returned is closed."""
         try:
-            created = [path for path in (self.folder, *self.folder.parents) if not path.exists()]
-            self.folder.mkdir(parents=True, exist_ok=True)
-            for path in created:
-                sync_path(path.parent)
+            make_folder(self.folder)
             descriptor = os.open(self.folder, os.O_RDONLY)
         except OSError as error:
             raise DiskError(f"cannot open {self.folder}: {error.strerror}") from error

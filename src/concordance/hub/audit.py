@@ -16,7 +16,7 @@ from pathlib import Path
 
 import msgspec
 
-from concordance.durable import sync_path
+from concordance.durable import make_folder, sync_path
 from concordance.hub.config import AuditConfig
 from concordance.hub.served import ServedEpoch
 from concordance.wire.api import AuditEntry
@@ -38,7 +38,7 @@ class Audit:
         self._path: Path | None = None
         self.problem: str | None = None
         self.dropped = 0
-        config.folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+        make_folder(config.folder, 0o700)
 
     def add(
         self,

@@ -1,5 +1,6 @@
 """A hub's parts, joined together."""
 
+from concordance.durable import make_folder
 from concordance.errors import ConcordanceError
 from concordance.hub.answering import Answering
 from concordance.hub.audit import Audit
@@ -25,7 +26,7 @@ class Hub:
         secret = config.secret.read_bytes()
         if len(secret) < SHORTEST_SECRET_BYTES:
             raise ConcordanceError(f"{config.secret} needs {SHORTEST_SECRET_BYTES} bytes or more")
-        config.data_dir.mkdir(mode=0o700, parents=True, exist_ok=True)
+        make_folder(config.data_dir, 0o700)
         self.config = config
         self.orders = orders = StandingOrders(config.data_dir)
         self.tokens = Tokens(config.tokens, orders)

@@ -16,6 +16,7 @@ from cryptography.hazmat.primitives.asymmetric import ec, rsa
 from cryptography.hazmat.primitives.asymmetric.types import PublicKeyTypes
 from msgspec import Struct
 
+from concordance.durable import make_folder, sync_path
 from concordance.errors import ConcordanceError
 from concordance.files.settings import read_settings
 from concordance.provision import certificates
@@ -45,7 +46,9 @@ class Authority:
     @classmethod
     def create(cls, directory: Path, consortium: Consortium) -> "Authority":
         folder = directory / "authority"
-        folder.mkdir(mode=0o700, parents=True)
+        make_folder(directory)
+        folder.mkdir(mode=0o700)  # never over another authority
+        sync_path(directory)
         key = certificates.new_key()
         certificate = certificates.new_authority(consortium.id, key)
         write_file(folder / "authority.key", certificates.key_pem(key), private=True)

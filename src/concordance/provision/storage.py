@@ -10,14 +10,14 @@ from cryptography import x509
 from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric.types import PrivateKeyTypes
 
-from concordance.durable import write_durably
+from concordance.durable import make_folder, write_durably
 from concordance.errors import ConcordanceError
 
 Loaded = TypeVar("Loaded")
 
 
 def write_file(path: Path, content: bytes, *, private: bool = False) -> None:
-    path.parent.mkdir(parents=True, exist_ok=True)
+    make_folder(path.parent)
     write_durably(path, content, private=private)
 
 

@@ -12,6 +12,9 @@ from concordance.errors import ConcordanceError
 
 log = logging.getLogger(__name__)
 
+# Given none at all, OpenSSL asks the terminal for an encrypted key's, and the loop stands still.
+NO_PASSWORD = "-"
+
 
 class TlsFiles(Struct, frozen=True, forbid_unknown_fields=True):
     authority: Path
@@ -81,5 +84,5 @@ class Credentials:
         context.check_hostname = False  # a link checks the name and role instead, not the address
         context.verify_mode = ssl.CERT_REQUIRED
         context.load_verify_locations(self._files.authority)
-        context.load_cert_chain(self._files.certificate, self._files.key)
+        context.load_cert_chain(self._files.certificate, self._files.key, NO_PASSWORD)
         return context
