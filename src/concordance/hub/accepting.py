@@ -49,9 +49,16 @@ class Acceptor:
             for _ in range(_MOST_IN_A_TURN):
                 connection, (host, *_) = self.socket.accept()
                 connection.setblocking(False)
-                tasks.create_task(take(connection, host))
+                tasks.create_task(_take_alone(take, connection, host))
         except (BlockingIOError, ConnectionAbortedError):
             pass
         except OSError as error:  # out of descriptors or memory
             log.error("cannot accept connections: %s", error)
             await asyncio.sleep(_REST_S)
+
+
+async def _take_alone(take: Take, connection: socket.socket, host: str) -> None:
+    try:
+        await take(connection, host)
+    except Exception:  # in the task group, it would end the hub
+        log.exception("cannot take a connection from %s", host)

@@ -8,11 +8,12 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 
 import uvicorn
-from uvicorn.protocols.http.httptools_impl import HttpToolsProtocol
 
 from concordance.hub.accepting import Acceptor
 from concordance.hub.http.app import make_app
+from concordance.hub.http.connection import Connection
 from concordance.hub.parts import Hub
+from concordance.wire.tls import NO_PASSWORD
 
 log = logging.getLogger(__name__)
 
@@ -43,6 +44,7 @@ class Server(uvicorn.Server):
                 timeout_graceful_shutdown=_DRAIN_S,
                 ssl_certfile=None if plain else self._certificate,
                 ssl_keyfile=None if plain else self._key,
+                ssl_keyfile_password=NO_PASSWORD,
             )
         )
         self.config.load()
@@ -58,11 +60,13 @@ class Server(uvicorn.Server):
 
     async def _take(self, connection: socket.socket, host: str) -> None:
         config = self.config
-        protocol = HttpToolsProtocol(config, self.server_state, app_state={})
+        protocol = Connection(config, self.server_state, app_state={})
+        connecting = asyncio.get_running_loop().connect_accepted_socket(
+            lambda: protocol, connection, ssl=config.ssl
+        )
         with suppress(OSError):  # a failed handshake is the caller's to report
-            await asyncio.get_running_loop().connect_accepted_socket(
-                lambda: protocol, connection, ssl=config.ssl
-            )
+            # Cancelled, uvloop would close a plain connection without telling its protocol.
+            await (connecting if config.ssl else asyncio.shield(connecting))
 
     def refresh_certificate(self) -> None:
         try:
@@ -71,7 +75,7 @@ class Server(uvicorn.Server):
                 # Tried on a spare context first: a failure would leave the live one half changed.
                 spare = type(self.config.ssl)(self.config.ssl.protocol)
                 for context in (spare, self.config.ssl):
-                    context.load_cert_chain(self._certificate, self._key)
+                    context.load_cert_chain(self._certificate, self._key, NO_PASSWORD)
         except OSError as error:
             log.warning("keeping the old HTTPS certificate: %s", error)
 
