@@ -1,17 +1,19 @@
 """The HTTP API as an integrator meets it: bad requests, the empty set, and its OpenAPI document."""
 
+import http.client
 import json
 import subprocess
 import sys
 import urllib.error
 import urllib.request
+from contextlib import closing
 
 import pytest
 
 from concordance import Client
 from concordance.hub.openapi import document
 from concordance.wire.api import MAX_REQUEST_BYTES, Candidate
-from tests.clusters import calibrate, labelled
+from tests.clusters import calibrate, eventually, labelled
 
 
 def call(cluster, body=None, path="/v1/answers", token=None, method=None):
@@ -100,3 +102,18 @@ def test_schemathesis_finds_no_mismatch_with_the_document(make_cluster, tmp_path
         command += ["--exclude-operation-id", "calibrate"]
     done = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)
     assert done.returncode == 0, done.stdout + done.stderr
+
+
+def test_no_token_is_issued_under_a_name_that_could_not_be_revoked(shared_cluster):
+    body, admin = {"name": "ward\n"}, shared_cluster.admin_token
+    assert call(shared_cluster, body, "/v1/tokens", admin)[0] == 422
+
+
+def test_a_calibration_stops_when_its_caller_leaves(shared_cluster):
+    body = json.dumps({"rate_per_s": 0.1, "trial": True})
+    connection = http.client.HTTPConnection(shared_cluster.urls["hub-0"].removeprefix("http://"))
+    with closing(connection):
+        headers = {"Authorization": f"Bearer {shared_cluster.admin_token}"}
+        connection.request("POST", "/v1/calibrations", body, headers)
+        eventually(lambda: (now := shared_cluster.status("hub-0").calibrating) and now.done)
+    eventually(lambda: shared_cluster.status("hub-0").calibrating is None)

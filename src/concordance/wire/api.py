@@ -11,7 +11,8 @@ MAX_REQUEST_BYTES = 1 << 20
 MAX_CALIBRATION_QUESTIONS = 50_000
 MAX_CALIBRATION_BYTES = 256 << 20
 
-NAME_PATTERN = r"^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$"
+# Python's `$` also matches before a final newline, and JSON Schema has no `\Z`.
+NAME_PATTERN = r"^[A-Za-z0-9][A-Za-z0-9._-]{0,62}(?!\n)$"
 
 Name = Annotated[str, Meta(pattern=NAME_PATTERN)]
 QuestionText = Annotated[str, Meta(min_length=1, max_length=MAX_QUESTION_CHARACTERS)]
