@@ -60,3 +60,13 @@ def test_a_slow_scorer_gets_batches_within_its_limits():
     assert [reply.support for reply in sent] == [pack([1, number]) for number in range(30)]
     assert max(sizes) == 8
     assert len(threads) <= 2
+
+
+def test_a_scorer_whose_own_task_was_cancelled_fails_one_question_and_serves_the_next():
+    def score(question, candidates):
+        if question == "cancelled":
+            raise asyncio.CancelledError
+        return [0, 0]
+
+    sent = serve(SimpleNamespace(score=score), ["cancelled", "next"], left_s=20)
+    assert sent == [Decline(0, "failed"), Reply(1, True, bytes(4))]

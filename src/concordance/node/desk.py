@@ -103,7 +103,7 @@ class Desk:
             else:
                 weights = [scorer.score(jobs[0].question, jobs[0].candidates)]
             pairs = list(zip(jobs, weights, strict=True))
-        except (Exception, SystemExit) as error:
+        except BaseException as error:  # SystemExit and CancelledError too, or a thread is lost
             self._complain("raised", error)
             return [None] * len(jobs)
         return [self._support(*pair) for pair in pairs]
