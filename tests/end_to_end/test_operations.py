@@ -102,7 +102,7 @@ def test_a_revoked_hospital_is_cut_off_for_good_and_returns_only_with_a_new_key(
     name, kit = "hospital-03", cluster.config_path("hospital-03").parent
     Authority(cluster.directory).renew(name, 100)  # the certificate in use may be either one
     operate(cluster, "member", "revoke", name, "--consortium", cluster.directory)
-    on_every_hub(cluster, name, lambda node: not node.connected)
+    on_every_hub(cluster, name, lambda node: not node.connected and "revoked" in node.missing)
     cluster.restart("hub-1")
     on_every_hub(cluster, name, lambda node: not node.connected and "revoked" in node.missing)
     assert ask(cluster, "hub-1").missing == [name]

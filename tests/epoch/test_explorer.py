@@ -9,6 +9,18 @@ from concordance.node.pin import Pin
 from tests.epoch.explorer import LARGE, SMALL, Explorer, Scope
 from tests.epoch.observer import Violation
 
+# As in docs/recovery.md. If a change to the protocol or the model lowers one, find out why.
+STATES = {
+    "one epoch and a restart": 8_960,
+    "one epoch and a late message": 21_656,
+    "a race": 16_577,
+    "one epoch, a restart and a late message": 1_129_681,
+    "one epoch and two restarts": 80_454,
+    "a race and a restart": 699_749,
+    "a race and a late message": 3_422_409,
+    "a race to save, a restart and a late message": 3_051_093,
+    "five replicas": 442_108,
+}
 SCOPES = [*SMALL, *(pytest.param(name, marks=pytest.mark.long) for name in LARGE)]
 
 
@@ -16,8 +28,8 @@ SCOPES = [*SMALL, *(pytest.param(name, marks=pytest.mark.long) for name in LARGE
 def test_p3_p4_hold_in_every_reachable_state(name):
     scope = (SMALL | LARGE)[name]
     states, highest_shown = Explorer(scope).run()
-    # Guards against a model that is safe only because nothing happens in it.
-    assert states > 1_000
+    # Guards against a model that is safe only because little happens in it.
+    assert states > 0.9 * STATES[name]
     assert highest_shown == (1 + len(scope.proposers) if scope.activates else 1)
 
 
