@@ -7,6 +7,7 @@ from types import SimpleNamespace
 import pytest
 
 from concordance.hub.answering import Answering
+from concordance.hub.http.asking import Asking
 from concordance.hub.refusal import Refusal
 from concordance.hub.tally import Panel, Tally
 from concordance.wire.api import AskRequest
@@ -118,3 +119,16 @@ async def test_a_failing_observer_leaves_no_question_waiting(bench):
     answers = [bench.ask(), bench.ask()]
     await until(lambda: all(each.done() for each in answers))
     assert all(isinstance(each.exception(), Refusal) for each in answers)
+
+
+@scenario
+async def test_a_hub_is_not_ready_while_too_few_nodes_are_confirmed(bench):
+    epochs = SimpleNamespace(wait_for=lambda: asyncio.sleep(0, bench.epoch))
+    asking = Asking(SimpleNamespace(epochs=epochs, fanout=bench.fanout), None)
+    for name in NAMES:
+        bench.connect(name)
+    bench.links.by_name["a"].confirmed = False
+    assert (await asking.ready(None)).status_code == 200
+    bench.links.by_name["b"].confirmed = False
+    with pytest.raises(Refusal, match="majority of hubs"):
+        await asking.ready(None)

@@ -10,6 +10,8 @@ from cryptography.hazmat.primitives import serialization
 from concordance.files.settings import read_settings
 from concordance.hub.config import HubConfig
 from concordance.hub.parts import Hub
+from concordance.hub.status import status_of
+from concordance.provision.certificates import new_key
 from concordance.provision.storage import read_key
 
 
@@ -43,3 +45,14 @@ def test_an_encrypted_key_is_an_error_and_no_prompt(authority):
     )
     assert "ConcordanceError: cannot load" in done.stderr
     assert "pass phrase" not in done.stderr
+
+
+def test_a_renewal_that_does_not_load_leaves_the_old_expiry_in_the_status(authority):
+    async def run():
+        hub = Hub(read_settings(authority.kit("hub-0") / "hub.toml", HubConfig))
+        before_s = status_of(hub).certificate_expires_s
+        authority.issue("hub-0", new_key().public_key(), 1_000)  # for a key that the hub lacks
+        assert not hub.credentials.refresh()
+        assert status_of(hub).certificate_expires_s == before_s
+
+    asyncio.run(run())

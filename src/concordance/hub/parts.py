@@ -18,7 +18,7 @@ from concordance.hub.spot_checks import SpotChecks
 from concordance.hub.tokens import Tokens
 from concordance.wire.channel import Handler
 from concordance.wire.frames import Violation
-from concordance.wire.tls import Identity
+from concordance.wire.tls import Credentials, Identity
 
 
 class Hub:
@@ -28,6 +28,7 @@ class Hub:
             raise ConcordanceError(f"{config.secret} needs {SHORTEST_SECRET_BYTES} bytes or more")
         make_folder(config.data_dir, 0o700)
         self.config = config
+        self.credentials = Credentials(config.tls)
         self.orders = orders = StandingOrders(config.data_dir)
         self.tokens = Tokens(config.tokens, orders)
         self.peers = Peers(orders)

@@ -21,8 +21,8 @@ _SWITCH_INTERVAL_S = 0.00005
 
 
 async def run(config: HubConfig, stopping: asyncio.Event) -> None:
-    credentials = Credentials(config.tls)
     hub = Hub(config)
+    credentials = hub.credentials
     listener = Listener(config.link_listen, credentials, hub.route)
     server = Server(hub)
     duties = [

@@ -18,7 +18,7 @@ def status_of(hub: Hub) -> Status:
     roster = hub.orders.roster(hub.config.members)
     names = {*roster, *hub.links.by_name, *(epoch.panel.names if epoch else ())}
     nodes = [_node(hub, epoch, name, name in roster) for name in sorted(names)]
-    certificate = x509.load_pem_x509_certificate(hub.config.tls.certificate.read_bytes())
+    certificate = x509.load_pem_x509_certificate(hub.credentials.certificate_pem)
     status = Status(
         hub=hub.config.name,
         version=__version__,

@@ -68,11 +68,13 @@ class Credentials:
 
     def _load(self) -> None:
         self._stamp = self._read_stamp()
+        certificate_pem = self._files.certificate.read_bytes()
         self.server, self.client = (
             self._context(ssl.PROTOCOL_TLS_SERVER),
             self._context(ssl.PROTOCOL_TLS_CLIENT),
         )
         self.server.num_tickets = 0  # a resumed session would skip the certificate check
+        self.certificate_pem = certificate_pem  # the one in use, which the file may no longer be
 
     def _read_stamp(self) -> list[int]:
         files = self._files

@@ -6,6 +6,7 @@ from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
 from starlette.requests import Request
 from starlette.responses import Response
 
+from concordance.epoch.fence import enough
 from concordance.hub.config import TokenEntry
 from concordance.hub.http.bodies import as_json, read_body
 from concordance.hub.metrics import Metrics
@@ -44,6 +45,11 @@ class Asking:
     async def ready(self, request: Request) -> Response:
         """Whether a question would be answered now. No token is needed, so it names no node."""
         epoch = await self._hub.epochs.wait_for()
-        if len(self._hub.fanout.present(epoch.panel)) < epoch.panel.quorum:
+        panel = epoch.panel
+        links = self._hub.fanout.present(panel).values()
+        if len(links) < panel.quorum:
             raise Refusal("too_many_missing", "too many nodes are missing")
+        confirmed = sum(link.confirmed for link in links)
+        if not enough(len(links), confirmed, len(panel.names), panel.budget):
+            raise Refusal("epoch_not_ready", "too few nodes have heard from a majority of hubs")
         return as_json(Done("ready"))
