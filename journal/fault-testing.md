@@ -1,0 +1,128 @@
+# Testing the promises on real processes
+
+The explorer and the simulation cover the epoch protocol. They don't cover sockets, signals, TLS,
+the replay check, muting or the client, so `concordance chaos` and `tests/faults/` break real
+processes. All figures are from a 32-core AMD EPYC VM that other work kept at a load of 20 to 100.
+
+## Choices
+
+| Need | Chosen | Passed over |
+|---|---|---|
+| Partitions | A relay for each hub, with a port for each dialler. It holds bytes and closes, and delivers them on healing. | Firewall rules need root. Closing connections tells both ends at once, which a lost route does not. |
+| Clock jumps | A small preloaded library, built with the package | Patching Python's `time` misses TLS, where a jump matters most. libfaketime would be one more thing to install for `make test`. |
+| Who was silent | The injected faults | The hub's own `missing` list would let a hub excuse itself from P1 and P2. |
+| P1 | A binomial test on distinct questions, and an exact test on each traced set | The binomial test alone needs coverage near 93% on 1,500 questions before it fires. The exact one fails on a single set that lacks a candidate which the honest nodes would keep. |
+| Progress | Refusals that no fault explains, and service after every episode | A floor of 50% answered was the first guess. It measures how often the plan exceeds the budget more than it measures the system. |
+
+## Every 40-node run
+
+    concordance synth W --documents 600
+    concordance chaos DIR --workload W --seed N --duration 175 [--hubs 5] [--liars 8]
+
+Each ran at 300 questions a second with a 400 ms deadline. Live muting was on, but for seed 0, which
+came before it. Coverage is of 1,500 distinct questions asked within the budget. The lowest epoch
+is among those that judged at least 500. "Answered" is through the client library: the rest fell in
+faults past the budget, or with every hub down, but for those under "Refused, no fault".
+
+| Seed | Hubs | Liars | Seconds | Faults | Epochs | Answered | Refused, no fault | Sound node missing | Coverage | Lowest epoch | Slowest recovery, s |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 0 | 3 | 5 hide | 145 | 18 | 6 | 82% | 597 | 603 | 98.6% | 98.6% | 5.8 |
+| 1 | 3 | 5 flood | 197 | 30 | 28 | 97% | 0 | 1 | 99.1% | 98.3% | 4.5 |
+| 2 | 5 | 5 flood:zero | 177 | 35 | 17 | 96% | 0 | 0 | 99.4% | 99.1% | 3.0 |
+| 3 | 3 | 8 plant | 188 | 42 | 21 | 88% | 0 | 58 | 98.9% | 98.4% | 5.0 |
+| 4 | 3 | 5 split | 201 | 30 | 32 | 93% | 0 | 0 | 99.3% | 98.9% | 3.4 |
+| 5 | 5 | 5 turns | 194 | 26 | 34 | 95% | 0 | 0 | 99.2% | 98.4% | 3.8 |
+| 6 | 3 | 5 garbage | 181 | 33 | 15 | 85% | 0 | 0 | 99.3% | 99.0% | 3.2 |
+| 7 | 3 | 5 stall | 188 | 49 | 19 | 88% | 0 | 0 | 99.3% | 98.9% | 2.2 |
+| 8 | 5 | 5 hide | 182 | 34 | 26 | 87% | 0 | 0 | 99.1% | 98.8% | 3.0 |
+| 9 | 3 | 8 flood | 191 | 37 | 31 | 85% | 0 | 0 | 99.1% | 98.2% | 1.9 |
+| 10 | 3 | 5 flood:zero | 182 | 43 | 17 | 82% | 0 | 0 | 99.3% | 98.9% | 1.6 |
+
+Seeds 1 to 10 add up to 31 minutes, 564,000 questions, 212 calibrations and 359 faults: 90 two-way
+and 47 one-way partitions, 54 kills, 42 pauses, 45 clock jumps, 41 wipes and 40 rollbacks. The time
+includes the repairs between episodes. 61,000 traced sets were checked against the rule.
+
+No run broke a promise, but these need saying:
+
+- **Seed 2 failed at first**, with P4: one honest node's scores changed within epoch 16. The node was
+  down at that calibration, so the epoch muted it and named no snapshot for it. Then its disk was
+  rolled back. No set used its scores, so the checker was wrong. It now exempts a muted node with no
+  calibration support at all, and the same saved history passes.
+- **Seed 0** ran at a load near 100. Its callers lagged by up to 4.5 s and then sent in bursts, which
+  the hubs shed as `overloaded`, and nodes were late.
+- The callers lagged in the other runs too: by 0.5 to 1.7 s at p99, and 7 s for seed 2. So the rate
+  is an average, and these runs say nothing about waits.
+- The code changed between runs. Seeds 0 to 3 came before the stale-hub episodes, and seeds 0 to 6
+  before the fix for a stalled hub. So their seeds draw other faults today, or meet another hub.
+
+## What the tests found in the product
+
+**A node could stay missing for good after a recalibration.** Replay checks were filed under the
+calibration's digest. A node whose fingerprint changed but whose scores did not, as after renaming
+its scorer, gave a new epoch with the same digest. The check kept waiting for the old fingerprint.
+Had all 40 done so, every question would have been refused. It is fixed, and
+`test_p1_a_changed_node_is_missing_until_the_next_epoch[scorer]` covers it.
+
+**A paused hub spent the budget on sound nodes.** No promise check fired, because it is rare: 59
+answers in 150,000 over seeds 1 to 3 listed an honest node with no fault as missing. All followed a
+hub's SIGCONT, and one of them lost the right answer. There were two causes:
+
+1. The pause fell between the writes of one question to two nodes. The later nodes found it expired
+   and dropped it, and the hub answered without them. On 7 nodes, 200 pauses gave 5 such answers,
+   and the missing nodes were always the last in the order of sending.
+2. After a long pause, the hub let its whole backlog in at once, and the slower nodes ran late.
+
+The hub now asks again if it stalled during a question, and sheds the second case.
+`test_stalling_hub.py` covers the first: it failed before the change and passes after it.
+
+**A restarting hub held each question for 0.5 s** before it said `epoch_not_ready`, for as long as it
+was building its first table. The benchmark below shows the cost.
+
+## Can the tests fail?
+
+Each of these bugs was put into a copy of the product, and run on 7 nodes.
+
+| Bug | Named test | `chaos`, at most 60 s |
+|---|---|---|
+| Unconfirmed nodes count toward the fence | **Passed at first**; now fails | P3 and P4, with stale-hub episodes |
+| No fence at all, in nodes or hubs | Not run | **Passed at first**; now P3 and P4 |
+| A replica votes without recovering | Fails | Not run |
+| Nodes answer from their newest snapshot | Fails | P4 |
+| `missing` is always empty | Not run | P2 and P5 |
+
+The first two were the lesson. A paused hub's sockets stay open for 4 s, so the nodes' news of the
+new epoch was waiting in its buffers, and it refused for that reason and not for the fence. The
+named tests now wait until the nodes have dropped that hub. And random faults almost never leave a
+hub apart from its peers, but linked to the nodes, for a whole calibration. So every sixth episode
+arranges it.
+
+Four named tests also failed at first through their own set-up, and were corrected with their
+assertions unchanged. A cutoff was zero because 300 calibration questions held several rare ones,
+or because the night's new notes matched every question. One scorer could not be imported.
+
+## Failover
+
+    python benchmarks/failover.py W --repeats 2
+
+It runs 40 nodes behind relays, with no liars, at 300 questions a second through the client
+library. Each fault lasts 6 s of a 14 s run, which includes the restart. Both repeats are shown.
+
+| Fault | Unanswered, of about 4,200 | p99, ms | Normal service after the fault ends, s |
+|---|---|---|---|
+| None | 0, 0 | 84, 28 | |
+| A hub killed | 0, 0 | 584, 519 | |
+| A hub paused | 0, 0 | 90, 152 | |
+| Two of three hubs killed | 0, 0 | 1,032, 643 | |
+| 14 nodes cut off | 1,805, 1,802 | | 0.08, 0.00 |
+| 14 nodes paused | 1,901, 1,911 | | 0.36, 0.35 |
+| 14 nodes killed, and started again | 1,989, 1,970 | | 0.57, 0.48 |
+
+With 14 nodes gone, refusing is right. Normal means that no later question is refused or has a node
+missing. The slow 1% with a killed hub come from its restart, not from its death.
+
+## Not covered here
+
+- Power loss. A killed process keeps its unsynced writes, so that needs separate machines.
+- Packet loss, and the back-off of real TCP after a long partition: a relay heals at once.
+- Cuts between clients and hubs, other than by pausing a hub.
+- Operator's orders during chaos. Quarantine has named tests only.
