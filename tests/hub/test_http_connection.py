@@ -69,9 +69,9 @@ def test_a_caller_that_never_finishes_a_request_is_dropped(sent):
 
 
 def test_a_slow_answer_is_no_silence():
-    async def slow(*arguments):
+    async def slow(scope, receive, send):
         await asyncio.sleep(1.5)
-        await Response("done")(*arguments)
+        await Response("done")(scope, receive, send)
 
     assert converse(all_that_follows(HEAD + b"\r\n"), slow, silence_s=1).endswith(b"done")
 
