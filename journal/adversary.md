@@ -75,3 +75,10 @@ questions. The filter then drops honest nodes, and covers less than plain averag
 Two first versions were unfair, and were changed. Rivals left a missing node out live but counted it
 as zero at calibration, which gave the trimmed mean sets of 28 under `stall`; it is now zero in both.
 And the unscaled rule inflated even truthful replies, where now only a flood ignores the limit.
+
+Naming each rule's worst attack from two draws went wrong too. The median often keeps everything, so
+attacks tied, and the watch catches `nudge:haze` only sometimes. The strongest few now get ten more.
+
+One run showed the honest nodes alone under 95% in 6 of 100 draws on Banking77, where the rank allows
+1 in 1,000 epochs. It was the sample: with 1,500 held-out questions, 5,000 draws gave 2.2% on each
+data set, about what sampling error predicts, and their first 100 were the same 6.
