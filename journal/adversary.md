@@ -51,9 +51,15 @@ seconds on two draws of each data set. Sizes are multiples of the size with no l
 | 1 | A flood small enough to pass, on some questions or all, with equal or unequal shares | 1.0–1.7 | |
 | 1 | `flood:cliff` | **Never muted in 6 of 6 runs; 1.6–3.3** | A second forecast that distrusts the nodes that calibrated best |
 | 2 | `back:veil` | **Never muted in 5 of 6; 2.0–2.7** | The calibration's own check uses that forecast too |
-| 3 | `nudge:haze` | Never muted in 4 of 6; 1.5–1.8 | None: it is under the target of 2 |
+| 3 | `nudge:haze` | Never muted in 4 of 6; 1.5–1.8 | None |
 | 3 | A haze with one liar at full strength and seven at 30% | Never muted in 3 of 6; 1.6–1.8 | None |
 | 3 | `frame`, scattering its change to look harmless | On CLINC150, 3 or 4 honest nodes muted and no liar; 1.2–1.3 | None |
+| 4 | A haze of 35% at calibration and 45% live, expecting power 1 | **Never muted in 5 of 8 on the public sets; 1.8–2.1** | None: open |
+
+Between rounds 3 and 4, hubs came to prefer power 1 on the public sets. The scripted cliffs expect 2,
+so `nudge:haze` fell to 1.3 there, which says nothing for the defence. Round 4 corrects the guess:
+
+    python journal/experiments/adversary/haze.py WORKLOAD
 
 The first guess was that the danger lay in liars that look a little *less* useful than honest nodes.
 It lay in liars that look far *more* useful. A cutoff is a low quantile, and the watch judged a node
