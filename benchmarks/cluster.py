@@ -37,8 +37,8 @@ def cpu_seconds(processes):
     return ticks / os.sysconf("SC_CLK_TCK")
 
 
-def resident_mb(process):
-    pages = int(Path(f"/proc/{process.pid}/statm").read_text().split()[1])
+def resident_mb(pid):
+    pages = int(Path(f"/proc/{pid}/statm").read_text().split()[1])
     return pages * os.sysconf("SC_PAGE_SIZE") / 1e6
 
 
@@ -132,11 +132,10 @@ def liars(bench):
     bench.set_liars(8)
     bench.run("8 liars")
     bench.run("8 liars, hot, bursts", hot_share=0.3, burst_factor=3)
-    nodes = [bench.cluster.processes[name] for name in bench.cluster.nodes[8:]]
-    hub = bench.cluster.processes["hub-0"]
-    print(
-        f"resident: largest honest node {max(map(resident_mb, nodes)):.0f}, hub {resident_mb(hub):.0f} MB"
-    )
+    nodes = [bench.cluster.processes[name].pid for name in bench.cluster.nodes[8:]]
+    hub = bench.cluster.processes["hub-0"].pid
+    node_mb = max(map(resident_mb, nodes))
+    print(f"resident: largest honest node {node_mb:.0f}, hub {resident_mb(hub):.0f} MB")
 
 
 def cut_off(bench):
@@ -149,13 +148,21 @@ def cut_off(bench):
 
 
 def hub_killed(bench):
-    bench.run("hub killed", duration_s=60, event=lambda: bench.cluster.kill("hub-1"))
-    bench.cluster.restart("hub-1")
+    def kill_and_restart():
+        bench.cluster.kill("hub-1")
+        time.sleep(10)
+        bench.cluster.restart("hub-1")
+
+    bench.run("hub killed", duration_s=60, event=kill_and_restart)
 
 
 def hub_paused(bench):
-    bench.run("hub paused", duration_s=60, event=lambda: bench.cluster.pause("hub-1"))
-    bench.cluster.resume("hub-1")
+    def pause_and_resume():
+        bench.cluster.pause("hub-1")
+        time.sleep(20)
+        bench.cluster.resume("hub-1")
+
+    bench.run("hub paused", duration_s=60, event=pause_and_resume)
     bench.cluster.wait_ready("hub-1")
 
 
@@ -169,20 +176,14 @@ def stragglers(bench):
     bench.run("5 liars, stragglers")
 
 
-def many_epochs(bench):
-    """A hub's memory across 50 epochs, under load."""
-
-    def turn_over():
-        for count in range(1, 51):
-            bench.calibrate()
-            if count in (1, 2, 5) or count % 10 == 0:
-                hubs = (bench.cluster.processes[name] for name in bench.cluster.hubs)
-                print(f"epoch {count}:", *(f"{resident_mb(hub):.0f}" for hub in hubs), "MB")
-
-    worker = threading.Thread(target=turn_over)
-    worker.start()
-    while worker.is_alive():
-        bench.run("during recalibrations", duration_s=120)
+def memory(bench):
+    """One hub's memory over an hour of questions, with a recalibration each minute."""
+    hub = bench.cluster.processes["hub-0"]
+    for minute in range(1, 61):
+        bench.run(f"minute {minute}", hub="hub-0", duration_s=58, event=bench.calibrate)
+        children = Path(f"/proc/{hub.pid}/task/{hub.pid}/children").read_text().split()
+        child_mb = sum(map(resident_mb, children))
+        print(f"resident: hub {resident_mb(hub.pid):.0f}, child {child_mb:.0f} MB", flush=True)
 
 
 # Each case, and the scorer that its cluster needs.
@@ -192,11 +193,11 @@ CASES = {
     "hub-killed": (hub_killed, None),
     "hub-paused": (hub_paused, None),
     "recalibration": (recalibration, None),
-    "many-epochs": (many_epochs, None),
     "liars": (liars, None),
     "cut-off": (cut_off, None),
     "stragglers": (stragglers, "scorers:Straggling"),
     "one-hub": (lambda bench: bench.ladder("1 hub, free scorers", "hub-0"), "scorers:Free"),
+    "memory": (memory, "scorers:Free"),
 }
 
 

@@ -1,7 +1,7 @@
 # Reading the hub and the node against what they rely on
 
 A line-by-line reading of `wire/`, `hub/` (but not muting), `node/` (but not search), `epoch/`,
-`provision/` and `durable.py`, made by a model that had not written them. It found no way to a wrong
+`provision/` (but not `doctor/`) and `durable.py`, leaving out `hub/coverage_test.py`, made by a model that had not written them. It found no way to a wrong
 set or to a breach of P1 to P5 there. What it did find would have cost availability, or misled an
 operator. Each fix has a test.
 

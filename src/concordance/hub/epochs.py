@@ -26,6 +26,7 @@ from concordance.wire.messages import Announcement
 log = logging.getLogger(__name__)
 
 _SWITCH_WAIT_S = 0.5
+_NO_TABLE_WAIT_S = 0.03
 
 
 class Epochs:
@@ -67,8 +68,10 @@ class Epochs:
         replication = self.replication
         if replication.voting and not (self.newest_known or replication.newest or at_least):
             raise Refusal("not_calibrated", "no epoch exists yet; run `concordance calibrate`")
+        # Without a table the wait would be seconds, and the caller does better at another hub.
+        has_table = any(epoch is not self.active for epoch in self._prepared.values())
         with suppress(TimeoutError):
-            async with asyncio.timeout(_SWITCH_WAIT_S):
+            async with asyncio.timeout(_SWITCH_WAIT_S if has_table else _NO_TABLE_WAIT_S):
                 while not (current := self.current(at_least)):
                     await self._switched.wait()
                 return current

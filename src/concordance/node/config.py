@@ -2,6 +2,7 @@
 
 from pathlib import Path
 from typing import Annotated, Any
+from urllib.parse import urlsplit
 
 from msgspec import Meta, Struct
 
@@ -29,3 +30,8 @@ class NodeConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     scorer: ScorerConfig = ScorerConfig()
     tls: TlsFiles
     consortium: Consortium
+
+    def __post_init__(self) -> None:
+        # Reading the port raises ValueError for a bad one, which is reported like the others.
+        if self.proxy and not ((url := urlsplit(self.proxy)).hostname and url.port != 0):
+            raise ValueError("`proxy` must look like http://HOST:PORT")

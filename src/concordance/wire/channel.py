@@ -69,6 +69,7 @@ class Channel(asyncio.Protocol):
         self._handler: Handler | None = None
         self._outbox: list[Message] = []
         self._silent_ticks = 0
+        self._wrote = False  # since the last tick
         self._allowance_bytes = _FIRST_ALLOWANCE_BYTES
         self.version: str | None = None  # the peer's, once it has said hello
         self.close_reason: str | None = None
@@ -96,6 +97,7 @@ class Channel(asyncio.Protocol):
     def write(self, data: bytes) -> None:
         if self.close_reason is not None or self._transport.is_closing():
             return
+        self._wrote = True
         self._transport.write(data)
         if self._transport.get_write_buffer_size() > self._terms.backlog_limit_bytes:
             self.close("stopped reading")
@@ -174,6 +176,8 @@ class Channel(asyncio.Protocol):
         self._allowance_bytes = min(
             self._allowance_bytes + _ALLOWANCE_PER_TICK_BYTES, _MAX_ALLOWANCE_BYTES
         )
-        if not self._dialled:
-            self.send(Heartbeat())
+        busy = self._wrote and self._silent_ticks == 1  # traffic both ways shows both ends alive
+        if not self._dialled and not busy:
+            self.send_now(Heartbeat())
+        self._wrote = False
         self._loop.call_later(TICK_S, self._tick)

@@ -12,6 +12,7 @@ from concordance.wire.api import MAX_REQUEST_BYTES
 Body = TypeVar("Body")
 
 _encode = msgspec.json.Encoder().encode
+_DISCARDED_BYTES = 32 << 20
 _PROBLEM_HEADERS = {
     "unauthorized": {"WWW-Authenticate": "Bearer"},
     "overloaded": {"Retry-After": "1"},
@@ -23,13 +24,19 @@ async def read_body(
     request: Request, kind: type[Body], limit_bytes: int = MAX_REQUEST_BYTES
 ) -> Body:
     size = int(request.headers.get("content-length", 0))
-    body, more = bytearray(), True
-    while more and size <= limit_bytes:
+    # A caller that is still sending would see a broken pipe and not the refusal. So a body that
+    # is too large is read to its end, within reason, unless the caller waits for leave to send it.
+    waits = size > limit_bytes and "expect" in request.headers
+    body, read, more = bytearray(), 0, not waits
+    while more and size <= limit_bytes + _DISCARDED_BYTES:
         message = await request.receive()
         if message["type"] == "http.disconnect":
             raise Refusal("invalid_request", "the caller left before sending the body")
-        body += message.get("body", b"")
-        size, more = len(body), message.get("more_body", False)
+        piece = message.get("body", b"")
+        read += len(piece)
+        size, more = max(size, read), message.get("more_body", False)
+        if size <= limit_bytes:
+            body += piece
     if size > limit_bytes:
         raise Refusal("too_large", f"the body is over the limit of {limit_bytes:,} bytes")
     try:

@@ -3,13 +3,16 @@
 import math
 import sqlite3
 import struct
+import threading
 from functools import lru_cache, partial
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from concordance.node.search.words import stem, words
 
 CACHED = 20_000
+# On Python 3.13, threads that share a connection can be handed each other's statements.
+_QUERYING = threading.Lock()
 
 
 class Term(NamedTuple):
@@ -33,7 +36,7 @@ class Lexicon:
     def term(self, word: str) -> Term | None:
         """The word's stem, unless fewer than `min_patients` patients share it."""
         query = "SELECT passages, first, stored, spellings FROM stems WHERE stem = ?"
-        row = self._tables.execute(query, [stem(word)]).fetchone()
+        row = _row(self._tables, query, stem(word))
         if row is None:
             return None
         passages, first, stored, spellings = row
@@ -52,5 +55,10 @@ class Lexicon:
 
 
 def _number(tables: sqlite3.Connection, word: str) -> bytes:
-    row = tables.execute("SELECT number FROM words WHERE word = ?", [word]).fetchone()
+    row = _row(tables, "SELECT number FROM words WHERE word = ?", word)
     return struct.pack("<I", *row) if row else b""
+
+
+def _row(tables: sqlite3.Connection, query: str, key: str) -> Any:
+    with _QUERYING:
+        return tables.execute(query, [key]).fetchone()
