@@ -1,7 +1,7 @@
 # Reading the hub and the node against what they rely on
 
 A line-by-line reading of `wire/`, `hub/` (but not muting), `node/` (but not search), `epoch/`,
-`provision/` (but not `doctor/`) and `durable.py`, leaving out `hub/coverage_test.py`, made by a model that had not written them. It found no way to a wrong
+`provision/` (but not `doctor/`) and `durable.py`, leaving out `hub/monitoring/coverage_alarm.py`, made by a model that had not written them. It found no way to a wrong
 set or to a breach of P1 to P5 there. What it did find would have cost availability, or misled an
 operator. Each fix has a test.
 
@@ -10,10 +10,10 @@ operator. Each fix has a test.
 | Where | What went wrong | Fix |
 |---|---|---|
 | `hub/epochs.py` | Epoch 3 repeats epoch 1's calibration, and epoch 2 becomes active while 3's table is being built. Dropping epoch 1 dropped the replay check that 3 shared. Every node then stayed unchecked, and the hub refused until restarted. | Keep the checks of the prepared epochs and of the one being prepared. |
-| `hub/fanout.py` | The door counted questions, not bytes. It let 200 questions of 70 kB in at once, and a link is dropped at 8 MiB unread. So one caller could cut off honest nodes on slow lines. | Shed load once 6 MiB of questions wait for a quorum. |
-| `hub/fanout.py` | An observer that raised at a deadline left the rest of its batch waiting for ever. No observer is known to raise. | Log it and go on. |
-| `hub/accepting.py` | Anything but an `OSError` from one connection's handshake would have ended the hub, through its task group. No such error was seen. | Log it and go on. |
-| `hub/status.py` | The hub's expiry came from its certificate file. A renewal that did not load cleared the alert, while the old certificate stayed in use. | Report the one that is loaded. |
+| `hub/asking/fanout.py` | The door counted questions, not bytes. It let 200 questions of 70 kB in at once, and a link is dropped at 8 MiB unread. So one caller could cut off honest nodes on slow lines. | Shed load once 6 MiB of questions wait for a quorum. |
+| `hub/asking/fanout.py` | An observer that raised at a deadline left the rest of its batch waiting for ever. No observer is known to raise. | Log it and go on. |
+| `hub/links/accepting.py` | Anything but an `OSError` from one connection's handshake would have ended the hub, through its task group. No such error was seen. | Log it and go on. |
+| `hub/monitoring/status.py` | The hub's expiry came from its certificate file. A renewal that did not load cleared the alert, while the old certificate stayed in use. | Report the one that is loaded. |
 | `hub/http/asking.py` | `/health/ready` said yes while too few nodes were confirmed, when every question is refused. | Apply the same count as an answer does. |
 | `node/desk.py` | A scorer that raised `CancelledError` ended its thread. With one thread, the node was silent until restarted. | Any exception fails only that call. |
 

@@ -29,7 +29,7 @@ The same window paces calibration, with a tighter allowance.
 2. **Callers were lost, not refused.** At 1,500 a second on a starved machine, 4,425 of 18,079
    questions got no reply at all, and refusals took up to 11 s. I first blamed the load generator.
    The event loop accepts one connection a turn, turns get long under load, and an open-loop caller
-   opens a connection for each waiting question. `hub/accepting.py` takes up to 256 a turn. No later
+   opens a connection for each waiting question. `hub/links/accepting.py` takes up to 256 a turn. No later
    run lost a question that way.
 3. **The window alone still left nodes late.** With the whole machine saturated, answers had a mean of
    0.105 honest nodes missing: the 32nd reply was in time and the 40th was not.

@@ -13,7 +13,7 @@ from concordance.lab.cluster.layout import Recipe
 from concordance.wire import messages
 from concordance.wire.activation import Activation, sign
 from concordance.wire.frames import frame
-from concordance.wire.messages import Decline, Directive, Directives, Reply, Standing
+from concordance.wire.messages import Decline, Order, Orders, Reply, Standing
 from tests.clusters import PATIENT_DEADLINE_MS, eventually, labelled, node_status
 from tests.faults.rogue import rogue
 from tests.faults.trials import ask, new_epoch
@@ -78,7 +78,7 @@ BAD_REPLIES = {
     "an oversized frame": lambda job: job.reply(bytes(messages.MAX_NODE_FRAME_BYTES)),
     "no message at all": lambda job: job.channel.write(frame(b"\xc1")),
     "a hub's orders": lambda job: job.channel.send(
-        Directives({f"quarantine/{OTHER}": Directive(1 << 62, "admin")})
+        Orders({f"quarantine/{OTHER}": Order(1 << 62, "admin")})
     ),
     "an unproven newer epoch": lambda job: job.channel.send(Decline(job.id, "other_epoch")),
 }

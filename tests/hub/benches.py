@@ -5,9 +5,9 @@ from types import SimpleNamespace
 
 import msgspec
 
-from concordance.hub.directives import StandingOrders
-from concordance.hub.fanout import Fanout
-from concordance.hub.links import NodeLinks
+from concordance.hub.asking.fanout import Fanout
+from concordance.hub.links.nodes import NodeLinks
+from concordance.hub.orders import StandingOrders
 from concordance.wire.messages import Decline, Question, Questions, Reply, Standing
 from concordance.wire.tls import Identity
 from tests.epoch.builders import make_consortium

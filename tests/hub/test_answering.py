@@ -6,10 +6,10 @@ from types import SimpleNamespace
 
 import pytest
 
-from concordance.hub.answering import Answering
+from concordance.hub.asking.answering import Answering
+from concordance.hub.asking.tally import Panel, Tally
 from concordance.hub.http.asking import Asking
 from concordance.hub.refusal import Refusal
-from concordance.hub.tally import Panel, Tally
 from concordance.wire.api import AskRequest
 from concordance.wire.channel import WITH_NODE
 from tests.hub.benches import NAMES, make_bench, until

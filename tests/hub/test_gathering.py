@@ -1,4 +1,4 @@
-from concordance.hub.gathering import Gathering
+from concordance.hub.asking.gathering import Gathering
 
 
 def test_a_question_waits_for_company_only_while_the_hub_is_busy():

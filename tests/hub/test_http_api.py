@@ -11,7 +11,7 @@ from contextlib import closing
 import pytest
 
 from concordance import Client
-from concordance.hub.openapi import document
+from concordance.hub.http.openapi import document
 from concordance.wire.api import MAX_REQUEST_BYTES, Candidate
 from tests.clusters import calibrate, eventually, labelled
 

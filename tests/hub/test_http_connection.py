@@ -9,8 +9,8 @@ import uvloop
 from starlette.responses import Response
 from uvicorn.server import ServerState
 
-from concordance.hub.accepting import Acceptor
 from concordance.hub.http.connection import MAX_HEAD_BYTES, Connection
+from concordance.hub.links.accepting import Acceptor
 
 HEAD = b"POST / HTTP/1.1\r\nHost: hub\r\n"
 

@@ -6,7 +6,7 @@ from types import SimpleNamespace
 from msgspec.structs import replace
 
 from concordance.hub import epochs as epochs_module
-from concordance.hub.links import UNCHECKED
+from concordance.hub.links.nodes import UNCHECKED
 from concordance.hub.replay import DRIFTED, SILENT, Replays, replay_key
 from tests.epoch.builders import make_calibration, make_draft
 from tests.hub.benches import NAMES, make_bench, until

@@ -2,7 +2,7 @@
 
 import heapq
 
-from concordance.hub.window import Window
+from concordance.hub.asking.window import Window
 
 
 def offer(rate_per_s, capacity_per_s, distance_s, seconds=30):

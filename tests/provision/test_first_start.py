@@ -9,8 +9,8 @@ from cryptography.hazmat.primitives import serialization
 
 from concordance.files.settings import read_settings
 from concordance.hub.config import HubConfig
+from concordance.hub.monitoring.status import status_of
 from concordance.hub.parts import Hub
-from concordance.hub.status import status_of
 from concordance.provision.certificates import new_key
 from concordance.provision.storage import read_key
 

@@ -26,12 +26,12 @@ import uvloop
 
 from concordance.files.questions import read_questions
 from concordance.files.settings import read_settings
+from concordance.hub.asking.fanout import Fanout
+from concordance.hub.asking.tally import Panel
 from concordance.hub.config import HubConfig
-from concordance.hub.directives import StandingOrders
-from concordance.hub.fanout import Fanout
-from concordance.hub.links import Link, NodeLinks
-from concordance.hub.listener import Listener
-from concordance.hub.tally import Panel
+from concordance.hub.links.listener import Listener
+from concordance.hub.links.nodes import Link, NodeLinks
+from concordance.hub.orders import StandingOrders
 from concordance.node.config import NodeConfig
 from concordance.provision.founding import HUB_CONFIG, found
 from concordance.provision.joining import NODE_CONFIG, make_request, sign_request

@@ -28,8 +28,8 @@ from concordance.epoch.store import (
     writing,
 )
 from concordance.errors import ConcordanceError
-from concordance.hub.directives import StandingOrders
-from concordance.wire.messages import Directive
+from concordance.hub.orders import StandingOrders
+from concordance.wire.messages import Order
 
 _ORDERS_FILE = "orders.json"
 _PIECE_BYTES = 1 << 20
@@ -83,7 +83,7 @@ def restore(store: Store, source: Path) -> Restored:
                 if not store.is_sound(name):
                     with archive.open(name) as blob:
                         store.write(name, iter(lambda: blob.read(_PIECE_BYTES), b""))
-            orders = msgspec.json.decode(archive.read(_ORDERS_FILE), type=dict[str, Directive])
+            orders = msgspec.json.decode(archive.read(_ORDERS_FILE), type=dict[str, Order])
         if orders:
             standing = StandingOrders(store.folder.parent)
             standing.merge(orders)

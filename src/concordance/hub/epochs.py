@@ -12,8 +12,8 @@ from concordance.epoch.record import Calibration, EpochRecord
 from concordance.epoch.rule import rule_for
 from concordance.errors import ConcordanceError
 from concordance.hub.config import HubConfig
-from concordance.hub.links import Link, NodeLinks
-from concordance.hub.peers import Peers
+from concordance.hub.links.nodes import Link, NodeLinks
+from concordance.hub.links.peers import Peers
 from concordance.hub.refusal import Refusal
 from concordance.hub.replay import Replays
 from concordance.hub.replication.contract import Superseded, UnknownEpoch

@@ -2,19 +2,19 @@
 
 from concordance.durable import make_folder
 from concordance.errors import ConcordanceError
-from concordance.hub.answering import Answering
-from concordance.hub.audit import Audit
+from concordance.hub.asking.answering import Answering
+from concordance.hub.asking.fanout import Fanout
+from concordance.hub.audit.record import Audit
 from concordance.hub.calibration.calibrator import Calibrator
 from concordance.hub.config import SHORTEST_SECRET_BYTES, HubConfig
-from concordance.hub.directives import StandingOrders
 from concordance.hub.epochs import Epochs
-from concordance.hub.fanout import Fanout
-from concordance.hub.links import NodeLinks
-from concordance.hub.list_lengths import ListLengths
+from concordance.hub.links.nodes import NodeLinks
+from concordance.hub.links.peers import Peers
+from concordance.hub.monitoring.list_lengths import ListLengths
+from concordance.hub.monitoring.spot_checks import SpotChecks
 from concordance.hub.muting.driver import Muting
-from concordance.hub.peers import Peers
+from concordance.hub.orders import StandingOrders
 from concordance.hub.replay import Replays
-from concordance.hub.spot_checks import SpotChecks
 from concordance.hub.tokens import Tokens
 from concordance.wire.channel import Handler
 from concordance.wire.frames import Violation

@@ -7,7 +7,7 @@ import sys
 
 from concordance.hub.config import HubConfig
 from concordance.hub.http.server import Server
-from concordance.hub.listener import Listener
+from concordance.hub.links.listener import Listener
 from concordance.hub.parts import Hub
 from concordance.wire.dialling import keep_linked
 from concordance.wire.tls import Credentials

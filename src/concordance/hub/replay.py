@@ -16,9 +16,9 @@ import msgspec
 import numpy as np
 
 from concordance.epoch.record import Calibration, EpochRecord, ScoredQuestion
-from concordance.hub.fanout import Fanout
-from concordance.hub.links import Link, NodeLinks
-from concordance.hub.tally import Panel
+from concordance.hub.asking.fanout import Fanout
+from concordance.hub.asking.tally import Panel
+from concordance.hub.links.nodes import Link, NodeLinks
 
 log = logging.getLogger(__name__)
 

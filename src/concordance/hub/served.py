@@ -4,8 +4,8 @@ from collections.abc import Sequence
 from statistics import fmean
 
 from concordance.epoch.record import Calibration, EpochRecord, digest
+from concordance.hub.asking.tally import Panel
 from concordance.hub.replay import replay_key
-from concordance.hub.tally import Panel
 from concordance.merge.rule import Rule
 from concordance.merge.scaling import UNIT
 from concordance.wire.api import EpochSummary, KeptCandidate

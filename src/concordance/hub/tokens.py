@@ -7,7 +7,7 @@ import time
 import msgspec
 
 from concordance.hub.config import TokenEntry
-from concordance.hub.directives import StandingOrders
+from concordance.hub.orders import StandingOrders
 from concordance.hub.refusal import Refusal
 from concordance.wire.api import Role, TokenInfo, TokenRequest
 from concordance.wire.bucket import Bucket

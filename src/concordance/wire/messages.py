@@ -89,17 +89,17 @@ class Consensus(Message, tag=6):
     payload: bytes
 
 
-class Directive(Struct, frozen=True, array_like=True):
+class Order(Struct, frozen=True, array_like=True):
     version: int
     value: str | None  # None: withdrawn
 
 
-class Directives(Message, tag=7):
+class Orders(Message, tag=7):
     """Hub to hub: all the operator's standing orders that the sender knows."""
 
-    entries: dict[str, Directive]
+    entries: dict[str, Order]
 
 
 ToNode = Heartbeat | Announcement | Questions
 FromNode = Heartbeat | Standing | Reply | Decline
-BetweenHubs = Heartbeat | Consensus | Directives
+BetweenHubs = Heartbeat | Consensus | Orders

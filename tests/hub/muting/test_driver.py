@@ -7,10 +7,10 @@ import pytest
 from msgspec.structs import replace
 
 from concordance.epoch.record import Calibration
-from concordance.hub.directives import StandingOrders
+from concordance.hub.asking.tally import Panel, Tally
 from concordance.hub.muting import driver
+from concordance.hub.orders import StandingOrders
 from concordance.hub.refusal import Refusal
-from concordance.hub.tally import Panel, Tally
 from tests.hub.muting.stage import LIAR_NAMES, Stage, names
 
 

@@ -14,17 +14,17 @@ from concordance.epoch.record import (
     Member,
     ScoredQuestion,
 )
+from concordance.hub.asking.fanout import Fanout
+from concordance.hub.asking.tally import Panel
 from concordance.hub.calibration.questions import distinct, set_aside
 from concordance.hub.calibration.report import report_on
 from concordance.hub.calibration.scoring import Scoring, down_seats, too_many_down
 from concordance.hub.config import HubConfig
-from concordance.hub.directives import StandingOrders
 from concordance.hub.epochs import Epochs
-from concordance.hub.fanout import Fanout
-from concordance.hub.links import NodeLinks
+from concordance.hub.links.nodes import NodeLinks
 from concordance.hub.muting.tuning import choose
+from concordance.hub.orders import StandingOrders
 from concordance.hub.refusal import Refusal
-from concordance.hub.tally import Panel
 from concordance.hub.worker import Worker
 from concordance.merge.errors import RuleError
 from concordance.merge.rank import rank

@@ -10,10 +10,10 @@ import time
 from collections.abc import Callable, Sequence
 
 from concordance.epoch.record import CalibrationQuestion, ScoredQuestion
-from concordance.hub.fanout import Fanout
+from concordance.hub.asking.fanout import Fanout
+from concordance.hub.asking.tally import Panel, Tally
+from concordance.hub.asking.window import Window
 from concordance.hub.refusal import Refusal
-from concordance.hub.tally import Panel, Tally
-from concordance.hub.window import Window
 from concordance.wire.api import Progress
 
 _GIVE_UP_AFTER = 40  # questions in a row that a live hub would have refused

@@ -12,9 +12,9 @@ from starlette.types import ASGIApp, Receive, Scope, Send
 from concordance.hub.config import TokenEntry
 from concordance.hub.http.asking import Asking
 from concordance.hub.http.bodies import as_json, as_problem
+from concordance.hub.http.openapi import document
 from concordance.hub.http.operating import Operating
-from concordance.hub.metrics import Metrics
-from concordance.hub.openapi import document
+from concordance.hub.monitoring.metrics import Metrics
 from concordance.hub.parts import Hub
 from concordance.hub.refusal import Refusal
 from concordance.hub.web.routes import routes as web_routes

@@ -9,10 +9,10 @@ from starlette.responses import Response
 from concordance.epoch.fence import enough
 from concordance.hub.config import TokenEntry
 from concordance.hub.http.bodies import as_json, read_body
-from concordance.hub.metrics import Metrics
+from concordance.hub.monitoring.metrics import Metrics
+from concordance.hub.monitoring.status import status_of
 from concordance.hub.parts import Hub
 from concordance.hub.refusal import Refusal
-from concordance.hub.status import status_of
 from concordance.hub.tokens import require_admin
 from concordance.wire.api import AskRequest, Done
 

@@ -9,13 +9,13 @@ from starlette.requests import Request
 from starlette.responses import Response
 
 from concordance.epoch.record import Calibration, EpochRecord
+from concordance.hub.audit.explaining import explain
 from concordance.hub.config import TokenEntry
-from concordance.hub.explaining import explain
 from concordance.hub.http.bodies import as_json, read_body
+from concordance.hub.monitoring.status import status_of
 from concordance.hub.parts import Hub
 from concordance.hub.refusal import Refusal
 from concordance.hub.served import summarise
-from concordance.hub.status import status_of
 from concordance.merge.rule import answer_support
 from concordance.wire import api
 

@@ -9,9 +9,9 @@ from contextlib import contextmanager, suppress
 
 import uvicorn
 
-from concordance.hub.accepting import Acceptor
 from concordance.hub.http.app import make_app
 from concordance.hub.http.connection import Connection
+from concordance.hub.links.accepting import Acceptor
 from concordance.hub.parts import Hub
 from concordance.wire.tls import NO_PASSWORD
 

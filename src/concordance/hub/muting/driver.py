@@ -13,14 +13,14 @@ from contextlib import aclosing
 from typing import NamedTuple
 
 from concordance.epoch.record import Calibration, EpochRecord
-from concordance.hub.directives import StandingOrders
+from concordance.hub.asking.tally import Tally
 from concordance.hub.epochs import Epochs
 from concordance.hub.muting.policy import REVIEW_EVERY_S, Policy, Proposal
 from concordance.hub.muting.terms import Mutes
 from concordance.hub.muting.watch import Observation, Sampler
+from concordance.hub.orders import StandingOrders
 from concordance.hub.refusal import Refusal
 from concordance.hub.served import ServedEpoch
-from concordance.hub.tally import Tally
 from concordance.hub.worker import Worker
 
 log = logging.getLogger(__name__)

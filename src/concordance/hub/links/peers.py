@@ -3,9 +3,9 @@
 import logging
 from collections.abc import Callable
 
-from concordance.hub.directives import StandingOrders
+from concordance.hub.orders import StandingOrders
 from concordance.wire.channel import BETWEEN_HUBS, Channel
-from concordance.wire.messages import BetweenHubs, Consensus, Directives
+from concordance.wire.messages import BetweenHubs, Consensus, Orders
 
 log = logging.getLogger(__name__)
 
@@ -34,14 +34,14 @@ class Peers:
         log.info("linked to replica %s, version %s", name, channel.version)
         self.channels[name] = channel
         # First, so that a replica with an empty disk has the orders by the time that it votes.
-        channel.send(Directives(self._orders.entries))
+        channel.send(Orders(self._orders.entries))
         self.on_linked(name)
 
     def received(self, channel: Channel, batch: list[BetweenHubs]) -> None:
         for message in batch:
             if type(message) is Consensus:
                 self.on_consensus(channel.peer.name, message.payload)
-            elif type(message) is Directives:
+            elif type(message) is Orders:
                 self._orders.merge(message.entries)
 
     def closed(self, channel: Channel) -> None:
@@ -51,4 +51,4 @@ class Peers:
 
     def _share_orders(self) -> None:
         for channel in self.channels.values():
-            channel.send(Directives(self._orders.entries))
+            channel.send(Orders(self._orders.entries))

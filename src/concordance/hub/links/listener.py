@@ -5,7 +5,7 @@ import logging
 import socket
 from collections.abc import Callable
 
-from concordance.hub.accepting import Acceptor
+from concordance.hub.links.accepting import Acceptor
 from concordance.wire.bucket import Bucket
 from concordance.wire.channel import Channel, Handler
 from concordance.wire.tls import Credentials, Identity

@@ -16,7 +16,7 @@ import msgspec
 from concordance.durable import write_durably
 from concordance.errors import ConcordanceError
 from concordance.hub.refusal import Refusal
-from concordance.wire.messages import Directive
+from concordance.wire.messages import Order
 
 log = logging.getLogger(__name__)
 
@@ -25,7 +25,7 @@ Kind = Literal["quarantine", "member", "revocation", "token", "switch"]
 
 class _Stored(msgspec.Struct):
     format_version: Literal[1]
-    entries: dict[str, Directive]
+    entries: dict[str, Order]
 
 
 class StandingOrders:
@@ -33,7 +33,7 @@ class StandingOrders:
         self._path = data_dir / "directives.json"
         self._writing = asyncio.Lock()
         self._unsaved = False
-        self.entries: dict[str, Directive] = {}
+        self.entries: dict[str, Order] = {}
         self.listeners: list[Callable[[], None]] = []
         if self._path.exists():
             try:
@@ -65,13 +65,13 @@ class StandingOrders:
         key = f"{kind}/{name}"
         # The clock only orders what two cut-off hubs were told. It never undoes a known order.
         known = self.entries[key].version if key in self.entries else 0
-        self.merge({key: Directive(max(time.time_ns() // 1000, known + 1), value)})
+        self.merge({key: Order(max(time.time_ns() // 1000, known + 1), value)})
         try:
             await self.save()
         except OSError as error:
             raise Refusal("not_saved", f"in force, but not on this hub's disk: {error}") from error
 
-    def merge(self, entries: Mapping[str, Directive]) -> None:
+    def merge(self, entries: Mapping[str, Order]) -> None:
         newer = {
             key: entry
             for key, entry in entries.items()
@@ -102,5 +102,5 @@ class StandingOrders:
                 await asyncio.sleep(5)
 
 
-def _precedence(entry: Directive) -> tuple[int, bool, str]:
+def _precedence(entry: Order) -> tuple[int, bool, str]:
     return entry.version, entry.value is not None, entry.value or ""

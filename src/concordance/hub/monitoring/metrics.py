@@ -7,10 +7,10 @@ from prometheus_client import CollectorRegistry, Counter, Histogram, ProcessColl
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
+from concordance.hub.asking.tally import Tally
+from concordance.hub.monitoring.status import alerts_of, status_of
 from concordance.hub.parts import Hub
 from concordance.hub.served import ServedEpoch
-from concordance.hub.status import alerts_of, status_of
-from concordance.hub.tally import Tally
 
 _WAITS_S = (0.002, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 10)
 _SET_SIZES = (0, 1, 2, 3, 5, 8, 13, 20, 35, 50)

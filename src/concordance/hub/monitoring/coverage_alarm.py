@@ -16,7 +16,7 @@ _RISES = (0.05, 0.2, 0.5)  # the bets: how far the miss rate has gone from the n
 _CEILING = 1e3 / RISK  # so that an alert ends soon after the misses do
 
 
-class CoverageTest:
+class CoverageAlarm:
     def __init__(self, alpha: float, pool_size: int) -> None:
         self._null = _highest_sound_miss_rate(alpha, pool_size)
         self._wealth = dict.fromkeys(_RISES, 0.0)

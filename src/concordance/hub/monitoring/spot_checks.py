@@ -5,10 +5,10 @@ import logging
 import random
 
 from concordance.files.questions import read_questions
-from concordance.hub.answering import Answering
+from concordance.hub.asking.answering import Answering
 from concordance.hub.config import SpotCheckConfig
-from concordance.hub.coverage_test import CoverageTest
 from concordance.hub.epochs import Epochs
+from concordance.hub.monitoring.coverage_alarm import CoverageAlarm
 from concordance.hub.refusal import Refusal
 from concordance.hub.served import ServedEpoch
 from concordance.wire.api import AskRequest, LabelledQuestion
@@ -24,7 +24,7 @@ class SpotChecks:
         self._questions = read_questions(config.questions).questions
         self._calibration = b""
         self._pool: list[LabelledQuestion] = []
-        self._test: CoverageTest | None = None
+        self._test: CoverageAlarm | None = None
         self._random = random.SystemRandom()
         self.covered = 0
         self.missed = 0
@@ -53,9 +53,9 @@ class SpotChecks:
             calibration = epoch.calibration
             seen = {each.asked.question for each in calibration.cutoff + calibration.set_aside}
             self._pool = [each for each in self._questions if each.question not in seen]
-            self._test = CoverageTest(epoch.record.alpha, len(self._pool)) if self._pool else None
+            self._test = CoverageAlarm(epoch.record.alpha, len(self._pool)) if self._pool else None
 
-    async def _check(self, known: LabelledQuestion, test: CoverageTest) -> None:
+    async def _check(self, known: LabelledQuestion, test: CoverageAlarm) -> None:
         request = AskRequest(known.question, [*known.candidates] if known.candidates else None)
         try:
             answer = await self._answering.answer(request, "spot check")

@@ -3,8 +3,8 @@
 from collections import deque
 from statistics import fmean, pstdev
 
+from concordance.hub.asking.tally import Tally
 from concordance.hub.served import ServedEpoch
-from concordance.hub.tally import Tally
 
 _RECENT = 500
 _FEWEST = 30

@@ -9,14 +9,14 @@ from collections.abc import Callable, Set
 from functools import partial
 from typing import cast
 
-from concordance.hub.audit import Audit
+from concordance.hub.asking.fanout import Fanout
+from concordance.hub.asking.tally import Panel, Tally
+from concordance.hub.asking.window import Window
+from concordance.hub.audit.record import Audit
 from concordance.hub.epochs import Epochs
-from concordance.hub.fanout import Fanout
-from concordance.hub.links import NodeLinks
+from concordance.hub.links.nodes import NodeLinks
 from concordance.hub.refusal import Refusal
 from concordance.hub.served import ServedEpoch
-from concordance.hub.tally import Panel, Tally
-from concordance.hub.window import Window
 from concordance.wire.api import Answer, AskRequest, Candidate, Trace
 
 _MAX_ATTEMPTS = 3

@@ -13,10 +13,10 @@ from typing import Any
 
 import msgspec
 
-from concordance.hub.gathering import Gathering
-from concordance.hub.links import Link, NodeLinks
-from concordance.hub.tally import Panel, Tally
-from concordance.hub.window import Window
+from concordance.hub.asking.gathering import Gathering
+from concordance.hub.asking.tally import Panel, Tally
+from concordance.hub.asking.window import Window
+from concordance.hub.links.nodes import Link, NodeLinks
 from concordance.wire.api import MAX_REQUEST_BYTES
 from concordance.wire.channel import WITH_NODE
 from concordance.wire.messages import Decline, Question, Questions, Reply

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Any
 
-from concordance.hub.directives import StandingOrders
+from concordance.hub.orders import StandingOrders
 from concordance.wire.activation import Activation, verify
 from concordance.wire.bucket import Bucket
 from concordance.wire.channel import WITH_NODE, Channel

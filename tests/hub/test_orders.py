@@ -7,28 +7,28 @@ import pytest
 
 from concordance.errors import ConcordanceError
 from concordance.hub.config import TokenEntry
-from concordance.hub.directives import StandingOrders
+from concordance.hub.orders import StandingOrders
 from concordance.hub.refusal import Refusal
 from concordance.hub.tokens import Tokens, hash_token
 from concordance.wire.api import TokenRequest
-from concordance.wire.messages import Directive
+from concordance.wire.messages import Order
 
 SAMPLES = Path(__file__).parents[1] / "samples"
 
 
 def test_an_order_outlasts_a_restart_and_overrides_one_from_a_fast_clock(tmp_path):
     orders = StandingOrders(tmp_path)
-    orders.merge({"quarantine/north": Directive(2**62, None)})
+    orders.merge({"quarantine/north": Order(2**62, None)})
     asyncio.run(orders.give("quarantine", "north", "ada"))
     assert StandingOrders(tmp_path).in_force("quarantine") == {"north"}
 
 
 def test_replicas_converge_in_any_order(tmp_path):
-    heard = [Directive(1, "x"), Directive(2, None), Directive(2, "y")]
+    heard = [Order(1, "x"), Order(2, None), Order(2, "y")]
     for order in itertools.permutations(heard):
         orders = StandingOrders(tmp_path)
-        for directive in order:
-            orders.merge({"quarantine/north": directive})
+        for each in order:
+            orders.merge({"quarantine/north": each})
         assert orders.of("quarantine") == {"north": "y"}
 
 

@@ -1,0 +1,1 @@
+"""What operators watch: status, metrics and the checks behind the alerts."""
