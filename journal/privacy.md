@@ -4,7 +4,7 @@
 
 ## The problem
 
-The design asks for two rules: ignore very rare words, and support a candidate only if 5 patients'
+The first floor had two rules: ignore very rare words, and support a candidate only if 5 patients'
 notes mention it. Both pass the obvious test, a question with a patient's name. But a mix of common
 details can be unique too. That patient's note then scores far above the rest, and the eighth power
 hands their diagnosis most of the unit. The count of 5 doesn't help if the diagnosis is a common one.

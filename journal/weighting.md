@@ -52,7 +52,7 @@ calibration, with nobody muted. Each cell takes the hub's power that was best un
 | score^8, best 10 | 4.06 / 14.4 | 1.83 / 6.3 | 2.94 / 8.2 |
 | score^8, best 5 | 4.16 / 14.4 | 1.79 / 6.8 | 2.86 / 8.3 |
 
-The design's TF-IDF prototype gave 5.0 / 18.1 and 1.9 / 7.1, on 2,000 questions and with its own flood.
+An earlier TF-IDF prototype gave 5.0 / 18.1 and 1.9 / 7.1, on 2,000 questions and with its own flood.
 The settings were chosen on these same workloads, but the top is flat, so little of that gain can be luck.
 
 The last five rows are close. The power 8 won on two other grounds:

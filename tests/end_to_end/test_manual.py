@@ -1,6 +1,6 @@
 """Runs the `sh` blocks of docs/operating.md as they stand, with a folder for each host.
 
-Only the addresses change: hubs get loopback ports, and `scp` copies between the folders.
+Only the addresses change: hubs get loopback ports, and `scp` and `ssh` use the folders.
 """
 
 import os
@@ -29,6 +29,7 @@ HOSPITALS = ["mercy", *(f"county-{number}" for number in range(6))]
 PRELUDE = f"""set -e
 concordance() {{ "{sys.executable}" -P -m concordance "$@"; }}
 scp() {{ target="${{!#}}"; cp "${{@:1:$#-1}}" "../${{target/.example.org://}}"; }}
+ssh() {{ (cd "../${{1%.example.org}}" && "${{@:2}}"); }}
 """
 
 
@@ -103,6 +104,7 @@ def test_the_manual_leads_from_nothing_to_a_calibrated_consortium(tmp_path):
             eventually(hosts.settled)
         assert [len(status.epoch.members) for status in hosts.statuses()] == [7] * 3
         assert (tmp_path / "operator" / "report.html").exists()
+        assert "heart block" in hosts.output  # the manual's first question gets a set
 
         hosts.follow(token_issue)
         ours = stack.enter_context(
