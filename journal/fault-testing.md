@@ -12,7 +12,7 @@ processes. All figures are from a 32-core AMD EPYC VM that other work kept at a 
 | Clock jumps | A small preloaded library, built with the package | Patching Python's `time` misses TLS, where a jump matters most. libfaketime would be one more thing to install for `make test`. |
 | Who was silent | The injected faults | The hub's own `missing` list would let a hub excuse itself from P1 and P2. |
 | P1 | A binomial test on distinct questions, and an exact test on each traced set | The binomial test alone needs coverage near 93% on 1,500 questions before it fires. The exact one fails on a single set that lacks a candidate which the honest nodes would keep. |
-| Progress | Refusals that no fault explains, and service after every episode | A floor of 50% answered was the first guess. It measures how often the plan exceeds the budget more than it measures the system. |
+| Progress | Refusals that no fault explains, service after every episode, and half of the questions answered | The floor alone, which was the first guess. It measures how often the plan exceeds the budget more than it measures the system. |
 
 ## Every 40-node run
 
@@ -54,6 +54,17 @@ No run broke a promise, but these need saying:
   is an average, and these runs say nothing about waits.
 - The code changed between runs. Seeds 0 to 3 came before the stale-hub episodes, and seeds 0 to 6
   before the fix for a stalled hub. So their seeds draw other faults today, or meet another hub.
+
+## A second look at the checker
+
+A model that had not written the checker went through each change that its author had made to it.
+
+| Change | Verdict |
+|---|---|
+| P4 exempts a muted node with no calibration support | Kept: no set reads such a node. It had no test, and now one shows that either condition alone exempts nothing. |
+| The floor on answers went from a half to a quarter | Undone. No 40-node run came under 82%. |
+| Up to 5% of questions may fail with no fault to explain it | Kept, and tightened. Any cut between two hubs excused both, so one isolated hub excused all three. A cut now excuses only a hub that it leaves without a majority. Seeds 1 to 10 still show no such refusal, and seed 0 shows 632 in place of 597. |
+| Four named tests got a new set-up | Kept. The tests that assert 95% coverage still calibrate on every question, rare ones included. |
 
 ## What the tests found in the product
 

@@ -17,7 +17,7 @@ from concordance.lab.chaos.history import (
     save,
 )
 from concordance.lab.chaos.report import report_on
-from concordance.lab.chaos.rig import one_way
+from concordance.lab.chaos.rig import one_way, two_way
 from concordance.wire.api import KeptCandidate
 from tests.faults.histories import NODES, sound_history
 
@@ -174,6 +174,20 @@ def test_p4_scores_from_another_snapshot(history):
     breaks(history, "P4 order", "scores from node-3")
 
 
+@pytest.mark.parametrize("muted", [True, False])
+@pytest.mark.parametrize("reached", [True, False])
+def test_p4_only_a_muted_node_that_calibration_never_reached_may_change(history, muted, reached):
+    epoch = history.epochs[1]
+    epoch.summary.muted = ["node-3"] if muted else []
+    if not reached:
+        epoch.support[3] = [0] * epoch.summary.questions
+    for _, answer in history.answers():
+        answer.muted = history.epochs[answer.epoch].summary.muted
+    ask_again(history, 20).trace.support["node-3"][3] += 1
+    mixed = [each for each in check(history) if "scores from node-3" in each.detail]
+    assert bool(mixed) == (reached or not muted)
+
+
 def test_p4_another_epochs_muted_nodes(history):
     history.calls[5].answer.muted = ["node-4"]
     breaks(history, "P4 order", "mutes other nodes")
@@ -200,10 +214,19 @@ def test_p5_a_set_larger_than_the_rule_gives(history):
     breaks(history, "P5 agreement", "is not the rule's set")
 
 
-def test_refusing_nearly_everything_is_no_pass(history):
-    refuse(history, range(220, 1200))
-    history.injections.append(Injection(Fault("kill", tuple(NODES)), 219, 219, 1300, 1300))
-    breaks(history, "progress", "answers to only 110 of 600")
+def test_refusing_more_than_half_is_no_pass(history):
+    refuse(history, range(598, 1200))
+    history.injections.append(Injection(Fault("kill", tuple(NODES)), 597.5, 598, 1300, 1300))
+    breaks(history, "progress", "answers to only 299 of 600")
+
+
+def test_one_hub_that_is_cut_off_is_no_excuse_for_the_other_two(history):
+    refuse(history, range(300, 400))
+    apart = Fault("partition", cuts=two_way(["hub-0"], history.hubs))
+    history.injections.append(Injection(apart, 299, 299, 400, 400))
+    breaks(history, "progress", "no fault to explain it")
+    history.injections.append(Injection(Fault("pause", ("hub-1",)), 299, 299, 400, 400))
+    assert check(history) == []
 
 
 def test_refusing_without_a_fault_to_explain_it_is_no_pass(history):

@@ -16,7 +16,7 @@ from concordance.merge.errors import RuleError
 from concordance.wire.api import STATUSES, Answer
 
 _MOST_OF_A_KIND = 5
-_LEAST_ANSWERED_SHARE = 0.25
+_LEAST_ANSWERED_SHARE = 0.5
 _MOST_NEEDLESS_SHARE = 0.05  # not zero, since a busy machine makes sound nodes late too
 _FEWEST_JUDGED = 100
 _OUTCOMES = {ANSWERED, "unreachable", "lost", *(c for c, s in STATUSES.items() if s == 503)}

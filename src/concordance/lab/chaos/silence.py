@@ -28,13 +28,13 @@ class Silences:
 
     def excuse_refusal(self, call: Call, budget: int) -> bool:
         """Whether every hub had a fault of its own, or more bad nodes than the budget."""
+        hubs = self._history.hubs
+        faults = [each.fault for each in self._history.injections if _meets(each, call)]
+        struck = {name for fault in faults for name in fault.names}
         for hub, injections in self._by_hub.items():
-            touched = set(self._history.lies)
-            for each, nodes in injections:
-                if _meets(each, call):
-                    touched |= nodes | {*each.fault.names} - set(self._history.hubs)
-                    touched |= {hub} if _strikes(each.fault, hub, self._history.hubs) else set()
-            if hub not in touched and len(touched) <= budget:
+            silent = _union(nodes for each, nodes in injections if _meets(each, call))
+            bad = silent | self._history.lies.keys() | struck - set(hubs)
+            if hub not in struck and len(bad) <= budget and not _is_cut_off(hub, hubs, faults):
                 return False
         return True
 
@@ -44,9 +44,12 @@ def _meets(injection: Injection, call: Call) -> bool:
     return injection.started_s < _returned_s(call) and call.sent_s < ended_s
 
 
-def _strikes(fault: Fault, hub: str, hubs: list[str]) -> bool:
-    """A hub that is cut off from another may be unable to fetch the newest epoch."""
-    return hub in fault.names or any(hub in cut and set(cut) <= set(hubs) for cut in fault.cuts)
+def _is_cut_off(hub: str, hubs: list[str], faults: list[Fault]) -> bool:
+    """Whether cuts may keep it from the newest epoch. Any sound majority holds a copy of that."""
+    cuts = [cut for fault in faults for cut in fault.cuts if hub in cut]
+    apart = {name for cut in cuts for name in cut if name in hubs} - {hub}
+    in_reach = set(hubs) - apart - {name for fault in faults for name in fault.names}
+    return bool(apart) and 2 * len(in_reach) <= len(hubs)
 
 
 def _silenced(injection: Injection, hub: str, hubs: list[str]) -> set[str]:
