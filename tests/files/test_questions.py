@@ -2,7 +2,8 @@
 
 import pytest
 
-from concordance.files.questions import UnreadableQuestions, read_candidates, read_questions
+from concordance.files.questions import read_candidates, read_questions
+from concordance.files.rows import UnreadableFile
 from concordance.wire.api import LabelledQuestion
 
 EXPECTED = [
@@ -72,7 +73,7 @@ def test_each_way_of_saving_gives_the_same_questions(tmp_path, name):
     ids=lambda value: value[:30] if isinstance(value, str) else "bytes",
 )
 def test_an_error_names_the_file_the_line_and_the_cause(tmp_path, name, content, cause):
-    with pytest.raises(UnreadableQuestions, match=f"{name}.*{cause}"):
+    with pytest.raises(UnreadableFile, match=f"{name}.*{cause}"):
         read_questions(saved(tmp_path, name, content))
 
 
@@ -90,5 +91,5 @@ def test_rows_without_candidates_are_checked_against_the_default_list(tmp_path):
     defaults = read_candidates(saved(tmp_path, "list.txt", "\ufeffa\r\n\r\n b, c \r\n"))
     path = saved(tmp_path, "a.csv", 'question,answer\nq,"b, c"\n')
     assert read_questions(path, defaults).questions == [LabelledQuestion("q", "b, c")]
-    with pytest.raises(UnreadableQuestions, match="not among the default candidates"):
+    with pytest.raises(UnreadableFile, match="not among the default candidates"):
         read_questions(path, ["a"])

@@ -1,17 +1,15 @@
 """Reads labelled questions, and lists of candidates, from files as people save them."""
 
-import csv
 import io
 import re
 from collections import Counter
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
-from itertools import islice
 from pathlib import Path
 
 import msgspec
 
-from concordance.errors import ConcordanceError
+from concordance.files.rows import CsvRows, UnreadableFile, error_at, json_rows, reading
 from concordance.wire.api import (
     MAX_CANDIDATE_CHARACTERS,
     MAX_CANDIDATES,
@@ -20,13 +18,7 @@ from concordance.wire.api import (
 )
 
 MAX_FILE_BYTES = 1 << 30
-_HEADER_ROWS = 20
-_COLUMNS = ("question", "answer", "candidates", "group")
 _CANDIDATE_COLUMN = re.compile(r"candidate[ _-]?\d*")
-
-
-class UnreadableQuestions(ConcordanceError):
-    """The message names the file, the line and the cause."""
 
 
 @dataclass(frozen=True)
@@ -58,14 +50,14 @@ def read_questions(path: Path, default_candidates: Sequence[str] = ()) -> Questi
         try:
             question = _checked(row, default_candidates)
         except ValueError as error:
-            raise _at(path, line, error) from None
+            raise error_at(path, line, error) from None
         if question.group:  # "Rare" and "rare" are one group, spelt as it first was
             question.group = groups.setdefault(question.group.casefold(), question.group)
         rows.append(indices.setdefault((question.question, question.answer), len(indices)))
         if len(indices) > len(questions):
             questions.append(question)
     if not questions:
-        raise UnreadableQuestions(f"{path}: the file holds no questions")
+        raise UnreadableFile(f"{path}: the file holds no questions")
     return QuestionFile(questions, len(rows) - len(questions), rows)
 
 
@@ -74,23 +66,18 @@ def read_candidates(path: Path) -> list[str]:
     try:
         return _checked_candidates([line for line in _read_text(path).split("\n") if line.strip()])
     except ValueError as error:
-        raise UnreadableQuestions(f"{path}: {error}") from None
-
-
-def _at(path: Path, line: int, cause: object) -> UnreadableQuestions:
-    return UnreadableQuestions(f"{path}, line {line}: {cause}")
+        raise UnreadableFile(f"{path}: {error}") from None
 
 
 def _read_text(path: Path) -> str:
-    try:
+    with reading(path):
         if path.stat().st_size > MAX_FILE_BYTES:
-            raise UnreadableQuestions(f"{path}: the file is over {MAX_FILE_BYTES >> 20:,} MiB")
-        return path.read_text(encoding="utf-8-sig")
-    except UnicodeDecodeError as error:
-        line = error.object.count(b"\n", 0, error.start) + 1
-        raise _at(path, line, "not UTF-8 text; save the file as UTF-8") from None
-    except OSError as error:
-        raise UnreadableQuestions(f"{path}: {error.strerror}") from None
+            raise UnreadableFile(f"{path}: the file is over {MAX_FILE_BYTES >> 20:,} MiB")
+        try:
+            return path.read_text(encoding="utf-8-sig")
+        except UnicodeDecodeError as error:  # it was decoded whole, so the line is known
+            line = error.object.count(b"\n", 0, error.start) + 1
+            raise error_at(path, line, "not UTF-8 text; save the file as UTF-8") from None
 
 
 def _checked(row: _Row, default_candidates: Sequence[str]) -> LabelledQuestion:
@@ -124,54 +111,25 @@ def _checked_candidates(texts: list[str]) -> list[str]:
 
 
 def _json_rows(path: Path, text: str) -> Iterator[tuple[int, _Row]]:
-    for number, line in enumerate(text.split("\n"), 1):
-        if not line.strip():
-            continue
-        try:
-            fields = msgspec.json.decode(line, type=dict[str, object])
-        except (msgspec.DecodeError, RecursionError) as error:
-            raise _at(path, number, f"expected one JSON object on each line ({error})") from None
-        try:
-            named = {name.strip().casefold(): value for name, value in fields.items()}
-            yield number, msgspec.convert(named, _Row)
-        except msgspec.ValidationError as error:
-            raise _at(path, number, error) from None
+    return ((number, row) for number, _, row in json_rows(path, text.split("\n"), _json_row))
 
 
-def _find_header(path: Path, text: str) -> tuple[int, str, list[str]]:
-    """The first line that names the columns, its delimiter and those names. Titles may precede."""
-    for number, line in enumerate(islice(io.StringIO(text), _HEADER_ROWS), 1):
-        for delimiter in ",;\t|":
-            cells = next(csv.reader([line], delimiter=delimiter, skipinitialspace=True))
-            names = [cell.strip().casefold() for cell in cells]
-            if "question" in names and "answer" in names:
-                if any(names.count(column) > 1 for column in _COLUMNS):
-                    raise _at(path, number, "a column is named twice")
-                return number, delimiter, names
-    raise UnreadableQuestions(f"{path}: no header row with the columns question and answer")
+def _json_row(line: str) -> _Row:
+    fields = msgspec.json.decode(line, type=dict[str, object])
+    return msgspec.convert({name.strip().casefold(): value for name, value in fields.items()}, _Row)
 
 
 def _csv_rows(path: Path, text: str) -> Iterator[tuple[int, _Row]]:
-    csv.field_size_limit(max(csv.field_size_limit(), MAX_FILE_BYTES))
-    header, delimiter, names = _find_header(path, text)
-    body = islice(io.StringIO(text), header, None)
-    reader = csv.reader(body, delimiter=delimiter, skipinitialspace=True, strict=True)
-    line = header + 1
-    try:
-        for cells in reader:
-            is_header = [cell.strip().casefold() for cell in cells] == names
-            if any(map(str.strip, cells)) and not is_header:
-                yield line, _csv_row(names, cells)
-            line = header + reader.line_num + 1
-    except (csv.Error, ValueError) as error:
-        raise _at(path, line, error) from None
+    required, optional = ("question", "answer"), ("candidates", "group")
+    for line, pairs in CsvRows(path, io.StringIO(text), required, optional, MAX_FILE_BYTES):
+        try:
+            yield line, _csv_row(pairs)
+        except ValueError as error:
+            raise error_at(path, line, error) from None
 
 
-def _csv_row(names: list[str], cells: list[str]) -> _Row:
-    pairs = list(zip(names, cells, strict=False))
+def _csv_row(pairs: list[tuple[str, str]]) -> _Row:
     named = dict(pairs)
-    if "question" not in named or "answer" not in named or any(cells[len(names) :]):
-        raise ValueError(f"{len(cells)} cells, but the header has {len(names)}")
     candidates = _split_candidates(named.get("candidates", "").strip(), named["answer"].strip())
     candidates += [
         cell for name, cell in pairs if _CANDIDATE_COLUMN.fullmatch(name) and cell.strip()

@@ -11,6 +11,7 @@ from typing import Annotated
 import msgspec
 
 from concordance.errors import ConcordanceError
+from concordance.files.rows import error_at, json_rows, reading
 
 MAX_ARRIVALS = 10_000_000
 
@@ -56,16 +57,11 @@ def schedule(traffic: Traffic, questions: int) -> list[Arrival]:
 def read_traffic(path: Path, rows: Sequence[int]) -> list[Arrival]:
     """Reads traffic.jsonl. `rows` maps a row of the question file to its distinct question."""
     arrivals = []
-    for number, line in enumerate(path.read_bytes().removeprefix(b"\xef\xbb\xbf").splitlines(), 1):
-        if not line.strip():
-            continue
-        try:
-            arrival = msgspec.json.decode(line, type=Arrival)
-        except msgspec.DecodeError as error:
-            raise ConcordanceError(f"{path}, line {number}: {error}") from None
-        if arrival.question_index >= len(rows):
-            raise ConcordanceError(f"{path}, line {number}: there are only {len(rows):,} questions")
-        arrivals.append(Arrival(arrival.at_s, rows[arrival.question_index]))
+    with reading(path), path.open(encoding="utf-8-sig") as file:
+        for line, _, arrival in json_rows(path, file, msgspec.json.Decoder(Arrival).decode):
+            if arrival.question_index >= len(rows):
+                raise error_at(path, line, f"there are only {len(rows):,} questions")
+            arrivals.append(Arrival(arrival.at_s, rows[arrival.question_index]))
     return sorted(arrivals, key=lambda arrival: arrival.at_s)
 
 

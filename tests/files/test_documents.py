@@ -3,9 +3,9 @@ import pytest
 from concordance.files.documents import (
     MAX_DOCUMENT_CHARACTERS,
     Document,
-    UnreadableDocuments,
     read_documents,
 )
+from concordance.files.rows import UnreadableFile
 
 CLEAN = [Document("1", 'Fièvre, "high";\nthen cough', "7"), Document("2", "Gout")]
 QUOTED = '"Fièvre, ""high"";\nthen cough"'
@@ -28,6 +28,8 @@ def read(folder, name, content):
         ("a.csv", f"id,text,patient\n1,{QUOTED},7\n2,Gout,\n"),
         ("a.csv", f"\ufeffID; Text ;Patient\r\n1;{QUOTED};7\r\n;;\r\n\r\n2;Gout;\r\n"),
         ("a.csv", f"Notes, March\n\nward,patient,text,id\nB,7,{QUOTED},1\nB,,Gout,2,,\n"),
+        ("a.csv", f"id,text,patient\n1,{QUOTED},7\nid,text,patient\n2,Gout,\n"),
+        ("a.csv", f'id, text, patient\n1, {QUOTED}, "7"\n2, Gout,\n'),
         ("a.tsv", f"id\ttext\tpatient\n1\t{QUOTED}\t7\n2\tGout\n"),
     ],
 )
@@ -45,16 +47,18 @@ def test_files_as_people_save_them_give_the_clean_result(tmp_path, name, content
         ("a.csv", "id,note\n1,a", "no header row"),
         ("a.csv", "id,text,text\n1,a,b", "named twice"),
         ("a.csv", "id,text\n1,fever, cough", "line 2: 3 cells"),
-        ("a.csv", 'id,text\n1,"open\n2,b', "line 3: unexpected end"),
+        ("a.csv", 'id,text\n1,"open\n2,b', "line 2: unexpected end"),
         ("a.csv", "id,text\n,a", "line 2: the id is empty"),
         ("a.csv", "id,text\n1,Fièvre".encode("cp1252"), "not UTF-8"),
         ("a.txt", "Fièvre".encode("utf-16"), "not UTF-8"),
         pytest.param("a.txt", "a" * (MAX_DOCUMENT_CHARACTERS + 1), "over 1,000,000", id="long"),
+        pytest.param("a.csv", "a" * (MAX_DOCUMENT_CHARACTERS + 2), "no header", id="long line"),
+        pytest.param("a.jsonl", '{"id": 1, "a": ' + "[" * 100_000, "line 1", id="deep"),
         ("a.xlsx", "", "expected .jsonl"),
     ],
 )
 def test_an_unreadable_file_is_named_with_the_cause(tmp_path, name, content, cause):
-    with pytest.raises(UnreadableDocuments, match=f"{name}.*{cause}"):
+    with pytest.raises(UnreadableFile, match=f"{name}.*{cause}"):
         read(tmp_path, name, content)
 
 
@@ -71,5 +75,5 @@ def test_in_a_folder_a_subfolder_is_a_patient_and_hidden_files_are_skipped(tmp_p
 
 def test_a_missing_source_is_found_before_any_is_read(tmp_path):
     (tmp_path / "a.txt").write_text("note")
-    with pytest.raises(UnreadableDocuments, match="no such file"):
+    with pytest.raises(UnreadableFile, match="no such file"):
         next(read_documents([tmp_path / "a.txt", tmp_path / "b.txt"]))
