@@ -1,6 +1,9 @@
 """`concordance chaos` finds no violation, and its faults are real."""
 
 import json
+import signal
+import subprocess
+import sys
 import time
 from itertools import islice
 from typing import get_args
@@ -10,6 +13,8 @@ import pytest
 from concordance.lab.chaos.history import Fault, FaultKind
 from concordance.lab.chaos.plan import Planner
 from concordance.lab.chaos.rig import one_way
+from concordance.lab.cluster.cluster import Cluster
+from concordance.lab.cluster.layout import PROCESSES_FILE
 from tests.clusters import PATIENT_DEADLINE_MS, concordance, eventually, node_status
 from tests.faults.trials import ask, new_epoch
 
@@ -65,6 +70,16 @@ def test_p1_to_p5_hold_on_forty_nodes_at_300_questions_a_second(tmp_path, forty_
     report = chaos(tmp_path, forty_workload, "--seed", 1, "--duration", 60)
     assert report["lies"] == {"flood": 5}
     assert report["judged_questions"] == 3000
+
+
+@pytest.mark.long
+def test_a_run_whose_terminal_closes_leaves_no_process(tmp_path, small_workload):
+    program = ["env", "--default-signal=HUP", sys.executable, "-m", "concordance"]
+    with subprocess.Popen([*program, "chaos", tmp_path, "--workload", small_workload]) as run:
+        eventually((tmp_path / PROCESSES_FILE).exists)
+        run.send_signal(signal.SIGHUP)
+    with Cluster(tmp_path) as cluster:
+        assert not any(process.running for process in cluster.processes.values())
 
 
 @pytest.mark.long

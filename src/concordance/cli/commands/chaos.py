@@ -1,6 +1,5 @@
 """`concordance chaos`."""
 
-import signal
 from collections.abc import Mapping
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -8,6 +7,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from concordance.cli.app import JsonOption, app
+from concordance.cli.signals import interrupt_on_signals
 from concordance.cli.terminal import say, say_json, say_table, warn
 from concordance.errors import ConcordanceError
 
@@ -44,7 +44,7 @@ def chaos(
     from concordance.lab.cluster.layout import Recipe
 
     if workload:
-        signal.signal(signal.SIGTERM, signal.default_int_handler)
+        interrupt_on_signals()
         recipe = Recipe(workload, hubs, budget, deadline_ms)
         history = run_chaos(directory, recipe, Settings(seed, duration, rate, lie, liars), warn)
     elif (directory / HISTORY_FILE).is_file():

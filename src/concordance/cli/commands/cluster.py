@@ -1,12 +1,12 @@
 """`concordance cluster`: a test consortium on this machine."""
 
-import signal
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
 from concordance.cli.app import group
+from concordance.cli.signals import interrupt_on_signals
 from concordance.cli.terminal import say
 from concordance.lab.liars.catalogue import CALIBRATIONS, STRATEGIES
 
@@ -45,7 +45,7 @@ def up(
     from concordance.lab.cluster.cluster import bring_up
     from concordance.lab.cluster.layout import Recipe
 
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    interrupt_on_signals()
     cluster = bring_up(directory, Recipe(workload, hubs, budget, deadline_ms, scorer))
     say(f"Hubs ready: {len(cluster.hubs)}. Nodes ready: {len(cluster.nodes)}.")
     say(f"Client commands take --profile {cluster.profile}")

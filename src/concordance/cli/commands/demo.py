@@ -1,11 +1,11 @@
 """`concordance demo`."""
 
-import signal
 from typing import Annotated
 
 import typer
 
 from concordance.cli.app import app
+from concordance.cli.signals import interrupt_on_signals
 from concordance.cli.terminal import progress, say
 
 
@@ -23,7 +23,5 @@ def demo(
         for line in text.split("\n"):
             say(line)
 
-    # The cluster's processes are in sessions of their own, so only this one can stop them.
-    for ending in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
-        signal.signal(ending, signal.default_int_handler)
+    interrupt_on_signals()
     run_demo(SMALL if small else FULL, keep, say_lines, progress)
