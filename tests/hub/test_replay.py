@@ -57,7 +57,7 @@ def test_a_return_to_an_earlier_calibration_keeps_its_check(tmp_path, monkeypatc
             connected=None, received=None, announcement=(None, True), tables_wanted={1, 2}
         )
         monkeypatch.setattr(epochs_module, "Replication", lambda *arguments: replication)
-        monkeypatch.setattr(epochs_module, "_read_signing_key", lambda config: None)
+        monkeypatch.setattr(epochs_module, "read_signing_key", lambda config: None)
         config = SimpleNamespace(name="hub-0", consortium=bench.consortium, data_dir=tmp_path)
         replays = Replays(bench.links, bench.fanout)
         peers = SimpleNamespace(send=None, is_connected=None)

@@ -7,7 +7,8 @@ import pytest
 from concordance.lab.evaluation.findings import Findings
 from concordance.lab.evaluation.pacing import Window
 from concordance.lab.evaluation.report import render
-from concordance.lab.figures import binomial_at_most, wilson_interval
+from concordance.lab.figures import wilson_interval
+from concordance.merge.binomial import binomial_at_most
 from concordance.wire.api import LabelledQuestion, Trace
 from tests.client.scripted_hub import answer
 

@@ -100,6 +100,17 @@ def test_expiry_and_a_clock_that_is_behind(cluster, monkeypatch):
     assert "clock behind" in found(cluster, NODE, "expiry")
 
 
+def test_https_is_checked_with_the_files_that_the_hub_would_load(cluster, tmp_path):
+    other, both = kit(cluster, "hub-1"), tmp_path / "both.pem"
+    both.write_bytes((other / "tls.crt").read_bytes() + (other / "tls.key").read_bytes())
+    cluster.configure("hub-0", http_certificate=both)
+    assert "does not load with" in found(cluster, "hub-0", "https")
+    cluster.configure("hub-0", http_key=both)
+    assert "is valid until" in found(cluster, "hub-0", "https", "ok")
+    cluster.configure("hub-0", http_certificate=None)
+    assert "does not load with" in found(cluster, "hub-0", "https")
+
+
 def test_a_port_that_is_taken(cluster, monkeypatch):
     monkeypatch.setattr("concordance.provision.doctor.network._TIMEOUT_S", 0.1)
     with socket.create_server(split_address(cluster.config("hub-0").http_listen)):

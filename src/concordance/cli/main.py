@@ -9,7 +9,7 @@ import typer
 
 from concordance.cli import commands
 from concordance.cli.app import app
-from concordance.cli.terminal import printable
+from concordance.cli.terminal import warn
 from concordance.errors import ConcordanceError
 
 _INTERRUPTED = 130
@@ -41,5 +41,5 @@ def _usage_line(error: typer.TyperException) -> str:
 
 
 def _fail(message: str, status: int) -> NoReturn:
-    typer.echo(f"concordance: {printable(' '.join(message.splitlines()))}", err=True)
+    warn(f"concordance: {' '.join(message.splitlines())}")
     sys.exit(status)

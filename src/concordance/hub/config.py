@@ -5,11 +5,9 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
-from concordance.wire.api import DeadlineMs, Name, Role
+from concordance.wire.api import DEFAULT_DEADLINE_MS, DeadlineMs, Name, Role
 from concordance.wire.consortium import Address, Consortium
 from concordance.wire.tls import TlsFiles
-
-SHORTEST_SECRET_BYTES = 16
 
 
 class TokenEntry(Struct, frozen=True, forbid_unknown_fields=True):
@@ -44,7 +42,7 @@ class HubConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     secret: Path
     members: tuple[Name, ...] = ()  # before any `member add` or `member remove`
     budget: Annotated[int, Meta(ge=0)] | None = None  # None: a fifth of the members
-    deadline_ms: DeadlineMs = 400
+    deadline_ms: DeadlineMs = DEFAULT_DEADLINE_MS
     alpha: Annotated[float, Meta(gt=0, lt=1)] = 0.05
     automatic_muting: bool = True
     tls: TlsFiles
@@ -52,3 +50,8 @@ class HubConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     tokens: tuple[TokenEntry, ...] = ()
     audit: AuditConfig | None = None
     spot_checks: SpotCheckConfig | None = None
+
+    @property
+    def https_files(self) -> tuple[Path, Path]:
+        """The certificate that clients see, and its key."""
+        return self.http_certificate or self.tls.certificate, self.http_key or self.tls.key

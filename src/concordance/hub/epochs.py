@@ -5,13 +5,11 @@ import logging
 import time
 from contextlib import suppress
 
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-from cryptography.hazmat.primitives.serialization import load_pem_private_key
-
 from concordance.epoch.record import Calibration, EpochRecord
 from concordance.epoch.rule import rule_for
 from concordance.errors import ConcordanceError
 from concordance.hub.config import HubConfig
+from concordance.hub.keys import read_signing_key
 from concordance.hub.links.nodes import Link, NodeLinks
 from concordance.hub.links.peers import Peers
 from concordance.hub.refusal import Refusal
@@ -43,7 +41,7 @@ class Epochs:
         self.active: ServedEpoch | None = None
         self.send, self.is_connected = peers.send, peers.is_connected
         self.replication = Replication(
-            config.name, config.consortium, _read_signing_key(config), config.data_dir, self
+            config.name, config.consortium, read_signing_key(config), config.data_dir, self
         )
         peers.on_linked = self.replication.connected
         peers.on_consensus = self.replication.received
@@ -167,19 +165,3 @@ class Epochs:
 def _rule_key(record: EpochRecord) -> tuple[object, ...]:
     muted = frozenset(mute.name for mute in record.muted)
     return record.calibration_digest, record.budget, record.rank, record.power, record.strict, muted
-
-
-def _read_signing_key(config: HubConfig) -> Ed25519PrivateKey:
-    try:
-        key = load_pem_private_key(config.signing_key.read_bytes(), password=None)
-    except (ValueError, TypeError) as error:
-        raise ConcordanceError(f"{config.signing_key} is not an unencrypted PEM key") from error
-    listed = {hub.name: hub.signing_key for hub in config.consortium.hubs}.get(config.name)
-    if (
-        not isinstance(key, Ed25519PrivateKey)
-        or key.public_key().public_bytes_raw().hex() != listed
-    ):
-        raise ConcordanceError(
-            f"{config.signing_key} is not the key that the consortium lists for {config.name}"
-        )
-    return key

@@ -1,13 +1,13 @@
 """A hub's parts, joined together."""
 
 from concordance.durable import make_folder
-from concordance.errors import ConcordanceError
 from concordance.hub.asking.answering import Answering
 from concordance.hub.asking.fanout import Fanout
 from concordance.hub.audit.record import Audit
 from concordance.hub.calibration.calibrator import Calibrator
-from concordance.hub.config import SHORTEST_SECRET_BYTES, HubConfig
+from concordance.hub.config import HubConfig
 from concordance.hub.epochs import Epochs
+from concordance.hub.keys import read_secret
 from concordance.hub.links.nodes import NodeLinks
 from concordance.hub.links.peers import Peers
 from concordance.hub.monitoring.list_lengths import ListLengths
@@ -23,9 +23,7 @@ from concordance.wire.tls import Credentials, Identity
 
 class Hub:
     def __init__(self, config: HubConfig) -> None:
-        secret = config.secret.read_bytes()
-        if len(secret) < SHORTEST_SECRET_BYTES:
-            raise ConcordanceError(f"{config.secret} needs {SHORTEST_SECRET_BYTES} bytes or more")
+        secret = read_secret(config)
         make_folder(config.data_dir, 0o700)
         self.config = config
         self.credentials = Credentials(config.tls)

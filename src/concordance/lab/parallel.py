@@ -15,6 +15,7 @@ def in_parallel(
     work: Callable[..., Result],
     tasks: Sequence[tuple[object, ...]],
     progress: Callable[[int, int], None] = lambda done, total: None,
+    workers: int | None = None,
 ) -> list[Result]:
     """Calls `work` with each task's arguments, and returns the results in the tasks' order."""
     # Workers inherit this. Without it, each would start a thread for every core.
@@ -22,7 +23,8 @@ def in_parallel(
     cores = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count()
     # Forking would copy the locks of other threads.
     context = multiprocessing.get_context("spawn")
-    pool = ProcessPoolExecutor(min(cores or 1, _MOST_WORKERS, len(tasks)), context)
+    workers = workers or min(cores or 1, _MOST_WORKERS)
+    pool = ProcessPoolExecutor(min(workers, len(tasks)), context)
     try:
         futures = [pool.submit(work, *task) for task in tasks]
         for done, future in enumerate(as_completed(futures), 1):

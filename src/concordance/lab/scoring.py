@@ -7,6 +7,8 @@ from pathlib import Path
 from concordance.epoch.record import CalibrationQuestion
 from concordance.errors import ConcordanceError
 from concordance.files.questions import read_questions
+from concordance.hub.calibration.questions import as_asked
+from concordance.lab.corpora import find_corpora
 from concordance.lab.parallel import in_parallel
 from concordance.lab.scores import HELDOUT, Scores, load_scores, save_part
 from concordance.merge.scaling import pack
@@ -20,11 +22,8 @@ PARTS = ("calibration", HELDOUT)
 
 def read_labelled(path: Path, default_candidates: Sequence[str] = ()) -> list[CalibrationQuestion]:
     """A file's distinct questions as a hub would send them, with the candidates sorted."""
-    questions = []
-    for each in read_questions(path, default_candidates).questions:
-        listed = tuple(sorted(each.candidates or default_candidates))
-        questions.append(CalibrationQuestion(each.question, listed, listed.index(each.answer)))
-    return questions
+    labelled = read_questions(path, default_candidates).questions
+    return [as_asked(each, default_candidates, f"a question in {path}") for each in labelled]
 
 
 def newest_scorer(config: NodeConfig) -> OpenScorer:
@@ -73,9 +72,7 @@ def score_workload(
     progress: Callable[[int, int], None] = lambda done, total: None,
 ) -> Scores:
     """Scores a workload as a test cluster's nodes would. The files stay in `folder`, if given."""
-    corpora = sorted([*workload.glob("hospital-*.jsonl"), *workload.glob("hospital-*.snapshot")])
-    if not corpora:
-        raise ConcordanceError(f"{workload} holds no hospital-*.jsonl files")
+    corpora = find_corpora(workload)
     with tempfile.TemporaryDirectory(prefix="concordance-scores-") as scratch:
         out = folder or Path(scratch)
         in_parallel(_score_corpus, [(corpus, workload, out) for corpus in corpora], progress)

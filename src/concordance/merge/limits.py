@@ -15,6 +15,10 @@ def table_entries(nodes: int, budget: int) -> int | None:
     return size[0] if size and size[1] <= MAX_TABLE_BYTES else None
 
 
+def default_budget(nodes: int) -> int:
+    return nodes // 5
+
+
 def check_size(nodes: int, budget: int, questions: int = 0) -> None:
     """Refuses a size that the rule can't serve, before any memory is spent on it."""
     if budget < 0:

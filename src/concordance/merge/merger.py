@@ -77,10 +77,9 @@ class Merger:
         with full support for every candidate, and still use up the budget.
         """
         replies, candidates = self._replies(support, missing)
+        pairs = self._cutoffs.decide(replies, candidates, strict=strict)
         kept = np.zeros(candidates, np.bool_)
-        kept[[index for index, _ in self._cutoffs.decide(replies, candidates, strict=strict)]] = (
-            True
-        )
+        kept[[index for index, _ in pairs]] = True
         return kept
 
     def assured(self, support: ArrayLike, missing: Iterable[int] = ()) -> NDArray[np.int64]:

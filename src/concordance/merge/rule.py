@@ -12,8 +12,6 @@ from concordance.merge.inputs import as_nodes, as_support
 from concordance.merge.limits import check_size
 from concordance.merge.sharpening import check_power, sharpen
 
-__all__ = ["Rule", "answer_support", "check_size"]
-
 
 def answer_support(
     replies: Sequence[Sequence[bytes | None]], answers: Sequence[int], power: int

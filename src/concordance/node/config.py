@@ -11,6 +11,7 @@ from concordance.wire.consortium import Consortium
 from concordance.wire.tls import TlsFiles
 
 BUILT_IN_SCORER = "concordance.node.search.scorer:open_scorer"
+DEFAULT_MIN_PATIENTS = 5
 
 
 class ScorerConfig(Struct, frozen=True, forbid_unknown_fields=True):
@@ -24,7 +25,7 @@ class NodeConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     name: Name
     data_dir: Path
     corpus: Path | None = None  # indexed at start, unless a snapshot was built from it
-    min_patients: Annotated[int, Meta(ge=1)] = 5
+    min_patients: Annotated[int, Meta(ge=1)] = DEFAULT_MIN_PATIENTS
     support_step: Annotated[int, Meta(ge=1, le=16)] = 8  # support is rounded down to a multiple
     proxy: Annotated[str, Meta(pattern=r"^http://.")] | None = None
     scorer: ScorerConfig = ScorerConfig()

@@ -10,6 +10,7 @@ MAX_CANDIDATE_CHARACTERS = 1_000
 MAX_REQUEST_BYTES = 1 << 20
 MAX_CALIBRATION_QUESTIONS = 50_000
 MAX_CALIBRATION_BYTES = 256 << 20
+DEFAULT_DEADLINE_MS = 400
 
 # Python's `$` also matches before a final newline, and JSON Schema has no `\Z`.
 NAME_PATTERN = r"^[A-Za-z0-9][A-Za-z0-9._-]{0,62}(?!\n)$"
@@ -92,6 +93,9 @@ class Answer(Struct, omit_defaults=True):
     missing: list[str]
     muted: list[str]
     trace: Trace | None = None
+
+    def holds(self, candidate: str) -> bool:
+        return any(kept.text == candidate for kept in self.answers)
 
 
 class LabelledQuestion(Struct, omit_defaults=True):

@@ -19,6 +19,13 @@ def start_logging() -> None:
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
 
 
+def raise_descriptor_limit() -> None:
+    """Each waiting question holds a descriptor, and the usual soft limit is only 1,024."""
+    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    with suppress(ValueError, OSError):  # macOS reports a hard limit that it won't grant
+        resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+
+
 def run_service(run: Callable[[asyncio.Event], Awaitable[None]]) -> None:
     """Call `run` with an event that SIGTERM and SIGINT set, and wait for it to return."""
 
@@ -28,10 +35,7 @@ def run_service(run: Callable[[asyncio.Event], Awaitable[None]]) -> None:
             asyncio.get_running_loop().add_signal_handler(number, stopping.set)
         await run(stopping)
 
-    # Each waiting caller holds a descriptor, and the usual soft limit is only 1,024.
-    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    with suppress(ValueError):  # macOS reports a hard limit that it won't grant
-        resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+    raise_descriptor_limit()
     gc.freeze()  # or every full collection would stall the loop to walk the imported modules
     gc.set_threshold(_OBJECTS_PER_COLLECTION)
     uvloop.run(main())

@@ -14,6 +14,7 @@ log = logging.getLogger(__name__)
 
 # Given none at all, OpenSSL asks the terminal for an encrypted key's, and the loop stands still.
 NO_PASSWORD = "-"
+EXPIRY_WARNING_DAYS = 30
 
 
 class TlsFiles(Struct, frozen=True, forbid_unknown_fields=True):
@@ -39,6 +40,11 @@ def identify(certificate: dict[str, Any]) -> Identity:
         serial=int(certificate["serialNumber"], 16),
         expires_s=int(ssl.cert_time_to_seconds(certificate["notAfter"])),
     )
+
+
+def stamp_of(*paths: Path) -> list[int]:
+    """Changes when any of the files does."""
+    return [path.stat().st_mtime_ns for path in paths]
 
 
 class Credentials:
@@ -78,7 +84,7 @@ class Credentials:
 
     def _read_stamp(self) -> list[int]:
         files = self._files
-        return [path.stat().st_mtime_ns for path in (files.authority, files.certificate, files.key)]
+        return stamp_of(files.authority, files.certificate, files.key)
 
     def _context(self, side: "ssl._SSLMethod") -> ssl.SSLContext:
         context = ssl.SSLContext(side)

@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from concordance.cli.app import hub_app
+from concordance.cli.terminal import say, warn
 
 if TYPE_CHECKING:
     from concordance.epoch.store import Store
@@ -21,8 +22,8 @@ def back_up_hub(config: Config, file: File) -> None:
 
     backup = back_up(_store(config), file)
     for name in backup.damaged:
-        typer.echo(f"warning: {name} is damaged, and was left out", err=True)
-    typer.echo(f"Backed up the epochs up to {backup.epoch} to {file}")
+        warn(f"warning: {name} is damaged, and was left out")
+    say(f"Backed up the epochs up to {backup.epoch} to {file}")
 
 
 @hub_app.command("restore")
@@ -31,7 +32,7 @@ def restore_hub(config: Config, file: File) -> None:
     from concordance.hub.backup import restore
 
     restored = restore(_store(config), file)
-    typer.echo(
+    say(
         f"Restored the epochs up to {restored.backup_epoch}. "
         f"This replica is at epoch {restored.epoch}, and catches up when it starts."
     )

@@ -44,12 +44,14 @@ def compare(
     from concordance.lab.compare import study, tables
     from concordance.lab.compare.trial import Arena
     from concordance.lab.scores import load_scores
+    from concordance.merge.limits import default_budget
 
     with tempfile.TemporaryDirectory(prefix="concordance-compare-") as scratch:
         if scores is None:
             workload, scores = _score(workload, Path(scratch))
         loaded = load_scores(scores)
-        arena = Arena(scores, len(loaded.nodes) // 5 if budget is None else budget, seed, workload)
+        budget = default_budget(len(loaded.nodes)) if budget is None else budget
+        arena = Arena(scores, budget, seed, workload)
         comparison = study.compare(loaded, arena, draws, survey_draws, progress)
     if as_json:
         say_json(comparison)

@@ -6,6 +6,7 @@ from typing import Annotated
 import typer
 
 from concordance.cli.app import node_app
+from concordance.cli.terminal import say
 
 
 @node_app.command()
@@ -40,13 +41,11 @@ def index(
             matched=unmatched.difference_update,
         )
     manifest = read_manifest(snapshot)
-    typer.echo(
+    say(
         f"Snapshot {snapshot.name} holds {manifest.documents:,} documents. "
         "It serves from the next calibration."
     )
     if manifest.without_patient:
-        typer.echo(f"{manifest.without_patient:,} name no patient, so each counts as its own.")
+        say(f"{manifest.without_patient:,} name no patient, so each counts as its own.")
     if unmatched:
-        typer.echo(
-            f"{len(unmatched):,} ids to exclude matched nothing, such as {min(unmatched)!r}."
-        )
+        say(f"{len(unmatched):,} ids to exclude matched nothing, such as {min(unmatched)!r}.")

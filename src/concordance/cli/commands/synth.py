@@ -6,6 +6,7 @@ from typing import Annotated
 import typer
 
 from concordance.cli.app import app
+from concordance.cli.terminal import progress, say
 from concordance.lab.synth.sizes import DEFAULT_DOCUMENTS, DEFAULT_HELDOUT
 
 
@@ -22,14 +23,10 @@ def synth(
     jobs: Annotated[int, typer.Option(help="Hospitals to write at once.")] = 1,
 ) -> None:
     """Write a seeded workload of clinical-like notes and labelled questions."""
-    from rich.console import Console
-    from rich.progress import Progress
 
     from concordance.lab.synth.workload import write_workload
 
-    console = Console(stderr=True)
-    with Progress(console=console, transient=True, disable=not console.is_terminal) as bar:
-        task = bar.add_task("Writing hospitals", total=hospitals)
+    with progress("Writing hospitals") as show:
         write_workload(
             directory,
             hospitals,
@@ -38,6 +35,6 @@ def synth(
             heldout=heldout,
             indexed=indexed,
             jobs=jobs,
-            progress=lambda hospital: bar.advance(task),
+            progress=show,
         )
-    typer.echo(f"Wrote {hospitals} hospitals of about {documents:,} documents to {directory}")
+    say(f"Wrote {hospitals} hospitals of about {documents:,} documents to {directory}")

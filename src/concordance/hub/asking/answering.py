@@ -97,7 +97,7 @@ class Answering:
 
         Returns a reason to ask again, and raises where asking again would add to an overload.
         """
-        if self._epochs.current() is not epoch and (_gaps(tally) or not tally.answerable):
+        if self._epochs.current() is not epoch and (tally.has_gaps or not tally.answerable):
             return Refusal("epoch_not_ready", "the epoch kept changing while this was asked")
         newly_late = not tally.late <= self._late_when_calm
         if newly_late and tally.hub_stalled:
@@ -136,14 +136,10 @@ class Answering:
             round(1 - epoch.record.alpha, 12),
             epoch.rule.exact,
             answers,
-            epoch.missing(tally.replies) if _gaps(tally) else [],
+            epoch.missing(tally.replies) if tally.has_gaps else [],
             epoch.summary.muted,
             _trace(candidates, tally) if request.trace else None,
         )
-
-
-def _gaps(tally: Tally) -> bool:
-    return tally.replied < len(tally.replies)
 
 
 def _read_candidates(given: list[str | Candidate]) -> tuple[list[str], dict[str, str | None]]:

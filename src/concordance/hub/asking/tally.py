@@ -66,6 +66,10 @@ class Tally:
         return self.replied == panel.quorum or len(pending) <= len(panel.muted)
 
     @property
+    def has_gaps(self) -> bool:
+        return self.replied < len(self.replies)
+
+    @property
     def has_quorum(self) -> bool:
         return self.replied >= self.panel.quorum
 

@@ -26,6 +26,7 @@ log = logging.getLogger(__name__)
 FORMAT = b"concordance audit 1\n"
 _HEADER = struct.Struct("<IQQ")
 _FLUSH_S = 0.1
+_ENTRIES_PER_BLOCK = 1_000
 _MAX_UNWRITTEN = 20_000
 
 
@@ -75,7 +76,7 @@ class Audit:
 
     async def flush(self) -> None:
         async with self._writing:
-            while entries := self._unwritten[:1_000]:
+            while entries := self._unwritten[:_ENTRIES_PER_BLOCK]:
                 times_ms = [entry.time_ms for entry in entries]
                 encoded = msgspec.msgpack.encode(entries)
                 try:
@@ -87,7 +88,7 @@ class Audit:
                     return
                 self.problem = None
                 del self._unwritten[: len(entries)]
-                if len(entries) < 1_000:
+                if len(entries) < _ENTRIES_PER_BLOCK:
                     return
 
     async def find(self, answer_id: str) -> AuditEntry | None:

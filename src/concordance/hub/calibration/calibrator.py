@@ -27,13 +27,15 @@ from concordance.hub.orders import StandingOrders
 from concordance.hub.refusal import Refusal
 from concordance.hub.worker import Worker
 from concordance.merge.errors import RuleError
+from concordance.merge.limits import check_size, default_budget
 from concordance.merge.rank import rank
-from concordance.merge.rule import check_size
 from concordance.wire.api import CalibrationReport, CalibrationRequest, Progress
 from concordance.wire.messages import CALIBRATION
 
 log = logging.getLogger(__name__)
 
+# Matches no node, so one that connects halfway through is not asked with an unknown snapshot.
+_NEVER_REACHED = "never reached"
 _ZERO_CUTOFF = (
     "the smallest cutoff is zero, so every set would hold every candidate: too many answers get "
     "no support once the budget's strongest nodes are left out. More documents, a lower privacy "
@@ -139,8 +141,8 @@ class Calibrator:
             raise Refusal(
                 "calibration_failed", "there are no members; run `concordance member add`"
             )
-        budgets = request.budget, previous and previous.budget, self._config.budget, len(names) // 5
-        budget = next(each for each in budgets if isinstance(each, int))
+        budgets = request.budget, previous and previous.budget, self._config.budget
+        budget = next((b for b in budgets if isinstance(b, int)), default_budget(len(names)))
         check_size(len(names), budget, questions)
         deadline_ms = request.deadline_ms or (previous or self._config).deadline_ms
         away = [name for name in names if self._links.absence(name, "", None)]
@@ -185,10 +187,6 @@ class Calibrator:
             calibration_digest=await asyncio.to_thread(calibration_digest, calibration),
         )
         return draft, choice.notes
-
-
-# Matches no node, so one that connects halfway through is not asked with an unknown snapshot.
-_NEVER_REACHED = "never reached"
 
 
 def _stored_questions(stored: Calibration) -> list[CalibrationQuestion]:

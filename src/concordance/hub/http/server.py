@@ -13,7 +13,7 @@ from concordance.hub.http.app import make_app
 from concordance.hub.http.connection import Connection
 from concordance.hub.links.accepting import Acceptor
 from concordance.hub.parts import Hub
-from concordance.wire.tls import NO_PASSWORD
+from concordance.wire.tls import NO_PASSWORD, stamp_of
 
 log = logging.getLogger(__name__)
 
@@ -26,9 +26,8 @@ class Server(uvicorn.Server):
         config = hub.config
         self._acceptor = Acceptor(config.http_listen)
         plain = ipaddress.ip_address(self._acceptor.socket.getsockname()[0]).is_loopback
-        self._certificate = config.http_certificate or config.tls.certificate
-        self._key = config.http_key or config.tls.key
-        self._stamp = self._read_stamp()
+        self._certificate, self._key = config.https_files
+        self._stamp = stamp_of(self._certificate, self._key)
         super().__init__(
             uvicorn.Config(
                 make_app(hub),
@@ -70,7 +69,9 @@ class Server(uvicorn.Server):
 
     def refresh_certificate(self) -> None:
         try:
-            if self.config.ssl is not None and (stamp := self._read_stamp()) != self._stamp:
+            if self.config.ssl is None:
+                return
+            if (stamp := stamp_of(self._certificate, self._key)) != self._stamp:
                 self._stamp = stamp
                 # Tried on a spare context first: a failure would leave the live one half changed.
                 spare = type(self.config.ssl)(self.config.ssl.protocol)
@@ -82,6 +83,3 @@ class Server(uvicorn.Server):
     @contextmanager
     def capture_signals(self) -> Iterator[None]:
         yield  # the process handles them
-
-    def _read_stamp(self) -> tuple[int, int]:
-        return self._certificate.stat().st_mtime_ns, self._key.stat().st_mtime_ns

@@ -21,11 +21,15 @@ _REST_S = 0.5
 Take = Callable[[socket.socket, str], Coroutine[Any, Any, None]]
 
 
+def listen_on(address: str) -> socket.socket:
+    host, port = split_address(address)
+    family = socket.AF_INET6 if ":" in host else socket.AF_INET
+    return socket.create_server((host, port), family=family, backlog=_BACKLOG)
+
+
 class Acceptor:
     def __init__(self, address: str) -> None:
-        host, port = split_address(address)
-        family = socket.AF_INET6 if ":" in host else socket.AF_INET
-        self.socket = socket.create_server((host, port), family=family, backlog=_BACKLOG)
+        self.socket = listen_on(address)
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)  # connections inherit it
         self.socket.setblocking(False)
 

@@ -9,7 +9,7 @@ liars may begin at any time. The stakes add up to 1, so the total is a supermart
 null, and by Ville's inequality it ever reaches 1 / `RISK` with a chance of at most `RISK`.
 """
 
-import math
+from concordance.merge.binomial import running_chances
 
 RISK = 0.005
 _RISES = (0.05, 0.2, 0.5)  # the bets: how far the miss rate has gone from the null towards 1
@@ -36,10 +36,6 @@ class CoverageAlarm:
 
 def _highest_sound_miss_rate(alpha: float, size: int) -> float:
     """The upper `RISK` quantile of Binomial(size, alpha), as a share, and at least alpha."""
-    at_most = 0.0
-    for misses in range(size + 1):
-        ways = math.lgamma(size + 1) - math.lgamma(misses + 1) - math.lgamma(size - misses + 1)
-        at_most += math.exp(ways + misses * math.log(alpha) + (size - misses) * math.log1p(-alpha))
-        if at_most >= 1 - RISK:
-            break
+    chances = enumerate(running_chances(size, alpha))
+    misses = next((count for count, at_most in chances if at_most >= 1 - RISK), size)
     return max(alpha, misses / size)

@@ -37,7 +37,7 @@ class Metrics(Collector):
     def _observe(
         self, epoch: ServedEpoch, question: str, candidates: list[str], tally: Tally
     ) -> None:
-        if tally.replied < len(tally.replies):
+        if tally.has_gaps:
             self._unanswered.update(tally.without_reply())
 
     def collect(self) -> Iterator[Metric]:

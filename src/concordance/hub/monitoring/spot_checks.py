@@ -24,14 +24,14 @@ class SpotChecks:
         self._questions = read_questions(config.questions).questions
         self._calibration = b""
         self._pool: list[LabelledQuestion] = []
-        self._test: CoverageAlarm | None = None
+        self._alarm: CoverageAlarm | None = None
         self._random = random.SystemRandom()
         self.covered = 0
         self.missed = 0
 
     @property
     def coverage_low(self) -> bool:
-        return self._test is not None and self._test.rejected
+        return self._alarm is not None and self._alarm.rejected
 
     @property
     def usable(self) -> bool:
@@ -43,8 +43,8 @@ class SpotChecks:
             await asyncio.sleep(self._random.expovariate(1 / self._interval_s))
             if epoch := self._epochs.current():
                 self._follow(epoch)
-                if self._pool and self._test is not None:
-                    await self._check(self._random.choice(self._pool), self._test)
+                if self._pool and self._alarm is not None:
+                    await self._check(self._random.choice(self._pool), self._alarm)
 
     def _follow(self, epoch: ServedEpoch) -> None:
         """Start afresh at each calibration, without the questions that it has seen."""
@@ -53,18 +53,18 @@ class SpotChecks:
             calibration = epoch.calibration
             seen = {each.asked.question for each in calibration.cutoff + calibration.set_aside}
             self._pool = [each for each in self._questions if each.question not in seen]
-            self._test = CoverageAlarm(epoch.record.alpha, len(self._pool)) if self._pool else None
+            self._alarm = CoverageAlarm(epoch.record.alpha, len(self._pool)) if self._pool else None
 
-    async def _check(self, known: LabelledQuestion, test: CoverageAlarm) -> None:
+    async def _check(self, known: LabelledQuestion, alarm: CoverageAlarm) -> None:
         request = AskRequest(known.question, [*known.candidates] if known.candidates else None)
         try:
             answer = await self._answering.answer(request, "spot check")
         except Refusal:
             return  # a refusal keeps the promise
-        covered = any(each.text == known.answer for each in answer.answers)
+        covered = answer.holds(known.answer)
         self.covered += covered
         self.missed += not covered
-        was_low = test.rejected
-        test.observe(covered)
-        if test.rejected and not was_low:
+        was_low = alarm.rejected
+        alarm.observe(covered)
+        if alarm.rejected and not was_low:
             log.error("spot checks show that coverage has fallen below its promise")

@@ -9,8 +9,7 @@ from concordance.hub.parts import Hub
 from concordance.hub.served import ServedEpoch
 from concordance.version import __version__
 from concordance.wire.api import NodeStatus, ReplicaStatus, Status
-
-_EXPIRY_WARNING_S = 30 * 86_400
+from concordance.wire.tls import EXPIRY_WARNING_DAYS
 
 
 def status_of(hub: Hub) -> Status:
@@ -46,7 +45,7 @@ def alerts_of(hub: Hub, status: Status) -> dict[str, str | None]:
     away = [replica.name for replica in status.replicas if not replica.connected]
     expiries = {node.name: node.certificate_expires_s for node in status.nodes}
     expiries[status.hub] = status.certificate_expires_s
-    soon_s = time.time() + _EXPIRY_WARNING_S
+    soon_s = time.time() + EXPIRY_WARNING_DAYS * 86_400
     expiring = [name for name, expires_s in expiries.items() if expires_s and expires_s < soon_s]
     spent = epoch is not None and status.budget_in_use >= max(epoch.record.budget, 1)
     unaudited = audit and (audit.problem or audit.dropped)
@@ -63,7 +62,8 @@ def alerts_of(hub: Hub, status: Status) -> dict[str, str | None]:
         "replica_unreachable": away and ", ".join(away),
         "replication": hub.epochs.replication.problem,
         "muting": hub.muting.problem,
-        "certificate_expiring": expiring and f"within 30 days for {', '.join(expiring)}",
+        "certificate_expiring": expiring
+        and f"within {EXPIRY_WARNING_DAYS} days for {', '.join(expiring)}",
         "audit": audit
         and unaudited
         and f"{audit.problem or 'the disk fell behind'}; {audit.dropped} answers went unrecorded",

@@ -7,7 +7,7 @@ import numpy as np
 
 from concordance.lab.chaos.history import History
 from concordance.lab.chaos.silence import Silences
-from concordance.lab.figures import binomial_at_most
+from concordance.merge.binomial import binomial_at_most
 from concordance.merge.sharpening import sharpen
 from concordance.wire.api import Answer, EpochDetail, Trace
 
@@ -27,7 +27,7 @@ def judged(history: History) -> dict[int, dict[int, bool]]:
             continue
         if len(silences.possible(call) | history.lies.keys()) <= epoch.summary.budget:
             right = history.questions[call.question].answer
-            covered[answer.epoch][call.question] = any(k.text == right for k in answer.answers)
+            covered[answer.epoch][call.question] = answer.holds(right)
     return {number: by_question for number, by_question in covered.items() if by_question}
 
 

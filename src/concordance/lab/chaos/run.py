@@ -17,6 +17,7 @@ from concordance.lab.chaos.rig import Rig
 from concordance.lab.chaos.witness import witnessing
 from concordance.lab.cluster.layout import Recipe
 from concordance.lab.liars.catalogue import parse
+from concordance.merge.limits import default_budget
 from concordance.node import snapshots
 from concordance.wire.api import CalibrationRequest
 
@@ -57,7 +58,7 @@ class _Run:
         self._rig, self._cluster, self._settings, self._tell = rig, rig.cluster, settings, tell
         self._random = random.Random(settings.seed)
         nodes = rig.cluster.nodes
-        self._budget = len(nodes) // 5 if recipe.budget is None else recipe.budget
+        self._budget = default_budget(len(nodes)) if recipe.budget is None else recipe.budget
         liars = self._budget * 5 // 8 if settings.liars is None else settings.liars
         if liars > self._budget:
             raise ConcordanceError(f"{liars} liars are more than the budget of {self._budget}")

@@ -13,12 +13,14 @@ from concordance.errors import ConcordanceError
 from concordance.files.settings import read_settings
 from concordance.hub.config import AuditConfig, HubConfig
 from concordance.lab.cluster.ports import HOST
+from concordance.lab.corpora import find_corpora
 from concordance.node.config import NodeConfig, ScorerConfig
 from concordance.provision.authority import Authority
 from concordance.provision.founding import HUB_CONFIG, PROFILE, SECRET, found
 from concordance.provision.joining import NODE_CONFIG, make_request, sign_request
 from concordance.provision.plan import check_name, parse_hub
 from concordance.provision.storage import write_file, write_settings
+from concordance.wire.api import DEFAULT_DEADLINE_MS
 
 LAYOUT_FILE = "cluster.toml"
 PROCESSES_FILE = "processes.json"
@@ -34,7 +36,7 @@ class Recipe(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     workload: Path
     hubs: int = 3
     budget: int | None = None
-    deadline_ms: int = 400
+    deadline_ms: int = DEFAULT_DEADLINE_MS
     scorer: str | None = None
 
 
@@ -49,7 +51,7 @@ class Layout(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 def write_cluster(directory: Path, recipe: Recipe, ports: Sequence[int]) -> None:
     """`ports` holds two for each hub."""
-    corpora = _find_corpora(recipe.workload)
+    corpora = {check_name(path.stem): path for path in find_corpora(recipe.workload)}
     _check(directory, recipe, len(corpora))
     plans = [
         parse_hub(f"hub-{index}={HOST},link_listen={HOST}:{link},http_listen={HOST}:{http}")
@@ -87,13 +89,6 @@ def erase_cluster(directory: Path) -> None:
             shutil.rmtree(path)
         else:
             path.unlink(missing_ok=True)
-
-
-def _find_corpora(workload: Path) -> dict[str, Path]:
-    paths = sorted([*workload.glob("hospital-*.jsonl"), *workload.glob("hospital-*.snapshot")])
-    if not paths:
-        raise ConcordanceError(f"{workload} holds no hospital-*.jsonl files")
-    return {check_name(path.stem): path for path in paths}
 
 
 def _check(directory: Path, recipe: Recipe, nodes: int) -> None:

@@ -17,8 +17,8 @@ from concordance.lab.compare.trial import CALIBRATION_SHARE, NO_ATTACK, Arena, T
 from concordance.lab.liars.catalogue import STRATEGIES, parse
 from concordance.lab.parallel import in_parallel
 from concordance.lab.scores import Scores
+from concordance.merge.limits import check_size
 from concordance.merge.rank import fewest_questions
-from concordance.merge.rule import check_size
 
 PROMISED_COVERAGE = 0.95
 ATTACKS = (

@@ -15,12 +15,11 @@ from concordance.client.errors import (
 from concordance.client.profile import Profile
 from concordance.lab.evaluation.findings import Evaluation, Findings
 from concordance.lab.evaluation.pacing import Window
-from concordance.wire.api import Answer, LabelledQuestion
+from concordance.wire.api import DEFAULT_DEADLINE_MS, Answer, LabelledQuestion
 
 _SHED_PAUSE_S = 0.1
 _SHED_PATIENCE_S = 60
 _REFUSALS_TO_GIVE_UP = 20  # with not one answer
-_DEFAULT_DEADLINE_MS = 400
 
 
 def evaluate(
@@ -34,7 +33,7 @@ def evaluate(
     async def run() -> Evaluation:
         async with AsyncClient(profile) as client:
             epoch = (await client.status()).epoch
-            window = Window(epoch.deadline_ms if epoch else _DEFAULT_DEADLINE_MS)
+            window = Window(epoch.deadline_ms if epoch else DEFAULT_DEADLINE_MS)
             findings = Findings(epoch.members if epoch else [])
             await _Run(client, window, findings, on_answer).ask_all(questions, progress)
             return findings.conclude(len(questions))

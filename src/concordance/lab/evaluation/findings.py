@@ -7,7 +7,8 @@ from dataclasses import dataclass, field
 from msgspec import Struct
 
 from concordance.client.racing import Failure
-from concordance.lab.figures import binomial_at_most, mean, percentile, wilson_interval
+from concordance.lab.figures import mean, percentile, wilson_interval
+from concordance.merge.binomial import binomial_at_most
 from concordance.merge.scaling import UNIT
 from concordance.wire.api import Answer, LabelledQuestion, Trace
 
@@ -97,7 +98,7 @@ class Findings:
         self._first_refusal = self._first_refusal or str(failure)
 
     def add(self, question: LabelledQuestion, answer: Answer) -> None:
-        covered = any(kept.text == question.answer for kept in answer.answers)
+        covered = answer.holds(question.answer)
         for sets in (self._all, self._groups[question.group]) if question.group else (self._all,):
             sets.covered += covered
             sets.sizes.append(len(answer.answers))

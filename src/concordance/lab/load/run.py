@@ -2,19 +2,17 @@
 
 import math
 import random
-import subprocess
-import sys
 import time
 from collections import Counter
 from collections.abc import Callable, Sequence
 from contextlib import ExitStack
-from typing import IO, cast
 
 import msgspec
 
 from concordance.client.blocking import Client
 from concordance.client.profile import Profile
 from concordance.errors import ConcordanceError
+from concordance.lab.child import Child
 from concordance.lab.load import sender
 from concordance.lab.load.report import LoadReport, summarise
 from concordance.lab.load.schedule import Arrival
@@ -66,25 +64,11 @@ def run_load(
     return report
 
 
-class _Sender:
-    def __init__(self, stack: ExitStack) -> None:
-        command = [sys.executable, "-m", sender.__name__]
-        pipe = subprocess.PIPE
-        process = stack.enter_context(subprocess.Popen(command, stdin=pipe, stdout=pipe))
-        stack.callback(process.kill)
-        self._input = cast(IO[bytes], process.stdin)
-        self.output = cast(IO[bytes], process.stdout)
-
-    def tell(self, value: object) -> None:
-        self._input.write(msgspec.json.encode(value, enc_hook=str) + b"\n")
-        self._input.flush()
-
-
 def _run_jobs(
     jobs: Sequence[sender.Job], last_s: float, progress: Callable[[int, int], None]
 ) -> list[sender.Outcome]:
     with ExitStack() as stack:
-        senders = [_Sender(stack) for _ in jobs]
+        senders = [Child(stack, sender) for _ in jobs]
         for each, job in zip(senders, jobs, strict=True):
             each.tell(job)
         if not all(each.output.readline() for each in senders):

@@ -7,7 +7,6 @@ The start time is on the monotonic clock, which a machine's processes share.
 import asyncio
 import gc
 import os
-import resource
 import signal
 import sys
 import time
@@ -24,6 +23,7 @@ from concordance.client.profile import Profile
 from concordance.client.transport import Request, Transport, body_of
 from concordance.lab.load.schedule import Arrival
 from concordance.wire.api import Answer, LabelledQuestion
+from concordance.wire.service import raise_descriptor_limit
 
 ANSWERED = "answered"
 _MOST_IN_FLIGHT = 8_000
@@ -75,7 +75,7 @@ async def _ask_one(
     else:
         outcome.code = ANSWERED
         outcome.epoch = answer.epoch
-        outcome.covered = any(kept.text == question.answer for kept in answer.answers)
+        outcome.covered = answer.holds(question.answer)
         outcome.set_size = len(answer.answers)
         outcome.missing = len(answer.missing)
         outcome.traced = answer if trace else None
@@ -126,9 +126,7 @@ async def _work(job: Job) -> list[Outcome]:
 
 def main() -> None:
     signal.signal(signal.SIGINT, signal.SIG_DFL)  # on Ctrl-C, only the parent should speak
-    _, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
-    with suppress(ValueError, OSError):
-        resource.setrlimit(resource.RLIMIT_NOFILE, (hard, hard))
+    raise_descriptor_limit()
     line = sys.stdin.buffer.readline()
     job = msgspec.json.decode(line, type=Job, dec_hook=lambda _, value: Path(value))
     outcomes = uvloop.run(_work(job))

@@ -1,15 +1,14 @@
 """Writes a synthetic workload folder."""
 
-from collections.abc import Callable, Iterable, Iterator
-from concurrent.futures import ProcessPoolExecutor
+from collections.abc import Callable, Iterable
 from functools import partial
 from itertools import islice
-from multiprocessing import get_context
 from pathlib import Path
 
 import msgspec
 
 from concordance.errors import ConcordanceError
+from concordance.lab.parallel import in_parallel
 from concordance.lab.synth.notes import notes
 from concordance.lab.synth.questions import questions, traffic
 from concordance.lab.synth.sizes import (
@@ -31,7 +30,7 @@ def write_workload(
     heldout: int = DEFAULT_HELDOUT,
     indexed: bool = False,
     jobs: int = 1,
-    progress: Callable[[str], None] = lambda hospital: None,
+    progress: Callable[[int, int], None] = lambda done, total: None,
 ) -> None:
     """Hospitals hold from half to one and a half times `documents`, which is their mean.
 
@@ -44,23 +43,19 @@ def write_workload(
     directory.mkdir(parents=True, exist_ok=True)
     world = make_world(hospitals, documents, seed)
     write = partial(_write_hospital, directory, world, indexed)
-    for name in _mapped(write, range(hospitals), jobs):
-        progress(name)
+    if jobs == 1:
+        for hospital in range(hospitals):
+            write(hospital)
+            progress(hospital + 1, hospitals)
+    else:
+        in_parallel(write, [(hospital,) for hospital in range(hospitals)], progress, jobs)
     stream = questions(world)
     _write_lines(directory / "calibration.jsonl", islice(stream, CALIBRATION_QUESTIONS))
     _write_lines(directory / "heldout.jsonl", islice(stream, heldout))
     _write_lines(directory / "traffic.jsonl", traffic(heldout, seed))
 
 
-def _mapped(write: Callable[[int], str], hospitals: range, jobs: int) -> Iterator[str]:
-    if jobs == 1:
-        yield from map(write, hospitals)
-    else:
-        with ProcessPoolExecutor(jobs, get_context("spawn")) as pool:
-            yield from pool.map(write, hospitals)
-
-
-def _write_hospital(directory: Path, world: World, indexed: bool, hospital: int) -> str:
+def _write_hospital(directory: Path, world: World, indexed: bool, hospital: int) -> None:
     name = f"hospital-{hospital:02}"
     if indexed:
         snapshot = directory / f"{name}.snapshot"
@@ -68,7 +63,6 @@ def _write_hospital(directory: Path, world: World, indexed: bool, hospital: int)
         write_snapshot(snapshot, notes(world, hospital))
     else:
         _write_lines(directory / f"{name}.jsonl", notes(world, hospital))
-    return name
 
 
 def _write_lines(path: Path, rows: Iterable[object]) -> None:

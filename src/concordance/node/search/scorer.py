@@ -7,10 +7,10 @@ from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 
 from concordance.errors import ConcordanceError
+from concordance.node.config import DEFAULT_MIN_PATIENTS
 from concordance.node.search.index import Index
 from concordance.node.search.manifest import read_manifest
 
-DEFAULT_MIN_PATIENTS = 5
 # Part of the fingerprint. Change it with any change that could alter a score.
 _METHOD = "bm25-mentions-4"
 _PATIENTS_PER_FLOOR = 20

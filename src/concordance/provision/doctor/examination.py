@@ -29,7 +29,7 @@ def _common_checks(config: HubConfig | NodeConfig, role: str) -> Checks:
     yield "identity", partial(local.identity, config.tls, config.name, role)
     yield "expiry", partial(local.validity, config.tls.certificate)
     yield "expiry", partial(local.validity, config.tls.authority)
-    yield "permissions", partial(local.privacy, config.tls.key)
+    yield "permissions", partial(local.permissions, config.tls.key)
     yield "disk", partial(local.disk, config.data_dir)
     for hub in config.consortium.hubs:
         yield "link", partial(network.link, config, hub)
@@ -45,10 +45,9 @@ def _hub_checks(config: HubConfig) -> Checks:
     yield from _common_checks(config, "hub")
     yield "signing", partial(local.hub_keys, config)
     for path in filter(None, (config.signing_key, config.secret, config.http_key)):
-        yield "permissions", partial(local.privacy, path)
-    if config.http_certificate:
-        key = config.http_key or config.http_certificate
-        yield "https", partial(local.https_certificate, config.http_certificate, key)
+        yield "permissions", partial(local.permissions, path)
+    if config.http_certificate or config.http_key:
+        yield "https", partial(local.https_certificate, *config.https_files)
     if config.audit:
         yield "disk", partial(local.disk, config.audit.folder)
     if config.spot_checks:

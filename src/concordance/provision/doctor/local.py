@@ -12,19 +12,17 @@ from pathlib import Path
 
 from cryptography import x509
 from cryptography.exceptions import InvalidSignature
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from concordance.hub.config import SHORTEST_SECRET_BYTES, HubConfig
+from concordance.hub.config import HubConfig
+from concordance.hub.keys import read_secret, read_signing_key
 from concordance.node import snapshots
-from concordance.node.config import NodeConfig
+from concordance.node.config import DEFAULT_MIN_PATIENTS, NodeConfig
 from concordance.node.scorer import open_configured
-from concordance.node.search.scorer import DEFAULT_MIN_PATIENTS
 from concordance.provision.certificates import name_and_role
 from concordance.provision.doctor.finding import Verdicts
 from concordance.provision.storage import read_certificate, read_key
-from concordance.wire.tls import TlsFiles
+from concordance.wire.tls import EXPIRY_WARNING_DAYS, NO_PASSWORD, TlsFiles
 
-_EXPIRY_WARNING = timedelta(days=30)
 _LOW_DISK_BYTES = 1 << 30
 _SCORER_LIMIT_S = 60.0  # the longest deadline
 _PROBE = ("fever and a cough for three days", ["influenza", "pneumonia"])
@@ -50,13 +48,13 @@ def validity(path: Path) -> Verdicts:
         yield "problem", f"{path} starts at {start:%Y-%m-%d %H:%M} UTC: is this clock behind?"
     elif now > end:
         yield "problem", f"{path} expired on {end:%Y-%m-%d}; it must be renewed"
-    elif now > end - _EXPIRY_WARNING:
+    elif now > end - timedelta(days=EXPIRY_WARNING_DAYS):
         yield "warning", f"{path} expires on {end:%Y-%m-%d}; have it renewed"
     else:
         yield "ok", f"{path.name} is valid until {end:%Y-%m-%d}"
 
 
-def privacy(path: Path) -> Verdicts:
+def permissions(path: Path) -> Verdicts:
     mode = stat.S_IMODE(path.stat().st_mode)
     if mode & stat.S_IRWXO:
         yield "problem", f"{path} is open to every user (mode {mode:o}); run chmod 600 on it"
@@ -67,22 +65,14 @@ def privacy(path: Path) -> Verdicts:
 
 
 def hub_keys(config: HubConfig) -> Verdicts:
-    entry = next((hub for hub in config.consortium.hubs if hub.name == config.name), None)
-    key = read_key(config.signing_key)
-    public = key.public_key().public_bytes_raw() if isinstance(key, Ed25519PrivateKey) else b""
-    if entry is None:
-        yield "problem", f"[consortium] lists no hub named {config.name}"
-    elif public.hex() != entry.signing_key:
-        yield "problem", f"{config.signing_key} is not the signing key that [consortium] lists"
-    elif len(config.secret.read_bytes()) < SHORTEST_SECRET_BYTES:
-        yield "problem", f"{config.secret} has under {SHORTEST_SECRET_BYTES} bytes"
-    else:
-        yield "ok", "the signing key is the one that nodes expect"
+    read_signing_key(config)
+    read_secret(config)
+    yield "ok", "the signing key is the one that nodes expect"
 
 
 def https_certificate(certificate: Path, key: Path) -> Verdicts:
     try:
-        ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER).load_cert_chain(certificate, key, password="")
+        ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER).load_cert_chain(certificate, key, NO_PASSWORD)
     except OSError as error:
         yield "problem", f"{certificate} does not load with {key}: {error}"
     else:

@@ -2,7 +2,6 @@
 
 import asyncio
 import http.client
-import socket
 import ssl
 import time
 from email.utils import parsedate_to_datetime
@@ -11,6 +10,7 @@ from urllib.parse import urlsplit
 import msgspec
 
 from concordance.hub.config import HubConfig
+from concordance.hub.links.accepting import listen_on
 from concordance.node.config import NodeConfig
 from concordance.provision.doctor.finding import Level, Verdicts
 from concordance.version import __version__
@@ -30,10 +30,8 @@ def ports(config: HubConfig) -> Verdicts:
         ("link_listen", config.link_listen),
         ("http_listen", config.http_listen),
     ):
-        host, port = split_address(address)
-        family = socket.AF_INET6 if ":" in host else socket.AF_INET
         try:
-            socket.create_server((host, port), family=family).close()
+            listen_on(address).close()
         except (OSError, OverflowError) as error:
             if _is_running(config):
                 yield "ok", f"{setting} {address} is in use, and this hub is running"

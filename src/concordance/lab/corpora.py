@@ -1,0 +1,13 @@
+"""The hospitals of a workload folder."""
+
+from pathlib import Path
+
+from concordance.errors import ConcordanceError
+
+
+def find_corpora(workload: Path) -> list[Path]:
+    """Each hospital's notes or finished snapshot. Its stem is the hospital's name."""
+    corpora = sorted([*workload.glob("hospital-*.jsonl"), *workload.glob("hospital-*.snapshot")])
+    if not corpora:
+        raise ConcordanceError(f"{workload} holds no hospital-*.jsonl files")
+    return corpora
