@@ -20,11 +20,11 @@ from concordance.epoch.protocol import Replica
 from concordance.epoch.record import Calibration, EpochRecord
 from concordance.epoch.state import Entry, entry_of
 from concordance.epoch.store import DiskError, Store
-from concordance.errors import ConcordanceError
 from concordance.hub.replication import waiting
 from concordance.hub.replication.archive import Archive
 from concordance.hub.replication.blobs import Blobs
 from concordance.hub.replication.contract import Epoch, Host, UnknownEpoch
+from concordance.hub.replication.finisher import Finisher
 from concordance.hub.replication.messages import Gossip, Piece, Pull
 from concordance.hub.replication.mirror import Mirror
 from concordance.hub.replication.proposer import Proposer
@@ -74,6 +74,7 @@ class Replication:
         self._loaded: dict[Entry, Epoch] = {}  # only those that the state names
         self._drafts: dict[object, Epoch] = {}  # being saved, so no need to read them back
         self._prepared: set[Entry] = set()
+        self._finisher = Finisher(self._replica, self._proposer, self._loaded, host, signal)
 
     @property
     def problem(self) -> str | None:
@@ -107,7 +108,13 @@ class Replication:
                 for peer in self._voter.prepared:
                     tasks.create_task(self._voter.catch_up(peer))
                     tasks.create_task(self._mirror.follow(peer))
-                for duty in (self._prepare, self._activate, self._fence, self._finish, self._mend):
+                for duty in (
+                    self._prepare,
+                    self._activate,
+                    self._fence,
+                    self._finisher.run,
+                    self._mend,
+                ):
                     tasks.create_task(duty())
         finally:
             os.close(self._lock)
@@ -265,30 +272,6 @@ class Replication:
                 self._replica.note_fenced(record.number)
                 self._publish()
             await asyncio.sleep(_PIN_POLL_S)
-
-    def _is_stranded(self) -> bool:
-        """Whether the newest record can only take effect under a new number."""
-        state, shown = self._replica.state, entry_of(self._host.shown())
-        written = state.written
-        outbid = self._replica.saved < written and state.promise.number > written.number
-        # Only after a majority of disks were lost. Nodes take no second digest for a number.
-        repeated = shown.number == written.number and shown != written
-        return (outbid or repeated) and written in self._loaded and not self._proposer.busy.locked()
-
-    async def _finish(self) -> None:
-        """Propose a stranded record again, once nobody else seems to be at work."""
-        while True:
-            await self._signal.until(self._is_stranded)
-            state = self._replica.state
-            await asyncio.sleep(self._proposer.jitter(waiting.TAKEOVER_S))
-            if self._replica.state == state and self._is_stranded():
-                record, calibration = self._loaded[state.written]
-                log.warning("epoch %d cannot take effect; giving it a new number", record.number)
-                draft = msgspec.structs.replace(record, parent=record.number)
-                try:
-                    await self._proposer.propose(draft, calibration, derived=True)
-                except ConcordanceError as error:
-                    log.warning("could not finish epoch %d: %s", record.number, error)
 
     async def _mend(self) -> None:
         """Rewrite from memory any current epoch whose files were damaged."""
