@@ -57,10 +57,27 @@ Two more environments ran parts of the short tests, without the browser's.
 | The explorer's floor went from 10,000 states to 1,000. | Weaker. One scope has only 8,960 states, so 10,000 was wrong, but 1,000 let a scope of 3 million collapse unseen. Each scope must now reach nine tenths of its own count. |
 | The revocation test looked for the reason only after a restart. | Slightly weaker: the restarted hub's first life went unchecked. It now looks both before and after. |
 
+## A second reading, for logic written twice
+
+Another model read all of the Python in `src/` but muting, the liars, their timeline and the
+synthetic vocabulary. This time `doctor`, the client, the commands and the coverage alarm were
+included. A clone detector found nothing worth mending: the copies had been written apart, so they
+differed in form. Most of the bugs were where two copies also differed in effect.
+
+| Where | What went wrong | Fix |
+|---|---|---|
+| `files/documents.py` | Unlike the reader of questions, it took a repeated header for a note, kept the quotes of `, "7"` in a patient's id, and gave a traceback on deep JSON or a very long first line. | Both use `files/rows.py`. |
+| `doctor` | With only one of `http_certificate` and `http_key` set, it tried other files than the hub loads, or none. | Both ask the configuration. |
+| `doctor` | It opened only the newest snapshot. A node opens them all, and does not start if one is damaged. | Open them all. |
+| `chaos`, `cluster up` | Only `demo` caught SIGHUP, so a closed terminal left their processes running. | One handler for all three. |
+| `lab/load/run.py` | Unlike every other child process, a sender imported from the current folder. This fix has no test. | `lab/child.py`. |
+
+One copy stays on purpose. The plain HTTP caller of `chaos` decodes refusals itself, because the
+client library would report a malformed one as an unreachable hub, which the checker allows.
+
 ## Left alone
 
 - Handshakes are limited by address, so a hospital that floods them delays the reconnection of
   others behind the same address.
 - A certificate's dates are checked at the handshake. A link that stays up outlives them.
 - A caller can hold a connection open by sending a byte of its headers every two minutes.
-- A malformed `proxy` address stops a node at its start with a traceback, not a one-line error.

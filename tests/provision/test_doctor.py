@@ -122,6 +122,13 @@ def test_a_data_folder_that_cannot_be_made(cluster):
     assert "can't write in" in found(cluster, NODE, "disk")
 
 
+def test_a_damaged_snapshot_that_is_not_the_newest(cluster):
+    config = cluster.config(NODE)
+    older, _ = (snapshots.build(config.data_dir, [config.corpus]) for _ in range(2))
+    (older / "words.bin").write_bytes(b"")
+    assert f"{older} is unusable" in found(cluster, NODE, "scorer")
+
+
 def test_the_scorer_and_the_privacy_floor(cluster, monkeypatch):
     config = cluster.config(NODE)
     assert "min_patients is 1" in found(cluster, NODE, "privacy", "warning")

@@ -106,6 +106,8 @@ def scorer(config: NodeConfig) -> Verdicts:
     elif config.corpus and not found:
         yield "warning", f"not tried: {config.corpus} is indexed when the node first starts"
     else:
+        for older in found[:-1]:  # the node opens them all, and won't start if one is damaged
+            open_configured(config, older)
         yield from _try_scorer(config, found[-1] if found else None)
 
 
