@@ -2,8 +2,10 @@ PYTHON ?= python3
 BIN := .venv/bin
 PIP := $(BIN)/python -m pip install --quiet --constraint constraints.txt
 SOURCES := pyproject.toml setup.py constraints.txt $(shell find src -name '*.[ch]')
+PYTEST_LONG := $(BIN)/pytest -m long --timeout 1800
+COMPUTING := tests/epoch/test_explorer.py tests/epoch/test_simulation.py tests/lab/test_timeline.py tests/merge
 
-.PHONY: demo test test-long lint
+.PHONY: demo test test-long test-long-clusters test-long-computing lint
 
 demo: .venv/.product
 	$(BIN)/concordance demo
@@ -11,9 +13,16 @@ demo: .venv/.product
 test: .venv/.tools
 	$(BIN)/pytest -m "not long" --numprocesses auto --maxprocesses 6 --dist loadfile
 
-# The long tests start whole 43-process clusters, so few run at once.
 test-long: .venv/.tools
-	$(BIN)/pytest -m long --numprocesses 3 --dist loadfile --timeout 1800
+	$(MAKE) --jobs 2 --keep-going --output-sync test-long-clusters test-long-computing
+
+# These start whole 43-process clusters, so few run at once.
+test-long-clusters: .venv/.tools
+	$(PYTEST_LONG) --numprocesses 3 --dist loadfile $(addprefix --ignore=,$(COMPUTING))
+
+# These depend on no clock, so they take the cores that the clusters leave.
+test-long-computing: .venv/.tools
+	nice $(PYTEST_LONG) --numprocesses auto --maxprocesses 10 --dist worksteal $(COMPUTING)
 
 lint: .venv/.tools
 	$(BIN)/ruff check .
