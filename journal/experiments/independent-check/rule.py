@@ -1,0 +1,68 @@
+"""The rule as docs/rule.md defines it, written without sight of the product's code."""
+
+import ctypes
+import functools
+import itertools
+import math
+import subprocess
+import tempfile
+from pathlib import Path
+
+import numpy as np
+
+WORK_LIMIT = 2_000_000_000
+
+with tempfile.TemporaryDirectory() as scratch:
+    source = Path(__file__).with_name("scan.c")
+    options = ["-O3", "-march=native", "-shared", "-fPIC"]
+    subprocess.run(["cc", *options, source, "-o", f"{scratch}/scan.so"], check=True)
+    scan = ctypes.CDLL(f"{scratch}/scan.so").keep
+scan.argtypes = [ctypes.c_void_p, *[ctypes.c_int] * 4, ctypes.c_long]
+
+
+@functools.cache
+def rank(questions):
+    """The largest r with P(Binomial(n, 1/20) < r) <= 1/1000, in exact integers."""
+    total = 0
+    for misses in itertools.count():
+        total += math.comb(questions, misses) * 19 ** (questions - misses)
+        if total * 1000 > 20**questions:
+            return misses
+    return None
+
+
+def sharpen(support, power):
+    support = np.asarray(support, np.int64)
+    if power == 1:
+        return support
+    raised = support**power
+    return 1024 * raised // np.maximum(raised.sum(-1, keepdims=True), 1)
+
+
+def cutoff(calibration, r):
+    return np.partition(calibration.sum(0), r - 1)[r - 1]
+
+
+def keep(calibration, live, spare, r):
+    """For each candidate 1, 0, or -1 if undecided. Rows are the unmuted nodes that replied."""
+    hardest = calibration[:, np.argsort(calibration.sum(0))[: 2 * r]].mean(1)
+    verdicts = []
+    for support in live.T:
+        order = np.argsort(support - hardest)
+        excess = np.ascontiguousarray((calibration - support[:, None])[order], np.int32)
+        verdicts.append(scan(excess.ctypes.data, *excess.shape, spare, r, WORK_LIMIT))
+    return verdicts
+
+
+def compare_with_every_group():
+    """Check the scan against the definition, word for word, at 11 nodes."""
+    dice, kept = np.random.default_rng(0), 0
+    for spare in [0, 1, 2, 3] * 10:
+        calibration, live = dice.integers(0, 30, (11, 150)), dice.integers(0, 18, (11, 50))
+        sizes = range(11 - spare, 12)
+        groups = [list(group) for n in sizes for group in itertools.combinations(range(11), n)]
+        plain = np.any([live[g].sum(0) >= cutoff(calibration[g], 5) for g in groups], 0)
+        if keep(calibration, live, spare, 5) != plain.astype(int).tolist():
+            raise SystemExit("the scan disagrees with the definition")
+        kept += plain.sum()
+    return f"The scan matches the definition on 2000 decisions at 11 nodes, {kept} of them kept."
