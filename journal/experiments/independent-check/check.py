@@ -64,6 +64,7 @@ def doctorings(history):
             [(call, "answer", None) for call in early[::20]],
             [(events["settle"][-1], "settled", False)],
         ],
+        checks.load_was_on_time: [[(call, "due", 0) for call in history.calls[::50]]],
         checks.operators_get_the_documented_outcome: [
             [(events["calibration"][0], "acknowledged", False)],
             [(events["expect"][-1], "got", 200)],

@@ -16,6 +16,7 @@ FALSE_ALARM = 0.001
 RECOMPUTED = 1500
 UNDECIDED_SHARE = 0.001
 ANSWERED_SHARE = 0.99
+SEND_LAG_LIMIT_S = 1
 AUDIT_GRACE_S = 1
 REFUSALS = {"too_many_missing", "epoch_not_ready", "overloaded"}
 
@@ -305,11 +306,17 @@ def operators_get_the_documented_outcome(history, seen):
             yield event
 
 
+def load_was_on_time(history, seen):
+    lag_s = float(np.percentile([call["sent"] - call["due"] for call in history.calls], 99))
+    seen["p99 send lag, ms"] = round(1000 * lag_s)
+    if lag_s > SEND_LAG_LIMIT_S:
+        yield lag_s
+
+
 def totals(history):
-    lag_ms = np.percentile([1000 * (c["sent"] - c["due"]) for c in history.calls], 99)
     seconds = history.calls[-1]["done"] - history.calls[0]["due"]
     return (
-        f"{len(history.calls)} questions in {seconds:.0f} s (p99 send lag {lag_ms:.0f} ms), "
+        f"{len(history.calls)} questions in {seconds:.0f} s, "
         f"answered by {dict(Counter(map(hub_of, history.answered)))}, "
         f"{sum(map(history.within_budget, history.answered))} within the budget, "
         f"{len(history.records)} epochs"

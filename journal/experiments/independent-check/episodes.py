@@ -2,7 +2,7 @@
 
 import time
 
-from rig import HUBS, NODES
+from rig import HUBS, NODES, command
 
 YES, NO, ANY = "acknowledged", "refused", "any"
 
@@ -178,6 +178,29 @@ def last_calibration(rig):
     rig.serve(6, "no fault")
 
 
+def one_hub_through_23_node_restarts(rig):
+    first, second, _ = roles(rig)
+    names = rig.liars + rig.dice.sample(rig.honest, 15)
+    rig.kill([first, second, *names])
+    rig.start(names)
+    time.sleep(8)
+    rig.serve(2, "one hub, after 23 node restarts")
+    rig.start([first, second])
+
+
+def every_disk_lost_and_restored(rig):
+    source, target, _ = roles(rig)
+    backup = rig.folder / "backup.zip"
+    command("hub", "backup", rig.processes[source]["config"], backup)
+    rig.kill(HUBS)
+    for hub in HUBS:
+        rig.lose_disk(hub)
+    command("hub", "restore", rig.processes[target]["config"], backup)
+    rig.start(HUBS)
+    rig.settle()
+    rig.serve(2, "restored")
+
+
 EPISODES = [
     flood_until_muted,
     eight_then_nine_killed,
@@ -195,4 +218,6 @@ EPISODES = [
     changed_nodes,
     random_faults,
     last_calibration,
+    one_hub_through_23_node_restarts,
+    every_disk_lost_and_restored,
 ]

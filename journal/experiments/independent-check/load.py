@@ -70,7 +70,8 @@ async def offer(folder, seed, questions, out):
     due, count = time.monotonic(), 0
     while not stop.done():
         due += dice.expovariate(RATE_PER_S)
-        await asyncio.sleep(max(0, due - time.monotonic()))
+        if due > time.monotonic():
+            await asyncio.sleep(due - time.monotonic())
         index = count % len(questions)
         count += 1
         call = {"index": index, "due": due, "way": dice.choice(WAYS)}

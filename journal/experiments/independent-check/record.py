@@ -1,7 +1,6 @@
 """Usage: record.py NEW_FOLDER SEED. Run the episodes under load, and record what callers see."""
 
 import base64
-import json
 import resource
 import struct
 import sys

@@ -33,9 +33,14 @@ def command(*words):
     subprocess.run([sys.executable, "-m", "concordance", *map(str, words)], check=True)
 
 
+def spawn(arguments, **options):
+    # As `cluster up` does. Linux gives a whole process session one share of a busy machine.
+    return subprocess.Popen(arguments, start_new_session=True, **options)
+
+
 def helper(script, *words):
     arguments = [sys.executable, HERE / script, *map(str, words)]
-    return subprocess.Popen(arguments, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+    return spawn(arguments, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
 
 
 def thread_states(pid):
@@ -132,9 +137,7 @@ class Rig:
         self.end("killed", names)
         for name in names:
             with Path(self.processes[name]["log"]).open("a") as log:
-                child = subprocess.Popen(
-                    self.commands[name], stdin=subprocess.DEVNULL, stdout=log, stderr=log
-                )
+                child = spawn(self.commands[name], stdin=subprocess.DEVNULL, stdout=log, stderr=log)
             self.children.append(child)
             self.pids[name] = child.pid
 
