@@ -28,7 +28,7 @@ def doctorings(history):
     window = events["window"][0]
     early = [call for call in library if window["since"] < call["sent"] < window["at"]]
     return {
-        checks.p1_coverage: [[(c["answer"], "answers", []) for c in history.answered[::25]]],
+        checks.p1_coverage: [[(c["answer"], "answers", []) for c in history.answered[::15]]],
         checks.p1_honest_set_is_contained: [[(c["answer"], "answers", []) for c in sound[:3]]],
         checks.p1_epoch_settings: [[(record, "rank", record["rank"] + 1)]],
         checks.p2_refusal: [[(refused, "answer", last)]],

@@ -220,4 +220,5 @@ EPISODES = [
     last_calibration,
     one_hub_through_23_node_restarts,
     every_disk_lost_and_restored,
+    two_hubs_then_all_killed,
 ]

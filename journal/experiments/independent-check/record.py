@@ -92,6 +92,8 @@ def question_replica(rig, hub, epochs):
             reply = rig.json(hub, "/v1/explanations", entry)[1]
             texts = [kept["text"] for kept in reply["answers"]] if "answers" in reply else reply
             rig.note("explained", hub=hub, answer_id=answer_id, texts=texts)
+        for answer in answers:
+            entry, answer_id = as_entry(answer, digest(record)), answer["answer_id"]
             if answer_id.startswith(hub):
                 stored = rig.json(hub, f"/v1/answers/{answer_id}")[1]
                 keys = ("epoch", "epoch_digest", "candidates", "kept")
