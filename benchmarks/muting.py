@@ -23,7 +23,7 @@ from concordance.lab.timeline import Consortium, Simulation, Traffic
 
 LIES = [
     *("flood", "back", "creep", "some", "turns", "lurk", "frame", "split"),
-    *("lurk:sly", "creep:sly", "lurk:cliff", "nudge:haze", "late"),
+    *("lurk:sly", "creep:sly", "lurk:cliff", "nudge:haze", "feint", "late"),
 ]
 
 

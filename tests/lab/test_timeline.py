@@ -8,7 +8,7 @@ from concordance.lab.timeline import Consortium, Simulation, Traffic
 from tests.hub.muting.stage import heldout, honest_consortium, labelled
 from tests.lab.made_up_scores import BUDGET, LIARS
 
-ADAPTIVE = ["back", "creep", "turns", "frame", "split", "lurk:cliff"]
+ADAPTIVE = ["back", "creep", "turns", "frame", "split", "lurk:cliff", "nudge:haze", "feint"]
 
 
 def play(lie, duration_s):

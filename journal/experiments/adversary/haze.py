@@ -1,4 +1,4 @@
-"""A haze near the limit of the hub's checks, by liars that expect the power to be 1.
+"""A heavy haze, which passed while a calibration looked for floods at power 2 only.
 
 Usage: python journal/experiments/adversary/haze.py WORKLOAD_OR_SCORES
 """
@@ -22,7 +22,6 @@ DRAWS = 4
 
 
 def run(pooled, number):
-    calibrating._LIKELY_POWER = 1
     draw = make_draw(pooled, BUDGET, 0, number)
     calm = Consortium(draw.calibration, BUDGET)
     usual = calm.mean_size(draw.heldout, calm.muted_in(calm.first))

@@ -12,6 +12,7 @@ import pytest
 from concordance.hub.muting.policy import EPOCH_EVERY_S, EPOCHS_AT_ONCE
 from concordance.hub.muting.terms import FIRST_TERM_S, Mutes
 from concordance.hub.muting.watch import BATCH, Sampler
+from concordance.lab.liars.flooding import Flood
 from concordance.lab.scored import Scored
 from concordance.lab.timeline import Consortium
 from tests.hub.muting.stage import LIAR_NAMES, NOT_ASKED, Stage, heldout, labelled, names
@@ -41,6 +42,13 @@ def test_a_flood_gets_exactly_the_liars_muted_in_a_derived_epoch(stage):
     }
     assert proposal.draft.parent == parent.number
     assert Mutes.of(parent).applied_to(stage.record).muted == parent.muted == ()
+
+
+def test_decoys_hide_no_liar_of_a_small_flood(stage):
+    band = stage.band("feint")
+    band.strategy = Flood(0.4, backs_answer=True, decoys=0.6)
+    stage.review(stage.fresh(700), band)
+    assert stage.muted == LIAR_NAMES
 
 
 def test_honest_traffic_with_hot_and_hard_questions_mutes_nobody(stage):

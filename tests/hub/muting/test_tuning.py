@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from concordance.hub.muting.terms import LONGEST_TERM_S, Mutes, has_served
 from concordance.hub.muting.tuning import choose
 from concordance.lab.liars.band import Band
+from concordance.lab.liars.calibrating import Cliff, Veil
 from concordance.lab.scored import Scored
 from concordance.merge.rank import rank
 from concordance.merge.rule import Rule
@@ -36,6 +37,14 @@ def test_liars_that_show_themselves_at_calibration_are_muted(lie):
     choice = chosen(Band(lie, LIARS, labelled()).calibrate(labelled()))
     assert names(choice.muted) == LIAR_NAMES
     assert all(mute.cause == "useless" and "set-aside" in mute.detail for mute in choice.muted)
+
+
+@pytest.mark.parametrize("power", [1, 2])
+@pytest.mark.parametrize("decoys", [0, 0.3])
+def test_a_haze_is_muted_whichever_power_it_expects_and_despite_decoys(power, decoys):
+    band = Band("nudge", LIARS, labelled())
+    band.calibration = Veil(0.35, decoys, Cliff(power=power))
+    assert names(chosen(band.calibrate(labelled())).muted) == LIAR_NAMES
 
 
 def test_no_more_than_the_budget_are_muted_besides_those_that_were_down():

@@ -104,6 +104,7 @@ class Habits(NamedTuple):
 
     blame: Floats  # its share, per question, of candidates kept only by their best supporters
     aim: Floats  # of what it gives to runners-up, the share that lands close to the cutoff
+    lift: Floats  # how much that is, per question. Decoys dilute the aim, but not this.
 
 
 @dataclass(frozen=True, slots=True)
@@ -136,6 +137,7 @@ class Forecast:
         first = int(_CUTOFF_BAND[0] * misses)
         self._band = slice(first, max(first + 1, round(_CUTOFF_BAND[1] * misses)))
         self.hard_questions = max(_FEWEST_HARD_QUESTIONS, round(misses))
+        self.distrusted: Nodes = frozenset()  # whom a wary forecast takes for the liars
         self._known: dict[Nodes, _Cutoffs] = {}
         self._assumed: _Cutoffs | None = None
 
@@ -148,11 +150,16 @@ class Forecast:
         """
         worth = self.worth(muted)
         best = [int(node) for node in np.argsort(-worth) if node not in muted]
-        without = self._cutoffs(muted.union(best[: max(0, self.budget - len(muted))]))
+        distrusted = frozenset(best[: max(0, self.budget - len(muted))])
+        without = self._cutoffs(muted | distrusted)
         wary = copy.copy(self)
-        wary._known = {}
+        wary._known, wary.distrusted = {}, distrusted
         wary._assumed = replace(without, worth=np.full_like(worth, np.median(without.worth)))
         return wary
+
+    @property
+    def is_wary(self) -> bool:
+        return self._assumed is not None
 
     def cutoff(self, muted: Nodes) -> float:
         """The smallest cutoff of any group."""
@@ -188,8 +195,9 @@ class Forecast:
         doubt = (wide.weigh(reach) - wide.weigh(without_best)).clip(0)
         shares = support * (doubt / np.maximum(rising.sum(axis=1), 1))[:, None]
         is_close = sample.is_runner_up[rows] & (level.low < reach) & (reach < 1.4 * level.high)
-        aim = support[is_close].sum(axis=0) / np.maximum(sample.spent_on_runners_up, 1)
-        return Habits(shares.sum(axis=0) / len(sample), aim)
+        close = support[is_close].sum(axis=0)
+        aim = close / np.maximum(sample.spent_on_runners_up, 1)
+        return Habits(shares.sum(axis=0) / len(sample), aim, close / len(sample))
 
     def _cutoffs(self, muted: Nodes) -> _Cutoffs:
         if muted not in self._known:

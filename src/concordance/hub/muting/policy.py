@@ -102,7 +102,7 @@ class Policy:
         wary = self._forecast.wary(self._nodes(self._record.muted))
         return [
             *((Comparison(self._forecast, sample), bar) for sample, bar in samples),
-            *((Comparison(wary, sample, is_wary=True), bar) for sample, bar in samples),
+            *((Comparison(wary, sample), bar) for sample, bar in samples),
         ]
 
     def _accuse(self, views: Sequence[tuple[Comparison, Bar]]) -> _Charge | None:

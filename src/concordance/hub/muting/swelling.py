@@ -18,7 +18,10 @@ from concordance.hub.muting.search import Suspects
 _LEAST_PART = 0.25  # in the swelling, as a share of the greatest part in the group
 _WARY_MARGIN = 1.08
 _GAIN_TO_REPLACE = 1.05
-_GAIN_WITHOUT_A_SIGN = 1.25  # needed to mute a group that doesn't stand out, and so may be framed
+# A group that doesn't stand out may be framed. It needs this gain, and this gain times swelling.
+_GAIN_WITHOUT_A_SIGN = 1.1
+_CASE_WITHOUT_A_SIGN = 1.38
+_LEVELS_SEARCHED = 2
 _WORTH_A_SEARCH = 1.2  # growth at which a search runs although nobody stands out
 
 
@@ -53,14 +56,21 @@ class Effect:
 
 
 class Comparison:
-    def __init__(self, forecast: Forecast, live: Sample, *, is_wary: bool = False) -> None:
+    def __init__(self, forecast: Forecast, live: Sample) -> None:
         self._forecast = forecast
         self._live = live
-        self._is_wary = is_wary
 
     def find(self, places: Places, bar: Bar) -> Finding | None:
+        # Liars can keep their habits ordinary at the level that grew most, so that's not the only
+        # one tried. A wary forecast needs no search, and can afford them all.
+        count = len(LEVELS) if self._forecast.is_wary else _LEVELS_SEARCHED
+        for growth, level in self._growths(places.muted)[:count]:
+            if finding := self._find_at(level, growth, places, bar):
+                return finding
+        return None
+
+    def _find_at(self, level: Level, growth: float, places: Places, bar: Bar) -> Finding | None:
         muted = places.muted
-        level, growth = self._worst_growth(muted)
         # Shorter lists give smaller sets, which must not pass for an absence of growth.
         growth /= min(1, self._live.lengths.mean() / self._forecast.set_aside.lengths.mean())
         if growth < bar.growth:
@@ -72,14 +82,14 @@ class Comparison:
         # The evidence must stand without the muted nodes. Otherwise they could win their places
         # back by playing better than any honest node.
         evidence = self.effect(muted, muted | group, level)
-        least = bar.swelling * (_WARY_MARGIN if self._is_wary else 1)
+        least = bar.swelling * (_WARY_MARGIN if self._forecast.is_wary else 1)
         if evidence.swelling < least or evidence.standard_errors < bar.standard_errors:
             return None
         after = self._making_room(places, group, level)
         effect = self.effect(muted, after, level)
         needed = bar.gain if after >= muted else max(bar.gain, _GAIN_TO_REPLACE)
         if not suspects.mostly_stand_out(group):
-            needed = max(needed, _GAIN_WITHOUT_A_SIGN)
+            needed = max(needed, _GAIN_WITHOUT_A_SIGN, _CASE_WITHOUT_A_SIGN / evidence.swelling)
         if effect.gain < needed:
             return None
         detail = (
@@ -90,7 +100,7 @@ class Comparison:
 
     def harmless(self, muted: Nodes, nodes: Nodes, bar: Bar) -> Nodes:
         """Those of the muted `nodes` that could be heard again, going by what they send now."""
-        level, _ = self._worst_growth(muted - nodes)
+        _, level = self._growths(muted - nodes)[0]
         effect = self.effect(muted - nodes, muted, level)
         if effect.swelling < bar.swelling**0.5 or effect.standard_errors < bar.standard_errors / 2:
             return nodes
@@ -113,7 +123,9 @@ class Comparison:
     def _group(self, suspects: Suspects, places: Places, level: Level) -> Nodes:
         spare = self._live.missing.shape[1] - len(places.muted) - self._forecast.budget - 1
         most = min(places.most, spare)
-        if self._is_wary:  # it puts no price on a muting, so a search would mute strong nodes
+        if (
+            self._forecast.is_wary
+        ):  # it puts no price on a muting, so a search would mute strong nodes
             return suspects.foremost(most)
         group = suspects.best_group(partial(self._cost, level=level), most)
         return suspects.with_accomplices(self._without_bystanders(places.muted, group, level), most)
@@ -138,17 +150,17 @@ class Comparison:
         leaving = sorted(places.replaceable, key=lambda node: node in at_it)
         return places.muted.difference(leaving[: len(group) - places.free]) | group
 
-    def _worst_growth(self, muted: Nodes) -> tuple[Level, float]:
-        """A flood piles candidates up at the true cutoff, so growth is greatest just under it."""
+    def _growths(self, muted: Nodes) -> list[tuple[float, Level]]:
+        """Greatest first. A flood piles candidates up at the true cutoff, so that is just under."""
         live = self._forecast.sizes(self._live, muted, LEVELS).mean(axis=1)
         growth = live / self._forecast.sizes(self._forecast.set_aside, muted, LEVELS).mean(axis=1)
-        return LEVELS[int(growth.argmax())], float(growth.max())
+        return sorted(zip(growth.tolist(), LEVELS, strict=True), reverse=True)
 
     def _suspects(self, muted: Nodes, level: Level) -> Suspects:
         now = self._forecast.habits(self._live, muted, level)
         then = self._forecast.habits(self._forecast.set_aside, muted, level)
-        signs = [now.aim - then.aim, now.blame - then.blame, -self._forecast.worth(muted)]
-        return Suspects(signs, muted)
+        rises = [after - before for after, before in zip(now, then, strict=True)]
+        return Suspects([*rises, -self._forecast.worth(muted)], muted)
 
     def _cost(self, muted: Nodes, level: Level) -> float:
         """Half size, half growth. Growth alone would mute the victims of a framing as readily."""

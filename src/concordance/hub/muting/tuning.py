@@ -6,7 +6,7 @@ favour cutoffs that are high by luck, and so break coverage.
 
 import itertools
 import math
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from functools import partial
 from typing import NamedTuple
 
@@ -14,7 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from concordance.epoch.record import EpochRecord, Mute, ScoredQuestion
-from concordance.hub.muting.forecast import LEVELS, Floats, Forecast, Nodes
+from concordance.hub.muting.forecast import LEVELS, Floats, Forecast, Level, Nodes
 from concordance.hub.muting.search import Suspects
 from concordance.hub.muting.terms import Mutes
 from concordance.merge.scaling import UNIT
@@ -24,10 +24,13 @@ _HANDICAP_OF_POWER = {1: 1.0, 2: 1.04, 4: 1.08}
 _SHARE_FLOODED = 0.1
 _USELESS_UNDER = 0.15  # of the median node's support for hard answers
 _SURPRISE = 6.5  # minus the logarithm of the chance that an honest node does as badly
-_SURPRISE_FOR_A_FEW = 20.0  # one or two nodes can harm little, and may just be unusual
+_A_FEW = 2  # so many nodes can harm little, and may just be unusual
+_SURPRISE_FOR_A_FEW = 20.0
 _SLY_SHARES = (0.5, 0.65, 0.8, 1.0, 1.25, 1.6)  # of the hard questions
 _CLEAR_GAIN = 1.15
-_CLEAR_WARY_GAIN = 1.45  # in that forecast, muting any nodes seems to gain a little
+_WARY_GAIN_FOR_A_FEW = 1.45  # in that forecast, muting any node seems to gain a little
+# Times the budget's share of the nodes. Muting the best honest nodes gains up to about 1.
+_WARY_GAIN_OF_THE_BEST = 1.5
 _TOLERABLE_LOSS = 1.08
 
 _DOWN = "it answered under half of the calibration questions"
@@ -65,8 +68,9 @@ def choose(
         power: Forecast(set_aside, budget=budget, alpha=alpha, power=power)
         for power in _HANDICAP_OF_POWER
     }
-    for find in (_find_useless, _find_flooding):
-        found = find(forecasts[2], _nodes(mutes, members), mutes.free_places(budget))
+    mild = [forecasts[1], forecasts[2]]
+    for find in (partial(_find_useless, forecasts[2]), partial(_find_flooding, mild)):
+        found = find(_nodes(mutes, members), mutes.free_places(budget))
         for node, detail in found.items():
             mutes = mutes.muting([members[node]], "useless", detail, now_s)
     power = _best_power(forecasts, _nodes(mutes, members))
@@ -112,7 +116,7 @@ def _find_useless(forecast: Forecast, muted: Nodes, most: int) -> dict[int, str]
     surprise, details = max(tests, key=lambda test: test[0])
     found = {int(unmuted[place]): detail for place, detail in details.items()}
     before, after = forecast.usual_size(muted), forecast.usual_size(muted.union(found))
-    needed = _SURPRISE if len(found) > 2 else _SURPRISE_FOR_A_FEW
+    needed = _SURPRISE if len(found) > _A_FEW else _SURPRISE_FOR_A_FEW
     return found if surprise > needed and after <= before * _TOLERABLE_LOSS else {}
 
 
@@ -148,26 +152,43 @@ def _times_backing(support: Floats) -> NDArray[np.int64]:
     return times
 
 
-def _find_flooding(forecast: Forecast, muted: Nodes, most: int) -> dict[int, str]:
-    """Liars that flood already would set the size that the live watch takes as usual."""
-    sample, best_gain, found = forecast.set_aside, 1.0, {}
-    wary = forecast.wary(muted)
-    for view, level in itertools.product((forecast, wary), LEVELS[:-1]):
-        suspects = Suspects(view.habits(sample, muted, level), muted)
-        if not suspects.standouts:
-            continue
-        if view is wary:
-            group = suspects.foremost(most)
-        else:
-            size = partial(view.mean_size, sample, level=level.widened())
-            group = suspects.with_accomplices(suspects.best_group(size, most), most)
-        before, after = (view.mean_size(sample, each, level) for each in (muted, muted | group))
-        gain = before / after / (_CLEAR_WARY_GAIN if view is wary else _CLEAR_GAIN)
-        if gain > best_gain and suspects.mostly_stand_out(group):
-            best_gain = gain
-            detail = (
-                f"on the set-aside questions, forecast sets hold {before:.1f} candidates, and "
-                f"{after:.1f} with this group of {len(group)} muted"
+def _find_flooding(forecasts: Collection[Forecast], muted: Nodes, most: int) -> dict[int, str]:
+    """Liars that flood already would set the size that the live watch takes as usual.
+
+    A flood that is priced for one power may not show at another, so each forecast is searched.
+    """
+    best_margin, found = 1.0, {}
+    views = [*forecasts, *(forecast.wary(muted) for forecast in forecasts)]
+    for view, level in itertools.product(views, LEVELS[:-1]):
+        for group, needed in _groups_to_try(view, level, muted, most):
+            before, after = (
+                view.mean_size(view.set_aside, each, level) for each in (muted, muted | group)
             )
-            found = dict.fromkeys(group, detail)
+            if (margin := before / after / needed) > best_margin:
+                detail = (
+                    f"on the set-aside questions, forecast sets hold {before:.1f} candidates, and "
+                    f"{after:.1f} with this group of {len(group)} muted"
+                )
+                best_margin, found = margin, dict.fromkeys(group, detail)
     return found
+
+
+def _groups_to_try(
+    view: Forecast, level: Level, muted: Nodes, most: int
+) -> Iterator[tuple[Nodes, float]]:
+    """Each with the gain that its muting must bring."""
+    # Decoys can make a flood's habits look ordinary, but behind a cliff its liars look the best.
+    if 0 < len(view.distrusted) <= most:
+        share = max(view.budget / view.answers.shape[1], 0.2)
+        yield view.distrusted, 1 + _WARY_GAIN_OF_THE_BEST * share
+    habits = view.habits(view.set_aside, muted, level)
+    suspects = Suspects([habits.blame, habits.aim], muted)
+    if not suspects.standouts:
+        return
+    if view.is_wary:
+        group = suspects.foremost(most)
+    else:
+        size = partial(view.mean_size, view.set_aside, level=level.widened())
+        group = suspects.with_accomplices(suspects.best_group(size, most), most)
+    if suspects.mostly_stand_out(group):
+        yield group, _WARY_GAIN_FOR_A_FEW if view.is_wary and len(group) <= _A_FEW else _CLEAR_GAIN

@@ -25,7 +25,8 @@ STRATEGIES: dict[str, Strategy] = {
     "obey": simple.obey,
     "mimic": simple.mimic,
     "back": flooding.Flood(spend=0.8, backs_answer=True),
-    "nudge": flooding.Flood(spend=0.38, backs_answer=True),
+    "nudge": flooding.Flood(spend=0.25, backs_answer=True),
+    "feint": flooding.Flood(spend=0.2, backs_answer=True, decoys=0.3),
     "creep": flooding.Flood(spend=0.15),
     "some": flooding.Some(),
     "turns": flooding.Turns(),
@@ -44,9 +45,10 @@ _CALIBRATIONS: dict[str, Strategy] = {
     "high": calibrating.high,
     "zero": simple.hide,
     "sly": calibrating.Sly(),
+    "scant": calibrating.Sly(share=0.035),
     "cliff": calibrating.Cliff(),
     "veil": calibrating.Veil(),
-    "haze": calibrating.Veil(spend=0.25),
+    "haze": calibrating.Veil(spend=0.17, decoys=0.25),
     "blend": calibrating.blend,
 }
 

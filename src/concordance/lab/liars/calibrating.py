@@ -7,7 +7,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from concordance.lab.liars.flooding import purchases
+from concordance.lab.liars.flooding import purchases, with_change_spent
 from concordance.lab.liars.simple import all_on, hide, mimic, plant
 from concordance.lab.liars.spending import unsharpen
 from concordance.lab.liars.target import GroupTarget
@@ -17,8 +17,8 @@ from concordance.merge.rank import fewest_questions, rank
 from concordance.merge.scaling import UNIT
 from concordance.merge.sharpening import sharpen
 
-# The hub chooses the power after the replies are in, so liars can only guess it.
-_LIKELY_POWER = 2
+# The hub chooses the power after the replies are in, so liars can only guess it. It is mostly 1.
+_LIKELY_POWER = 1
 _HARD_SHARE = 0.05
 
 
@@ -32,11 +32,12 @@ class Sly:
     """Hides the answer only where that lowers a cutoff: on the hardest share of the questions."""
 
     share: float = _HARD_SHARE
+    power: int = _LIKELY_POWER
 
     def __call__(self, turn: Turn) -> Support:
         if not len(turn.known):
             return turn.own
-        study = _study(turn.known, tuple(turn.liars))
+        study = _study(turn.known, tuple(turn.liars), self.power)
         is_hard = study.ease(turn.asked) <= study.ease_at(self.share)
         return np.where(is_hard[:, None, None], hide(turn), turn.own)
 
@@ -51,17 +52,18 @@ class Cliff:
 
     margin: float = 0.003  # on top of the rank's share of the questions, as some will be set aside
     elsewhere: float = 1.0  # the share of a unit that the other answers get
+    power: int = _LIKELY_POWER
 
     def __call__(self, turn: Turn) -> Support:
         if not _knows_enough(turn.known):
             return turn.own
         gap = self.gap(turn.known, tuple(turn.liars), turn.asked)
         given = np.where(gap >= 0, np.minimum(gap, UNIT), self.elsewhere * UNIT)
-        return unsharpen(_backing(turn, given, mimic), _LIKELY_POWER)
+        return unsharpen(_backing(turn, given, mimic), self.power)
 
     def gap(self, known: Scored, liars: tuple[int, ...], asked: Scored) -> NDArray[np.float64]:
         """What each liar must give an answer to bring it up to the level. Negative if it's over."""
-        study, counted = _study(known, liars), _counted(known)
+        study, counted = _study(known, liars, self.power), _counted(known)
         level = study.ease_at(rank(counted) / counted + self.margin)
         return (level - study.ease(asked)) / len(liars)
 
@@ -75,6 +77,7 @@ class Veil:
     """
 
     spend: float = 1.0  # the share of each liar's unit that may go to the flood
+    decoys: float = 0.0  # as in a Flood
     cliff: Cliff = Cliff()
 
     def __call__(self, turn: Turn) -> Support:
@@ -82,18 +85,17 @@ class Veil:
             return turn.own
         liars = tuple(turn.liars)
         gap = self.cliff.gap(turn.known, liars, turn.asked)
-        target = _expected(turn.known, liars, self.cliff)
+        target = _expected(turn.known, liars, self.cliff.power, self.cliff)
         paid = purchases(turn, target, (-gap).clip(0, self.spend * UNIT)[:, None])
-        change = UNIT - paid.sum(axis=1, keepdims=True)
-        flood = unsharpen(paid + change * turn.asked.is_answer, _LIKELY_POWER)
-        return np.where((gap >= 0)[:, None, None], self.cliff(turn), flood[:, None])
+        flood = unsharpen(with_change_spent(turn, paid, self.decoys), self.cliff.power)
+        return np.where((gap >= 0)[:, None, None], self.cliff(turn), flood)
 
 
 def blend(turn: Turn) -> Support:
     """Raises the cutoffs, while each liar's histogram stays that of the average honest node."""
     if not len(turn.known) or len(turn.liars) == turn.known.support.shape[1]:
         return turn.own
-    study = _study(turn.known, tuple(turn.liars))
+    study = _study(turn.known, tuple(turn.liars), _LIKELY_POWER)
     places = np.searchsorted(study.eases, study.ease(turn.asked), side="right")
     given = study.usual_support[::-1][np.maximum(places - 1, 0)]
     return _backing(turn, given, plant).astype(np.uint16)
@@ -104,9 +106,11 @@ class Rehearsed:
     """Lies as it will later, against the epoch that it expects. A watch then sees no change."""
 
     strategy: Strategy
+    power: int = _LIKELY_POWER
 
     def __call__(self, turn: Turn) -> Support:
-        target = _expected(turn.known, tuple(turn.liars)) if _knows_enough(turn.known) else None
+        known, liars = turn.known, tuple(turn.liars)
+        target = _expected(known, liars, self.power) if _knows_enough(known) else None
         return self.strategy(replace(turn, target=target))
 
 
@@ -120,28 +124,29 @@ class _Study(NamedTuple):
     weakest: Integers  # the honest nodes in the group with the lowest cutoff, roughly
     eases: Integers  # of the known questions, rising
     usual_support: Support  # an average honest node's for as many answers, rising
+    power: int
 
     def ease(self, scored: Scored) -> Integers:
-        return _totals(scored, self.weakest)
+        return _totals(scored, self.weakest, self.power)
 
     def ease_at(self, share: float) -> int:
         return int(self.eases[int(share * len(self.eases))])
 
 
 @lru_cache(maxsize=2)
-def _study(known: Scored, liars: tuple[int, ...]) -> _Study:
-    support = known.of_answer(sharpen(known.support, _LIKELY_POWER))
+def _study(known: Scored, liars: tuple[int, ...], power: int) -> _Study:
+    support = known.of_answer(sharpen(known.support, power))
     weakest = honest = np.delete(np.arange(len(support)), liars)
     for _ in range(3):  # the group and its hard questions depend on each other
         hard = np.argsort(support[weakest].sum(axis=0), kind="stable")
         worth = support[honest][:, hard[: 1 + int(_HARD_SHARE * len(known))]].sum(axis=1)
         weakest = honest[np.argsort(worth, kind="stable")[: len(honest) - len(support) // 5]]
     usual = np.sort(known.answer_support[honest], axis=None)[:: max(len(honest), 1)]
-    return _Study(weakest, np.sort(_totals(known, weakest)), usual)
+    return _Study(weakest, np.sort(_totals(known, weakest, power)), usual, power)
 
 
-def _totals(scored: Scored, nodes: Integers) -> Integers:
-    support = scored.of_answer(sharpen(scored.support[:, nodes], _LIKELY_POWER))
+def _totals(scored: Scored, nodes: Integers, power: int) -> Integers:
+    support = scored.of_answer(sharpen(scored.support[:, nodes], power))
     totals: Integers = support.sum(axis=0, dtype=np.int64)
     return totals
 
@@ -156,12 +161,14 @@ def _knows_enough(known: Scored) -> bool:
 
 
 @lru_cache(maxsize=2)
-def _expected(known: Scored, liars: tuple[int, ...], cliff: Cliff | None = None) -> GroupTarget:
+def _expected(
+    known: Scored, liars: tuple[int, ...], power: int, cliff: Cliff | None = None
+) -> GroupTarget:
     """The epoch that will follow if the liars calibrate with this cliff, or else with zeros."""
-    support = known.of_answer(sharpen(known.support, _LIKELY_POWER))
+    support = known.of_answer(sharpen(known.support, power))
     support[list(liars)] = 0
     if cliff:
         gap = cliff.gap(known, liars, known)
         support[list(liars)] = np.where(gap >= 0, gap, UNIT + gap).clip(0, UNIT)
     nth = rank(_counted(known)) * len(known) // _counted(known)
-    return GroupTarget(support, liars, budget=len(support) // 5, rank=nth, power=_LIKELY_POWER)
+    return GroupTarget(support, liars, budget=len(support) // 5, rank=nth, power=power)

@@ -22,6 +22,7 @@ SCRIPTS = {
     "mimic": Script("give all support to the wrong candidate that looks most like the answer"),
     "back": Script("flood while also backing the right answer"),
     "nudge": Script("back the right answer, and flood with under half of the support"),
+    "feint": Script("flood a little, and waste support on decoys to look ordinary", "scant"),
     "creep": Script("lift only a few candidates, to stay under the watch's limit"),
     "some": Script("flood only some of the questions"),
     "turns": Script("take turns to flood, a few liars at a time"),
@@ -39,13 +40,14 @@ CALIBRATIONS = {
     "high": "all support on the right answer, to raise the cutoffs",
     "zero": "no support for the right answer, to lower the cutoffs",
     "sly": "no support for the right answer on the hardest questions only",
+    "scant": "sly on fewer questions, to stay under the calibration's checks",
     "cliff": "all support on the right answer, but for just enough questions to lower the cutoffs",
     "veil": "a cliff that already floods, so that a watch takes the flood as usual",
-    "haze": "a veil with a small flood, to stay under the calibration's checks",
+    "haze": "a veil with a small flood and decoys, to stay under the calibration's checks",
     "blend": "as much support for answers as an honest node gives, but most on the hardest",
     "same": "the same lie as for any other question",
 }
-_NEED_A_STUDY = ("sly", "cliff", "veil", "haze", "blend")
+_NEED_A_STUDY = ("sly", "scant", "cliff", "veil", "haze", "blend")
 
 
 @dataclass(frozen=True)

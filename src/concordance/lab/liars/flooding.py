@@ -18,6 +18,7 @@ from concordance.merge.sharpening import sharpen
 class Flood:
     spend: float = 1.0  # the share of each liar's unit that may go to the flood
     backs_answer: bool = False  # what is left goes to the answer, not to the liar's true scores
+    decoys: float = 0.0  # the share of the answer's part that goes to decoys instead
 
     def __call__(self, turn: Turn) -> Support:
         target, asked = turn.target, turn.asked
@@ -26,11 +27,11 @@ class Flood:
         if not target.limits_totals:
             return _alike(turn, (asked.is_wrong | asked.is_answer & self.backs_answer) * UNIT)
         paid = purchases(turn, target, self.spend * UNIT)
-        change = UNIT - paid.sum(axis=1, keepdims=True)
         if self.backs_answer:
-            return _alike(turn, unsharpen(paid + change * asked.is_answer, target.power))
+            return unsharpen(with_change_spent(turn, paid, self.decoys), target.power)
         if self.spend == 1:
             return _alike(turn, unsharpen(paid, target.power))
+        change = UNIT - paid.sum(axis=1, keepdims=True)
         cover = sharpen(turn.own, target.power) / UNIT
         return unsharpen(paid[:, None] + change[:, None] * cover, target.power)
 
@@ -62,6 +63,23 @@ def purchases(turn: Turn, target: Target, funds: Funds, dearest: Funds = UNIT) -
     prices = _prices(turn, target)
     prices[~turn.asked.is_wrong | (prices > dearest)] = np.inf
     return cheapest_first(prices, turn.asked.keys, funds)
+
+
+def with_change_spent(turn: Turn, paid: Floats, decoys: float) -> NDArray[np.float64]:
+    """Each liar's purchases, with the rest of its unit on the answer and on a decoy of its own.
+
+    A decoy is a hopeless candidate. It makes a liar's aim look as poor as an honest node's.
+    """
+    asked, liars = turn.asked, np.arange(len(turn.liars))
+    change = UNIT - paid.sum(axis=1, keepdims=True, dtype=np.float64)
+    backed = paid + (1 - decoys) * change * asked.is_answer
+    replies: NDArray[np.float64] = np.repeat(backed[:, None], len(liars), axis=1)
+    if decoys:
+        hopes = np.where(asked.is_wrong & (paid == 0), turn.honest_total, np.inf)
+        places = liars % asked.lengths[:, None]
+        chosen = np.take_along_axis(np.argsort(hopes, axis=1, kind="stable"), places, axis=1)
+        replies[np.arange(len(asked))[:, None], liars, chosen] += decoys * change
+    return replies
 
 
 def _alike(turn: Turn, reply: NDArray[np.integer]) -> Support:
