@@ -89,6 +89,10 @@ The hub now asks again if it stalled during a question, and sheds the second cas
 **A restarting hub held each question for 0.5 s** before it said `epoch_not_ready`, for as long as it
 was building its first table. The benchmark below shows the cost.
 
+**A link lost twice for the same cause was logged once.** The log's last word on that hub was then
+"linked". The 40-node test of a paused hub waits for that line, and failed on a busy machine, where
+its first pause lasted over 4 s. Each loss of an open link is now logged, and the test is unchanged.
+
 ## Can the tests fail?
 
 Each of these bugs was put into a copy of the product, and run on 7 nodes.

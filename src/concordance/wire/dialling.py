@@ -59,7 +59,9 @@ async def keep_linked(
             finally:
                 channel.close("is no longer dialled, as this process is stopping")
             problem = str(channel.close_reason)
-            if channel.version is None and problem == HUNG_UP:
+            if channel.version is not None:
+                logged = None  # the link was up, so its loss is news whatever the cause
+            elif problem == HUNG_UP:
                 problem = "hung up before its hello: is this certificate revoked or expired?"
         if problem != logged:
             log.warning("%s at %s %s", hub.name, hub.link_address, problem)
