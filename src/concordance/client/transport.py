@@ -2,6 +2,7 @@
 
 import asyncio
 import ssl
+from collections import defaultdict
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -10,8 +11,9 @@ import aiohttp
 import msgspec
 
 from concordance.client.errors import Unreachable, refusal_for
+from concordance.client.lanes import Lanes
 from concordance.client.profile import ProfileError
-from concordance.wire.api import Problem
+from concordance.wire.api import STATUSES, Problem
 
 # Under the 5 s after which many servers close an idle connection.
 _KEEP_ALIVE_S = 4
@@ -45,14 +47,27 @@ class Transport:
         except OSError as error:
             raise ProfileError(f"can't use ca_file {ca_file}: {error.strerror}") from None
         self._open: tuple[aiohttp.ClientSession, asyncio.Task[None]] | None = None
+        self._lanes: dict[str, Lanes] = defaultdict(Lanes)
 
     async def exchange(self, url: str, request: Request) -> tuple[int, bytes]:
         """The reply's status and body. It sets no time limit: callers watch the hub instead."""
+        session = self._session()
+        if request.method == "GET" or not url.startswith("https:"):  # a probe must never queue
+            return await self._send(session, url, request)
+        async with (lanes := self._lanes[url]):
+            status, body = await self._send(session, url, request)
+        if status == STATUSES["overloaded"]:
+            lanes.rest()
+        return status, body
+
+    async def _send(
+        self, session: aiohttp.ClientSession, url: str, request: Request
+    ) -> tuple[int, bytes]:
         headers = {"Content-Type": "application/json"}
         if request.token:
             headers["Authorization"] = f"Bearer {request.token}"
         try:
-            async with self._session().request(
+            async with session.request(
                 request.method,
                 url + request.path,
                 data=request.body,
@@ -79,6 +94,7 @@ class Transport:
             _keepers.add(keeper)
             keeper.add_done_callback(_keepers.discard)
             self._open = session, keeper
+            self._lanes.clear()
         return self._open[0]
 
     async def close(self) -> None:

@@ -1,0 +1,80 @@
+"""A client must not answer a busy pool with a storm of TLS handshakes."""
+
+import asyncio
+
+from concordance.client import lanes
+from concordance.client.transport import Request, Transport
+
+QUESTION, PROBE = Request("POST", "/v1/answers"), Request("GET", "/health/live")
+URL = "https://hub.invalid"
+CALLS = 10 * lanes.FIRST_LANES
+
+
+class Held(Transport):
+    """Sends nothing. Each exchange stands for a connection, and lasts until it is let go."""
+
+    def __init__(self):
+        super().__init__(None)
+        self.inside = self.most = 0
+        self.status = 200
+        self.let_go = asyncio.Event()
+
+    async def _send(self, session, url, request):
+        if request.method == "POST" and self.status == 200:
+            self.inside += 1
+            self.most = max(self.most, self.inside)
+            await self.let_go.wait()
+            self.inside -= 1
+        return self.status, b""
+
+    async def burst(self):
+        calls = asyncio.gather(*(self.exchange(URL, QUESTION) for _ in range(CALLS)))
+        await asyncio.sleep(0)
+        return calls
+
+
+def test_a_burst_shares_the_first_connections_and_a_probe_passes_it(monkeypatch):
+    monkeypatch.setattr(lanes, "NEW_LANE_EVERY_S", 3600)
+
+    async def scenario():
+        transport = Held()
+        calls = await transport.burst()
+        assert await asyncio.wait_for(transport.exchange(URL, PROBE), 30) == (200, b"")
+        transport.let_go.set()
+        assert len(await calls) == CALLS
+        assert transport.most == lanes.FIRST_LANES
+
+    asyncio.run(scenario())
+
+
+def test_slow_answers_get_a_connection_each_in_time(monkeypatch):
+    monkeypatch.setattr(lanes, "NEW_LANE_EVERY_S", 0.001)
+
+    async def scenario():
+        transport = Held()
+        calls = await transport.burst()
+        async with asyncio.timeout(30):
+            while transport.inside < CALLS:
+                await asyncio.sleep(0.01)
+        transport.let_go.set()
+        await calls
+
+    asyncio.run(scenario())
+
+
+def test_no_connection_is_added_just_after_a_refusal(monkeypatch):
+    monkeypatch.setattr(lanes, "NEW_LANE_EVERY_S", 0.001)
+    monkeypatch.setattr(lanes, "REST_S", 3600)
+
+    async def scenario():
+        transport = Held()
+        transport.status = 503
+        await transport.exchange(URL, QUESTION)
+        transport.status = 200
+        calls = await transport.burst()
+        await asyncio.sleep(0.05)
+        transport.let_go.set()
+        await calls
+        assert transport.most == lanes.FIRST_LANES
+
+    asyncio.run(scenario())
