@@ -56,6 +56,8 @@ class Bench:
         with folder, Cluster.create(Path(folder.name) / "cluster", recipe) as self.cluster:
             for name in self.cluster.hubs:
                 self.cluster.configure(name, automatic_muting=self.options.muting)
+                if not self.options.audit:
+                    self.cluster.configure(name, audit=None)
             self.cluster.up()
             path = self.options.workload / "calibration.jsonl"
             self.calibrate(questions=read_questions(path).questions, force=True)
@@ -209,6 +211,7 @@ def main():
     parser.add_argument("--deadline-ms", type=int, default=80)
     parser.add_argument("--seed", type=int, default=int(time.time()))
     parser.add_argument("--muting", action=argparse.BooleanOptionalAction, default=True)
+    parser.add_argument("--audit", action=argparse.BooleanOptionalAction, default=True)
     rates = [500, 1000, 1500, 2000, 2500, 3000, 4000, 5000, 6000, 8000]
     parser.add_argument("--rates", type=int, nargs="+", default=rates)
     options = parser.parse_args()

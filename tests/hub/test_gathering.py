@@ -8,4 +8,4 @@ def test_a_question_waits_for_company_only_while_the_hub_is_busy():
             now_s += 1 / rate_per_s
             wait_s = gathering.wait_s(now_s)
         waits_s.append(round(wait_s, 4))
-    assert waits_s == [0, 0.006, 0.012, 0]
+    assert waits_s == [0, 0.006, 0.021, 0]

@@ -35,3 +35,16 @@ def test_p1_lists_that_run_longer_than_at_calibration_raise_an_alert(make_cluste
         for each in rest[:40]:
             client.ask(each.question, each.candidates)
     assert "lists_longer" in alerts(cluster)
+
+
+def test_spot_checks_may_rely_on_the_default_list(make_cluster, tmp_path):
+    cluster = make_cluster(start=False, hubs=1)
+    known = labelled(cluster)[0]
+    path = tmp_path / "checks.jsonl"
+    path.write_bytes(msgspec.json.encode({"question": known.question, "answer": known.answer}))
+    cluster.configure("hub-0", spot_checks=SpotCheckConfig(path, interval_s=0.01))
+    cluster.up()
+    calibrate(cluster, 200)
+    eventually(lambda: "spot_checks_unusable" in alerts(cluster))
+    calibrate(cluster, 201, default_candidates=known.candidates)
+    eventually(lambda: "spot_checks_unusable" not in alerts(cluster))

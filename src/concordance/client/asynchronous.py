@@ -17,6 +17,7 @@ from concordance.client.hubs import Hubs, successes
 from concordance.client.profile import Profile, ProfileError, read_profile
 from concordance.client.racing import Failure
 from concordance.client.transport import Dropped, Request
+from concordance.client.vigil import Vigil
 from concordance.errors import ConcordanceError
 from concordance.wire import api
 
@@ -24,7 +25,6 @@ Body = TypeVar("Body")
 Candidates = Iterable[str | api.Candidate | Mapping[str, str]]
 
 _EPOCH_WAIT_S = 10.0  # for some hub to build the table of an epoch that the nodes have pinned
-_RETRY_PAUSE_S = 0.05
 _PROGRESS_EVERY_S = 0.5
 _CALIBRATION_LIMIT_S = 7 * 86_400.0
 
@@ -36,6 +36,7 @@ class AsyncClient:
         self.profile = profile
         self.highest_epoch = 0  # of the answers and calibrations that this client has returned
         self._hubs = Hubs(profile)
+        self._vigil = Vigil()
         self._slowest_answer_s = 2.0
         weakref.finalize(self, self._hubs.transport.close_soon)
 
@@ -77,9 +78,8 @@ class AsyncClient:
             try:
                 answer = await self._answer(Request("POST", "/v1/answers", token, _encode(body)))
             except EpochNotReady:
-                if time.monotonic() > give_up_s:
+                if not await self._vigil.wait(wanted, give_up_s):
                     raise
-                await asyncio.sleep(_RETRY_PAUSE_S)
                 continue
             except Dropped:
                 if not may_drop:
@@ -88,6 +88,7 @@ class AsyncClient:
                 continue
             if answer.epoch < wanted:
                 raise Unreachable(f"a hub answered in epoch {answer.epoch}, below {wanted}")
+            self._vigil.answered(answer.epoch)
             # An overlapping call may have returned a newer epoch meanwhile: then ask again.
             if answer.epoch >= self.highest_epoch:
                 self.highest_epoch = answer.epoch

@@ -35,9 +35,10 @@ class _Row(msgspec.Struct):
     group: str | int | None = None
 
 
-def read_questions(path: Path, default_candidates: Sequence[str] = ()) -> QuestionFile:
+def read_questions(path: Path, default_candidates: Sequence[str] | None = ()) -> QuestionFile:
     """Reads JSON Lines or CSV. A row with no candidates is checked against the default list.
 
+    None stands for a default list that is not known yet.
     A row that repeats an earlier question and its answer counts once.
     """
     text = _read_text(path)
@@ -80,16 +81,17 @@ def _read_text(path: Path) -> str:
             raise error_at(path, line, "not UTF-8 text; save the file as UTF-8") from None
 
 
-def _checked(row: _Row, default_candidates: Sequence[str]) -> LabelledQuestion:
+def _checked(row: _Row, default_candidates: Sequence[str] | None) -> LabelledQuestion:
     question, answer = row.question.strip(), row.answer.strip()
     if not question or not answer:
         raise ValueError(f"the {'answer' if question else 'question'} is empty")
     if len(question) > MAX_QUESTION_CHARACTERS:
         raise ValueError(f"the question is over {MAX_QUESTION_CHARACTERS:,} characters")
     candidates = _checked_candidates(row.candidates) if row.candidates else None
-    if not (candidates or default_candidates):
+    listed = candidates or default_candidates
+    if listed is not None and not listed:
         raise ValueError("the question has no candidates, and there is no default list")
-    if answer not in (candidates or default_candidates):
+    if listed is not None and answer not in listed:
         place = "its" if candidates else "the default"
         raise ValueError(f"the answer {answer[:80]!r} is not among {place} candidates")
     group = "" if row.group is None else str(row.group).strip()

@@ -6,8 +6,8 @@ sends at once. A busy one waits a little, and more the busier it is.
 
 _PERIOD_S = 0.2
 _QUIET_PER_S = 200
-_BUSY_PER_S = 1_600
-_LONGEST_S = 0.012
+_BUSY_PER_S = 2_800
+_LONGEST_S = 0.021
 
 
 class Gathering:

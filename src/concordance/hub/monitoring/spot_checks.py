@@ -21,7 +21,7 @@ class SpotChecks:
         self._interval_s = config.interval_s
         self._epochs = epochs
         self._answering = answering
-        self._questions = read_questions(config.questions).questions
+        self._questions = read_questions(config.questions, None).questions
         self._calibration = b""
         self._pool: list[LabelledQuestion] = []
         self._alarm: CoverageAlarm | None = None
@@ -52,7 +52,12 @@ class SpotChecks:
             self._calibration = epoch.record.calibration_digest
             calibration = epoch.calibration
             seen = {each.asked.question for each in calibration.cutoff + calibration.set_aside}
-            self._pool = [each for each in self._questions if each.question not in seen]
+            self._pool = [
+                each
+                for each in self._questions
+                if each.question not in seen
+                and each.answer in (each.candidates or calibration.default_candidates)
+            ]
             self._alarm = CoverageAlarm(epoch.record.alpha, len(self._pool)) if self._pool else None
 
     async def _check(self, known: LabelledQuestion, alarm: CoverageAlarm) -> None:

@@ -55,7 +55,7 @@ def alerts_of(hub: Hub, status: Status) -> dict[str, str | None]:
         and "spot checks miss too often: too many nodes may lie, or questions have changed",
         "spot_checks_unusable": checks
         and not checks.usable
-        and "every spot-check question was also used for calibration",
+        and "every spot-check question was used for calibration, or has no candidates",
         "lists_longer": epoch and hub.list_lengths.excess(epoch),
         "budget_spent": spent
         and f"{status.budget_in_use} nodes are missing, which leaves no room for a liar",

@@ -58,4 +58,4 @@ def _hub_checks(config: HubConfig) -> Checks:
 
 
 def _spot_checks(path: Path) -> Verdicts:
-    yield "ok", f"{len(read_questions(path).questions):,} labelled questions"
+    yield "ok", f"{len(read_questions(path, None).questions):,} labelled questions"
