@@ -54,10 +54,17 @@ seconds on two draws of each data set. Sizes are multiples of the size with no l
 | 3 | `nudge:haze` | Never muted in 4 of 6; 1.5–1.8 | None |
 | 3 | A haze with one liar at full strength and seven at 30% | Never muted in 3 of 6; 1.6–1.8 | None |
 | 3 | `frame`, scattering its change to look harmless | On CLINC150, 3 or 4 honest nodes muted and no liar; 1.2–1.3 | None |
-| 4 | A haze of 35% at calibration and 45% live, expecting power 1 | **Never muted in 5 of 8 on the public sets; 1.8–2.1** | None: open |
+| 4 | A haze of 35% at calibration and 45% live, expecting power 1 | **Never muted in 5 of 8 on the public sets; 1.8–2.1** | |
+| 4 | The same with 50 to 70% at calibration | **Up to 2.8** | The calibration is searched at powers 1 and 2, with a lower bar |
+| 5 | A haze of 30%, with a decoy for each liar | **Up to 2.1** | The nodes that calibrated best are tried with no other sign |
+| 5 | Sly on 3.5%, then a flood with decoys | **Up to 2.1** | A sign that decoys don't dilute, and a lower bar for groups with no sign |
+| 5 | A haze by only 3 of the liars | Those 3 muted; at most 1.4 | None |
 
-Between rounds 3 and 4, hubs came to prefer power 1 on the public sets. The scripted cliffs expect 2,
-so `nudge:haze` fell to 1.3 there, which says nothing for the defence. Round 4 corrects the guess:
+Between rounds 3 and 4, hubs came to prefer power 1 on the public sets. The scripted cliffs expected 2,
+so `nudge:haze` fell to 1.3 there, which said nothing for the defence. They now expect 1, and
+`benchmarks/muting_limit.py` tries both. The later rows of rounds 4 and 5 come from such a search, with
+one review of 768 questions. `haze`, `nudge` and `feint` are set near the limits that it found.
+[The muting journal](muting.md) has the policy's side. Round 4's first attack, which is now muted:
 
     python journal/experiments/adversary/haze.py WORKLOAD
 

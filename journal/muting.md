@@ -93,8 +93,7 @@ liars that calibrate high and then hide the answer had shrunk Banking77's sets t
 gave 5.3. That is the size that any 8 liars can force by stalling.
 
 Liars that frame can still get honest nodes muted. At power 2 on CLINC150 they had 8 muted, and sets
-stayed at 1.37 times the usual size over ten minutes, at a cost of 17 epochs. The liars that rehearse
-their flood expect power 2, and at that power `nudge:haze` reached 1.73 there.
+stayed at 1.37 times the usual size over ten minutes, at a cost of 17 epochs.
 
 ## Sly calibration
 
@@ -114,11 +113,54 @@ the hard answers. So it is a help, and what really bounds sly liars is the live 
 Muting by worst-case size can't find them. Whether zero-calibrated liars are muted or not, the smallest
 cutoff is that of the 24 weakest honest nodes. The gain comes only from knowing who the liars are.
 
-**What is still open** is liars that are sly and also flood a little at calibration. The watch then
-sees no change. At a spend of 0.3 their aim stands 3 deviations out, and honest nodes reach 5 or 6.
-Searching at calibration without asking for standouts, and before the withholding test, left the worst
-draw at 2.19, and muted 4 honest nodes in other draws. More set-aside questions should help, at a price
-in the cutoffs. I did not try that.
+## Hazes and decoys
+
+Liars that flood a little at calibration make the watch take their flood for usual. We believed that
+this reached 2.15 times the usual size. Once the liars expected power 1, which hubs mostly choose, the
+worst of 4 draws was 1.74/2.77/2.60.
+
+The first idea was a longer live window, so that a small excess would add up. It was not built. A haze
+leaves no excess over the set-aside questions, and the live floods that were missed already stood 12
+to 50 standard errors out. What the watch lacked was suspects, not evidence.
+
+| Step | Why | Worst draw after it, Banking77 / CLINC150 |
+|---|---|---|
+| Search the calibration at more than power 2 | Squaring crushes a flood that sits beside 65% on the answer, so one priced for power 1 was invisible | |
+| Lower the wary bar there from 1.45 to 1.15 | Honest standouts reached 1.07 in 120 calibrations; most hazes that mattered, 1.3 to 1.9 | |
+| Try every level in the wary watch | At the level that grew most nobody stood out. At the next, all 8 did. | 1.88 / 1.78 |
+| *The liars add decoys* | Each wastes support on a hopeless candidate of its own, so its aim looks ordinary | 2.06 / 2.12 |
+| At calibration, try the nodes that calibrated best, with no other sign | A cliff must look the best, or the plain forecast sees it. Honest best groups gain at most 1.19 in 160 calibrations, and hazes that held 1.9 times gain 1.4 or more. The bar is 1.3. | |
+| Live, add the rise in support near the cutoff as a sign | It is an amount, not a share, so decoys don't dilute it | not run / 2.06 |
+| Search two levels, and let a group with no sign pass on gain times swelling | The search had found 6 to 8 liars, at gains of 1.17 to 1.20 against a bar of 1.25. The one framed group had a swelling of only 1.11. | 1.87 / 1.94 |
+
+The steps were tuned on 3 or 4 draws. `docs/muting.md` has the result with 4 more.
+
+What failed:
+
+- The same amount as a sign at calibration. With no baseline for each node, liars stood only 0.7 to
+  2.6 deviations out, as large honest hospitals do.
+- The lower bar for any group. It muted an honest node in 4 of 20 calibrations of 7 CLINC150 nodes, so
+  one or two nodes still need 1.45. That made it 0 of 20.
+- One bar for the best group at any budget. At 40 nodes and budget 13, honest groups gained up to 1.35,
+  so the bar grows with the budget's share.
+
+One cost remains. With highly specialised hospitals and 250 questions set aside, 1 of 20 honest
+calibrations muted someone, where none had. That count is from before the stricter bar for small groups.
+
+**Still open:** sly liars with a small flood and decoys sit at about 2 times. Most of that is the low
+cutoff, which they get for withholding a few answers that the set-aside questions can't prove. Each
+round of new attacks has found more than the last defence allowed for, and the next may too.
+
+## Setting fewer questions aside: measured, and not shipped
+
+| Banking77 / CLINC150 | A fifth | A tenth |
+|---|---|---|
+| No attack, over the bare rule on all questions, 8 draws | +5% / +4% | +1% / +1% |
+| Sly liars at the watch's limit, worst of 4 draws | 1.79 / 1.93 | 2.03 / 2.00 |
+| A haze of 25% with decoys, likewise | 1.46 / 1.54 | 1.96 / 2.14 |
+
+A tenth still misses the bare rule, and takes the attacks past 2 times. Its rows tried liars that
+expect power 1 only, so they understate the loss.
 
 ## Time
 
@@ -133,9 +175,13 @@ in the cutoffs. I did not try that.
 - A calibration ends terms. Keeping them would save one flood of a few seconds, and would keep nodes
   muted after a clean-up.
 
-A review of honest traffic takes about 20 ms of CPU at 40 nodes and 50 ms at 220. One that finds a flood
-takes 0.3 s and 2.3 s. The hot path takes 1 µs a question. `choose` takes 0.1 s and 0.3 s. In a thread, the
-review took p99 at 2,500 questions a second from 31 to 110 ms, so it runs in a child process.
+The child's resident memory on Banking77 stayed at 53.5 to 53.6 MB over 60 derived epochs, each with a
+flood to find. With a new policy in each epoch it began at 53.4 MB, peaked at 58.4 and ended at 53.5.
+
+Before the searches above were widened, a review of honest traffic took about 20 ms of CPU at 40 nodes
+and 50 ms at 220. One that found a flood took 0.3 s and 2.3 s, and `choose` 0.1 s and 0.3 s.
+The hot path takes 1 µs a question. In a thread, the review took p99 at 2,500 questions a second
+from 31 to 110 ms, so it runs in a child process.
 
 ## Proof of guilt: measured, and not shipped
 
