@@ -153,3 +153,12 @@ def test_the_saved_sample_of_an_operators_folder_opens():
     assert [certificates.name_and_role(each) for each in authority.issued("*")] == [
         ("hub-0", "hub")
     ]
+
+
+def test_a_renewal_changes_one_file_so_that_a_node_dials_again_only_once(authority):
+    def stamps():
+        return {path.name: path.stat().st_ino for path in authority.kit("hub-0").iterdir()}
+
+    before = stamps()
+    authority.renew("hub-0", 100)
+    assert [name for name, stamp in stamps().items() if stamp != before[name]] == ["tls.crt"]

@@ -83,7 +83,10 @@ class Authority:
         )
         kit = self.kit(name)
         write_file(self._entry("issued", name, certificate), certificates.pem(certificate))
-        write_file(kit / KIT_FILES.authority, certificates.pem(authority))
+        # A running node dials again for each file that changes, and is missing meanwhile.
+        kept, authority_pem = kit / KIT_FILES.authority, certificates.pem(authority)
+        if not kept.exists() or kept.read_bytes() != authority_pem:
+            write_file(kept, authority_pem)
         write_file(kit / KIT_FILES.certificate, certificates.pem(certificate))
         return certificate
 
