@@ -4,6 +4,9 @@ The project's own fault tests share their authors' reading of the design. This c
 a model that read only the design, the docs and `--help`, and never the source, the tests or the
 `chaos` checker. It uses the command, the HTTP API, the public clients and a test cluster's files.
 
+**On `5a72cd6`, both runs passed every check.** The five promises held in all five runs. The earlier
+runs found one fault in the product, a retry storm in the client library, and several in the check.
+
     cd journal/experiments/independent-check
     python record.py RUN 101     # a new folder and a seed; Linux, about 4 minutes
     python check.py RUN          # needs a C compiler; exits with 1 if a check fails
@@ -36,7 +39,7 @@ rule on 2,000 decisions at 11 nodes.
 ## The promises and their checks
 
 Each check also runs on one to three doctored copies of the record, and fails unless it objects to
-every one. Limits were fixed before the first run.
+every one. Limits were fixed before a check's first run, and none has changed.
 
 | Promise | Check in `checks.py` | It fails if |
 |---|---|---|
@@ -51,7 +54,7 @@ every one. Limits were fixed before the first run.
 | It holds what was sent, and no muting undoes it | `p3_holds_what_was_sent` | Its questions differ, or a later epoch returns to an earlier calibration. |
 | P4: never an older epoch | `p4_order` | An answer is older than its `min_epoch`, or than any answer or acknowledgement that anyone had before it was asked. |
 | The library never goes back | `p4_library_never_goes_back` | `AsyncClient`'s epochs fall, in the order that calls return. |
-| No answer mixes epochs | `p4_answer_fits_its_epoch`, and the next but one | Its `muted`, `exact`, `coverage` or candidates don't fit its epoch and question. |
+| No answer mixes epochs | `p4_answer_fits_its_epoch`, and the recomputed sets | Its `muted`, `exact`, `coverage` or candidates don't fit its epoch and question. |
 | Scores survive restarts and lost disks, and ignore candidate order | `honest_scores_never_change` | An honest node gives one question two different replies, live or at calibration. |
 | P5: sets are exactly the rule's, in order | `p5_sets_are_the_rule` | Any of 1,500 sets differs. They are spread over epochs and numbers of missing nodes. |
 | Replicas agree | `p5_replicas_agree` | A replica recomputes another set from the same replies, or table checksums differ. |
@@ -62,12 +65,30 @@ every one. Limits were fixed before the first run.
 
 ## Runs
 
-All ran on a 32-core AMD EPYC VM, shared with other work. A commit is the product's.
+All ran on a 32-core AMD EPYC VM, shared with other work at a load of 27 to 95. A commit is the product's.
 
 | Run | Commit | Seed | Questions | Epochs | P1 to P5 | Other checks |
 |---|---|---|---|---|---|---|
 | 1 | `7ab0935` | 101 | 95,510 | 18 | No violation | **`service_goes_on` failed** |
 | 2 | `27481f6` | 101 | 64,110 | 18 | No violation | **`load_was_on_time` failed**, and one forgery went unnoticed |
+| 3 | `2fef6df` | 202 | 72,094 | 18 | No violation | **`load_was_on_time`, `service_goes_on` and `honest_scores_never_change` failed** |
+| 4 | `5a72cd6` | 202 | 66,299 | 19 | No violation | All passed |
+| 5 | `5a72cd6` | 101 | 64,193 | 18 | No violation | All passed |
+
+| On `5a72cd6` | Run 4 | Run 5 |
+|---|---|---|
+| Answers, all checked for order | 49,032 | 46,950 |
+| Coverage under each of the three lies, about 6,000 distinct questions each | 98.8–99.2% | 98.5–98.7% |
+| Lowest coverage in an epoch | 97.4% | 96.8% |
+| Questions with 9 or more nodes silent, and how many got a set | 3,939; 0 | 3,783; 0 |
+| Answers with exactly 8 silent | 2,844 | 2,814 |
+| Acknowledged calibrations, each found on a majority of disks | 12 | 12 |
+| Sets equal to the checker's own, with no candidate undecided | 1,500 of 1,500 | 1,500 of 1,500 |
+| Recomputations by replicas that agreed | 1,470 of 1,470 | 1,353 of 1,353 |
+| Library questions answered where service is promised | 3,881 of 3,881 | 4,003 of 4,003 |
+| Slowest recovery after the faults ended | 7.4 s | 6.2 s |
+| Send lag at p99 | 406 ms | 201 ms |
+| Forgeries caught | 26 of 26 | 26 of 26 |
 
 **Run 1: a fault of the rig.** With one hub killed, the library answered 41 of 63 and 25 of 57
 questions, and hubs shed the rest as `overloaded`. They were shedding before the kill too. The machine's
@@ -82,10 +103,15 @@ and they rightly said `epoch_not_ready`. Every waiting call kept asking every hu
 ran up to 4.9 s late, and calls took 15 to 17 s where the docs said 10. It stayed behind for 20 s after
 the hubs were back. `retries.py RATE` shows the same against mock hubs, with `AsyncClient` alone:
 
-| Questions a second | Most requests a second | The caller's CPU | Its loop is late by | Longest wait |
-|---|---|---|---|---|
-| 100 | 1,311 | 74% | 0.40 s | 13.1 s |
-| 300 | 1,319 | 97% | 1.15 s | 19.9 s |
+| Library | Questions a second | Most requests a second | The caller's CPU | Its loop is late by | Longest wait |
+|---|---|---|---|---|---|
+| Before the fix | 100 | 1,311 | 74% | 0.40 s | 13.1 s |
+| | 300 | 1,319 | 97% | 1.15 s | 19.9 s |
+| `5a72cd6`, two runs | 100 | 415, 417 | 41%, 44% | 0.24, 0.24 s | 11.6, 11.7 s |
+| | 300 | 931, 1,279 | 89%, 100% | 0.95, 0.71 s | 16.4, 12.9 s |
+
+With the fix, `dcbb70e`, one call looks for the epoch while the others wait. Each new call still makes
+about three requests, so at 300 a second such an outage can still fill one core of the caller.
 
 Two things in the check were mended after run 2. No limit changed.
 
@@ -93,6 +119,14 @@ Two things in the check were mended after run 2. No limit changed.
   within chance of 95%. It now empties one in 15.
 - The restore had wiped nearly every audit record, leaving 10 entries to compare. Every traced answer
   is now looked up, and the hubs are killed once more at the end.
+
+**Run 3: the same storm, and a wrong check.** It ran before the fix. The caller fell over 7 s behind,
+and in its wake two windows had 145 of 152 and 544 of 618 questions answered.
+
+`honest_scores_never_change` objected to 9 replies of a node whose settings the rig had changed on
+purpose. That node had been down at calibration, so the epoch muted it and held no fingerprint for it.
+No set used its scores, but its replies counted toward the 32 that an answer needs. That check and the
+ledger now exempt exactly this case: changed by the rig, muted, and with no fingerprint in the epoch.
 
 ## Not checked
 
@@ -104,4 +138,4 @@ Two things in the check were mended after run 2. No limit changed.
 - **Narrow races.** A few dozen faults in a run can't stand in for the model checker.
 - The strict rule, five hubs, changes of members or budget, sizes past the table, and restoring an old backup.
 - Clock shifts, full or damaged disks, HTTPS, certificates, rate limits and the privacy floor.
-- Set sizes, waits and the value of `assured_support`. Only the order that it gives was checked.
+- The README's figures, set sizes, waits and the value of `assured_support`. Only the order that it gives was checked.

@@ -196,15 +196,20 @@ def honest_scores_never_change(history, seen):
     first = {}
 
     def replies():
+        changes = [fault for fault in history.events["fault"] if fault["cause"] == "changed"]
         traces = [
-            (history.heldout[call["index"]]["question"], call["answer"]["trace"])
+            (
+                history.heldout[call["index"]]["question"],
+                call["answer"]["trace"],
+                {fault["name"] for fault in changes if history.may_change(call, fault)},
+            )
             for call in history.traced
         ]
-        for question, trace in traces + [
-            (e["question"], e["trace"]) for e in history.events["probe"]
-        ]:
+        traces += [(e["question"], e["trace"], ()) for e in history.events["probe"]]
+        for question, trace, changed in traces:
             for name, row in trace["support"].items():
-                yield question, name, np.array(row, "<u2").tobytes()
+                if name not in changed:
+                    yield question, name, np.array(row, "<u2").tobytes()
         for name in {record["calibration_digest"].hex() for record in history.records.values()}:
             for (question, _, _), rows in questions(history.blob(name)):
                 yield from ((question, *pair) for pair in zip(NODES, rows, strict=True) if pair[1])

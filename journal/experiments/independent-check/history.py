@@ -80,7 +80,16 @@ class History:
             if fault["name"] in NODES:
                 during = (sent > fault["since"]) & (done < fault["at"]) & (hubs == fault["hub"])
                 for i in np.flatnonzero(during):
-                    self.calls[i]["silent"].add(fault["name"])
+                    if fault["cause"] != "changed" or not self.may_change(self.calls[i], fault):
+                        self.calls[i]["silent"].add(fault["name"])
+
+    def may_change(self, call, fault):
+        """A node that was down at calibration is muted, and has no fingerprint to keep to."""
+        if "answer" not in call or call["done"] < fault["since"] or call["sent"] > fault["at"]:
+            return False
+        epoch, name = call["answer"]["epoch"], fault["name"]
+        member = self.records[epoch]["members"][NODES.index(name)]
+        return not member["fingerprint"] and name in self.muted(epoch)
 
     def within_budget(self, call):
         answer = call["answer"]
