@@ -135,6 +135,10 @@ library. Each fault lasts 6 s of a 14 s run, which includes the restart. Both re
 With 14 nodes gone, refusing is right. Normal means that no later question is refused or has a node
 missing. The slow 1% with a killed hub come from its restart, not from its death.
 
+The waits of over 500 ms came from a restarted hub, which held each question for half a second while it
+built its table. It now refuses after 30 ms. This script was not run again; at full size, a minute with
+a hub killed and restarted then had a p99 of 12 to 14 ms (`benchmarks/cluster.py`).
+
 ## Not covered here
 
 - Power loss. A killed process keeps its unsynced writes, so that needs separate machines.

@@ -40,3 +40,29 @@ Compressing a batch would cut the hub's outbound traffic, which is about 60 kB a
 profile it would save the hub 5% and cost every node. It would also let one caller's question change
 the size of another's. Keeping each client on one hub would make batches larger at 300 a second, and
 add about 2 ms to each wait.
+
+## On the 32-core machine the target is missed
+
+The same benchmark on the 32-core VM never held 2,500 a second after the first look, at which it
+answered all with a p99 of 110 ms. With the audit record on, three runs refused 6–13% at 2,500. I then
+raised the longest gather from 12 to 21 ms, expecting 7% from fewer sends, and could see no gain: three
+runs refused 0.6–1.1% at 2,000, and with the audit off, 3–18% at 2,500. Each of those was the first
+10 s of load on a new cluster, so cold connections may be part of it. I did not find out whether the
+machine, the cold start or a later change to the hub explains the gap to the 8-core VMs.
+
+## Every full-size run
+
+docs/performance.md has the last runs of each case. The hub-killed, hub-paused, recalibration and
+straggler rows are from commit 7ab0935, and the other one-machine rows from 5a72cd6, where `baseline`
+was not run again. Earlier, at 6823c06 and alternating with `baseline`:
+
+| Case | Three runs |
+|---|---|
+| 8 liars, p99 | 14.4, 14.2 and **52.7** ms |
+| With hot questions and bursts | 21.9, 21.4 and **517** ms, the last with 44 refusals |
+| 5 liars and 3 cut off | 11.7, 12.5 and **141** ms |
+| Highest rate | 1,500, 1,500 and 2,000 a second |
+| Cores with 8 liars | 8.7, 9.1, 9.2 |
+
+In the third run the VM waited 273 CPU-seconds for its host, against 2 and 16 in the others. Skipping
+heartbeats on busy links came after these, and may be what took the cores to 8.5–8.8.
