@@ -139,3 +139,13 @@ ledger now exempt exactly this case: changed by the rig, muted, and with no fing
 - The strict rule, five hubs, changes of members or budget, sizes past the table, and restoring an old backup.
 - Clock shifts, full or damaged disks, HTTPS, certificates, rate limits and the privacy floor.
 - The README's figures, set sizes, waits and the value of `assured_support`. Only the order that it gives was checked.
+
+## After the final runs
+
+A second reader checked the exemption for changed nodes that the epoch mutes with no fingerprint. It
+is as narrow as described, but it rests on such a node never being unmuted, and that was false: muting
+it by hand replaced the cause `down`, after which `mute --lift` let its unchecked scores into sets.
+Its calibration support is all zero, so that could add candidates and not lose one. `lift` now refuses
+a node with no fingerprint. The exemption also applies to the two P2 ledger checks.
+
+That fix, and one to `consortium renew`, came after the final runs. Each has its own test.

@@ -68,7 +68,8 @@ worst were when a hub stopped hearing anyone (1,257 ms) and when a killed hub ca
 
 The second run was first judged to break P2: a hub had answered while cut off. The checker had been
 given the faults' planned times, and they had really come 3.7 s later. The flagged answers date from
-3 s before that cut began. With the logged times, the same history passes. In it, 4 of 11,714 answers
+3 s before that cut began. With the logged times, the same history passes, and the table gives that
+second result. The history was not kept, so nobody else has been able to repeat the check. In it, 4 of 11,714 answers
 lacked an honest node that had no fault, and one plain call never got a reply. Plain calls to a faulty
 hub were refused or failed, about 290 in each run. The recorder's library calls were all answered.
 

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from concordance.epoch.record import Calibration
 from concordance.hub.asking.tally import Panel, Tally
 from concordance.hub.muting import driver
+from concordance.hub.muting.terms import Mutes
 from concordance.hub.orders import StandingOrders
 from concordance.hub.refusal import Refusal
 from tests.hub.muting.stage import LIAR_NAMES, Stage, names
@@ -91,3 +92,16 @@ def test_an_operators_order_is_tried_again_if_another_hub_was_first(tmp_path):
     epochs = Epochs(Stage(), [Refusal("conflict", "superseded")])
     muting = driver.Muting(epochs, StandingOrders(tmp_path), on_by_default=True)
     assert asyncio.run(muting.mute("hospital-03", "admin")) == "hospital-03 is muted from epoch 2"
+
+
+def test_muting_a_node_by_hand_is_no_way_to_unmute_one_that_was_never_calibrated(tmp_path):
+    epochs = Epochs(Stage())
+    record = epochs.epoch.record
+    absent = replace(record.members[0], fingerprint="")
+    record = Mutes().muting([absent.name], "down", "", 0).applied_to(record)
+    epochs.epoch.record = replace(record, number=1, members=(absent, *record.members[1:]))
+    epochs.replication.newest = epochs.epoch.record, epochs.epoch.calibration
+    muting = driver.Muting(epochs, StandingOrders(tmp_path), on_by_default=True)
+    asyncio.run(muting.mute(absent.name, "admin"))
+    with pytest.raises(Refusal, match="down at calibration"):
+        asyncio.run(muting.lift(absent.name))

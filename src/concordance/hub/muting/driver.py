@@ -12,7 +12,7 @@ from collections.abc import Callable
 from contextlib import aclosing
 from typing import NamedTuple
 
-from concordance.epoch.record import Calibration, EpochRecord
+from concordance.epoch.record import Calibration, EpochRecord, Member
 from concordance.hub.asking.tally import Tally
 from concordance.hub.epochs import Epochs
 from concordance.hub.muting.policy import REVIEW_EVERY_S, Policy, Proposal
@@ -97,7 +97,9 @@ class Muting:
 
     async def lift(self, name: str) -> str:
         def change(record: EpochRecord) -> Mutes:
-            if any((mute.name, mute.cause) == (name, "down") for mute in record.muted):
+            # An operator's muting may have replaced the cause, but no fingerprint tells too.
+            unknown = Member(name, "") in record.members
+            if any(m.name == name and (unknown or m.cause == "down") for m in record.muted):
                 detail = f"{name} was down at calibration, so only calibrating again unmutes it"
                 raise Refusal("conflict", detail)
             return Mutes.of(record).releasing([name])
