@@ -139,6 +139,14 @@ The waits of over 500 ms came from a restarted hub, which held each question for
 built its table. It now refuses after 30 ms. This script was not run again; at full size, a minute with
 a hub killed and restarted then had a p99 of 12 to 14 ms (`benchmarks/cluster.py`).
 
+## A race in the rig
+
+The short chaos run failed once in three runs on 2 cores: "0 s after the faults were undone, hub-1
+answered nothing". The record had been cleaned away, so the cause is read from the code. The rig ends
+a calm once each hub has answered a call listed since the calm began, and the checker counts only calls
+stamped since then. A call is stamped before it is listed, so the rig could stop waiting too soon. It
+now goes by the stamp too. The checker, the limits and the seed are unchanged.
+
 ## Not covered here
 
 - Power loss. A killed process keeps its unsynced writes, so that needs separate machines.

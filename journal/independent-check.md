@@ -148,4 +148,6 @@ it by hand replaced the cause `down`, after which `mute --lift` let its unchecke
 Its calibration support is all zero, so that could add candidates and not lose one. `lift` now refuses
 a node with no fingerprint. The exemption also applies to the two P2 ledger checks.
 
-That fix, and one to `consortium renew`, came after the final runs. Each has its own test.
+That fix, and one to `consortium renew`, came after the final runs. Each has its own test. The whole
+check was then run once more, on `7077d4f` with seed 101: 75,522 questions, 17 epochs, and all 19
+checks passed.

@@ -129,7 +129,7 @@ class Rig:
         Every hub must vote and answer, in one epoch, and count each honest node.
         """
         started_s, first_call = time.monotonic(), len(self.history.calls)
-        while (obstacle := next(self._obstacles(first_call), None)) and (
+        while (obstacle := next(self._obstacles(first_call, started_s), None)) and (
             time.monotonic() < started_s + RECOVERY_LIMIT_S
         ):
             time.sleep(_POLL_S)
@@ -140,7 +140,7 @@ class Rig:
                 injection.ended_s = injection.ended_s or calm.ended_s
         return calm
 
-    def _obstacles(self, first_call: int) -> Iterator[str]:
+    def _obstacles(self, first_call: int, since_s: float) -> Iterator[str]:
         for name, process in self.cluster.processes.items():
             if not process.running:
                 yield f"{name} has stopped by itself (see {process.log})"
@@ -159,7 +159,8 @@ class Rig:
                     yield f"{hub} has {node.name} missing: {node.missing}"
         if len(epochs) > 1:
             yield "the hubs serve different epochs"
-        recent = self.history.calls[first_call:]
+        # A call is stamped a moment before it is listed, and the checker goes by the stamp.
+        recent = [call for call in self.history.calls[first_call:] if call.sent_s >= since_s]
         answering = {call.hub for call in recent if call.answer and call.caller == PLAIN}
         yield from (f"{hub} answers nothing" for hub in self.cluster.hubs if hub not in answering)
 
