@@ -77,3 +77,10 @@ def test_a_missing_source_is_found_before_any_is_read(tmp_path):
     (tmp_path / "a.txt").write_text("note")
     with pytest.raises(UnreadableFile, match="no such file"):
         next(read_documents([tmp_path / "a.txt", tmp_path / "b.txt"]))
+
+
+def test_diagnoses_are_read_from_json_lines_and_csv(tmp_path):
+    lines, table = tmp_path / "a.jsonl", tmp_path / "a.csv"
+    lines.write_text('{"id": "a", "text": "t", "diagnoses": ["I50.9", " gout"]}\n')
+    table.write_text("id,text,diagnoses\na,t,I50.9 | gout\n")
+    assert list(read_documents([lines, table])) == [Document("a", "t", "", ("I50.9", "gout"))] * 2

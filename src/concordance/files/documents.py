@@ -18,12 +18,14 @@ class Document(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     id: str
     text: str
     patient: str = ""
+    diagnoses: tuple[str, ...] = ()  # codes or names, as the hospital recorded them
 
 
 class _Line(msgspec.Struct, gc=False):
     id: str | int
     text: str
     patient: str | int | None = None
+    diagnoses: tuple[str, ...] | None = None
 
 
 def source_files(source: Path) -> list[Path]:
@@ -75,12 +77,16 @@ def _read_file(source: Path, path: Path) -> Iterator[Document]:
     raise UnreadableFile(f"{path}: expected .jsonl, .csv, .tsv, .txt or a folder")
 
 
-def _document(path: Path, line: int, id: str, text: str, patient: str) -> Document:
+def _document(
+    path: Path, line: int, id: str, text: str, patient: str, diagnoses: Iterable[str] = ()
+) -> Document:
     if not id.strip():
         raise error_at(path, line, "the id is empty")
     if len(text) > MAX_DOCUMENT_CHARACTERS:
         raise error_at(path, line, f"the text is over {MAX_DOCUMENT_CHARACTERS:,} characters")
-    return Document(id.strip(), text, patient.strip())
+    return Document(
+        id.strip(), text, patient.strip(), tuple(filter(None, map(str.strip, diagnoses)))
+    )
 
 
 def _read_text(path: Path, folder: Path) -> Document:
@@ -99,13 +105,18 @@ def _read_json_lines(path: Path) -> Iterator[Document]:
             if row.patient is None:
                 _check_patient_field(path, number, decode_fields(line))
             patient = "" if row.patient is None else str(row.patient)
-            yield _document(path, number, str(row.id), row.text, patient)
+            yield _document(path, number, str(row.id), row.text, patient, row.diagnoses or ())
 
 
 def _read_csv(path: Path) -> Iterator[Document]:
     with path.open(encoding="utf-8-sig", newline="") as file:
-        rows = CsvRows(path, file, ("id", "text"), ("patient",), MAX_DOCUMENT_CHARACTERS + 1)
+        rows = CsvRows(
+            path, file, ("id", "text"), ("patient", "diagnoses"), MAX_DOCUMENT_CHARACTERS + 1
+        )
         _check_patient_field(path, rows.header_line, rows.names)
         for line, pairs in rows:
             cells = dict(pairs)
-            yield _document(path, line, cells["id"], cells["text"], cells.get("patient", ""))
+            diagnoses = re.split("[\n|;]", cells.get("diagnoses", ""))
+            yield _document(
+                path, line, cells["id"], cells["text"], cells.get("patient", ""), diagnoses
+            )
