@@ -15,6 +15,8 @@ DEFAULT_MIN_PATIENTS = 5
 
 
 class ScorerConfig(Struct, frozen=True, forbid_unknown_fields=True):
+    """The `[scorer]` table."""
+
     factory: Annotated[str, Meta(pattern=r"^[\w.]+:[\w.]+$")] = BUILT_IN_SCORER
     concurrency: Annotated[int, Meta(ge=1, le=1024)] = 1  # calls that may run at once
     batch_size: Annotated[int, Meta(ge=1)] = 32  # the most requests in one `score_batch`
@@ -22,6 +24,8 @@ class ScorerConfig(Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class NodeConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """node.toml, as docs/configuration.md describes it."""
+
     name: Name
     data_dir: Path
     corpus: Path | None = None  # indexed at start, unless a snapshot was built from it

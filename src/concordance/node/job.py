@@ -1,4 +1,4 @@
-"""One question that a node owes a hub, and the estimate of when it expires."""
+"""One question that a node owes a hub."""
 
 import time
 from dataclasses import dataclass
@@ -7,11 +7,11 @@ from concordance.node.scorer import OpenScorer
 from concordance.wire.channel import Channel
 from concordance.wire.messages import Decline, Reply
 
-_WINDOW_MS = 2_000
-
 
 @dataclass(slots=True)
 class Job:
+    """It ends with one call of `reply` or `fail`, or with neither if it expires first."""
+
     channel: Channel
     id: int
     epoch: int
@@ -33,20 +33,3 @@ class Job:
 
     def fail(self) -> None:
         self.channel.send(Decline(self.id, "failed"))
-
-
-class HubClock:
-    """Tells how long a question has queued on its way here, without synchronised clocks.
-
-    The quickest recent delivery stands for no queueing. Only recent ones count, as clocks drift.
-    """
-
-    def __init__(self) -> None:
-        self._least_lags_ms: dict[int, float] = {}
-
-    def queued_ms(self, sent_ms: int, now_ms: float) -> float:
-        window, lag_ms = sent_ms // _WINDOW_MS, now_ms - sent_ms
-        earlier = self._least_lags_ms.get(window - 1, lag_ms)
-        current = min(self._least_lags_ms.get(window, lag_ms), lag_ms)
-        self._least_lags_ms = {window - 1: earlier, window: current}
-        return lag_ms - min(earlier, current)

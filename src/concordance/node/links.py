@@ -7,9 +7,9 @@ from dataclasses import dataclass, field
 
 import msgspec
 
-from concordance.node.job import HubClock, Job
+from concordance.node.job import Job
 from concordance.node.pin import Pin
-from concordance.node.shelf import Shelf
+from concordance.node.versions import ScorerVersions
 from concordance.wire.activation import verify
 from concordance.wire.channel import WITH_HUB, Channel
 from concordance.wire.consortium import Consortium
@@ -27,21 +27,46 @@ from concordance.wire.messages import (
 
 log = logging.getLogger(__name__)
 
+_CLOCK_WINDOW_MS = 2_000
+
 _decode_questions = msgspec.msgpack.Decoder(list[Question]).decode
+
+
+class HubClock:
+    """Tells how long a question has queued on its way here, without synchronised clocks.
+
+    The quickest recent delivery stands for no queueing. Only recent ones count, as clocks drift.
+    """
+
+    def __init__(self) -> None:
+        self._least_lags_ms: dict[int, float] = {}
+
+    def queued_ms(self, sent_ms: int, now_ms: float) -> float:
+        window, lag_ms = sent_ms // _CLOCK_WINDOW_MS, now_ms - sent_ms
+        earlier = self._least_lags_ms.get(window - 1, lag_ms)
+        current = min(self._least_lags_ms.get(window, lag_ms), lag_ms)
+        self._least_lags_ms = {window - 1: earlier, window: current}
+        return lag_ms - min(earlier, current)
 
 
 @dataclass
 class _Link:
+    """What one hub has said on one connection."""
+
     digest: bytes | None = None  # of the activation that the hub last announced
     clock: HubClock = field(default_factory=HubClock)
 
 
 class HubLinks:
+    """Handles every link to a hub. Each question that passes the fence goes to `handle`."""
+
     terms = WITH_HUB
 
-    def __init__(self, consortium: Consortium, shelf: Shelf, handle: Callable[[Job], None]) -> None:
+    def __init__(
+        self, consortium: Consortium, versions: ScorerVersions, handle: Callable[[Job], None]
+    ) -> None:
         self._consortium = consortium
-        self._shelf = shelf
+        self._versions = versions
         self._handle = handle
         self._pin = Pin(len(consortium.hubs))
         self._links: dict[Channel, _Link] = {}
@@ -71,7 +96,7 @@ class HubLinks:
             channel.close(reason)
 
     def _standing(self) -> Standing:
-        return Standing(self._pin.activation, self._pin.confirmed, self._shelf.fingerprints)
+        return Standing(self._pin.activation, self._pin.confirmed, self._versions.fingerprints)
 
     def _take_announcement(self, channel: Channel, announcement: Announcement) -> None:
         activation = announcement.activation
@@ -81,7 +106,7 @@ class HubLinks:
         self._pin.take(channel.peer.name, activation, announcement.vouches)
         self._links[channel].digest = activation.digest if activation else None
         if announcement.fingerprint and self._agrees(channel):
-            self._shelf.in_use = announcement.fingerprint
+            self._versions.mark_in_use(announcement.fingerprint)
         if self._standing() != before:
             log.info("pinned epoch %d, confirmed: %s", self._pin.number, self._pin.confirmed)
             self.tell_standing()
@@ -98,7 +123,7 @@ class HubLinks:
         if left_ms <= 0:
             return
         questions = _decode_questions(batch.questions)
-        scorer = self._shelf.find(batch.fingerprint)
+        scorer = self._versions.find(batch.fingerprint)
         fenced = batch.epoch > CALIBRATION and not (
             batch.epoch == self._pin.number and self._agrees(channel)
         )

@@ -9,6 +9,8 @@ from concordance.wire.activation import Activation
 
 
 class Pin:
+    """The pinned activation, and the hubs that have vouched since the start."""
+
     def __init__(self, hubs: int) -> None:
         self.activation: Activation | None = None
         self._majority = hubs // 2 + 1

@@ -16,30 +16,32 @@ from concordance.wire.bucket import Bucket
 log = logging.getLogger(__name__)
 
 _MAX_QUEUED = 4_096
-_DRAIN_POLL_S = 0.02
+_LAST_REPLIES_S = 0.02  # lets them leave before the links are cut
 
 Inbox = SimpleQueue[list[Job]]
 
 
-class Desk:
+class Workers:
+    """The queue of jobs, and the threads that score them."""
+
     def __init__(self, config: ScorerConfig) -> None:
         self._config = config
-        self._loop = asyncio.get_running_loop()
         self._queue: deque[Job] = deque()
-        self._workers = 0
+        self._threads = 0
         self._idle: list[Inbox] = []
         self._draining = False
+        self._all_done = asyncio.Event()
+        self._all_done.set()
         self._last_expiry_s = 0.0
         self._complaints = Bucket(rate_per_s=0.1, burst=3)
 
     async def drain(self) -> None:
         """Fail new questions at once, and finish the queued ones unless they expire first."""
         self._draining = True
-        while time.monotonic() < self._last_expiry_s and (
-            self._queue or len(self._idle) < self._workers
-        ):
-            await asyncio.sleep(_DRAIN_POLL_S)
-        await asyncio.sleep(_DRAIN_POLL_S)  # lets the last replies leave
+        with suppress(TimeoutError):
+            async with asyncio.timeout(self._last_expiry_s - time.monotonic()):
+                await self._all_done.wait()
+        await asyncio.sleep(_LAST_REPLIES_S)
 
     def submit(self, job: Job) -> None:
         if self._draining:
@@ -52,15 +54,19 @@ class Desk:
         else:
             self._last_expiry_s = max(self._last_expiry_s, job.expires_s)
             if not self._queue:
-                self._loop.call_soon(self._dispatch)  # once the rest of its batch is in
+                # Once the rest of its batch is in.
+                asyncio.get_running_loop().call_soon(self._dispatch)
+            self._all_done.clear()
             self._queue.append(job)
 
     def _dispatch(self) -> None:
-        while self._idle or self._workers < self._config.concurrency:
+        while self._idle or self._threads < self._config.concurrency:
             if not (jobs := self._take()):
-                return
+                break
             # The thread that worked last, since its memory is still in the processor's cache.
-            (self._idle.pop() if self._idle else self._hire()).put(jobs)
+            (self._idle.pop() if self._idle else self._start_thread()).put(jobs)
+        if not self._queue and len(self._idle) == self._threads:
+            self._all_done.set()
 
     def _take(self) -> list[Job]:
         """The next unexpired jobs that one call can score."""
@@ -75,19 +81,20 @@ class Desk:
         batches = job.scorer is jobs[0].scorer and hasattr(job.scorer.scorer, "score_batch")
         return batches and len(jobs) < self._config.batch_size
 
-    def _hire(self) -> Inbox:
+    def _start_thread(self) -> Inbox:
         inbox: Inbox = SimpleQueue()
-        self._workers += 1
+        self._threads += 1
         # A daemon, so that a scorer that hangs cannot keep the process from ending.
-        threading.Thread(target=self._work, args=(inbox,), daemon=True).start()
+        loop = asyncio.get_running_loop()
+        threading.Thread(target=self._work, args=(loop, inbox), daemon=True).start()
         return inbox
 
-    def _work(self, inbox: Inbox) -> None:
-        while not self._loop.is_closed():
+    def _work(self, loop: asyncio.AbstractEventLoop, inbox: Inbox) -> None:
+        while not loop.is_closed():
             jobs = inbox.get()
             supports = self._score(jobs)
             with suppress(RuntimeError):  # the loop has closed
-                self._loop.call_soon_threadsafe(self._finish, inbox, jobs, supports)
+                loop.call_soon_threadsafe(self._finish, inbox, jobs, supports)
 
     def _finish(self, inbox: Inbox, jobs: list[Job], supports: list[bytes | None]) -> None:
         _deliver(jobs, supports)

@@ -13,7 +13,9 @@ from concordance.wire.messages import MAX_FINGERPRINTS
 log = logging.getLogger(__name__)
 
 
-class Shelf:
+class ScorerVersions:
+    """The open scorers, oldest first. A hub names the one that it wants by its fingerprint."""
+
     def __init__(self, config: NodeConfig) -> None:
         self._config = config
         if config.corpus is not None:
@@ -22,7 +24,7 @@ class Shelf:
         self._tried = set(found)
         self._scorers = [open_configured(config, snapshot) for snapshot in found]
         self._scorers = self._scorers or [open_configured(config, None)]
-        self.in_use = ""  # the fingerprint that the pinned epoch names, once a hub has said
+        self._in_use = ""  # the fingerprint that the pinned epoch names, once a hub has said
 
     @property
     def fingerprints(self) -> tuple[str, ...]:
@@ -37,6 +39,10 @@ class Shelf:
                 return each
         return None
 
+    def mark_in_use(self, fingerprint: str) -> None:
+        """The pinned epoch names this version, so the older ones can go."""
+        self._in_use = fingerprint
+
     async def refresh(self) -> bool:
         """Open new snapshots and retire outdated ones. Says whether the offer has changed."""
         before = self.fingerprints
@@ -44,7 +50,7 @@ class Shelf:
             if snapshot not in self._tried:
                 self._tried.add(snapshot)
                 await self._open(snapshot)
-        in_use = self.find(self.in_use) if self.in_use else None
+        in_use = self.find(self._in_use) if self._in_use else None
         while in_use is not None and self._scorers[0] is not in_use:
             await self._retire(self._scorers.pop(0).snapshot)
         return self.fingerprints != before

@@ -5,21 +5,21 @@ from types import SimpleNamespace
 
 from concordance.merge.scaling import pack
 from concordance.node.config import ScorerConfig
-from concordance.node.desk import Desk
 from concordance.node.job import Job
 from concordance.node.scorer import OpenScorer
+from concordance.node.workers import Workers
 from concordance.wire.messages import Decline, Reply
 
 
 def serve(scorer, questions, *, left_s=60, step=1, after_submit=lambda: None, **settings):
     async def run():
-        desk, sent = Desk(ScorerConfig(**settings)), []
+        workers, sent = Workers(ScorerConfig(**settings)), []
         channel, opened = SimpleNamespace(send=sent.append), OpenScorer(scorer, None, "", step)
         for number, text in enumerate(questions):
             expires_s = time.monotonic() + left_s
-            desk.submit(Job(channel, number, 1, True, opened, text, ["a", "b"], expires_s))
+            workers.submit(Job(channel, number, 1, True, opened, text, ["a", "b"], expires_s))
         after_submit()
-        await desk.drain()
+        await workers.drain()
         return sorted(sent, key=lambda message: message.id)
 
     return asyncio.run(run())
