@@ -7,7 +7,7 @@ import inspect
 import pytest
 
 import concordance
-from concordance.client import errors, hub, hubs
+from concordance.client import errors, hubs, liveness
 from concordance.wire import api
 from tests.client.scripted_hub import answer, problem, scripted, status
 
@@ -30,7 +30,7 @@ def with_hubs(test):
 @pytest.fixture
 def patient(monkeypatch):
     """For tests that count calls: no probe is late, however busy the machine."""
-    monkeypatch.setattr(hub, "_PROBE_PATIENCE_S", 30)
+    monkeypatch.setattr(liveness, "_PROBE_PATIENCE_S", 30)
 
 
 @pytest.fixture
@@ -75,7 +75,7 @@ async def test_a_paused_hub_is_hedged_past_then_avoided_then_used_again(client, 
 
 @with_hubs
 async def test_slow_answers_from_running_hubs_are_not_hedged(client, three, monkeypatch):
-    monkeypatch.setattr(hub, "_PROBE_PATIENCE_S", 1)
+    monkeypatch.setattr(liveness, "_PROBE_PATIENCE_S", 1)
     for each in three:
         each.reply = lambda body: asyncio.sleep(2, answer())
     await asyncio.gather(*(client.ask("q", ["a"]) for _ in range(12)))

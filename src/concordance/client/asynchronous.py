@@ -11,13 +11,13 @@ from typing import Self, TypeVar
 
 import msgspec
 
+from concordance.client.epoch_queue import EpochQueue
 from concordance.client.errors import EpochNotReady, NotFound, Refusal, Unreachable
-from concordance.client.hub import Hub
 from concordance.client.hubs import Hubs, successes
+from concordance.client.liveness import WatchedHub
 from concordance.client.profile import Profile, ProfileError, read_profile
 from concordance.client.racing import Failure
 from concordance.client.transport import Dropped, Request
-from concordance.client.vigil import Vigil
 from concordance.errors import ConcordanceError
 from concordance.wire import api
 
@@ -36,7 +36,7 @@ class AsyncClient:
         self.profile = profile
         self.highest_epoch = 0  # of the answers and calibrations that this client has returned
         self._hubs = Hubs(profile)
-        self._vigil = Vigil()
+        self._epoch_queue = EpochQueue()
         self._slowest_answer_s = 2.0
         weakref.finalize(self, self._hubs.transport.close_soon)
 
@@ -78,7 +78,7 @@ class AsyncClient:
             try:
                 answer = await self._answer(Request("POST", "/v1/answers", token, _encode(body)))
             except EpochNotReady:
-                if not await self._vigil.wait(wanted, give_up_s):
+                if not await self._epoch_queue.wait(wanted, give_up_s):
                     raise
                 continue
             except Dropped:
@@ -88,7 +88,7 @@ class AsyncClient:
                 continue
             if answer.epoch < wanted:
                 raise Unreachable(f"a hub answered in epoch {answer.epoch}, below {wanted}")
-            self._vigil.answered(answer.epoch)
+            self._epoch_queue.answered(answer.epoch)
             # An overlapping call may have returned a newer epoch meanwhile: then ask again.
             if answer.epoch >= self.highest_epoch:
                 self.highest_epoch = answer.epoch
@@ -135,7 +135,7 @@ class AsyncClient:
             self.highest_epoch = max(self.highest_epoch, report.epoch)
         return report
 
-    async def _follow(self, hub: Hub, on_progress: Callable[[api.Progress], None]) -> None:
+    async def _follow(self, hub: WatchedHub, on_progress: Callable[[api.Progress], None]) -> None:
         request = Request("GET", "/v1/status", self._admin_token)
         while True:
             await asyncio.sleep(_PROGRESS_EVERY_S)
@@ -213,7 +213,7 @@ class AsyncClient:
     async def _read(self, path: str, token: str | None, kind: type[Body]) -> Body:
         return _decode(await self._hubs.any(Request("GET", path, token)), kind)
 
-    async def _choose(self) -> Hub:
+    async def _choose(self) -> WatchedHub:
         """The hub for an action that goes to only one."""
         request = Request("GET", "/v1/status", self._admin_token)
         return await self._hubs.choose(request, lambda body: _is_sound(_decode(body, api.Status)))

@@ -5,12 +5,12 @@ import random
 from collections.abc import Callable, Mapping
 from typing import TypeVar
 
-from concordance.client.allowance import Allowance
 from concordance.client.errors import Refusal, Unreachable
-from concordance.client.hub import Hub
+from concordance.client.liveness import WatchedHub
 from concordance.client.profile import Profile
 from concordance.client.racing import Failure, Race, most_telling
 from concordance.client.transport import NotSent, Request, Transport
+from concordance.wire.bucket import Bucket
 
 Body = TypeVar("Body")
 
@@ -19,13 +19,17 @@ _BRIEF_SILENCE_S = 2.0  # the same, when other hubs have their own replies to gi
 _HEDGE_AFTER_S = 5.0
 _CALL_LIMIT_S = 120.0
 _NEVER_S = 365 * 86_400.0
+_FAILED_FAILOVERS_PER_S = 2.0
+_FAILED_FAILOVERS_AT_ONCE = 20.0
 
 
 class Hubs:
+    """Keeps the hubs in order of health, and gives the healthiest calls in turn."""
+
     def __init__(self, profile: Profile) -> None:
         self.transport = Transport(profile.ca_file)
-        self._hubs = [Hub(url, self.transport) for url in dict.fromkeys(profile.hubs)]
-        self._allowance = Allowance()
+        self._hubs = [WatchedHub(url, self.transport) for url in dict.fromkeys(profile.hubs)]
+        self._failovers = Bucket(_FAILED_FAILOVERS_PER_S, _FAILED_FAILOVERS_AT_ONCE)
         self._turn = random.randrange(len(self._hubs))  # or short-lived clients share one hub
 
     async def close(self) -> None:
@@ -33,7 +37,7 @@ class Hubs:
             await hub.close()
         await self.transport.close()
 
-    def _in_order(self) -> list[Hub]:
+    def _in_order(self) -> list[WatchedHub]:
         """The best hubs take turns at the front."""
         standings = [hub.standing() for hub in self._hubs]
         ranked = [self._hubs[i] for i in sorted(range(len(standings)), key=standings.__getitem__)]
@@ -44,10 +48,10 @@ class Hubs:
 
     async def any(self, request: Request, hedge_after_s: float = _HEDGE_AFTER_S) -> bytes:
         """For a request that is safe to repeat."""
-        race = Race(self._in_order(), request, _SILENCE_S, hedge_after_s, self._allowance)
+        race = Race(self._in_order(), request, _SILENCE_S, hedge_after_s, self._failovers)
         return (await _limited(race, _CALL_LIMIT_S))[1]
 
-    async def choose(self, request: Request, suits: Callable[[bytes], bool]) -> Hub:
+    async def choose(self, request: Request, suits: Callable[[bytes], bool]) -> WatchedHub:
         """The first hub whose reply to `request` suits or, failing that, the first to reply."""
         hubs, fallback = self._in_order(), None
         while hubs:
@@ -65,7 +69,9 @@ class Hubs:
         assert fallback is not None
         return fallback
 
-    async def once(self, hub: Hub, request: Request, limit_s: float = _CALL_LIMIT_S) -> bytes:
+    async def once(
+        self, hub: WatchedHub, request: Request, limit_s: float = _CALL_LIMIT_S
+    ) -> bytes:
         """For a request that must not run twice: it goes to no second hub."""
         try:
             return (await _limited(Race([hub], request, _SILENCE_S, _NEVER_S), limit_s))[1]
@@ -88,14 +94,14 @@ def successes(outcomes: Mapping[str, Body | Failure]) -> dict[str, Body]:
     return replies
 
 
-async def _outcome(hub: Hub, request: Request) -> bytes | Failure:
+async def _outcome(hub: WatchedHub, request: Request) -> bytes | Failure:
     try:
         return (await _limited(Race([hub], request, _BRIEF_SILENCE_S, _NEVER_S), _CALL_LIMIT_S))[1]
     except (Refusal, Unreachable) as failure:
         return failure
 
 
-async def _limited(race: Race, limit_s: float) -> tuple[Hub, bytes]:
+async def _limited(race: Race, limit_s: float) -> tuple[WatchedHub, bytes]:
     try:
         async with asyncio.timeout(limit_s):
             return await race.run()

@@ -18,6 +18,8 @@ class ProfileError(ConcordanceError, ValueError):
 
 
 class Profile(Struct, frozen=True, forbid_unknown_fields=True):
+    """The contents of a client.toml."""
+
     hubs: list[str]
     token: str | None = None
     admin_token: str | None = None

@@ -1,13 +1,14 @@
 """Gets one reply out of several hubs: failing over at once, and hedging past a silent hub."""
 
 import asyncio
+import math
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
-from concordance.client.allowance import Allowance
 from concordance.client.errors import Refusal, Unreachable
-from concordance.client.hub import Hub
+from concordance.client.liveness import WatchedHub
 from concordance.client.transport import Dropped, Request
+from concordance.wire.bucket import Bucket
 
 Failure = Refusal | Unreachable
 
@@ -25,6 +26,7 @@ _LOCAL_CODES = (
 _STRAIN_CODES = ("too_many_missing", "overloaded")
 # With another hub's refusal in hand, a silent hub is not worth a long wait.
 _SILENCE_AFTER_REFUSAL_S = 1.0
+_FAILOVERS_PER_SUCCESS = 0.2
 
 
 class Race:
@@ -32,35 +34,40 @@ class Race:
 
     The next hub is tried when those tried have failed or are silent, and every `hedge_after_s`
     besides: a connection can be lost without a word while its hub answers probes on another.
+
+    `failovers` keeps a struggling consortium from being asked everything three times. A request
+    that several hubs refuse for strain takes one, and with none left the first refusal stands.
     """
 
     def __init__(
         self,
-        hubs: Sequence[Hub],
+        hubs: Sequence[WatchedHub],
         request: Request,
         silence_s: float,
         hedge_after_s: float,
-        allowance: Allowance | None = None,
+        failovers: Bucket | None = None,
     ) -> None:
         self._started_s = time.monotonic()
         self._untried = list(hubs)
         self._request = request
         self._silence_s = silence_s
         self._hedge_after_s = hedge_after_s
-        self._allowance = allowance or Allowance()
-        self._running: dict[asyncio.Task[bytes], Hub] = {}
-        self._failures: dict[Hub, Failure] = {}
+        self._failovers = failovers or Bucket(rate_per_s=1, burst=1)
+        self._running: dict[asyncio.Task[bytes], WatchedHub] = {}
+        self._failures: dict[WatchedHub, Failure] = {}
         self._wake = asyncio.Event()
         self._timer: asyncio.TimerHandle | None = None
         self._overdue = False
 
-    async def run(self) -> tuple[Hub, bytes]:
+    async def run(self) -> tuple[WatchedHub, bytes]:
         try:
             while True:
                 while self._untried and (self._overdue or self._all_silent()):
                     self._try_next()
-                if not self._untried and self._hopeless():
+                if (patience_s := self._patience_s()) <= 0:
                     raise self._give_up()
+                if patience_s < math.inf:
+                    self._set_timer(patience_s, self._wake.set)
                 await self._wake.wait()
                 self._wake.clear()
                 if won := self._collect():
@@ -77,9 +84,12 @@ class Race:
         task.add_done_callback(self._finished)
         self._running[task] = hub
         self._overdue = False
+        self._set_timer(self._hedge_after_s, self._become_overdue)
+
+    def _set_timer(self, delay_s: float, callback: Callable[[], None]) -> None:
         if self._timer:
             self._timer.cancel()
-        self._timer = task.get_loop().call_later(self._hedge_after_s, self._become_overdue)
+        self._timer = asyncio.get_running_loop().call_later(delay_s, callback)
 
     def _finished(self, task: asyncio.Task[bytes]) -> None:
         if not task.cancelled():
@@ -90,7 +100,7 @@ class Race:
         self._overdue = True
         self._wake.set()
 
-    def _collect(self) -> tuple[Hub, bytes] | None:
+    def _collect(self) -> tuple[WatchedHub, bytes] | None:
         for task in [task for task in self._running if task.done()]:
             hub = self._running.pop(task)
             try:
@@ -99,27 +109,30 @@ class Race:
                 if isinstance(failure, Refusal) and not _is_local(failure):
                     raise
                 self._failures[hub] = failure
-                if failure.code in _STRAIN_CODES and not self._allowance.available:
+                if failure.code in _STRAIN_CODES and self._failovers.wait_s(time.monotonic()):
                     self._untried.clear()
             else:
-                self._allowance.succeeded()
+                self._failovers.add(_FAILOVERS_PER_SUCCESS)
                 for failed in self._failures:
-                    failed.shun()
+                    failed.demote()
                 return hub, body
         return None
 
-    def _hopeless(self) -> bool:
+    def _patience_s(self) -> float:
+        """How much longer to wait. There is no limit while any hub is untried or not silent."""
+        if self._untried or not self._all_silent():
+            return math.inf
         if not self._running:
-            return True
+            return 0
         silent_s = min(hub.silent_for_s for hub in self._running.values())
         if any(isinstance(failure, Refusal) for failure in self._failures.values()):
-            return silent_s > _SILENCE_AFTER_REFUSAL_S
+            return _SILENCE_AFTER_REFUSAL_S - silent_s
         # Silence from before this call doesn't count: the hub may have come back unnoticed.
-        return min(silent_s, time.monotonic() - self._started_s) > self._silence_s
+        return self._silence_s - min(silent_s, time.monotonic() - self._started_s)
 
     def _give_up(self) -> Failure:
         if sum(failure.code in _STRAIN_CODES for failure in self._failures.values()) > 1:
-            self._allowance.wasted()
+            self._failovers.take(time.monotonic())
         silent = [Unreachable(f"{hub.url}: silent") for hub in self._running.values()]
         return most_telling([*self._failures.values(), *silent])
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import ssl
+import time
 from collections import defaultdict
 from contextlib import suppress
 from dataclasses import dataclass
@@ -11,12 +12,14 @@ import aiohttp
 import msgspec
 
 from concordance.client.errors import Unreachable, refusal_for
-from concordance.client.lanes import Lanes
 from concordance.client.profile import ProfileError
 from concordance.wire.api import STATUSES, Problem
 
 # Under the 5 s after which many servers close an idle connection.
 _KEEP_ALIVE_S = 4
+FIRST_CONNECTIONS = 24
+NEW_CONNECTION_EVERY_S = 0.015
+PAUSE_AFTER_OVERLOAD_S = 1.0
 
 # The event loop holds its tasks only weakly.
 _keepers: set[asyncio.Task[None]] = set()
@@ -38,6 +41,46 @@ class Dropped(Unreachable):
     """The connection broke after the request may have been sent."""
 
 
+class ConnectionLimit:
+    """How many calls may be in flight to one hub over TLS, and so how many connections are open.
+
+    A handshake can cost a hub as much as ten answers. If every call that found the pool busy opened
+    a connection, a brief delay would cause handshakes, and they more delay, until the hub did
+    nothing else. So a call waits for a connection to come free, and the limit rises at a steady
+    pace meanwhile.
+    """
+
+    def __init__(self) -> None:
+        self._free = asyncio.Semaphore(FIRST_CONNECTIONS)
+        self._waiting = 0
+        self._growing = False
+        self._paused_until_s = 0.0
+
+    def pause_growth(self) -> None:
+        """The hub is refusing work, so handshakes would only take more of its time."""
+        self._paused_until_s = time.monotonic() + PAUSE_AFTER_OVERLOAD_S
+
+    async def __aenter__(self) -> None:
+        if self._free.locked() and not self._growing:
+            self._growing = True
+            asyncio.get_running_loop().call_later(NEW_CONNECTION_EVERY_S, self._grow)
+        self._waiting += 1
+        try:
+            await self._free.acquire()
+        finally:
+            self._waiting -= 1
+
+    async def __aexit__(self, *exception: object) -> None:
+        self._free.release()
+
+    def _grow(self) -> None:
+        self._growing = self._waiting > 0
+        if self._growing:
+            if time.monotonic() >= self._paused_until_s:
+                self._free.release()
+            asyncio.get_running_loop().call_later(NEW_CONNECTION_EVERY_S, self._grow)
+
+
 class Transport:
     """Serves one event loop at a time. The pool closes with that loop, or on `close`."""
 
@@ -47,17 +90,17 @@ class Transport:
         except OSError as error:
             raise ProfileError(f"can't use ca_file {ca_file}: {error.strerror}") from None
         self._open: tuple[aiohttp.ClientSession, asyncio.Task[None]] | None = None
-        self._lanes: dict[str, Lanes] = defaultdict(Lanes)
+        self._limits: dict[str, ConnectionLimit] = defaultdict(ConnectionLimit)
 
     async def exchange(self, url: str, request: Request) -> tuple[int, bytes]:
         """The reply's status and body. It sets no time limit: callers watch the hub instead."""
         session = self._session()
         if request.method == "GET" or not url.startswith("https:"):  # a probe must never queue
             return await self._send(session, url, request)
-        async with (lanes := self._lanes[url]):
+        async with (limit := self._limits[url]):
             status, body = await self._send(session, url, request)
         if status == STATUSES["overloaded"]:
-            lanes.rest()
+            limit.pause_growth()
         return status, body
 
     async def _send(
@@ -94,7 +137,7 @@ class Transport:
             _keepers.add(keeper)
             keeper.add_done_callback(_keepers.discard)
             self._open = session, keeper
-            self._lanes.clear()
+            self._limits.clear()
         return self._open[0]
 
     async def close(self) -> None:

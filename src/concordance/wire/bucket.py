@@ -2,18 +2,34 @@
 
 
 class Bucket:
-    """Allows `rate_per_s` events on average, and `burst` at once."""
+    """A token bucket: it gains `rate_per_s` a second, and holds at most `burst`.
 
-    def __init__(self, rate_per_s: float, burst: float) -> None:
+    It starts full, or at `level`. Time counts from the first call that names it.
+    """
+
+    def __init__(self, rate_per_s: float, burst: float, level: float | None = None) -> None:
         self._rate_per_s = rate_per_s
         self._burst = burst
-        self._level = burst
-        self._filled_s = 0.0
+        self._level = burst if level is None else level
+        self._filled_s: float | None = None
 
-    def take(self, now_s: float) -> bool:
-        self._level = min(self._burst, self._level + (now_s - self._filled_s) * self._rate_per_s)
-        self._filled_s = now_s
-        if self._level < 1:
+    def take(self, now_s: float, amount: float = 1) -> bool:
+        """Take `amount` if the bucket holds that much, and otherwise nothing."""
+        self._fill(now_s)
+        if self._level < amount:
             return False
-        self._level -= 1
+        self._level -= amount
         return True
+
+    def wait_s(self, now_s: float, amount: float = 1) -> float:
+        """How long it is until `take` would succeed: zero if it would now."""
+        self._fill(now_s)
+        return max(amount - self._level, 0) / self._rate_per_s
+
+    def add(self, amount: float) -> None:
+        self._level = min(self._burst, self._level + amount)
+
+    def _fill(self, now_s: float) -> None:
+        if self._filled_s is not None:
+            self.add((now_s - self._filled_s) * self._rate_per_s)
+        self._filled_s = now_s

@@ -18,19 +18,20 @@ _FIRST_QUIET_S = 0.02  # how long a hub may say nothing before it is probed
 _LONGEST_QUIET_S = 0.25  # the quiet doubles up to this while probes are answered
 _PROBE_PATIENCE_S = 0.04  # on top of two round trips
 _TICK_S = 0.01
-_SILENT_TICK_S = 0.25
 _PROBE_LIMIT_S = 2.0  # a new connection may succeed where an old one is stuck
-_SHUN_S = 1.0
+_DEMOTION_S = 1.0
 
 
-class Hub:
+class WatchedHub:
+    """Sends calls to one hub, and probes it while they wait."""
+
     def __init__(self, url: str, transport: Transport) -> None:
         self.url = url.rstrip("/")
         self._transport = transport
         self._round_trip_s = 0.005
         self._replies = 0
         self._silent_since_s: float | None = None
-        self._shunned_until_s = 0.0
+        self._demoted_until_s = 0.0
         self._callers: set[asyncio.Event] = set()
         self._watch: asyncio.Task[None] | None = None
 
@@ -47,13 +48,14 @@ class Hub:
         if self.silent:
             self._start_watch()  # nothing else would notice its return
             return 2
-        return time.monotonic() < self._shunned_until_s
+        return time.monotonic() < self._demoted_until_s
 
-    def shun(self) -> None:
-        self._shunned_until_s = time.monotonic() + _SHUN_S
+    def demote(self) -> None:
+        """It failed where another hub succeeded, so it goes last for a while."""
+        self._demoted_until_s = time.monotonic() + _DEMOTION_S
 
     async def call(self, request: Request, wake: asyncio.Event) -> bytes:
-        """Sends one request. `wake` is set now and then for as long as the hub is silent."""
+        """Sends one request. `wake` is set if the hub falls silent meanwhile."""
         self._callers.add(wake)
         self._start_watch()
         try:
@@ -98,13 +100,10 @@ class Hub:
             for _ in range(round((_PROBE_PATIENCE_S + 2 * self._round_trip_s) / _TICK_S)):
                 if not probe.done():
                     await asyncio.wait([probe], timeout=_TICK_S)
-            while self._replies == replies:
+            if self._replies == replies:
                 self._silent_since_s = self._silent_since_s or time.monotonic()
                 for caller in self._callers:
                     caller.set()
-                if probe.done():
-                    return
-                await asyncio.wait([probe], timeout=_SILENT_TICK_S)
             await probe
         finally:
             probe.cancel()

@@ -2,12 +2,12 @@
 
 import asyncio
 
-from concordance.client import lanes
-from concordance.client.transport import Request, Transport
+from concordance.client import transport as transport_module
+from concordance.client.transport import FIRST_CONNECTIONS, Request, Transport
 
 QUESTION, PROBE = Request("POST", "/v1/answers"), Request("GET", "/health/live")
 URL = "https://hub.invalid"
-CALLS = 10 * lanes.FIRST_LANES
+CALLS = 10 * FIRST_CONNECTIONS
 
 
 class Held(Transport):
@@ -34,7 +34,7 @@ class Held(Transport):
 
 
 def test_a_burst_shares_the_first_connections_and_a_probe_passes_it(monkeypatch):
-    monkeypatch.setattr(lanes, "NEW_LANE_EVERY_S", 3600)
+    monkeypatch.setattr(transport_module, "NEW_CONNECTION_EVERY_S", 3600)
 
     async def scenario():
         transport = Held()
@@ -42,13 +42,13 @@ def test_a_burst_shares_the_first_connections_and_a_probe_passes_it(monkeypatch)
         assert await asyncio.wait_for(transport.exchange(URL, PROBE), 30) == (200, b"")
         transport.let_go.set()
         assert len(await calls) == CALLS
-        assert transport.most == lanes.FIRST_LANES
+        assert transport.most == FIRST_CONNECTIONS
 
     asyncio.run(scenario())
 
 
 def test_slow_answers_get_a_connection_each_in_time(monkeypatch):
-    monkeypatch.setattr(lanes, "NEW_LANE_EVERY_S", 0.001)
+    monkeypatch.setattr(transport_module, "NEW_CONNECTION_EVERY_S", 0.001)
 
     async def scenario():
         transport = Held()
@@ -63,8 +63,8 @@ def test_slow_answers_get_a_connection_each_in_time(monkeypatch):
 
 
 def test_no_connection_is_added_just_after_a_refusal(monkeypatch):
-    monkeypatch.setattr(lanes, "NEW_LANE_EVERY_S", 0.001)
-    monkeypatch.setattr(lanes, "REST_S", 3600)
+    monkeypatch.setattr(transport_module, "NEW_CONNECTION_EVERY_S", 0.001)
+    monkeypatch.setattr(transport_module, "PAUSE_AFTER_OVERLOAD_S", 3600)
 
     async def scenario():
         transport = Held()
@@ -75,6 +75,6 @@ def test_no_connection_is_added_just_after_a_refusal(monkeypatch):
         await asyncio.sleep(0.05)
         transport.let_go.set()
         await calls
-        assert transport.most == lanes.FIRST_LANES
+        assert transport.most == FIRST_CONNECTIONS
 
     asyncio.run(scenario())

@@ -1,0 +1,54 @@
+"""Where questions wait while no hub can serve the epoch.
+
+If each asked again by itself, an outage of seconds would multiply the load on the hubs and
+saturate the caller. So one question at a time asks again, and the rest follow once a hub answers.
+"""
+
+import asyncio
+import time
+
+_RETRY_EVERY_S = 0.05
+_SPACING_S = 0.002  # between the questions that follow
+_LONGEST_SPREAD_S = 2.0
+
+
+class EpochQueue:
+    """The waiting questions, oldest first, each with the lowest epoch that it accepts."""
+
+    def __init__(self) -> None:
+        self._waiting: dict[asyncio.Event, int] = {}
+        self._timer: asyncio.TimerHandle | None = None
+
+    async def wait(self, epoch: int, give_up_s: float) -> bool:
+        """Returns True when the question may be asked again, or False at `give_up_s`."""
+        if not self._waiting:
+            self._schedule_retry()
+        released = asyncio.Event()
+        self._waiting[released] = epoch
+        try:
+            async with asyncio.timeout(give_up_s - time.monotonic()):
+                return await released.wait()
+        except TimeoutError:
+            return False
+        finally:
+            self._waiting.pop(released, None)
+
+    def answered(self, epoch: int) -> None:
+        """A hub has answered in this epoch, so the questions that accept it may follow."""
+        ready = [released for released, wanted in self._waiting.items() if wanted <= epoch]
+        for place, released in enumerate(ready):
+            del self._waiting[released]
+            delay_s = _RETRY_EVERY_S + place * min(_SPACING_S, _LONGEST_SPREAD_S / len(ready))
+            asyncio.get_running_loop().call_later(delay_s, released.set)
+
+    def _schedule_retry(self) -> None:
+        if self._timer:
+            self._timer.cancel()
+        self._timer = asyncio.get_running_loop().call_later(_RETRY_EVERY_S, self._release_oldest)
+
+    def _release_oldest(self) -> None:
+        if self._waiting:
+            oldest = next(iter(self._waiting))
+            del self._waiting[oldest]
+            oldest.set()
+            self._schedule_retry()
