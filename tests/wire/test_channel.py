@@ -1,12 +1,15 @@
 """A channel on a fake transport, with the terms on which a hub hears a node."""
 
 import asyncio
+import time
+from types import SimpleNamespace
 
 import msgspec
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from concordance.wire.channel import WITH_NODE, Channel
+from concordance.wire import channel as channels
+from concordance.wire.channel import WITH_HUB, WITH_NODE, Channel
 from concordance.wire.frames import frame
 from concordance.wire.messages import PROTOCOL, Decline, Heartbeat, Hello, Reply, Standing
 
@@ -73,9 +76,30 @@ def test_a_mangled_frame_is_delivered_typed_or_closes_the_link(edits):
     assert all(type(each) in (Reply, Decline, Standing, Heartbeat) for each in messages)
 
 
-def test_deep_nesting_closes_the_link():
-    nested = b"\x91\x95\x04\x01\xc3\xc4\x00" + b"\x91" * 60_000 + b"\x00"
+def test_deep_nesting_in_an_unknown_field_closes_the_link_or_is_skipped():
+    """From Python 3.14 the limit on recursion is the stack's size, and this frame fits in it."""
+    nested = encode([[4, 1, True, b"", *[False] * 8, 0]])[:-1] + b"\x91" * 60_000 + b"\x00"
+    assert hear(nested) in [("sent a malformed message", []), (None, [Reply(1, True, b"")])]
+
+
+def test_nesting_too_deep_for_any_stack_closes_the_link(monkeypatch):
+    monkeypatch.setattr(Ends, "terms", WITH_HUB)
+    nested = b"\x91\x92\x00" + b"\x91" * 4_000_000 + b"\x00"  # a heartbeat with one more field
     assert hear(nested) == ("sent a malformed message", [])
+
+
+def test_a_link_ends_when_its_peers_certificate_does(monkeypatch):
+    async def run():
+        ends = Ends()
+        channel = Channel(lambda peer: ends, dialled=False)
+        channel.connection_made(ends)
+        await asyncio.sleep(channels.TICK_S * 1.1)
+        assert channel.close_reason is None
+        monkeypatch.setattr(channels, "time", SimpleNamespace(time=lambda: time.time() + 2e9))
+        await asyncio.sleep(channels.TICK_S * 1.1)
+        return channel.close_reason
+
+    assert asyncio.run(run()) == "has a certificate that has expired"
 
 
 def test_fields_added_by_a_later_release_are_skipped():

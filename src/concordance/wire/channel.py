@@ -1,6 +1,7 @@
 """One mutual-TLS connection: its handshake, heartbeats, bounds and coalesced writes."""
 
 import asyncio
+import time
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any, Protocol, cast
@@ -9,6 +10,7 @@ import msgspec
 
 from concordance.version import __version__
 from concordance.wire import messages
+from concordance.wire.bucket import Bucket
 from concordance.wire.frames import FrameReader, Violation, frame, frames_of
 from concordance.wire.messages import Heartbeat, Hello, Message
 from concordance.wire.tls import Identity, identify
@@ -22,7 +24,7 @@ HUNG_UP = "closed the connection"
 
 # A metered peer spends an allowance of bytes, which it earns with time and with each question.
 _MESSAGE_COST_BYTES = 128
-_ALLOWANCE_PER_TICK_BYTES = 8 << 10
+_ALLOWANCE_BYTES_PER_S = 32 << 10
 _FIRST_ALLOWANCE_BYTES = 64 << 10
 _MAX_ALLOWANCE_BYTES = 16 << 20
 
@@ -68,9 +70,12 @@ class Channel(asyncio.Protocol):
         self._loop = asyncio.get_running_loop()
         self._handler: Handler | None = None
         self._outbox: list[Message] = []
+        self._ticks = 0
         self._silent_ticks = 0
         self._wrote = False  # since the last tick
-        self._allowance_bytes = _FIRST_ALLOWANCE_BYTES
+        self._allowance = Bucket(
+            _ALLOWANCE_BYTES_PER_S, _MAX_ALLOWANCE_BYTES, _FIRST_ALLOWANCE_BYTES
+        )
         self.version: str | None = None  # the peer's, once it has said hello
         self.close_reason: str | None = None
         self.ended = asyncio.Event()
@@ -104,7 +109,7 @@ class Channel(asyncio.Protocol):
 
     def allow(self, replies: int, support_bytes: int) -> None:
         """Let a metered peer send these replies, with as much again to spare."""
-        self._allowance_bytes += 4 * _MESSAGE_COST_BYTES * replies + 2 * support_bytes
+        self._allowance.add(4 * _MESSAGE_COST_BYTES * replies + 2 * support_bytes)
 
     def close(self, reason: str) -> None:
         if self.close_reason is None:
@@ -159,8 +164,8 @@ class Channel(asyncio.Protocol):
     def _deliver(self, handler: Handler, payload: bytearray) -> None:
         batch = self._terms.decoder.decode(payload)
         if self._terms.metered:
-            self._allowance_bytes -= len(payload) + _MESSAGE_COST_BYTES * max(len(batch), 1)
-            if self._allowance_bytes < 0:
+            cost_bytes = len(payload) + _MESSAGE_COST_BYTES * max(len(batch), 1)
+            if not self._allowance.take(self._ticks * TICK_S, cost_bytes):
                 raise Violation("sent far more than it was asked for")
         if self._dialled and any(type(message) is Heartbeat for message in batch):
             self.send(Heartbeat())
@@ -169,13 +174,14 @@ class Channel(asyncio.Protocol):
     def _tick(self) -> None:
         if self.close_reason is not None:
             return
+        self._ticks += 1
         self._silent_ticks += 1
         if self._silent_ticks > DEAD_TICKS:
             self.close("stopped sending heartbeats")
             return
-        self._allowance_bytes = min(
-            self._allowance_bytes + _ALLOWANCE_PER_TICK_BYTES, _MAX_ALLOWANCE_BYTES
-        )
+        if time.time() > self.peer.expires_s:  # TLS checks the date only at the handshake
+            self.close("has a certificate that has expired")
+            return
         busy = self._wrote and self._silent_ticks == 1  # traffic both ways shows both ends alive
         if not self._dialled and not busy:
             self.send_now(Heartbeat())

@@ -5,7 +5,10 @@ import base64
 import logging
 import random
 import socket
+import time
 from urllib.parse import unquote, urlsplit
+
+from aiohappyeyeballs import start_connection
 
 from concordance.wire.channel import HUNG_UP, Channel, Handler
 from concordance.wire.consortium import HubEntry, split_address
@@ -16,9 +19,25 @@ log = logging.getLogger(__name__)
 
 # TCP's own retries back off, so a fresh attempt each second finds a healed network sooner.
 _CONNECT_TIMEOUT_S = 1.0
+_NEXT_ADDRESS_AFTER_S = 0.25
 _HANDSHAKE_TIMEOUT_S = 10.0
 _RETRY_S = (0.1, 0.5)
+# A proxy that refuses a login may lock the account if it is tried often. The wait doubles.
+_FIRST_DENIED_WAIT_S = 30.0
+_LONGEST_DENIED_WAIT_S = 900.0
 _MAX_PROXY_REPLY_BYTES = 16 << 10
+_PROXY_DENIALS = {
+    b"401": "check the user and password in `proxy`",
+    b"407": "check the user and password in `proxy`",
+    b"403": "its rules forbid this address; many proxies allow CONNECT only to port 443",
+}
+# How long before its certificate expires a hub is dialled again, in case it has renewed it. Each
+# link draws its own moment, or a node would lose all its hubs at once when their year is up.
+_BEFORE_EXPIRY_S = (3_600, 86_400)
+
+
+class ProxyDenied(ConnectionError):
+    """The proxy's own rules refuse the tunnel, and will until someone changes a setting."""
 
 
 async def dial(
@@ -37,7 +56,7 @@ async def dial(
         lambda: channel,
         sock=connection,
         ssl=credentials.client,
-        server_hostname="",
+        server_hostname=server_name(hub.link_address),
         ssl_handshake_timeout=_HANDSHAKE_TIMEOUT_S,
     )
     return channel
@@ -47,17 +66,19 @@ async def keep_linked(
     hub: HubEntry, credentials: Credentials, handler: Handler, proxy: str | None = None
 ) -> None:
     """Keep one link up until cancelled. A cause of failure is logged once, not at each retry."""
-    logged = None
+    logged, denied_wait_s = None, _FIRST_DENIED_WAIT_S
     while True:
+        wait_s = random.uniform(*_RETRY_S)
         try:
             channel = await dial(hub, credentials, handler, proxy)
+        except ProxyDenied as error:
+            problem = f"cannot be reached: {error}"
+            wait_s, denied_wait_s = denied_wait_s, min(2 * denied_wait_s, _LONGEST_DENIED_WAIT_S)
         except OSError as error:
             problem = f"cannot be reached: {str(error) or 'timed out'}"
         else:
-            try:
-                await channel.ended.wait()
-            finally:
-                channel.close("is no longer dialled, as this process is stopping")
+            denied_wait_s = _FIRST_DENIED_WAIT_S
+            await _hold(channel)
             problem = str(channel.close_reason)
             if channel.version is not None:
                 logged = None  # the link was up, so its loss is news whatever the cause
@@ -66,7 +87,28 @@ async def keep_linked(
         if problem != logged:
             log.warning("%s at %s %s", hub.name, hub.link_address, problem)
             logged = problem
-        await asyncio.sleep(random.uniform(*_RETRY_S))
+        await asyncio.sleep(wait_s)
+
+
+async def _hold(channel: Channel) -> None:
+    """Wait until the link ends."""
+    left_s = channel.peer.expires_s - time.time()
+    earliest_s, latest_s = left_s - _BEFORE_EXPIRY_S[1], left_s - _BEFORE_EXPIRY_S[0]
+    try:
+        # A link made within the last day lasts until the expiry itself.
+        async with asyncio.timeout(
+            random.uniform(earliest_s, latest_s) if earliest_s > 0 else None
+        ):
+            await channel.ended.wait()
+    except TimeoutError:
+        channel.close("is being dialled again, as its certificate will soon expire")
+    finally:
+        channel.close("is no longer dialled, as this process is stopping")
+
+
+def server_name(address: str) -> str:
+    """What the handshake names as its server (SNI), by which firewalls and gateways route."""
+    return split_address(address)[0].rstrip(".")
 
 
 async def open_socket(address: str, proxy: str | None) -> socket.socket:
@@ -74,18 +116,12 @@ async def open_socket(address: str, proxy: str | None) -> socket.socket:
 
 
 async def _connect(address: str) -> socket.socket:
+    """Takes the first of the name's addresses to answer, as RFC 8305 describes."""
     loop = asyncio.get_running_loop()
     found = await loop.getaddrinfo(*split_address(address), type=socket.SOCK_STREAM)
-    family, kind, protocol, _, target = random.choice(found)  # retries reach the others
-    connection = socket.socket(family, kind, protocol)
-    try:
-        connection.setblocking(False)
-        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        async with asyncio.timeout(_CONNECT_TIMEOUT_S):
-            await loop.sock_connect(connection, target)
-    except BaseException:
-        connection.close()
-        raise
+    async with asyncio.timeout(_CONNECT_TIMEOUT_S + _NEXT_ADDRESS_AFTER_S * (len(found) - 1)):
+        connection = await start_connection(found, happy_eyeballs_delay=_NEXT_ADDRESS_AFTER_S)
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     return connection
 
 
@@ -115,5 +151,9 @@ async def _ask_proxy(connection: socket.socket, request: bytes) -> None:
             raise ConnectionError("the proxy gave no complete reply")
         reply += piece
     status_line = reply.partition(b"\r\n")[0]
-    if not status_line.partition(b" ")[2].startswith(b"2"):
-        raise ConnectionError(f"the proxy refused: {status_line[:100]!r}")
+    status = status_line.partition(b" ")[2][:3]
+    refusal = f"the proxy refused: {status_line[:100]!r}"
+    if status in _PROXY_DENIALS:
+        raise ProxyDenied(f"{refusal}: {_PROXY_DENIALS[status]}")
+    if not status.startswith(b"2"):
+        raise ConnectionError(refusal)
