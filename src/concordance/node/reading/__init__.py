@@ -1,0 +1,17 @@
+"""Reads clinical text: its terms, what it says about each, and the conditions that it mentions.
+
+Reading has three steps, and only the first works on characters.
+
+1. `words` splits text into words and punctuation, and `stems` makes a term of each word. A
+   `Reader` does this once for each distinct word.
+2. `cues` lists the phrases that change the meaning of their neighbours, such as "no evidence of".
+   `scopes.h` follows them through a text, and gives each term one byte of marks.
+3. `names` finds conditions' names in those terms. It needs no more of the text than the terms and
+   their marks, so an index can be written before anyone knows what will be asked.
+"""
+
+from concordance.node.reading.marks import Context, contexts
+from concordance.node.reading.names import Mentions, Names
+from concordance.node.reading.reader import RULES, UNKNOWN, Reader, Reading
+
+__all__ = ["RULES", "UNKNOWN", "Context", "Mentions", "Names", "Reader", "Reading", "contexts"]

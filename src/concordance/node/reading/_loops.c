@@ -1,0 +1,121 @@
+/* The loops that visit every word of a hospital's notes. */
+
+#define PY_SSIZE_T_CLEAN
+#include <Python.h>
+
+#include "marks.h"
+#include "phrases.h"
+#include "scopes.h"
+#include "mentions.h"
+
+static const char TRIE[] = "concordance.node.reading.Trie";
+
+static void drop_trie(PyObject *capsule) { free_trie(PyCapsule_GetPointer(capsule, TRIE)); }
+
+static int as_trie(PyObject *capsule, Trie **trie)
+{
+    return (*trie = PyCapsule_GetPointer(capsule, TRIE)) != NULL;
+}
+
+static PyObject *trie(PyObject *module, PyObject *list)
+{
+    Trie *made = new_trie(list);
+    PyObject *capsule = made ? PyCapsule_New(made, TRIE, drop_trie) : NULL;
+    if (made && !capsule)
+        free_trie(made);
+    return capsule;
+}
+
+static PyObject *mark(PyObject *module, PyObject *arguments)
+{
+    Text text;
+    PyObject *list, *result = NULL;
+    Py_ssize_t cues_size;
+    if (!PyArg_ParseTuple(arguments, "O&y#O!", as_trie, &text.trie, &text.cues, &cues_size,
+                          &PyList_Type, &list))
+        return NULL;
+    if (cues_size != PyTuple_GET_SIZE(text.trie->packed) * (Py_ssize_t)sizeof(Cue))
+        return PyErr_SetString(PyExc_ValueError, "each cue needs its phrases"), NULL;
+    Py_ssize_t texts = PyList_GET_SIZE(list), total = 0, most = 0, words = 0;
+    for (Py_ssize_t at = 0; at < texts; at++) {
+        Py_ssize_t size = PyBytes_Size(PyList_GET_ITEM(list, at));
+        if (size < 0)
+            return NULL;
+        total += size / sizeof(Token);
+        most = Py_MAX(most, size / (Py_ssize_t)sizeof(Token));
+    }
+    text.tokens = PyMem_New(Token, most);
+    text.keys = PyMem_New(uint32_t, most);
+    text.traits = PyMem_New(uint32_t, most);
+    text.marks = PyMem_New(uint8_t, most);
+    uint32_t *terms = PyMem_New(uint32_t, total);
+    uint8_t *marks = PyMem_New(uint8_t, total);
+    int64_t *ends = PyMem_New(int64_t, texts);
+    if (text.tokens && text.keys && text.traits && text.marks && terms && marks && ends) {
+        for (Py_ssize_t at = 0; at < texts; at++) {
+            PyObject *tokens = PyList_GET_ITEM(list, at);
+            words += read_text(&text, (const Token *)PyBytes_AS_STRING(tokens),
+                               PyBytes_GET_SIZE(tokens) / sizeof(Token), terms + words,
+                               marks + words);
+            ends[at] = words;
+        }
+        result = Py_BuildValue("y#y#y#", terms, words * sizeof *terms, marks, words, ends,
+                               texts * sizeof *ends);
+    } else
+        PyErr_NoMemory();
+    void *used[] = {text.tokens, text.keys, text.traits, text.marks, terms, marks, ends};
+    for (size_t at = 0; at < Py_ARRAY_LENGTH(used); at++)
+        PyMem_Free(used[at]);
+    return result;
+}
+
+/* With no `notes`, every note is read. */
+static int find_in_notes(Mentions *found, const Trie *names, const Py_buffer *terms,
+                         const Py_buffer *marks, const Py_buffer *ends, const Py_buffer *notes)
+{
+    const uint64_t *end_of = ends->buf, *chosen = notes->buf;
+    size_t stored = ends->len / sizeof *end_of;
+    size_t words = Py_MIN(terms->len / sizeof(uint32_t), (size_t)marks->len);
+    for (size_t at = 0; at < (notes->obj ? notes->len / sizeof *chosen : stored); at++) {
+        uint64_t note = notes->obj ? chosen[at] : at;
+        uint64_t start = note && note < stored ? end_of[note - 1] : 0;
+        if (note >= stored || start > end_of[note] || end_of[note] > words)
+            return PyErr_SetString(PyExc_ValueError, "the index is damaged"), -1;
+        if (find_in_note(found, names, note, (const uint32_t *)terms->buf + start,
+                         (const uint8_t *)marks->buf + start, end_of[note] - start))
+            return -1;
+    }
+    return 0;
+}
+
+static PyObject *find(PyObject *module, PyObject *arguments)
+{
+    Trie *names;
+    Mentions found = {0};
+    Py_ssize_t weights_size;
+    Py_buffer terms, marks, ends, notes = {0};
+    if (!PyArg_ParseTuple(arguments, "O&y#y*y*y*|y*", as_trie, &names, &found.weights,
+                          &weights_size, &terms, &marks, &ends, &notes))
+        return NULL;
+    PyObject *result = NULL;
+    if (weights_size != (CONTEXT_MASK + 1) * sizeof(float))
+        PyErr_SetString(PyExc_ValueError, "each context needs a weight");
+    else if (!(found.latest = PyMem_Calloc(PyTuple_GET_SIZE(names->packed), sizeof(size_t))))
+        PyErr_NoMemory();
+    else if (!find_in_notes(&found, names, &terms, &marks, &ends, &notes))
+        result = PyBytes_FromStringAndSize((char *)found.rows, found.count * sizeof(Mention));
+    PyMem_Free(found.latest);
+    PyMem_Free(found.rows);
+    Py_buffer *used[] = {&terms, &marks, &ends, &notes};
+    for (size_t at = 0; at < Py_ARRAY_LENGTH(used); at++)
+        PyBuffer_Release(used[at]);
+    return result;
+}
+
+static PyMethodDef methods[] = {{"trie", trie, METH_O, NULL},
+                                {"mark", mark, METH_VARARGS, NULL},
+                                {"find", find, METH_VARARGS, NULL},
+                                {NULL, NULL, 0, NULL}};
+static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_loops", NULL, 0, methods};
+
+PyMODINIT_FUNC PyInit__loops(void) { return PyModuleDef_Init(&definition); }

@@ -1,0 +1,21 @@
+from collections.abc import Sequence
+from typing import Any, NewType
+
+from numpy.typing import NDArray
+
+Trie = NewType("Trie", object)
+
+def trie(packed_phrases: Sequence[bytes], /) -> Trie: ...
+def mark(phrases: Trie, cues: bytes, tokens: list[bytes], /) -> tuple[bytes, bytes, bytes]:
+    """The terms, marks and ends of some texts."""
+
+def find(
+    names: Trie,
+    weights: bytes,
+    terms: NDArray[Any],
+    marks: NDArray[Any],
+    ends: NDArray[Any],
+    notes: NDArray[Any] = ...,
+    /,
+) -> bytes:
+    """Rows of (note, name, weight)."""

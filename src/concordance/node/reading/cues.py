@@ -1,0 +1,186 @@
+"""The phrases and punctuation that change what a text says about the words near them.
+
+A cue may open a scope, which gives its context to the words that follow until something closes
+it. It may also give a context to the words behind it, back to a comma or a fence. Where cues
+overlap, the longest wins, so "no change in" keeps "no" from acting.
+
+A cue before a colon, or on a line of its own, is a heading. Its scope is the rest of the sentence.
+If the heading ends its line, the scope is the section: up to a blank line or the next colon.
+"""
+
+import re
+from collections.abc import Iterator
+from enum import IntEnum
+from itertools import product
+from typing import NamedTuple
+
+from concordance.node.reading.marks import Context
+
+
+class Trait(IntEnum):
+    """Bits that `scopes.h` acts on."""
+
+    BRIEF = 1 << 0  # its scope ends at a comma, unless the list goes on to an "or"
+    NEXT_WORD = 1 << 1  # its scope is one word
+    IF_LAST = 1 << 2  # it acts on the words behind only if punctuation follows it
+    OVER_COMMAS = 1 << 3  # it acts on a whole list behind it
+    FENCE = 1 << 4  # later cues don't reach back past it
+    CONTINUES = 1 << 5  # a line that ends with it was wrapped
+    ALTERNATIVE = 1 << 6
+    SECTION = 1 << 7  # at the start of a line, it ends the section before
+    COMMA = 1 << 8
+    COLON = 1 << 9
+    SEMICOLON = 1 << 10
+    FULL_STOP = 1 << 11
+    OPEN_BRACKET = 1 << 12
+    CLOSE_BRACKET = 1 << 13
+
+
+class Cue(NamedTuple):
+    """What some phrases do. `opens` and `closes` have bit c set for context c."""
+
+    opens: int = 0
+    closes: int = 0
+    behind: Context = Context.PRESENT
+    reach: int = 8  # how many words back `behind` applies
+    traits: int = 0
+
+
+_POSSIBLE, _HISTORY, _HYPOTHETICAL, _FAMILY, _NEGATED = (1 << each for each in range(1, 6))
+_DOUBTS = _POSSIBLE | _HYPOTHETICAL | _NEGATED
+_EVERYTHING = _DOUBTS | _HISTORY | _FAMILY
+
+_BE = "is|are|was|were|has_been|have_been|had_been"
+_NOT_BE = "isn't|aren't|wasn't|weren't"
+_NOT_DO = "not|doesn't|don't|didn't|hasn't|haven't|hadn't"
+_FOUND = (
+    "seen|found|present|identified|detected|noted|observed|appreciated|demonstrated|visualized|"
+    "visualised|evident|apparent|elicited|confirmed|palpable|reported"
+)
+_EXCLUDED = "ruled_out|excluded"
+_RELATIVE = (
+    "mother|father|mom|mum|dad|parent|parents|sister|sisters|brother|brothers|sibling|siblings|"
+    "son|sons|daughter|daughters|aunt|aunts|uncle|uncles|cousin|cousins|niece|nephew|grandmother|"
+    "grandfather|grandparent|grandparents|grandma|grandpa|wife|husband|spouse|partner|relative_with|"
+    "relatives|family_member|family_members"
+)
+_WHOSE = "|a|the|his|her|their|my|both|one|two|patient's|the_patient's"
+_SIDE = "|maternal|paternal|older|younger|twin"
+_SPAN = "hour|hours|day|days|week|weeks|month|months"
+
+# Phrases are separated by commas. "a|b" is either word, "|a" may be left out, and "_" is a space
+# within one choice.
+_PHRASES = {
+    Cue(opens=_NEGATED, traits=Trait.FENCE): f"""
+        deny|denying, neither, nor, negative|neg for, free|absence of,
+        no evidence|sign|signs|suggestion|history|hx, without evidence|sign|signs|history|any,
+        {_NOT_DO} have|had|show|reveal|demonstrate|report|endorse|complain|experience|suggest,
+        fails|failed to show|reveal|demonstrate, never had|has, ruled out for,
+        pertinent negatives, unremarkable for, nothing to suggest, rules out""",
+    Cue(opens=_NEGATED, behind=Context.NEGATED, traits=Trait.IF_LAST | Trait.FENCE): """
+        no, nil, none, denies|denied""",
+    Cue(opens=_NEGATED, traits=Trait.BRIEF | Trait.FENCE): f"""
+        {_NOT_DO}|{_NOT_BE}|never|without|w/o, rather than, instead of, as opposed to,
+        inconsistent with, no longer""",
+    Cue(opens=_NEGATED, traits=Trait.NEXT_WORD): "non",
+    Cue(opens=_NEGATED, behind=Context.NEGATED, traits=Trait.IF_LAST | Trait.BRIEF): f"""
+        {_EXCLUDED}|unlikely, not likely|suspected""",
+    Cue(behind=Context.NEGATED, traits=Trait.FENCE): f"""
+        is|was|has_been|had_been |now|effectively {_EXCLUDED}, {_EXCLUDED} by|on|with|after,
+        |{_BE} not {_FOUND}, {_NOT_BE} {_FOUND}, has|have not been {_FOUND},
+        {_BE} absent|denied, is|are|was|were|seems |very|thought|felt unlikely""",
+    Cue(behind=Context.NEGATED, reach=16, traits=Trait.OVER_COMMAS | Trait.FENCE): f"""
+        are|were|have_been |all|both {_EXCLUDED}""",
+    Cue(behind=Context.NEGATED, traits=Trait.IF_LAST): f"""
+        |{_BE}|came_back negative|neg, absent, refuted""",
+    Cue(behind=Context.NEGATED, reach=1, traits=Trait.IF_LAST): "free",
+    Cue(opens=_FAMILY, traits=Trait.FENCE): f"""
+        family|fam |medical history|hx|h/o, fh|fhx|fmh|fmhx, {_RELATIVE}""",
+    Cue(behind=Context.FAMILY, traits=Trait.FENCE): f"""
+        in {_WHOSE} {_SIDE} {_RELATIVE}, |run|runs in the|his|her|their|my family""",
+    Cue(behind=Context.FAMILY, opens=_FAMILY, traits=Trait.IF_LAST): f"( {_SIDE} {_RELATIVE}",
+    Cue(opens=_HYPOTHETICAL, traits=Trait.FENCE): """
+        rule|ruling out, r/o, to exclude, if, unless, in case of, should he|she|they|there,
+        return|watch|monitor|observe|look|looking for, warned|counseled|counselled about|on,
+        risk|risks of|for, allergies""",
+    Cue(opens=_HYPOTHETICAL, traits=Trait.BRIEF | Trait.FENCE): """
+        screen|screened|screening|evaluate|assess|check|test|testing|tested for,
+        evaluation|workup|work_up|prophylaxis|vaccine|vaccination|vaccinated for|against,
+        immunized|immunised against, to prevent|avoid, prevention of, exposure|exposed to,
+        contact with""",
+    Cue(behind=Context.HYPOTHETICAL, traits=Trait.FENCE): f"""
+        to|should|must|will be {_EXCLUDED}, is|are being {_EXCLUDED}""",
+    Cue(behind=Context.HYPOTHETICAL, reach=1): """
+        vaccine|vaccines|vaccination|immunization|immunisation|shot|jab|booster,
+        screen|screening|prophylaxis|prevention|precautions|exposure|risk""",
+    Cue(opens=_HISTORY, traits=Trait.FENCE): """
+        history|hx of, h/o, hx, pmh|pmhx|psh|pshx, past|previous|prior |medical|surgical history,
+        medical|surgical history, history |is significant|notable|remarkable for""",
+    Cue(opens=_HISTORY, traits=Trait.BRIEF | Trait.FENCE): """
+        previous|previously|prior|former|remote|healed, s/p, status post, recovered from,
+        resolution of""",
+    Cue(opens=_HISTORY, behind=Context.HISTORY, traits=Trait.IF_LAST | Trait.BRIEF): "resolved",
+    Cue(behind=Context.HISTORY, traits=Trait.FENCE): """
+        years|year|yrs ago, in the past, in childhood|infancy|remission, as a child,
+        has|have|had|now|since resolved""",
+    Cue(opens=_POSSIBLE, closes=_NEGATED, traits=Trait.BRIEF | Trait.FENCE): """
+        possibly|probably|presumably|perhaps|suspect|query|consider|poss|prob, question of,
+        concern|concerning|suspicious|suspicion|worrisome for|of, may|might|could be|have|represent,
+        cannot|can't|can_not|could_not|unable_to|does_not|do_not exclude|rule_out, vs|versus,
+        possible|probable|presumed|questionable""",
+    Cue(
+        opens=_POSSIBLE, traits=Trait.FENCE
+    ): "differential|differentials |diagnosis|diagnoses, ddx",
+    Cue(opens=_POSSIBLE, behind=Context.POSSIBLE, traits=Trait.IF_LAST | Trait.BRIEF): """
+        suspected""",
+    Cue(behind=Context.POSSIBLE, traits=Trait.FENCE): f"""
+        cannot|can't|can_not|could_not be |entirely|completely {_EXCLUDED},
+        |{_BE}|has|have not |been|yet|entirely|completely {_EXCLUDED},
+        is|are|was|were|remains possible|suspected""",
+    # The patient's present state is the subject again.
+    Cue(closes=_EVERYTHING, traits=Trait.FENCE): """
+        presents|presented|presenting, admitted, complains|complaining|c/o, now, today,
+        currently, comes|came in, here for|with, patient|pt has|had|is|was, referred,
+        reports|states|says|notes|noticed|brought""",
+    Cue(closes=_DOUBTS | _HISTORY, traits=Trait.FENCE | Trait.SECTION): """
+        assessment|impression|plan|diagnoses|dx, final|discharge|primary|working diagnosis""",
+    Cue(closes=_DOUBTS, traits=Trait.FENCE): """
+        but|however|although|though|yet|except|whereas|while|nevertheless|nonetheless|despite,
+        apart|aside from, other than, besides, which|who, because|since|so|therefore,
+        positive for, significant|notable|remarkable for, diagnosed, treated|started,
+        cause|causes|source|etiology|aetiology|reason|explanation of|for, secondary|due to,
+        and|, he|she|they|i|it|there|has|had|is|was|does|shows|showed|only|just|likely,
+        and|, consistent with, found to have, in the setting of, endorses|admits""",
+    # These only look like cues.
+    Cue(traits=Trait.FENCE): f"""
+        no|without |significant|interval|further change|changes|increase|improvement|relief,
+        not only|just|necessarily|certain|sure|improved|improving|responding|controlled,
+        with or|and without, whether or not, no doubt, without difficulty|delay, gram negative,
+        {_SPAN} history|hx |of, history of |the present|presenting illness|complaint, prior to,
+        as soon as possible, by|with|per|to {_WHOSE} {_RELATIVE},
+        with|on|shows|showed|revealed""",
+    Cue(traits=Trait.CONTINUES): "of, for, and, the, to, any",
+    Cue(traits=Trait.CONTINUES | Trait.ALTERNATIVE): "or",
+}
+_PUNCTUATION = {
+    Cue(traits=Trait.COMMA | Trait.CONTINUES): ",",
+    Cue(traits=Trait.COLON): ":",
+    Cue(traits=Trait.SEMICOLON): ";",
+    Cue(traits=Trait.FULL_STOP): ".!?\0",
+    Cue(traits=Trait.OPEN_BRACKET): "(",
+    Cue(traits=Trait.CLOSE_BRACKET): ")",
+    Cue(traits=Trait.COMMA): "-",
+}
+
+
+def cues() -> Iterator[tuple[Cue, list[str]]]:
+    """Each cue, with every phrase that gives it."""
+    for cue, patterns in _PHRASES.items():
+        yield cue, [phrase for each in re.split(r"(?<!\|),", patterns) for phrase in _choices(each)]
+    for cue, signs in _PUNCTUATION.items():
+        yield cue, list(signs)
+
+
+def _choices(pattern: str) -> Iterator[str]:
+    for words in product(*(word.split("|") for word in pattern.split())):
+        yield " ".join(words).replace("_", " ")

@@ -1,0 +1,119 @@
+"""Turns texts into numbered terms, each with its marks."""
+
+import struct
+from collections import defaultdict
+from collections.abc import Callable, Iterable
+from functools import cache, lru_cache
+from itertools import count
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from concordance.node.reading import _loops, stems
+from concordance.node.reading.cues import cues
+from concordance.node.reading.marks import BREAK, CAPITALS
+from concordance.node.reading.phrases import Step, packed
+from concordance.node.reading.spellings import acronyms, spellings
+from concordance.node.reading.words import Shape, chunks, spelled_out, tokens
+
+# Part of every fingerprint. Change the number with any change that could alter a reading.
+RULES = f"reading-1 {stems.VERSION}"
+UNKNOWN = 2**32 - 1
+
+_CACHED_CHUNKS = 100_000
+_LONGEST_CACHED = 40
+_TOKEN = struct.Struct("=IHH")  # `Token` in scopes.h
+_CUE = struct.Struct("=BBBBI")  # `Cue` in scopes.h
+
+
+class Reading(NamedTuple):
+    """The terms of some texts, end to end. Text i stops before `ends[i]`."""
+
+    terms: NDArray[np.uint32]
+    marks: NDArray[np.uint8]
+    ends: NDArray[np.int64]
+
+
+class Reader:
+    """Reads notes, questions and names alike.
+
+    `number` gives each term's number, or `UNKNOWN`. Its answers are cached.
+    """
+
+    def __init__(self, number: Callable[[str], int]) -> None:
+        self._cues = _compiled_cues()
+        self._tokens = _PackedTokens(number, self._cues.keys).__getitem__
+
+    def read(self, texts: Iterable[str]) -> Reading:
+        terms, marks, ends = self._mark([b"".join(map(self._tokens, chunks(t))) for t in texts])
+        return Reading(
+            np.frombuffer(terms, np.uint32),
+            np.frombuffer(marks, np.uint8),
+            np.frombuffer(ends, np.int64),
+        )
+
+    def spell(self, name: str) -> bytes:
+        """The ways to write a name in known terms, for `Names`. Join those of its synonyms."""
+        return b"".join(dict.fromkeys(map(self._phrase, spellings(name))))
+
+    def _phrase(self, spelling: str) -> bytes:
+        known = []
+        for tokens_of_chunk in map(self._tokens, chunks(spelling)):
+            if any(term == UNKNOWN for term, _, _ in _TOKEN.iter_unpack(tokens_of_chunk)):
+                return b""
+            known.append(tokens_of_chunk)
+        terms, marks, _ = self._mark([b"".join(known)])
+        steps = zip(memoryview(terms).cast("I"), acronyms(spelling), marks, strict=True)
+        # A mention may span the end of a sentence only where the name itself seems to.
+        return packed(
+            [Step(term, CAPITALS * acronym, ~mark & BREAK) for term, acronym, mark in steps]
+        )
+
+    def _mark(self, packed_tokens: list[bytes]) -> tuple[bytes, bytes, bytes]:
+        return _loops.mark(self._cues.phrases, self._cues.effects, packed_tokens)
+
+
+class _PackedTokens(dict[str, bytes]):
+    """The tokens of the chunks met lately. Nearly every chunk of a note is found here."""
+
+    def __init__(self, number: Callable[[str], int], keys: dict[str, int]) -> None:
+        self._term = lru_cache(_CACHED_CHUNKS)(lambda word: number(stems.stem(spelled_out(word))))
+        self._keys = keys
+
+    def __missing__(self, chunk: str) -> bytes:
+        found = b"".join(
+            [
+                _TOKEN.pack(shape & Shape.WORD and self._term(text), self._keys.get(text, 0), shape)
+                for text, shape in tokens(chunk)
+            ]
+        )
+        if len(chunk) <= _LONGEST_CACHED:
+            if len(self) >= _CACHED_CHUNKS:
+                self.clear()
+            self[chunk] = found
+        return found
+
+
+class _Cues(NamedTuple):
+    """The cues, as `scopes.h` takes them. `keys` numbers their words, from 1."""
+
+    keys: dict[str, int]
+    phrases: "_loops.Trie"
+    effects: bytes
+
+
+@cache
+def _compiled_cues() -> _Cues:
+    keys: dict[str, int] = defaultdict(count(1).__next__)
+
+    @cache
+    def steps(chunk: str) -> list[Step]:
+        return [Step(keys[token.text]) for token in tokens(chunk)]
+
+    def phrase(text: str) -> bytes:
+        return packed([step for chunk in text.split() for step in steps(chunk)])
+
+    effects, phrases = zip(*cues(), strict=True)
+    trie = _loops.trie([b"".join(map(phrase, each)) for each in phrases])
+    return _Cues(dict(keys), trie, b"".join(_CUE.pack(*effect) for effect in effects))
