@@ -9,7 +9,7 @@ from concordance.epoch.record import (
 )
 from concordance.epoch.state import Entry, entry_of
 from concordance.epoch.store import Store, calibration_name, record_name, records_among
-from concordance.hub.replication.driver import Replication
+from concordance.hub.consensus.driver import Replication
 from concordance.node.pin import Pin
 from tests.epoch.builders import make_calibration, make_draft
 

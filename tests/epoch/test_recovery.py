@@ -6,8 +6,8 @@ import shutil
 import pytest
 
 from concordance.epoch.store import DiskError
-from concordance.hub.backup import back_up, restore
-from concordance.hub.replication.contract import NoMajority, UnknownEpoch
+from concordance.hub.consensus.backup import back_up, restore
+from concordance.hub.consensus.contract import NoMajority, UnknownEpoch
 from tests.epoch.builders import make_calibration
 from tests.epoch.world import simulate, story
 

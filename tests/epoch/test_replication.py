@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from concordance.epoch.record import Calibration
 from concordance.epoch.state import entry_of
-from concordance.hub.replication.contract import NoMajority, Superseded
+from concordance.hub.consensus.contract import NoMajority, Superseded
 from tests.epoch.builders import make_calibration
 from tests.epoch.world import simulate, story
 

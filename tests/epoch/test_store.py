@@ -18,8 +18,8 @@ from concordance.epoch.record import digest
 from concordance.epoch.state import Promise, State
 from concordance.epoch.store import Damaged, DiskError, Store, calibration_name
 from concordance.errors import ConcordanceError
-from concordance.hub.backup import back_up, restore
-from concordance.hub.orders import StandingOrders
+from concordance.hub.consensus.backup import back_up, restore
+from concordance.hub.orders.standing import StandingOrders
 from tests.epoch.builders import make_calibration
 from tests.epoch.world import simulate
 

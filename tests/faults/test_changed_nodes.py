@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from msgspec.structs import replace
 
-from concordance.hub.replay import DRIFTED
+from concordance.hub.nodes.drift import DRIFTED
 from concordance.node import snapshots
 from concordance.node.config import BUILT_IN_SCORER
 from concordance.wire.api import LabelledQuestion

@@ -5,9 +5,10 @@ from types import SimpleNamespace
 
 import msgspec
 
-from concordance.hub.asking.fanout import Fanout
-from concordance.hub.links.nodes import NodeLinks
-from concordance.hub.orders import StandingOrders
+from concordance.hub.nodes.fanout import Fanout
+from concordance.hub.nodes.flights import Flights
+from concordance.hub.nodes.links import NodeLinks
+from concordance.hub.orders.standing import StandingOrders
 from concordance.wire.messages import Decline, Question, Questions, Reply, Standing
 from concordance.wire.tls import Identity
 from tests.epoch.builders import make_consortium
@@ -48,8 +49,8 @@ class PlayedNode:
 
 def make_bench(folder):
     consortium, keys = make_consortium(1)
-    links = NodeLinks(consortium, StandingOrders(folder))
-    links.announcement_for = links.on_standing = lambda _: None
+    flights = Flights()
+    links = NodeLinks(consortium, StandingOrders(folder), flights)
 
     def connect(name, support=lambda question: bytes(2 * len(question.candidates))):
         node = PlayedNode(links, name, support)
@@ -58,7 +59,11 @@ def make_bench(folder):
         return node
 
     return SimpleNamespace(
-        links=links, fanout=Fanout(links), connect=connect, consortium=consortium, keys=keys
+        links=links,
+        fanout=Fanout(links, flights),
+        connect=connect,
+        consortium=consortium,
+        keys=keys,
     )
 
 

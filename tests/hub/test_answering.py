@@ -6,10 +6,10 @@ from types import SimpleNamespace
 
 import pytest
 
-from concordance.hub.asking.answering import Answering
-from concordance.hub.asking.tally import Panel, Tally
+from concordance.hub.answering.answerer import Answerer
 from concordance.hub.http.asking import Asking
-from concordance.hub.refusal import Refusal
+from concordance.hub.nodes.tally import Panel, Tally
+from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import AskRequest
 from concordance.wire.channel import WITH_NODE
 from tests.hub.benches import NAMES, make_bench, until
@@ -30,9 +30,11 @@ def scenario(test):
     def run(tmp_path):
         async def main():
             bench = make_bench(tmp_path)
-            bench.epoch = make_epoch()
+            bench.epoch, bench.observers = make_epoch(), []
             epochs = SimpleNamespace(current=lambda at_least=0: bench.epoch)
-            bench.answering = Answering("hub", epochs, bench.links, bench.fanout, None)
+            bench.answering = Answerer(
+                "hub", epochs, bench.links, bench.fanout, None, bench.observers
+            )
             bench.ask = lambda text="why", candidates=("x", "y"): asyncio.ensure_future(
                 bench.answering.answer(AskRequest(text, list(candidates)), "ward")
             )
@@ -57,7 +59,7 @@ def late_tally(epoch, wait_ms=1, stalled=False):
 @scenario
 async def test_a_hub_that_had_lost_its_nodes_waits_for_the_last_but_only_once(bench):
     nodes = [bench.connect(name) for name in NAMES[:3]]
-    bench.links.last_opened_s += 20  # as if they kept arriving
+    bench.links._last_opened_s += 20  # as if they kept arriving
     answer = bench.ask()
     await asyncio.sleep(0.1)
     assert nodes[0].asked == []
@@ -65,7 +67,7 @@ async def test_a_hub_that_had_lost_its_nodes_waits_for_the_last_but_only_once(be
     assert (await answer).missing == []
 
     last.close()  # within the budget, so it can't make anyone wait
-    bench.links.last_opened_s += 100
+    bench.links._last_opened_s += 100
     assert (await bench.ask()).missing == ["d"]
 
 
@@ -93,9 +95,9 @@ async def test_p1_a_node_that_was_late_only_while_the_hub_stalled_is_asked_again
 @scenario
 async def test_p1_under_load_a_late_node_means_a_refusal_unless_the_quorum_was_quick(bench):
     objection, epoch = bench.answering._objection, bench.epoch
-    bench.answering._door._queued_s = time.monotonic() + 100
+    bench.answering._limit._queued_s = time.monotonic() + 100
     assert objection(epoch, late_tally(epoch)) is None
-    with pytest.raises(Refusal, match="the load"):
+    with pytest.raises(HubRefusal, match="the load"):
         objection(epoch, late_tally(epoch, wait_ms=0.6 * epoch.panel.deadline_ms))
 
 
@@ -105,7 +107,9 @@ async def test_long_questions_are_shed_before_honest_nodes_seem_to_have_stopped_
     candidates = [f"{number:01000}" for number in range(50)]
     answers = [bench.ask("x" * 20_000, candidates) for _ in range(200)]
     outcomes = await asyncio.gather(*answers, return_exceptions=True)
-    assert {each.problem.code for each in outcomes if isinstance(each, Refusal)} == {"overloaded"}
+    assert {each.problem.code for each in outcomes if isinstance(each, HubRefusal)} == {
+        "overloaded"
+    }
     assert 0 < len(nodes[0].asked) * 70_000 < WITH_NODE.backlog_limit_bytes
     assert (await bench.ask()).missing == []
 
@@ -113,22 +117,22 @@ async def test_long_questions_are_shed_before_honest_nodes_seem_to_have_stopped_
 @scenario
 async def test_a_failing_observer_leaves_no_question_waiting(bench):
     bench.epoch = make_epoch(deadline_ms=20)
-    bench.answering.observers.append(lambda *seen: 1 / 0)
+    bench.observers.append(lambda *seen: 1 / 0)
     for name in NAMES:
         bench.connect(name, lambda question: None)
     answers = [bench.ask(), bench.ask()]
     await until(lambda: all(each.done() for each in answers))
-    assert all(isinstance(each.exception(), Refusal) for each in answers)
+    assert all(isinstance(each.exception(), HubRefusal) for each in answers)
 
 
 @scenario
 async def test_a_hub_is_not_ready_while_too_few_nodes_are_confirmed(bench):
     epochs = SimpleNamespace(wait_for=lambda: asyncio.sleep(0, bench.epoch))
-    asking = Asking(SimpleNamespace(epochs=epochs, fanout=bench.fanout), None)
+    asking = Asking(SimpleNamespace(epochs=epochs, links=bench.links), None)
     for name in NAMES:
         bench.connect(name)
     bench.links.by_name["a"].confirmed = False
     assert (await asking.ready(None)).status_code == 200
     bench.links.by_name["b"].confirmed = False
-    with pytest.raises(Refusal, match="majority of hubs"):
+    with pytest.raises(HubRefusal, match="majority of hubs"):
         await asking.ready(None)

@@ -2,7 +2,7 @@ import asyncio
 from pathlib import Path
 from types import SimpleNamespace
 
-from concordance.hub.audit.record import Audit, find_entry
+from concordance.hub.answering.audit import Audit, find_entry
 from concordance.hub.config import AuditConfig
 
 EPOCH = SimpleNamespace(record=SimpleNamespace(number=3), summary=SimpleNamespace(digest="ab"))

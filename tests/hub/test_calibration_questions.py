@@ -1,7 +1,7 @@
 import pytest
 
 from concordance.hub.calibration.questions import distinct, set_aside
-from concordance.hub.refusal import Refusal
+from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import LabelledQuestion
 
 
@@ -30,7 +30,7 @@ def test_a_repeat_counts_once_whatever_its_case_and_spacing():
 )
 def test_a_bad_question_is_named(candidates, cause):
     questions = [LabelledQuestion("fine", "a", ["a"]), LabelledQuestion("bad", "a", candidates)]
-    with pytest.raises(Refusal, match=f"question 2.*{cause}"):
+    with pytest.raises(HubRefusal, match=f"question 2.*{cause}"):
         distinct(questions, ())
 
 

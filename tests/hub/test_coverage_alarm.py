@@ -1,6 +1,6 @@
 import random
 
-from concordance.hub.monitoring.coverage_alarm import CoverageAlarm
+from concordance.hub.answering.coverage_alarm import CoverageAlarm
 
 
 def first_alarm(test, miss_rate, checks, rng):

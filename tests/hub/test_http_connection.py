@@ -10,7 +10,7 @@ from starlette.responses import Response
 from uvicorn.server import ServerState
 
 from concordance.hub.http.connection import MAX_HEAD_BYTES, Connection
-from concordance.hub.links.accepting import Acceptor
+from concordance.hub.listening import Acceptor
 
 HEAD = b"POST / HTTP/1.1\r\nHost: hub\r\n"
 

@@ -8,9 +8,8 @@ import uvloop
 from msgspec.structs import replace
 
 from concordance.files.settings import read_settings
+from concordance.hub.app import Hub
 from concordance.hub.config import HubConfig
-from concordance.hub.http.server import Server
-from concordance.hub.parts import Hub
 from concordance.provision.founding import found
 from concordance.provision.plan import parse_hub
 
@@ -22,7 +21,7 @@ def test_a_stop_while_a_caller_is_being_accepted_strands_nothing(tmp_path, caplo
     config = replace(read_settings(kit / "hub.toml", HubConfig), http_listen="127.0.0.1:0")
 
     async def run():
-        server, stopping = Server(Hub(config)), asyncio.Event()
+        server, stopping = Hub(config).server, asyncio.Event()
         serving = asyncio.create_task(server.serve_until(stopping))
         while not server.started:
             await asyncio.sleep(0.01)

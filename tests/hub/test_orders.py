@@ -7,9 +7,9 @@ import pytest
 
 from concordance.errors import ConcordanceError
 from concordance.hub.config import TokenEntry
-from concordance.hub.orders import StandingOrders
-from concordance.hub.refusal import Refusal
-from concordance.hub.tokens import Tokens, hash_token
+from concordance.hub.orders.standing import StandingOrders
+from concordance.hub.orders.tokens import Tokens, hash_token
+from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import TokenRequest
 from concordance.wire.messages import Order
 
@@ -46,7 +46,7 @@ def test_a_damaged_file_is_named_and_never_taken_for_no_orders(tmp_path):
 
 
 def refusal_code(tokens, token, role):
-    with pytest.raises(Refusal) as caught:
+    with pytest.raises(HubRefusal) as caught:
         tokens.check(f"Bearer {token}", role)
     return caught.value.problem.code
 
@@ -62,7 +62,7 @@ def test_a_token_is_stored_hashed_with_its_role_and_rate_until_revoked(tmp_path)
         assert refusal_code(tokens, token, "ask") == "rate_limited"
         await tokens.revoke("ward")
         assert refusal_code(tokens, token, "ask") == "unauthorized"
-        with pytest.raises(Refusal, match="last admin token"):
+        with pytest.raises(HubRefusal, match="last admin token"):
             await tokens.revoke("admin")
 
     asyncio.run(scenario())

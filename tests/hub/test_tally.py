@@ -1,6 +1,6 @@
 import pytest
 
-from concordance.hub.asking.tally import Panel, Tally
+from concordance.hub.nodes.tally import Panel, Tally
 from concordance.merge.scaling import pack
 from concordance.wire.messages import CALIBRATION
 

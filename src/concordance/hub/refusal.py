@@ -4,7 +4,7 @@ from concordance.errors import ConcordanceError
 from concordance.wire.api import STATUSES, Problem
 
 
-class Refusal(ConcordanceError):
+class HubRefusal(ConcordanceError):
     def __init__(
         self, code: str, detail: str, *, epoch: int | None = None, missing: list[str] | None = None
     ) -> None:

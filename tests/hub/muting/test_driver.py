@@ -7,11 +7,11 @@ import pytest
 from msgspec.structs import replace
 
 from concordance.epoch.record import Calibration
-from concordance.hub.asking.tally import Panel, Tally
 from concordance.hub.muting import driver
 from concordance.hub.muting.terms import Mutes
-from concordance.hub.orders import StandingOrders
-from concordance.hub.refusal import Refusal
+from concordance.hub.nodes.tally import Panel, Tally
+from concordance.hub.orders.standing import StandingOrders
+from concordance.hub.refusal import HubRefusal
 from tests.hub.muting.stage import LIAR_NAMES, Stage, names
 
 
@@ -81,7 +81,7 @@ def test_p1_muting_reads_neither_the_cutoff_questions_scores_nor_the_table(tmp_p
 
 def test_a_muting_that_cannot_be_saved_is_reported_and_tried_again(tmp_path):
     stage, problems = Stage(), set()
-    epochs = Epochs(stage, [Refusal("not_saved", "no majority")])
+    epochs = Epochs(stage, [HubRefusal("not_saved", "no majority")])
     muting = driver.Muting(epochs, StandingOrders(tmp_path), on_by_default=True)
     flood(stage, epochs, muting)
     run_until(muting, lambda: problems.add(muting.problem) or epochs.epoch.record.muted)
@@ -89,7 +89,7 @@ def test_a_muting_that_cannot_be_saved_is_reported_and_tried_again(tmp_path):
 
 
 def test_an_operators_order_is_tried_again_if_another_hub_was_first(tmp_path):
-    epochs = Epochs(Stage(), [Refusal("conflict", "superseded")])
+    epochs = Epochs(Stage(), [HubRefusal("conflict", "superseded")])
     muting = driver.Muting(epochs, StandingOrders(tmp_path), on_by_default=True)
     assert asyncio.run(muting.mute("hospital-03", "admin")) == "hospital-03 is muted from epoch 2"
 
@@ -103,5 +103,5 @@ def test_muting_a_node_by_hand_is_no_way_to_unmute_one_that_was_never_calibrated
     epochs.replication.newest = epochs.epoch.record, epochs.epoch.calibration
     muting = driver.Muting(epochs, StandingOrders(tmp_path), on_by_default=True)
     asyncio.run(muting.mute(absent.name, "admin"))
-    with pytest.raises(Refusal, match="down at calibration"):
+    with pytest.raises(HubRefusal, match="down at calibration"):
         asyncio.run(muting.lift(absent.name))

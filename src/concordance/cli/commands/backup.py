@@ -18,7 +18,7 @@ File = Annotated[Path, typer.Argument(help="The backup, a ZIP file.")]
 @hub_app.command("backup")
 def back_up_hub(config: Config, file: File) -> None:
     """Copy this replica's epochs and standing orders into one file. The hub may be running."""
-    from concordance.hub.backup import back_up
+    from concordance.hub.consensus.backup import back_up
 
     backup = back_up(_store(config), file)
     for name in backup.damaged:
@@ -29,7 +29,7 @@ def back_up_hub(config: Config, file: File) -> None:
 @hub_app.command("restore")
 def restore_hub(config: Config, file: File) -> None:
     """Merge a backup into this stopped replica's disk. Its epoch never goes backwards."""
-    from concordance.hub.backup import restore
+    from concordance.hub.consensus.backup import restore
 
     restored = restore(_store(config), file)
     say(

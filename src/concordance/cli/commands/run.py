@@ -14,8 +14,8 @@ Config = Annotated[Path, typer.Argument(help="The TOML configuration file.")]
 def run_hub(config: Config) -> None:
     """Run a hub replica until SIGTERM or Ctrl-C."""
     from concordance.files.settings import read_settings
+    from concordance.hub.app import run
     from concordance.hub.config import HubConfig
-    from concordance.hub.process import run
     from concordance.wire.service import run_service, start_logging
 
     start_logging()

@@ -14,17 +14,17 @@ from concordance.epoch.record import (
     Member,
     ScoredQuestion,
 )
-from concordance.hub.asking.fanout import Fanout
-from concordance.hub.asking.tally import Panel
 from concordance.hub.calibration.questions import distinct, set_aside
 from concordance.hub.calibration.report import report_on
 from concordance.hub.calibration.scoring import Scoring, down_seats, too_many_down
 from concordance.hub.config import HubConfig
-from concordance.hub.epochs import Epochs
-from concordance.hub.links.nodes import NodeLinks
+from concordance.hub.epochs.active import Epochs
 from concordance.hub.muting.tuning import choose
-from concordance.hub.orders import StandingOrders
-from concordance.hub.refusal import Refusal
+from concordance.hub.nodes.fanout import Fanout
+from concordance.hub.nodes.links import NodeLinks
+from concordance.hub.nodes.tally import Panel
+from concordance.hub.orders.standing import StandingOrders
+from concordance.hub.refusal import HubRefusal
 from concordance.hub.worker import Worker
 from concordance.merge.errors import RuleError
 from concordance.merge.limits import check_size, default_budget
@@ -66,12 +66,12 @@ class Calibrator:
     ) -> CalibrationReport:
         """It stops if it is `abandoned` while scoring. After that, it runs to its end."""
         if self.progress is not None:
-            raise Refusal("conflict", "this hub is already running a calibration")
+            raise HubRefusal("conflict", "this hub is already running a calibration")
         self.progress = Progress(0, 0)
         try:
             return await self._calibrate(request, self.progress, abandoned)
         except RuleError as error:
-            raise Refusal("calibration_failed", str(error)) from error
+            raise HubRefusal("calibration_failed", str(error)) from error
         finally:
             self.progress = None
 
@@ -115,7 +115,7 @@ class Calibrator:
         report.notes = notes
         if rule.smallest_cutoff == 0:
             if not (request.force or request.trial):
-                raise Refusal("calibration_failed", f"{_ZERO_CUTOFF}; --force saves it anyway")
+                raise HubRefusal("calibration_failed", f"{_ZERO_CUTOFF}; --force saves it anyway")
             report.notes.append(_ZERO_CUTOFF)
         if not request.trial:
             record, acknowledged = await self._epochs.save(draft, calibration, derived=False)
@@ -130,7 +130,7 @@ class Calibrator:
         away = [n for n in hubs if n != self._config.name and not self._epochs.is_connected(n)]
         if 2 * len(away) >= len(hubs):
             detail = f"no majority of hub replicas: cannot reach {', '.join(away)}"
-            raise Refusal("not_saved", detail)
+            raise HubRefusal("not_saved", detail)
 
     def _panel(
         self, request: CalibrationRequest, previous: EpochRecord | None, questions: int
@@ -138,7 +138,7 @@ class Calibrator:
         """Each member at its newest snapshot."""
         names = self._orders.roster(self._config.members)
         if not names:
-            raise Refusal(
+            raise HubRefusal(
                 "calibration_failed", "there are no members; run `concordance member add`"
             )
         budgets = request.budget, previous and previous.budget, self._config.budget
@@ -199,7 +199,7 @@ def _questions(
     if request.questions is not None:
         return distinct(request.questions, default)
     if stored is None:
-        raise Refusal("not_calibrated", "no questions are stored yet; give a file of them")
+        raise HubRefusal("not_calibrated", "no questions are stored yet; give a file of them")
     return _stored_questions(stored)
 
 
@@ -209,9 +209,11 @@ def _suits(default: list[str], questions: list[CalibrationQuestion]) -> bool:
 
 def _check_default(default: list[str], questions: list[CalibrationQuestion]) -> None:
     if len(set(default)) < len(default):
-        raise Refusal("invalid_request", "the default list has duplicate candidates")
+        raise HubRefusal("invalid_request", "the default list has duplicate candidates")
     if not _suits(default, questions):
-        raise Refusal("invalid_request", "the default list is longer than every calibration list")
+        raise HubRefusal(
+            "invalid_request", "the default list is longer than every calibration list"
+        )
 
 
 def _has_changed(panel: Panel, previous: EpochRecord) -> bool:

@@ -4,7 +4,7 @@ import hmac
 from collections.abc import Sequence
 
 from concordance.epoch.record import CalibrationQuestion
-from concordance.hub.refusal import Refusal
+from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import LabelledQuestion
 
 # With fewer, a fifth is too few to choose by, and is better spent on the cutoffs.
@@ -14,11 +14,13 @@ FEWEST_TO_SET_ASIDE = 500
 def as_asked(labelled: LabelledQuestion, default: Sequence[str], place: str) -> CalibrationQuestion:
     candidates = sorted(labelled.candidates or default)
     if not candidates:
-        raise Refusal("invalid_request", f"{place} has no candidates, and there is no default list")
+        raise HubRefusal(
+            "invalid_request", f"{place} has no candidates, and there is no default list"
+        )
     if len(set(candidates)) < len(candidates):
-        raise Refusal("invalid_request", f"{place} has duplicate candidates")
+        raise HubRefusal("invalid_request", f"{place} has duplicate candidates")
     if labelled.answer not in candidates:
-        raise Refusal("invalid_request", f"the answer to {place} is not among its candidates")
+        raise HubRefusal("invalid_request", f"the answer to {place} is not among its candidates")
     answer = candidates.index(labelled.answer)
     return CalibrationQuestion(labelled.question, tuple(candidates), answer)
 

@@ -10,15 +10,14 @@ import time
 from collections.abc import Callable, Sequence
 
 from concordance.epoch.record import CalibrationQuestion, ScoredQuestion
-from concordance.hub.asking.fanout import Fanout
-from concordance.hub.asking.tally import Panel, Tally
-from concordance.hub.asking.window import Window
-from concordance.hub.refusal import Refusal
+from concordance.hub.nodes.fanout import Fanout
+from concordance.hub.nodes.inflight import InflightLimit
+from concordance.hub.nodes.tally import Panel, Tally
+from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import Progress
 
 _GIVE_UP_AFTER = 40  # questions in a row that a live hub would have refused
 _MAX_CATCH_UP_S = 0.01
-_POLL_S = 0.002
 
 
 class Scoring:
@@ -29,7 +28,7 @@ class Scoring:
         self._panel = panel
         self._progress = progress
         self._abandoned = abandoned
-        self._window = Window(smallest=2, first=4, largest=512, queueing_share=0.1)
+        self._limit = InflightLimit(smallest=2, first=4, largest=512, queueing_share=0.1)
         self._refused_in_a_row = 0
         self._last_missing: list[str] = []
 
@@ -40,13 +39,13 @@ class Scoring:
         results: dict[int, asyncio.Future[Tally]] = {}
         due_s = time.monotonic()
         for index in random.sample(range(len(questions)), len(questions)):
-            while self._window.full or time.monotonic() < due_s:
-                await asyncio.sleep(_POLL_S)
-                self._check_progress()
+            await self._limit.room.until(lambda: not self._limit.full)
+            await asyncio.sleep(due_s - time.monotonic())
+            self._check_progress()
             due_s = max(due_s, time.monotonic() - _MAX_CATCH_UP_S) + 1 / rate_per_s
             asked = questions[index]
             results[index] = self._fanout.ask(
-                self._panel, asked.question, list(asked.candidates), self._window, self._count
+                self._panel, asked.question, list(asked.candidates), self._limit, self._count
             )
         return [
             ScoredQuestion(asked, tuple((await results.pop(index)).replies))
@@ -63,7 +62,7 @@ class Scoring:
 
     def _check_progress(self) -> None:
         if self._abandoned():
-            raise Refusal("calibration_failed", "the caller left, so nothing was saved")
+            raise HubRefusal("calibration_failed", "the caller left, so nothing was saved")
         if self._refused_in_a_row >= _GIVE_UP_AFTER:
             raise too_many_down(self._last_missing, self._panel)
 
@@ -81,8 +80,8 @@ def answered_shares(scored: Sequence[ScoredQuestion]) -> list[float]:
     return [1 - replies.count(None) / len(scored) for replies in by_node]
 
 
-def too_many_down(names: list[str], panel: Panel) -> Refusal:
-    return Refusal(
+def too_many_down(names: list[str], panel: Panel) -> HubRefusal:
+    return HubRefusal(
         "too_many_missing",
         f"calibration failed: {len(names)} of {len(panel.names)} nodes are down, late or failing, "
         f"and the budget is {panel.budget}: {', '.join(names)}",

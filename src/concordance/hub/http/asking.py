@@ -9,26 +9,26 @@ from starlette.responses import Response
 from concordance.epoch.fence import enough
 from concordance.hub.config import TokenEntry
 from concordance.hub.http.bodies import as_json, read_body
-from concordance.hub.monitoring.metrics import Metrics
-from concordance.hub.monitoring.status import status_of
-from concordance.hub.parts import Hub
-from concordance.hub.refusal import Refusal
-from concordance.hub.tokens import require_admin
+from concordance.hub.http.metrics import Metrics
+from concordance.hub.http.services import Services
+from concordance.hub.http.status import status_of
+from concordance.hub.orders.tokens import require_admin
+from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import AskRequest, Done
 
 
 class Asking:
-    def __init__(self, hub: Hub, metrics: Metrics) -> None:
+    def __init__(self, hub: Services, metrics: Metrics) -> None:
         self._hub = hub
         self._metrics = metrics
 
     async def answer(self, request: Request, caller: TokenEntry) -> Response:
         started_s = time.monotonic()
-        self._hub.answering.admit()
+        self._hub.answerer.admit()
         asked = await read_body(request, AskRequest)
         if asked.trace:
             require_admin(caller)
-        answer = await self._hub.answering.answer(asked, caller.name)
+        answer = await self._hub.answerer.answer(asked, caller.name)
         self._metrics.wait.observe(time.monotonic() - started_s)
         self._metrics.set_size.observe(len(answer.answers))
         return as_json(answer)
@@ -46,10 +46,10 @@ class Asking:
         """Whether a question would be answered now. No token is needed, so it names no node."""
         epoch = await self._hub.epochs.wait_for()
         panel = epoch.panel
-        links = self._hub.fanout.present(panel).values()
+        links = self._hub.links.present(panel).values()
         if len(links) < panel.quorum:
-            raise Refusal("too_many_missing", "too many nodes are missing")
+            raise HubRefusal("too_many_missing", "too many nodes are missing")
         confirmed = sum(link.confirmed for link in links)
         if not enough(len(links), confirmed, len(panel.names), panel.budget):
-            raise Refusal("epoch_not_ready", "too few nodes have heard from a majority of hubs")
+            raise HubRefusal("epoch_not_ready", "too few nodes have heard from a majority of hubs")
         return as_json(Done("ready"))

@@ -6,7 +6,7 @@ import msgspec
 from starlette.requests import Request
 from starlette.responses import Response
 
-from concordance.hub.refusal import Refusal
+from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import MAX_REQUEST_BYTES
 
 Body = TypeVar("Body")
@@ -31,27 +31,27 @@ async def read_body(
     while more and size <= limit_bytes + _DISCARDED_BYTES:
         message = await request.receive()
         if message["type"] == "http.disconnect":
-            raise Refusal("invalid_request", "the caller left before sending the body")
+            raise HubRefusal("invalid_request", "the caller left before sending the body")
         piece = message.get("body", b"")
         read += len(piece)
         size, more = max(size, read), message.get("more_body", False)
         if size <= limit_bytes:
             body += piece
     if size > limit_bytes:
-        raise Refusal("too_large", f"the body is over the limit of {limit_bytes:,} bytes")
+        raise HubRefusal("too_large", f"the body is over the limit of {limit_bytes:,} bytes")
     try:
         return msgspec.json.decode(body, type=kind)
     except msgspec.ValidationError as error:
-        raise Refusal("invalid_request", str(error)) from None
+        raise HubRefusal("invalid_request", str(error)) from None
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
-        raise Refusal("invalid_request", f"the body is not JSON in UTF-8: {error}") from None
+        raise HubRefusal("invalid_request", f"the body is not JSON in UTF-8: {error}") from None
 
 
 def as_json(value: object) -> Response:
     return Response(_encode(value), media_type="application/json")
 
 
-def as_problem(refusal: Refusal) -> Response:
+def as_problem(refusal: HubRefusal) -> Response:
     problem = refusal.problem
     headers = _PROBLEM_HEADERS.get(problem.code)
     return Response(_encode(problem), problem.status, headers, "application/problem+json")

@@ -9,13 +9,13 @@ from starlette.requests import Request
 from starlette.responses import Response
 
 from concordance.epoch.record import Calibration, EpochRecord
-from concordance.hub.audit.explaining import explain
+from concordance.hub.answering.explaining import explain
 from concordance.hub.config import TokenEntry
+from concordance.hub.epochs.prepared import summarise
 from concordance.hub.http.bodies import as_json, read_body
-from concordance.hub.monitoring.status import status_of
-from concordance.hub.parts import Hub
-from concordance.hub.refusal import Refusal
-from concordance.hub.served import summarise
+from concordance.hub.http.services import Services
+from concordance.hub.http.status import status_of
+from concordance.hub.refusal import HubRefusal
 from concordance.merge.rule import answer_support
 from concordance.wire import api
 
@@ -25,7 +25,7 @@ _MAX_ENTRY_BYTES = 8 << 20
 
 
 class Operating:
-    def __init__(self, hub: Hub) -> None:
+    def __init__(self, hub: Services) -> None:
         self._hub = hub
 
     async def calibrate(self, request: Request, caller: TokenEntry) -> Response:
@@ -51,10 +51,10 @@ class Operating:
 
     async def audit_entry(self, request: Request, caller: TokenEntry) -> Response:
         if self._hub.audit is None:
-            raise Refusal("not_found", "this hub keeps no audit record; configure [audit]")
+            raise HubRefusal("not_found", "this hub keeps no audit record; configure [audit]")
         entry = await self._hub.audit.find(request.path_params["id"])
         if entry is None:
-            raise Refusal("not_found", "this hub's audit record has no such answer")
+            raise HubRefusal("not_found", "this hub's audit record has no such answer")
         return as_json(entry)
 
     async def explain(self, request: Request, caller: TokenEntry) -> Response:
@@ -65,17 +65,17 @@ class Operating:
         name, status = _name(request), status_of(self._hub)
         force = request.query_params.get("force", "false")
         if force not in ("true", "false"):
-            raise Refusal("invalid_request", "`force` is true or false")
+            raise HubRefusal("invalid_request", "`force` is true or false")
         node = next((node for node in status.nodes if node.name == name), None)
         if node is None and name not in self._hub.links.quarantined:
-            raise Refusal("not_found", f"no node is named {name}")
+            raise HubRefusal("not_found", f"no node is named {name}")
         if request.method == "DELETE":
             await self._hub.orders.give("quarantine", name, None)
             return _done(caller, f"{name} is no longer quarantined")
         if node and node.member and not node.missing and status.epoch:
             after, budget = status.budget_in_use + 1, status.epoch.budget
             if after > budget and force == "false":
-                raise Refusal(
+                raise HubRefusal(
                     "conflict",
                     f"this would leave {after} nodes missing, over the budget of {budget}, so "
                     "every question would be refused",
@@ -98,14 +98,14 @@ class Operating:
             await self._hub.orders.give("member", name, caller.name)
             return _done(caller, f"{name} is a member from the next calibration")
         if name not in self._hub.orders.roster(self._hub.config.members):
-            raise Refusal("not_found", f"{name} is not a member of the next calibration")
+            raise HubRefusal("not_found", f"{name} is not a member of the next calibration")
         await self._hub.orders.give("member", name, None)
         return _done(caller, f"{name} is no member from the next calibration")
 
     async def revoke_certificate(self, request: Request, caller: TokenEntry) -> Response:
         serial = request.path_params["serial"]
         if not re.fullmatch(r"[0-9a-fA-F]{1,40}", serial):
-            raise Refusal("invalid_request", "a serial number is up to 40 hexadecimal digits")
+            raise HubRefusal("invalid_request", "a serial number is up to 40 hexadecimal digits")
         await self._hub.orders.give("revocation", f"{int(serial, 16):x}", caller.name)
         return _done(caller, f"certificate {serial} is revoked")
 
@@ -127,7 +127,7 @@ class Operating:
 def _name(request: Request) -> str:
     name: str = request.path_params["name"]
     if not re.fullmatch(api.NAME_PATTERN, name):
-        raise Refusal("invalid_request", "a name is 1 to 63 letters, digits, dots, - and _")
+        raise HubRefusal("invalid_request", "a name is 1 to 63 letters, digits, dots, - and _")
     return name
 
 

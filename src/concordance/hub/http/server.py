@@ -9,10 +9,10 @@ from contextlib import contextmanager, suppress
 
 import uvicorn
 
-from concordance.hub.http.app import make_app
 from concordance.hub.http.connection import Connection
-from concordance.hub.links.accepting import Acceptor
-from concordance.hub.parts import Hub
+from concordance.hub.http.routes import make_app
+from concordance.hub.http.services import Services
+from concordance.hub.listening import Acceptor
 from concordance.wire.tls import NO_PASSWORD, stamp_of
 
 log = logging.getLogger(__name__)
@@ -22,7 +22,7 @@ _KEEP_ALIVE_S = 120  # above that of clients and load balancers, so that they cl
 
 
 class Server(uvicorn.Server):
-    def __init__(self, hub: Hub) -> None:
+    def __init__(self, hub: Services) -> None:
         config = hub.config
         self._acceptor = Acceptor(config.http_listen)
         plain = ipaddress.ip_address(self._acceptor.socket.getsockname()[0]).is_loopback

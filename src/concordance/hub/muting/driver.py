@@ -13,14 +13,14 @@ from contextlib import aclosing
 from typing import NamedTuple
 
 from concordance.epoch.record import Calibration, EpochRecord, Member
-from concordance.hub.asking.tally import Tally
-from concordance.hub.epochs import Epochs
+from concordance.hub.epochs.active import Epochs
+from concordance.hub.epochs.prepared import PreparedEpoch
 from concordance.hub.muting.policy import REVIEW_EVERY_S, Policy, Proposal
 from concordance.hub.muting.terms import Mutes
 from concordance.hub.muting.watch import Observation, Sampler
-from concordance.hub.orders import StandingOrders
-from concordance.hub.refusal import Refusal
-from concordance.hub.served import ServedEpoch
+from concordance.hub.nodes.tally import Tally
+from concordance.hub.orders.standing import StandingOrders
+from concordance.hub.refusal import HubRefusal
 from concordance.hub.worker import Worker
 
 log = logging.getLogger(__name__)
@@ -51,7 +51,7 @@ class Muting:
     def automatic(self) -> bool:
         return self._orders.of("switch").get(_SWITCH, self._default) == "on"
 
-    def observe(self, epoch: ServedEpoch, question: str, _: list[str], tally: Tally) -> None:
+    def observe(self, epoch: PreparedEpoch, question: str, _: list[str], tally: Tally) -> None:
         """The hot path: it only keeps a reference, and only for a sample."""
         self._sampler.offer(_Closed(epoch.record.number, hash(question), tally))
 
@@ -67,7 +67,7 @@ class Muting:
             try:
                 await self._review()
                 self.problem = None
-            except Refusal as refusal:
+            except HubRefusal as refusal:
                 if refusal.problem.code != "conflict":  # there, another hub acted first
                     log.warning("cannot change who is muted: %s", refusal)
                     self.problem = f"cannot change who is muted: {refusal}"
@@ -86,7 +86,7 @@ class Muting:
             mutes = mutes.muting([name], "operator", f"muted by {operator}", time.time())
             if mutes.free_places(record.budget) < 0:
                 detail = f"at most {record.budget} nodes may be muted; unmute one first"
-                raise Refusal("conflict", detail)
+                raise HubRefusal("conflict", detail)
             return mutes
 
         message = f"{name} is muted {await self._order(name, change)}"
@@ -101,7 +101,7 @@ class Muting:
             unknown = Member(name, "") in record.members
             if any(m.name == name and (unknown or m.cause == "down") for m in record.muted):
                 detail = f"{name} was down at calibration, so only calibrating again unmutes it"
-                raise Refusal("conflict", detail)
+                raise HubRefusal("conflict", detail)
             return Mutes.of(record).releasing([name])
 
         return f"{name} is not muted {await self._order(name, change)}"
@@ -123,7 +123,7 @@ class Muting:
                 log.warning("%s", proposal.reason)
                 await self._epochs.save(proposal.draft, epoch.calibration, derived=True)
 
-    async def _consult(self, epoch: ServedEpoch, closed: list[_Closed]) -> Proposal | None:
+    async def _consult(self, epoch: PreparedEpoch, closed: list[_Closed]) -> Proposal | None:
         record, lineage = epoch.record, _lineage(epoch.record)
         if self._lineage != lineage:
             cutoff_keys = {hash(each.asked.question) for each in epoch.calibration.cutoff}
@@ -136,7 +136,7 @@ class Muting:
         ]
         return await self._worker.ask(Policy.review, record, batch, time.time())
 
-    def _is_newest(self, epoch: ServedEpoch) -> bool:
+    def _is_newest(self, epoch: PreparedEpoch) -> bool:
         newest = self._epochs.replication.newest
         return newest is not None and newest[0].number == epoch.record.number
 
@@ -146,13 +146,13 @@ class Muting:
         while True:
             record, calibration = self._epochs.replication.newest or await self._active()
             if all(member.name != name for member in record.members):
-                raise Refusal("not_found", f"{name} is not a member of epoch {record.number}")
+                raise HubRefusal("not_found", f"{name} is not a member of epoch {record.number}")
             mutes = change(record)
             if mutes == Mutes.of(record):
                 return f"in epoch {record.number}, so nothing changed"
             try:
                 saved = await self._epochs.save(mutes.applied_to(record), calibration, derived=True)
-            except Refusal as refusal:
+            except HubRefusal as refusal:
                 if refusal.problem.code != "conflict" or time.monotonic() > give_up_s:
                     raise
                 await asyncio.sleep(_ORDER_RETRY_S)

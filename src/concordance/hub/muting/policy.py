@@ -8,12 +8,12 @@ from collections.abc import Collection, Iterable, Sequence
 from dataclasses import dataclass
 
 from concordance.epoch.record import EpochRecord, Mute, ScoredQuestion
-from concordance.hub.muting.finding import Finding, Places
 from concordance.hub.muting.forecast import AT_THE_CUTOFF, Forecast, Nodes, Sample
 from concordance.hub.muting.stalling import find_stalling, prompt
+from concordance.hub.muting.suspicion import Places, Suspicion
 from concordance.hub.muting.swelling import ALL_QUESTIONS, HOT_QUESTIONS, Bar, Comparison
 from concordance.hub.muting.terms import Cause, Mutes, has_served
-from concordance.hub.muting.watch import Observation, Window
+from concordance.hub.muting.watch import Observation, RecentTraffic
 
 REVIEW_EVERY_S = 2.0
 # Each epoch costs every hub a table. Liars that take turns get a short burst of them, no more.
@@ -36,7 +36,7 @@ class Proposal:
 @dataclass(frozen=True)
 class _Charge:
     cause: Cause
-    finding: Finding
+    finding: Suspicion
 
 
 class Policy:
@@ -51,7 +51,7 @@ class Policy:
         """A caller may ask a cutoff question, and the replies are then its scores again."""
         self._record = record
         self._names = [member.name for member in record.members]
-        self._window = Window(cutoff_keys)
+        self._window = RecentTraffic(cutoff_keys)
         self._forecast = Forecast(
             set_aside, budget=record.budget, alpha=record.alpha, power=record.power
         )

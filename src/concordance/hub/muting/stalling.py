@@ -11,8 +11,8 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from concordance.hub.muting.finding import Finding, Places
 from concordance.hub.muting.forecast import Nodes
+from concordance.hub.muting.suspicion import Places, Suspicion
 
 # Longer than a paused node takes to fail its heartbeats. After that it is missing, and not asked.
 _FEWEST_REVIEWS = 5
@@ -38,7 +38,7 @@ class Timings:
         return Timings(len(waits), (~np.isnan(waits_ms)).sum(axis=0), held)
 
 
-def find_stalling(history: Sequence[Timings], places: Places, budget: int) -> Finding | None:
+def find_stalling(history: Sequence[Timings], places: Places, budget: int) -> Suspicion | None:
     """`history` has the newest last."""
     if len(history) < _FEWEST_REVIEWS:
         return None
@@ -56,7 +56,7 @@ def find_stalling(history: Sequence[Timings], places: Places, budget: int) -> Fi
     if questions < _LEAST_SHARE * len(held):
         return None
     detail = f"it is one of {len(group)} that held up {questions} of {len(held)} live questions"
-    return Finding(frozenset(group), detail)
+    return Suspicion(frozenset(group), detail)
 
 
 def prompt(history: Sequence[Timings], nodes: Nodes, budget: int) -> Nodes:

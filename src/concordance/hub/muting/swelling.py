@@ -11,9 +11,9 @@ from typing import NamedTuple
 
 import numpy as np
 
-from concordance.hub.muting.finding import Finding, Places
 from concordance.hub.muting.forecast import LEVELS, Forecast, Level, Nodes, Sample
 from concordance.hub.muting.search import Suspects
+from concordance.hub.muting.suspicion import Places, Suspicion
 
 _LEAST_PART = 0.25  # in the swelling, as a share of the greatest part in the group
 _WARY_MARGIN = 1.08
@@ -60,7 +60,7 @@ class Comparison:
         self._forecast = forecast
         self._live = live
 
-    def find(self, places: Places, bar: Bar) -> Finding | None:
+    def find(self, places: Places, bar: Bar) -> Suspicion | None:
         # Liars can keep their habits ordinary at the level that grew most, so that's not the only
         # one tried. A wary forecast needs no search, and can afford them all.
         count = len(LEVELS) if self._forecast.is_wary else _LEVELS_SEARCHED
@@ -69,7 +69,7 @@ class Comparison:
                 return finding
         return None
 
-    def _find_at(self, level: Level, growth: float, places: Places, bar: Bar) -> Finding | None:
+    def _find_at(self, level: Level, growth: float, places: Places, bar: Bar) -> Suspicion | None:
         muted = places.muted
         # Shorter lists give smaller sets, which must not pass for an absence of growth.
         growth /= min(1, self._live.lengths.mean() / self._forecast.set_aside.lengths.mean())
@@ -96,7 +96,7 @@ class Comparison:
             f"on {len(self._live)} live questions, forecast sets hold {effect.size_before:.1f} "
             f"candidates, and {effect.size_after:.1f} with this group of {len(group)} muted"
         )
-        return Finding(group, detail, replaced=muted - after)
+        return Suspicion(group, detail, replaced=muted - after)
 
     def harmless(self, muted: Nodes, nodes: Nodes, bar: Bar) -> Nodes:
         """Those of the muted `nodes` that could be heard again, going by what they send now."""

@@ -50,7 +50,7 @@ class Sampler(Generic[Item]):
         return batch
 
 
-class Window:
+class RecentTraffic:
     """The latest distinct questions, and how long each node took over the latest asks."""
 
     def __init__(self, unread: Collection[int]) -> None:

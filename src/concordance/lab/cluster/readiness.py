@@ -2,7 +2,7 @@
 
 from collections.abc import Collection, Iterator, Mapping
 
-from concordance.hub.links.nodes import UNCHECKED
+from concordance.hub.nodes.links import UNCHECKED
 from concordance.wire.api import NodeStatus, Status
 
 

@@ -10,7 +10,7 @@ from urllib.parse import urlsplit
 import msgspec
 
 from concordance.hub.config import HubConfig
-from concordance.hub.links.accepting import listen_on
+from concordance.hub.listening import listen_on
 from concordance.node.config import NodeConfig
 from concordance.provision.doctor.finding import Level, Verdicts
 from concordance.version import __version__

@@ -1,0 +1,75 @@
+"""Known-answer questions through the live path: the only sign that there are too many liars."""
+
+import asyncio
+import logging
+import random
+
+from concordance.files.questions import read_questions
+from concordance.hub.answering.answerer import Answerer
+from concordance.hub.answering.coverage_alarm import CoverageAlarm
+from concordance.hub.config import SpotCheckConfig
+from concordance.hub.epochs.active import Epochs
+from concordance.hub.epochs.prepared import PreparedEpoch
+from concordance.hub.refusal import HubRefusal
+from concordance.wire.api import AskRequest, LabelledQuestion
+
+log = logging.getLogger(__name__)
+
+
+class SpotChecks:
+    def __init__(self, config: SpotCheckConfig, epochs: Epochs, answerer: Answerer) -> None:
+        self._interval_s = config.interval_s
+        self._epochs = epochs
+        self._answerer = answerer
+        self._questions = read_questions(config.questions, None).questions
+        self._calibration = b""
+        self._pool: list[LabelledQuestion] = []
+        self._alarm: CoverageAlarm | None = None
+        self._random = random.SystemRandom()
+        self.covered = 0
+        self.missed = 0
+
+    @property
+    def coverage_low(self) -> bool:
+        return self._alarm is not None and self._alarm.rejected
+
+    @property
+    def usable(self) -> bool:
+        return not self._calibration or bool(self._pool)
+
+    async def run(self) -> None:
+        while True:
+            # At random times, so that nodes can't tell a check by its rhythm.
+            await asyncio.sleep(self._random.expovariate(1 / self._interval_s))
+            if epoch := self._epochs.current():
+                self._follow(epoch)
+                if self._pool and self._alarm is not None:
+                    await self._check(self._random.choice(self._pool), self._alarm)
+
+    def _follow(self, epoch: PreparedEpoch) -> None:
+        """Start afresh at each calibration, without the questions that it has seen."""
+        if epoch.record.calibration_digest != self._calibration:
+            self._calibration = epoch.record.calibration_digest
+            calibration = epoch.calibration
+            seen = {each.asked.question for each in calibration.cutoff + calibration.set_aside}
+            self._pool = [
+                each
+                for each in self._questions
+                if each.question not in seen
+                and each.answer in (each.candidates or calibration.default_candidates)
+            ]
+            self._alarm = CoverageAlarm(epoch.record.alpha, len(self._pool)) if self._pool else None
+
+    async def _check(self, known: LabelledQuestion, alarm: CoverageAlarm) -> None:
+        request = AskRequest(known.question, [*known.candidates] if known.candidates else None)
+        try:
+            answer = await self._answerer.answer(request, "spot check")
+        except HubRefusal:
+            return  # a refusal keeps the promise
+        covered = answer.holds(known.answer)
+        self.covered += covered
+        self.missed += not covered
+        was_low = alarm.rejected
+        alarm.observe(covered)
+        if alarm.rejected and not was_low:
+            log.error("spot checks show that coverage has fallen below its promise")

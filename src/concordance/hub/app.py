@@ -1,0 +1,140 @@
+"""Joins a hub's parts, and runs its process."""
+
+import asyncio
+import gc
+import logging
+import sys
+from collections.abc import Callable, Coroutine
+from functools import partial
+from typing import Any
+
+from concordance.durable import make_folder
+from concordance.hub.answering.answerer import Answerer
+from concordance.hub.answering.audit import Audit
+from concordance.hub.answering.list_lengths import ListLengths
+from concordance.hub.answering.spot_checks import SpotChecks
+from concordance.hub.calibration.calibrator import Calibrator
+from concordance.hub.config import HubConfig
+from concordance.hub.consensus.peers import Peers
+from concordance.hub.epochs.active import Epochs
+from concordance.hub.http.server import Server
+from concordance.hub.http.services import Services
+from concordance.hub.keys import read_secret
+from concordance.hub.listening import LinkListener
+from concordance.hub.muting.driver import Muting
+from concordance.hub.nodes.drift import DriftCheck
+from concordance.hub.nodes.fanout import Fanout
+from concordance.hub.nodes.flights import Flights
+from concordance.hub.nodes.links import NodeLinks
+from concordance.hub.orders.standing import StandingOrders
+from concordance.hub.orders.tokens import Tokens
+from concordance.wire.channel import Handler
+from concordance.wire.dialling import keep_linked
+from concordance.wire.frames import Violation
+from concordance.wire.tls import Credentials, Identity
+
+log = logging.getLogger(__name__)
+
+_CERTIFICATE_POLL_S = 1.0
+# Each TLS read and write gives up the GIL, and a question takes 80 of them. At the default of
+# 5 ms, one busy thread would make the event loop wait that long for each.
+_SWITCH_INTERVAL_S = 0.00005
+
+Duty = Callable[[], Coroutine[Any, Any, object]]  # runs until it is cancelled
+
+
+class Hub:
+    """Every part of a hub. Each is built from parts above it here, and calls only those."""
+
+    def __init__(self, config: HubConfig) -> None:
+        secret = read_secret(config)
+        make_folder(config.data_dir, 0o700)
+        credentials = Credentials(config.tls)
+        orders = StandingOrders(config.data_dir)
+        flights = Flights()
+        links = NodeLinks(config.consortium, orders, flights)
+        fanout = Fanout(links, flights)
+        drift = DriftCheck(links, fanout)
+        peers = Peers(orders)
+        epochs = Epochs(config, links, peers, drift)
+        audit = Audit(config.audit, secret) if config.audit else None
+        list_lengths = ListLengths()
+        muting = Muting(epochs, orders, config.automatic_muting)
+        observers = list_lengths.observe, muting.observe
+        answerer = Answerer(config.name, epochs, links, fanout, audit, observers)
+        spot_checks = (
+            SpotChecks(config.spot_checks, epochs, answerer) if config.spot_checks else None
+        )
+        listener = LinkListener(
+            config.link_listen, credentials, partial(_route, config, links, peers)
+        )
+        self.services = Services(
+            config=config,
+            credentials=credentials,
+            orders=orders,
+            tokens=Tokens(config.tokens, orders),
+            peers=peers,
+            links=links,
+            epochs=epochs,
+            audit=audit,
+            answerer=answerer,
+            list_lengths=list_lengths,
+            spot_checks=spot_checks,
+            muting=muting,
+            calibrator=Calibrator(config, secret, orders, epochs, links, fanout),
+        )
+        self.server = Server(self.services)
+        self._audit = audit
+        self._duties: list[Duty] = [
+            listener.run,
+            epochs.run,
+            drift.run,
+            muting.run,
+            orders.keep_saved,
+            partial(_follow_certificates, credentials, self.server),
+            *(part.run for part in (audit, spot_checks) if part is not None),
+            # Of each pair of replicas, the one with the lower name dials.
+            *(
+                partial(keep_linked, peer, credentials, peers)
+                for peer in config.consortium.hubs
+                if config.name < peer.name
+            ),
+        ]
+
+    async def run(self, stopping: asyncio.Event) -> None:
+        async with asyncio.TaskGroup() as group:
+            tasks = [group.create_task(duty()) for duty in self._duties]
+            await self.server.serve_until(stopping)
+            for task in tasks:
+                task.cancel()
+        if self._audit is not None:
+            await self._audit.flush()
+
+
+async def run(config: HubConfig, stopping: asyncio.Event) -> None:
+    hub = Hub(config)
+    gc.freeze()
+    sys.setswitchinterval(_SWITCH_INTERVAL_S)
+    log.info(
+        "%s takes links on %s, HTTP on %s", config.name, config.link_listen, config.http_listen
+    )
+    await hub.run(stopping)
+    log.info("stopped")
+
+
+def _route(config: HubConfig, links: NodeLinks, peers: Peers, peer: Identity) -> Handler:
+    """Any node that the authority signed may link. Only an epoch's members are asked."""
+    if peer.role == "node":
+        links.check_revocation(peer)
+        return links
+    replicas = {hub.name for hub in config.consortium.hubs} - {config.name}
+    if peer.role == "hub" and peer.name in replicas:
+        return peers
+    raise Violation("is neither a node nor another replica")
+
+
+async def _follow_certificates(credentials: Credentials, server: Server) -> None:
+    while True:
+        await asyncio.sleep(_CERTIFICATE_POLL_S)
+        credentials.refresh()
+        server.refresh_certificate()

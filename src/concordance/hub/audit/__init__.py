@@ -1,1 +1,0 @@
-"""The record of answers, and computing one again."""

@@ -1,0 +1,112 @@
+"""A replica's epochs and standing orders as one ZIP file, and merging such a file back.
+
+A restore only merges, so it neither takes the epoch backwards nor undoes a later order. The replica
+then recovers from the others, as after any start.
+"""
+
+import asyncio
+import hashlib
+import os
+import zipfile
+import zlib
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+
+from concordance.epoch.record import EpochRecord
+from concordance.epoch.state import Entry, entry_of, merge
+from concordance.epoch.store import (
+    BLOB_NAME,
+    STATE_FILE,
+    Damaged,
+    Store,
+    calibration_name,
+    decode_state,
+    encode_state,
+    record_name,
+    writing,
+)
+from concordance.errors import ConcordanceError
+from concordance.hub.orders.standing import StandingOrders
+from concordance.wire.messages import Order
+
+_ORDERS_FILE = "orders.json"
+_PIECE_BYTES = 1 << 20
+
+
+class Backup(NamedTuple):
+    epoch: int
+    damaged: list[str]  # files of past epochs that were left out
+
+
+class Restored(NamedTuple):
+    backup_epoch: int
+    epoch: int  # the replica's, afterwards
+
+
+def back_up(store: Store, target: Path) -> Backup:
+    """Safe while the hub runs: the state is read first, and blobs are never changed or removed."""
+    state = store.read_state() if store.folder.is_dir() else None
+    if state is None or state.settled is None:
+        raise ConcordanceError(
+            f"{store.folder} holds no active epoch, so there is nothing to back up"
+        )
+    _require(store, entry_of(state.settled))
+    damaged = []
+    with (
+        writing(target) as file,
+        zipfile.ZipFile(file, "w", zipfile.ZIP_DEFLATED, compresslevel=1) as archive,
+    ):
+        archive.writestr(STATE_FILE, encode_state(state, store.consortium_id))
+        orders = StandingOrders(store.folder.parent).entries
+        archive.writestr(_ORDERS_FILE, msgspec.json.encode(orders))
+        for name in sorted(store.names()):
+            if (data := store.read(name)) is None:
+                damaged.append(name)
+            else:
+                archive.writestr(name, data)
+        archive.comment = _seal(archive)
+    return Backup(state.settled.number, damaged)
+
+
+def restore(store: Store, source: Path) -> Restored:
+    """The hub must be stopped."""
+    lock = store.lock()
+    try:
+        with zipfile.ZipFile(source) as archive:
+            if archive.comment != _seal(archive):
+                raise zipfile.BadZipFile("its list of files does not match its checksum")
+            theirs = decode_state(archive.read(STATE_FILE), store.consortium_id, source)
+            state = merge(store.read_state(), theirs)
+            for name in filter(BLOB_NAME.fullmatch, archive.namelist()):
+                if not store.is_sound(name):
+                    with archive.open(name) as blob:
+                        store.write(name, iter(lambda: blob.read(_PIECE_BYTES), b""))
+            orders = msgspec.json.decode(archive.read(_ORDERS_FILE), type=dict[str, Order])
+        if orders:
+            standing = StandingOrders(store.folder.parent)
+            standing.merge(orders)
+            asyncio.run(standing.save())
+        store.write_state(state)
+    except (zipfile.BadZipFile, zlib.error, EOFError, RuntimeError, UnicodeError) as error:
+        raise Damaged(f"{source} is damaged, or is not a hub's backup: {error}") from error
+    except OSError as error:
+        raise ConcordanceError(f"cannot restore {source}: {error.strerror}") from error
+    finally:
+        os.close(lock)
+    return Restored(entry_of(theirs.settled).number, entry_of(state.settled).number)
+
+
+def _seal(archive: zipfile.ZipFile) -> bytes:
+    """ZIP checks each file but not the list of them, where damage could hide one."""
+    return hashlib.sha256("\n".join(archive.namelist()).encode()).hexdigest().encode()
+
+
+def _require(store: Store, entry: Entry) -> None:
+    data = store.read(record_name(entry))
+    record = data and msgspec.msgpack.decode(data, type=EpochRecord)
+    if not record or not store.is_sound(calibration_name(record.calibration_digest)):
+        raise Damaged(
+            f"{store.folder} has no sound copy of epoch {entry.number}; use another replica"
+        )

@@ -1,0 +1,177 @@
+"""The blobs on this replica's disk, and copying them from and to other replicas in pieces."""
+
+import asyncio
+import hashlib
+import logging
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import dataclass, field
+
+import msgspec
+
+from concordance.epoch.store import BLOB_NAME, Damaged, DiskError, Store
+from concordance.hub.consensus import waiting
+from concordance.hub.consensus.contract import Host
+from concordance.hub.consensus.messages import LISTING, Piece, Pull
+from concordance.hub.consensus.waiting import Signal
+
+PIECE_BYTES = 128 * 1024
+WINDOW_BYTES = 8 * PIECE_BYTES  # in flight for one blob, so that votes never queue for long
+MAX_BLOB_BYTES = 4 * 1024**3
+_MAX_STALLS = 3
+_MAX_QUEUED_PULLS = 64
+
+log = logging.getLogger(__name__)
+
+
+@dataclass
+class _Download:
+    pieces: list[bytes] = field(default_factory=list)
+    size: int = 0
+    total: int | None = None
+
+
+class Blobs:
+    def __init__(self, store: Store, host: Host, signal: Signal) -> None:
+        self.held = store.names()  # durable here, and not known to be damaged
+        self.disk_error: DiskError | None = None
+        self.losses = 0
+        self._inventory: bytes | None = None
+        self._store = store
+        self._host = host
+        self._signal = signal
+        self._fetching: set[str] = set()
+        self._downloads: dict[tuple[str, str], _Download] = {}
+        self._pulls: asyncio.Queue[tuple[str, Pull]] = asyncio.Queue(_MAX_QUEUED_PULLS)
+
+    @property
+    def inventory(self) -> bytes:
+        if self._inventory is None:
+            self._inventory = hashlib.sha256(self._listing()).digest()
+        return self._inventory
+
+    async def names_at(self, peer: str) -> set[str] | None:
+        if (pieces := await self._download(LISTING, peer)) is None:
+            return None
+        # A long listing that changes between two pulls may have a torn line. The next one won't.
+        return set(filter(BLOB_NAME.fullmatch, b"".join(pieces).decode().split()))
+
+    async def write(self, name: str, pieces: Iterable[bytes]) -> None:
+        if name in self.held:
+            return
+        try:
+            await asyncio.to_thread(self._store.write, name, pieces)
+        except DiskError as error:
+            self.disk_error = error
+            raise
+        self.disk_error = None
+        self.held.add(name)
+        self._inventory = None
+        self._signal.notify()
+
+    async def read(self, name: str, peers: Sequence[str] = ()) -> bytes | None:
+        """A sound copy from this disk, which is first repaired from `peers` if need be."""
+        for _ in range(2):
+            if not await self.fetch(name, peers):
+                break
+            if (data := await asyncio.to_thread(self._store.read, name)) is not None:
+                return data
+            self._disown(name)
+        return None
+
+    async def check(self, name: str) -> None:
+        if name in self.held and not await asyncio.to_thread(self._store.is_sound, name):
+            self._disown(name)
+
+    async def fetch(self, name: str, peers: Sequence[str]) -> bool:
+        """Get the blob onto this disk, from the first of `peers` that supplies it."""
+        if name in self.held or not peers:
+            return name in self.held
+        while name in self._fetching:
+            await self._signal.until(lambda: name not in self._fetching)
+        self._fetching.add(name)
+        try:
+            for peer in peers:
+                if name not in self.held and (pieces := await self._download(name, peer)):
+                    try:
+                        await self.write(name, pieces)
+                    except Damaged as error:
+                        log.warning("%s sent a bad copy: %s", peer, error)
+        finally:
+            self._fetching.remove(name)
+            self._signal.notify()
+        return name in self.held
+
+    def received(self, peer: str, message: Pull | Piece) -> None:
+        if isinstance(message, Pull):
+            if not self._pulls.full():
+                self._pulls.put_nowait((peer, message))
+            return
+        download = self._downloads.get((peer, message.name))
+        if download and message.offset == download.size and message.total <= MAX_BLOB_BYTES:
+            download.pieces.append(message.data)
+            download.size += len(message.data)
+            download.total = message.total
+            self._signal.notify()
+
+    async def supply(self) -> None:
+        """Answer other replicas' pulls, until cancelled."""
+        while True:
+            peer, pull = await self._pulls.get()
+            data, total = await self._window(pull) or (b"", 0)
+            for start in range(0, max(len(data), 1), PIECE_BYTES):
+                piece = data[start : start + PIECE_BYTES]
+                message = Piece(pull.name, pull.offset + start, total, piece)
+                self._host.send(peer, msgspec.msgpack.encode(message))
+
+    async def scrub(self) -> None:
+        """Look for damage now and then, until cancelled, so that it doesn't pile up unseen."""
+        while True:
+            for name in sorted(self.held):
+                await self.check(name)
+            await asyncio.sleep(waiting.SCRUB_S)
+
+    def _listing(self) -> bytes:
+        return "\n".join(sorted(self.held)).encode() + b"\n"
+
+    async def _window(self, pull: Pull) -> tuple[bytes, int] | None:
+        if pull.name == LISTING:
+            listing = self._listing()
+            return listing[pull.offset : pull.offset + WINDOW_BYTES], len(listing)
+        if pull.offset == 0:
+            await self.check(pull.name)
+        if pull.name not in self.held:
+            return None
+        return await asyncio.to_thread(self._store.read_part, pull.name, pull.offset, WINDOW_BYTES)
+
+    async def _download(self, name: str, peer: str) -> list[bytes] | None:
+        download = self._downloads[peer, name] = _Download()
+        stalls = 0
+        try:
+            while download.total is None or download.size < download.total:
+                if stalls == _MAX_STALLS or not self._host.is_connected(peer):
+                    return None
+                before = download.size
+                self._host.send(peer, msgspec.msgpack.encode(Pull(name, before)))
+                await self._take_window(download)
+                stalls = stalls + 1 if download.size == before else 0
+        finally:
+            del self._downloads[peer, name]
+        return download.pieces if download.total else None
+
+    async def _take_window(self, download: _Download) -> None:
+        end = download.size + WINDOW_BYTES
+        while download.total is None or download.size < min(end, download.total):
+            if not await self._signal.until(_grows(download.pieces), waiting.PIECE_S):
+                return
+
+    def _disown(self, name: str) -> None:
+        log.warning("%s is damaged or gone; it will be copied from another replica", name)
+        self.held.discard(name)
+        self._inventory = None
+        self.losses += 1
+        self._signal.notify()
+
+
+def _grows(pieces: list[bytes]) -> Callable[[], bool]:
+    count = len(pieces)
+    return lambda: len(pieces) > count

@@ -1,0 +1,83 @@
+"""Prometheus metrics. They hold counts and names, and never a question or a candidate."""
+
+from collections.abc import Iterator
+
+from prometheus_client import CollectorRegistry, Counter, Histogram, ProcessCollector
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+from prometheus_client.registry import Collector
+
+from concordance.hub.http.services import Services
+from concordance.hub.http.status import alerts_of, status_of
+
+_WAITS_S = (0.002, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 10)
+_SET_SIZES = (0, 1, 2, 3, 5, 8, 13, 20, 35, 50)
+
+
+class Metrics(Collector):
+    def __init__(self, hub: Services) -> None:
+        self._hub = hub
+        self.registry = registry = CollectorRegistry()
+        self.wait = Histogram(
+            "concordance_answer_seconds", "Time to answer.", buckets=_WAITS_S, registry=registry
+        )
+        self.set_size = Histogram(
+            "concordance_set_size", "Candidates in a set.", buckets=_SET_SIZES, registry=registry
+        )
+        self.refusals = Counter(
+            "concordance_refusals", "Refused requests.", ["code"], registry=registry
+        )
+        ProcessCollector(registry=registry)
+        registry.register(self)
+
+    def collect(self) -> Iterator[Metric]:
+        status = status_of(self._hub)
+        epoch, checks = status.epoch, self._hub.spot_checks
+        members = [node for node in status.nodes if node.member]
+        for name, summary, value in (
+            ("epoch", "The active epoch, or 0.", epoch.number if epoch else 0),
+            ("budget", "Nodes that may lie or be missing.", epoch.budget if epoch else 0),
+            ("budget_in_use", "Members that would give no reply now.", status.budget_in_use),
+            ("voting", "1 if this replica votes.", status.voting),
+        ):
+            yield GaugeMetricFamily(f"concordance_{name}", summary, value=value)
+        expiries = {
+            n.name: n.certificate_expires_s for n in status.nodes if n.certificate_expires_s
+        }
+        expiries[status.hub] = status.certificate_expires_s
+        gauges: list[tuple[str, str, str, dict[str, int]]] = [
+            (
+                "node_missing",
+                "1 if missing now.",
+                "node",
+                {n.name: bool(n.missing) for n in members},
+            ),
+            ("node_muted", "1 if muted.", "node", {n.name: bool(n.muted) for n in members}),
+            ("certificate_expiry_timestamp_seconds", "When it expires.", "name", expiries),
+            (
+                "alert",
+                "1 if raised; status has the details.",
+                "kind",
+                {kind: bool(detail) for kind, detail in alerts_of(self._hub, status).items()},
+            ),
+        ]
+        for name, summary, label, values in gauges:
+            yield _family(GaugeMetricFamily, name, summary, label, values)
+        summary = "Questions without a valid reply in time."
+        unanswered = self._hub.answerer.unanswered
+        yield _family(CounterMetricFamily, "node_unanswered", summary, "node", unanswered)
+        if checks is not None:
+            outcomes = {"covered": checks.covered, "missed": checks.missed}
+            yield _family(CounterMetricFamily, "spot_checks", "Spot checks.", "outcome", outcomes)
+
+
+def _family(
+    kind: type[GaugeMetricFamily | CounterMetricFamily],
+    name: str,
+    summary: str,
+    label: str,
+    values: dict[str, int],
+) -> Metric:
+    family = kind(f"concordance_{name}", summary, labels=[label])
+    for key, value in values.items():
+        family.add_metric([key], value)
+    return family

@@ -1,0 +1,36 @@
+"""What the HTTP endpoints are given of the rest of the hub."""
+
+from dataclasses import dataclass
+
+from concordance.hub.answering.answerer import Answerer
+from concordance.hub.answering.audit import Audit
+from concordance.hub.answering.list_lengths import ListLengths
+from concordance.hub.answering.spot_checks import SpotChecks
+from concordance.hub.calibration.calibrator import Calibrator
+from concordance.hub.config import HubConfig
+from concordance.hub.consensus.peers import Peers
+from concordance.hub.epochs.active import Epochs
+from concordance.hub.muting.driver import Muting
+from concordance.hub.nodes.links import NodeLinks
+from concordance.hub.orders.standing import StandingOrders
+from concordance.hub.orders.tokens import Tokens
+from concordance.wire.tls import Credentials
+
+
+@dataclass(frozen=True)
+class Services:
+    """The parts of a hub that its HTTP endpoints call."""
+
+    config: HubConfig
+    credentials: Credentials
+    orders: StandingOrders
+    tokens: Tokens
+    peers: Peers
+    links: NodeLinks
+    epochs: Epochs
+    audit: Audit | None
+    answerer: Answerer
+    list_lengths: ListLengths
+    spot_checks: SpotChecks | None
+    muting: Muting
+    calibrator: Calibrator

@@ -1,0 +1,102 @@
+"""One hub's view of the consortium, with a reason for everything that is amiss."""
+
+import time
+
+from cryptography import x509
+
+from concordance.hub.epochs.prepared import PreparedEpoch
+from concordance.hub.http.services import Services
+from concordance.hub.muting.terms import reason
+from concordance.version import __version__
+from concordance.wire.api import NodeStatus, ReplicaStatus, Status
+from concordance.wire.tls import EXPIRY_WARNING_DAYS
+
+
+def status_of(hub: Services) -> Status:
+    epoch = hub.epochs.active
+    roster = hub.orders.roster(hub.config.members)
+    names = {*roster, *hub.links.by_name, *(epoch.panel.names if epoch else ())}
+    nodes = [_node(hub, epoch, name, name in roster) for name in sorted(names)]
+    certificate = x509.load_pem_x509_certificate(hub.credentials.certificate_pem)
+    status = Status(
+        hub=hub.config.name,
+        version=__version__,
+        voting=hub.epochs.replication.voting,
+        epoch=epoch.summary if epoch else None,
+        exact=epoch.rule.exact if epoch else None,
+        table_checksum=epoch.rule.checksum if epoch else None,
+        budget_in_use=sum(node.member and node.missing is not None for node in nodes),
+        automatic_muting=hub.muting.automatic,
+        certificate_expires_s=int(certificate.not_valid_after_utc.timestamp()),
+        calibrating=hub.calibrator.progress,
+        replicas=[_replica(hub, entry.name) for entry in hub.config.consortium.hubs],
+        nodes=nodes,
+        alerts=[],
+    )
+    status.alerts = [
+        f"{kind}: {detail}" for kind, detail in alerts_of(hub, status).items() if detail
+    ]
+    return status
+
+
+def alerts_of(hub: Services, status: Status) -> dict[str, str | None]:
+    """Every kind of alert, with its description if it is raised."""
+    epoch, checks, audit = hub.epochs.active, hub.spot_checks, hub.audit
+    away = [replica.name for replica in status.replicas if not replica.connected]
+    expiries = {node.name: node.certificate_expires_s for node in status.nodes}
+    expiries[status.hub] = status.certificate_expires_s
+    soon_s = time.time() + EXPIRY_WARNING_DAYS * 86_400
+    expiring = [name for name, expires_s in expiries.items() if expires_s and expires_s < soon_s]
+    spent = epoch is not None and status.budget_in_use >= max(epoch.record.budget, 1)
+    unaudited = audit and (audit.problem or audit.dropped)
+    raised = {
+        "coverage_low": checks
+        and checks.coverage_low
+        and "spot checks miss too often: too many nodes may lie, or questions have changed",
+        "spot_checks_unusable": checks
+        and not checks.usable
+        and "every spot-check question was used for calibration, or has no candidates",
+        "lists_longer": epoch and hub.list_lengths.excess(epoch),
+        "budget_spent": spent
+        and f"{status.budget_in_use} nodes are missing, which leaves no room for a liar",
+        "replica_unreachable": away and ", ".join(away),
+        "replication": hub.epochs.replication.problem,
+        "muting": hub.muting.problem,
+        "certificate_expiring": expiring
+        and f"within {EXPIRY_WARNING_DAYS} days for {', '.join(expiring)}",
+        "audit": audit
+        and unaudited
+        and f"{audit.problem or 'the disk fell behind'}; {audit.dropped} answers went unrecorded",
+    }
+    return {kind: detail if isinstance(detail, str) else None for kind, detail in raised.items()}
+
+
+def _node(hub: Services, epoch: PreparedEpoch | None, name: str, next_member: bool) -> NodeStatus:
+    seat = epoch.panel.seats.get(name) if epoch else None
+    fingerprint, replay_key, muted = "", None, None
+    if epoch is not None and seat is not None:
+        fingerprint, replay_key = epoch.panel.fingerprints[seat], epoch.panel.replay_key
+        muted = next((reason(mute) for mute in epoch.record.muted if mute.name == name), None)
+    link = hub.links.by_name.get(name)
+    node = NodeStatus(
+        name=name,
+        connected=link is not None,
+        member=seat is not None,
+        next_member=next_member,
+        missing=hub.links.absence(name, fingerprint, replay_key),
+        muted=muted,
+        quarantined=name in hub.links.quarantined,
+    )
+    if link is not None:
+        node.confirmed, node.pinned = link.confirmed, link.pinned
+        node.new_snapshot = seat is not None and link.fingerprints[-1:] not in ((), (fingerprint,))
+        node.version = link.channel.version
+        node.certificate_expires_s = link.channel.peer.expires_s
+    return node
+
+
+def _replica(hub: Services, name: str) -> ReplicaStatus:
+    if name == hub.config.name:
+        return ReplicaStatus(name, True, __version__)
+    channel = hub.peers.channels.get(name)
+    return ReplicaStatus(name, hub.peers.is_connected(name), channel.version if channel else None)

@@ -1,1 +1,0 @@
-"""The hub's end of its links, to nodes and to other replicas."""

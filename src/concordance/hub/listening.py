@@ -1,0 +1,123 @@
+"""Listening sockets, and the one that takes links from nodes and other replicas."""
+
+import asyncio
+import logging
+import socket
+from collections.abc import Callable, Coroutine
+from typing import Any
+
+from concordance.wire.bucket import Bucket
+from concordance.wire.channel import Channel, Handler
+from concordance.wire.consortium import split_address
+from concordance.wire.tls import Credentials, Identity
+
+log = logging.getLogger(__name__)
+
+_BACKLOG = 4_096
+_MOST_IN_A_TURN = 256
+_REST_S = 0.5
+_HANDSHAKE_TIMEOUT_S = 10.0
+# A handshake costs the hub about a millisecond before it knows who is there, so these limits
+# are per address. The burst lets a whole consortium behind one address connect at once.
+_HANDSHAKES_PER_S = 50
+_HANDSHAKE_BURST = 300
+_MAX_ADDRESSES = 10_000
+
+Take = Callable[[socket.socket, str], Coroutine[Any, Any, None]]
+
+
+def listen_on(address: str) -> socket.socket:
+    host, port = split_address(address)
+    family = socket.AF_INET6 if ":" in host else socket.AF_INET
+    return socket.create_server((host, port), family=family, backlog=_BACKLOG)
+
+
+class Acceptor:
+    """A listening socket that takes every waiting connection in each turn of the loop.
+
+    The event loop's own servers take one a turn. Turns grow long under load, just when callers open
+    more connections, and those would then wait for seconds without even a refusal.
+    """
+
+    def __init__(self, address: str) -> None:
+        self.socket = listen_on(address)
+        self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)  # connections inherit it
+        self.socket.setblocking(False)
+
+    async def run(self, take: Take) -> None:
+        """Give each connection and its peer's address to `take`, until cancelled."""
+        loop = asyncio.get_running_loop()
+        waiting = asyncio.Event()
+        async with asyncio.TaskGroup() as tasks:
+            with self.socket:
+                while True:
+                    loop.add_reader(self.socket.fileno(), waiting.set)
+                    try:
+                        await waiting.wait()
+                    finally:
+                        loop.remove_reader(self.socket.fileno())
+                    waiting.clear()
+                    await self._accept_all(take, tasks)
+
+    async def _accept_all(self, take: Take, tasks: asyncio.TaskGroup) -> None:
+        try:
+            for _ in range(_MOST_IN_A_TURN):
+                connection, (host, *_) = self.socket.accept()
+                connection.setblocking(False)
+                tasks.create_task(_take_alone(take, connection, host))
+        except (BlockingIOError, ConnectionAbortedError):
+            pass
+        except OSError as error:  # out of descriptors or memory
+            log.error("cannot accept connections: %s", error)
+            await asyncio.sleep(_REST_S)
+
+
+async def _take_alone(take: Take, connection: socket.socket, host: str) -> None:
+    try:
+        await take(connection, host)
+    except Exception:  # in the task group, it would end the hub
+        log.exception("cannot take a connection from %s", host)
+
+
+class LinkListener:
+    """Rations TLS handshakes by address, and hands each verified peer to `route`."""
+
+    def __init__(
+        self, address: str, credentials: Credentials, route: Callable[[Identity], Handler]
+    ) -> None:
+        self._acceptor = Acceptor(address)
+        self._credentials = credentials
+        self._route = route
+        self._buckets: dict[str, Bucket] = {}
+        self._complaints = Bucket(rate_per_s=0.2, burst=10)
+
+    async def run(self) -> None:
+        await self._acceptor.run(self._shake_hands)
+
+    def _admits(self, host: str, now_s: float) -> bool:
+        if len(self._buckets) >= _MAX_ADDRESSES:
+            self._buckets.clear()
+        bucket = self._buckets.setdefault(host, Bucket(_HANDSHAKES_PER_S, _HANDSHAKE_BURST))
+        return bucket.take(now_s)
+
+    async def _shake_hands(self, connection: socket.socket, host: str) -> None:
+        if not self._admits(host, asyncio.get_running_loop().time()):
+            connection.close()
+            return
+        channel = Channel(self._route, dialled=False)
+        try:
+            await asyncio.get_running_loop().connect_accepted_socket(
+                lambda: channel,
+                connection,
+                ssl=self._credentials.server,
+                ssl_handshake_timeout=_HANDSHAKE_TIMEOUT_S,
+            )
+        except OSError as error:
+            self._complain(f"the TLS handshake with {host} failed: {error!r}")
+        else:
+            if channel.close_reason is not None:
+                self._complain(f"{channel.peer.name} at {host} {channel.close_reason}")
+
+    def _complain(self, message: str) -> None:
+        if self._complaints.take(asyncio.get_running_loop().time()):
+            log.warning("%s", message)

@@ -1,1 +1,0 @@
-"""What operators watch: status, metrics and the checks behind the alerts."""

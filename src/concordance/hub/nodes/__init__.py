@@ -1,0 +1,1 @@
+"""The hub's links to the nodes, and asking questions over them."""

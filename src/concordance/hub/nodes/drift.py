@@ -1,0 +1,151 @@
+"""Replays calibration questions, to catch a node that has drifted behind an unchanged fingerprint.
+
+This guards against accidents, such as a model swapped behind a hospital's service. A liar can
+recognise a replay and pass it, and is then the rule's business.
+"""
+
+import asyncio
+import hashlib
+import logging
+import random
+import time
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+
+import msgspec
+import numpy as np
+
+from concordance.epoch.record import Calibration, EpochRecord, ScoredQuestion
+from concordance.hub.nodes.fanout import Fanout
+from concordance.hub.nodes.links import Link, NodeLinks
+from concordance.hub.nodes.tally import Panel
+
+log = logging.getLogger(__name__)
+
+DRIFTED = "it no longer repeats its calibration scores"
+SILENT = "it gave no scores when calibration questions were replayed"
+
+_PROBES = 4
+_DRAWS = 64
+# Noise in a weight's last bits can move support by one rounding step, which is at most this.
+_TOLERANCE = 16
+_SHORTEST_DEADLINE_MS = 1_500
+_TICK_S = 0.1  # checks fall due with time, and heartbeats come back without notice
+_AGAIN_AFTER_S = {None: 30.0, DRIFTED: 1.0, SILENT: 0.25}
+
+
+def replay_key(record: EpochRecord) -> bytes:
+    """Names what a node must repeat. New fingerprints can give the very same calibration."""
+    fingerprints = msgspec.msgpack.encode(record.members)
+    return hashlib.sha256(record.calibration_digest + fingerprints).digest()
+
+
+@dataclass(eq=False)
+class _Subject:
+    """One calibration, and the state of the checks against it."""
+
+    record: EpochRecord
+    questions: tuple[ScoredQuestion, ...]
+    due_s: dict[Link, float] = field(default_factory=dict)
+    # A node must pass the question that it failed, and not just a luckier draw.
+    failed: dict[str, ScoredQuestion] = field(default_factory=dict)
+
+    @property
+    def deadline_ms(self) -> int:
+        return max(_SHORTEST_DEADLINE_MS, 2 * self.record.deadline_ms)
+
+
+class DriftCheck:
+    """Keeps a verdict on each link for every calibration that is in use or about to be."""
+
+    def __init__(self, links: NodeLinks, fanout: Fanout) -> None:
+        self._links = links
+        self._fanout = fanout
+        self._subjects: dict[bytes, _Subject] = {}
+        self._random = random.Random()
+
+    async def include(self, record: EpochRecord, calibration: Calibration) -> None:
+        """Check nodes against this calibration from now on, and wait for the first verdicts."""
+        key = replay_key(record)
+        if key in self._subjects:
+            return
+        subject = _Subject(record, calibration.set_aside or calibration.cutoff)
+        self._subjects[key] = subject
+        self._links.changes.notify()
+        await self._links.changes.until(
+            lambda: all(key in link.verdicts for _, link in self._reachable(subject)),
+            subject.deadline_ms / 1000 + _TICK_S,
+        )
+
+    def keep_only(self, records: Iterable[EpochRecord]) -> None:
+        for key in self._subjects.keys() - set(map(replay_key, records)):
+            del self._subjects[key]
+            self._links.forget_verdicts(key)
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as checks:
+            while True:
+                for subject in self._subjects.values():
+                    for seat, link in self._due(subject):
+                        checks.create_task(self._check(subject, seat, link))
+                await self._links.changes.next(_TICK_S)
+
+    def _reachable(self, subject: _Subject) -> list[tuple[int, Link]]:
+        return [
+            (seat, self._links.by_name[member.name])
+            for seat, member in enumerate(subject.record.members)
+            if self._links.absence(member.name, member.fingerprint, None) is None
+        ]
+
+    def _due(self, subject: _Subject) -> list[tuple[int, Link]]:
+        now_s = time.monotonic()
+        subject.due_s = {
+            link: due_s for link, due_s in subject.due_s.items() if not link.channel.close_reason
+        }
+        due = [pair for pair in self._reachable(subject) if subject.due_s.get(pair[1], 0) <= now_s]
+        subject.due_s.update((link, float("inf")) for _, link in due)
+        return due
+
+    async def _check(self, subject: _Subject, seat: int, link: Link) -> None:
+        key = replay_key(subject.record)
+        verdict = await self._judge(subject, seat)
+        if verdict == SILENT:  # says nothing new about drift
+            verdict = link.verdicts.get(key, SILENT)
+        if verdict != link.verdicts.get(key):
+            log.warning("%s: %s", link.channel.peer.name, verdict or "it passes the replay check")
+        if key in self._subjects:
+            self._links.record_verdict(link, key, verdict)
+        wait_s = _AGAIN_AFTER_S[verdict] * self._random.uniform(0.5, 1)
+        subject.due_s[link] = time.monotonic() + wait_s
+
+    async def _judge(self, subject: _Subject, seat: int) -> str | None:
+        member = subject.record.members[seat]
+        probes = self._probes(subject, seat)
+        panel = Panel(
+            -subject.record.number, [member.name], [member.fingerprint], 0, subject.deadline_ms
+        )
+        tallies = await asyncio.gather(
+            *(self._fanout.ask(panel, p.asked.question, list(p.asked.candidates)) for p in probes)
+        )
+        replies = [tally.replies[0] for tally in tallies]
+        for probe, reply in zip(probes, replies, strict=True):
+            if reply is not None and _differs(reply, probe.replies[seat] or b""):
+                subject.failed[member.name] = probe
+                return DRIFTED
+        if probes and not any(replies[:1] if member.name in subject.failed else replies):
+            return SILENT
+        subject.failed.pop(member.name, None)
+        return None
+
+    def _probes(self, subject: _Subject, seat: int) -> list[ScoredQuestion]:
+        """A few questions that the node answered, preferring those that it found evidence for."""
+        drawn = self._random.sample(subject.questions, min(_DRAWS, len(subject.questions)))
+        answered = [each for each in drawn if each.replies[seat] is not None]
+        answered.sort(key=lambda each: not any(each.replies[seat] or b""))
+        failed = subject.failed.get(subject.record.members[seat].name)
+        return [failed, *answered[: _PROBES - 1]] if failed else answered[:_PROBES]
+
+
+def _differs(reply: bytes, recorded: bytes) -> bool:
+    gaps = np.frombuffer(reply, "<u2").astype(int) - np.frombuffer(recorded, "<u2")
+    return bool(np.abs(gaps).max() > _TOLERANCE)

@@ -1,0 +1,99 @@
+"""Sends questions to the nodes.
+
+Questions that arrive together leave together: one encoding, one write a node and one timer.
+"""
+
+import asyncio
+import itertools
+import time
+from collections.abc import Callable
+
+import msgspec
+
+from concordance.hub.nodes.batching import Batching
+from concordance.hub.nodes.flights import Flight, Flights
+from concordance.hub.nodes.inflight import InflightLimit
+from concordance.hub.nodes.links import NodeLinks
+from concordance.hub.nodes.tally import Panel, Tally
+from concordance.wire.api import MAX_REQUEST_BYTES
+from concordance.wire.channel import WITH_NODE
+from concordance.wire.messages import Question, Questions
+
+_MAX_BATCH_BYTES = 256 << 10
+# With one more question of the largest size, still less than a link may leave unread.
+_MAX_WAITING_BYTES = WITH_NODE.backlog_limit_bytes - 2 * MAX_REQUEST_BYTES
+
+_encode = msgspec.msgpack.Encoder().encode
+
+
+class Fanout:
+    """Holds each question until its batch is due, then writes the batch to the panel's nodes."""
+
+    def __init__(self, links: NodeLinks, flights: Flights) -> None:
+        self._links = links
+        self._flights = flights
+        self._loop = asyncio.get_running_loop()
+        self._ids = itertools.count(1)
+        self._unsent: dict[Panel, list[Flight]] = {}
+        self._unsent_bytes = 0
+        self._send_is_due = False
+        self._batching = Batching()
+
+    @property
+    def congested(self) -> bool:
+        """Whether more questions could make honest nodes look as if they had stopped reading."""
+        return self._flights.waiting_bytes >= _MAX_WAITING_BYTES
+
+    def ask(
+        self,
+        panel: Panel,
+        question: str,
+        candidates: list[str],
+        limit: InflightLimit | None = None,
+        on_closed: Callable[[Tally], None] | None = None,
+    ) -> asyncio.Future[Tally]:
+        """Gives the tally once it is settled. `on_closed` gets it once muted nodes are in too."""
+        number = next(self._ids)
+        encoded = msgspec.Raw(_encode(Question(number, question, candidates)))
+        tally = Tally(panel, len(candidates))
+        flight = Flight(number, encoded, tally, self._loop.create_future(), limit, on_closed)
+        self._flights.add(flight)
+        wait_s = self._batching.wait_s(time.monotonic())
+        if not self._send_is_due:
+            self._send_is_due = True
+            self._loop.call_later(wait_s, self._send_when_due)
+        self._unsent.setdefault(panel, []).append(flight)
+        self._unsent_bytes += len(encoded)
+        if self._unsent_bytes >= _MAX_BATCH_BYTES:
+            self._send_all()
+        return flight.result
+
+    def _send_when_due(self) -> None:
+        self._send_is_due = False
+        self._send_all()
+
+    def _send_all(self) -> None:
+        unsent, self._unsent, self._unsent_bytes = self._unsent, {}, 0
+        for panel, batch in unsent.items():
+            self._send(panel, batch)
+
+    def _send(self, panel: Panel, batch: list[Flight]) -> None:
+        present = self._links.present(panel)
+        now_s = time.monotonic()
+        for flight in batch:
+            flight.sent_s = now_s
+            flight.tally.ask(present)
+        if batch[0].tally.settled:  # too few are there, so spare them the work
+            for flight in batch:
+                self._flights.close(flight)
+            return
+        questions = msgspec.Raw(_encode([flight.encoded for flight in batch]))
+        support_bytes = 2 * sum(flight.tally.candidates for flight in batch)
+        sent_ms = int(now_s * 1000)
+        for name, link in present.items():
+            fingerprint = panel.fingerprints[panel.seats[name]]
+            link.channel.allow(len(batch), support_bytes)
+            link.channel.send_now(
+                Questions(panel.epoch, fingerprint, sent_ms, panel.deadline_ms, questions)
+            )
+        self._flights.start_deadline(batch)

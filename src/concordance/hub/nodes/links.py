@@ -1,0 +1,185 @@
+"""The hub's end of the nodes' links: who is there, what each has pinned, and who may count."""
+
+import logging
+import time
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+
+from concordance.hub.nodes.flights import Flights
+from concordance.hub.nodes.tally import Panel
+from concordance.hub.orders.standing import StandingOrders
+from concordance.hub.waiting import Changes
+from concordance.wire.activation import Activation, verify
+from concordance.wire.bucket import Bucket
+from concordance.wire.channel import WITH_NODE, Channel
+from concordance.wire.consortium import Consortium
+from concordance.wire.frames import Violation
+from concordance.wire.messages import Announcement, FromNode, Standing
+from concordance.wire.tls import Identity
+
+log = logging.getLogger(__name__)
+
+UNCHECKED = "its replay check has not finished"
+_REVOKED = "showed a revoked certificate"
+_RETURN_S = 0.7  # a little longer than a node waits between attempts to dial
+
+
+@dataclass(eq=False)
+class Link:
+    """One connection of a node, and what the node has shown over it."""
+
+    channel: Channel
+    activation: Activation | None = None  # verified
+    confirmed: bool = False
+    fingerprints: tuple[str, ...] = ()
+    # By replay key: why the node failed the replay check, or None if it passed.
+    verdicts: dict[bytes, str | None] = field(default_factory=dict)
+
+    @property
+    def pinned(self) -> int:
+        return self.activation.number if self.activation else 0
+
+
+class NodeLinks:
+    """The only writer of link state. Others read it, and wait on `changes`."""
+
+    terms = WITH_NODE
+
+    def __init__(self, consortium: Consortium, orders: StandingOrders, flights: Flights) -> None:
+        self._consortium = consortium
+        self._orders = orders
+        self._flights = flights
+        self._endings: dict[str, str] = {}
+        self._log_limit = Bucket(rate_per_s=2, burst=500)
+        self._announced: tuple[Activation | None, bool] = None, False
+        self._named_fingerprints: Mapping[str, str] = {}
+        self._last_opened_s = 0.0
+        self._fewest = 0  # the fewest links since the last `wait_for_returning`
+        self.by_name: dict[str, Link] = {}
+        self.shown: Activation | None = None  # the highest that any node has shown
+        self.changes = Changes()
+        orders.listeners.append(self._obey_orders)
+        self._obey_orders()
+
+    def present(self, panel: Panel) -> dict[str, Link]:
+        """The nodes that a question would go to now. The rest are missing from the start."""
+        return {
+            name: self.by_name[name]
+            for name, fingerprint in zip(panel.names, panel.fingerprints, strict=True)
+            if self.absence(name, fingerprint, panel.replay_key) is None
+        }
+
+    def pinned(self, number: int) -> set[str]:
+        """The linked nodes that have pinned at least this epoch."""
+        return {name for name, link in self.by_name.items() if link.pinned >= number}
+
+    async def wait_for_returning(self, panel: Panel) -> None:
+        """After this hub has lost its nodes, let the last of them dial in before asking.
+
+        Otherwise the first answers would spend the whole budget on honest nodes. Up to A nodes
+        can't cause this wait, since it needs fewer than K - A links.
+        """
+        if self._fewest < panel.quorum <= len(self.by_name):
+            left_s = self._last_opened_s + _RETURN_S - time.monotonic()
+            await self.changes.until(lambda: len(self.present(panel)) == len(panel.names), left_s)
+            self._fewest = len(self.by_name)
+
+    def absence(self, name: str, fingerprint: str, replay_key: bytes | None) -> str | None:
+        """Why the node can't be asked now, or None. `replay_key` names a check it must pass."""
+        link = self.by_name.get(name)
+        if name in self.quarantined:
+            return "an operator has quarantined it"
+        if link is None:
+            ending = self._endings.get(name)
+            return f"it is not connected: it {ending}" if ending else "it has not connected"
+        if not link.channel.responsive:
+            return "its heartbeats have stopped"
+        if not link.fingerprints:
+            return UNCHECKED
+        if fingerprint and fingerprint not in link.fingerprints:
+            return (
+                "its fingerprint has changed since calibration: another corpus, scorer or setting"
+            )
+        return None if replay_key is None else link.verdicts.get(replay_key, UNCHECKED)
+
+    def check_revocation(self, peer: Identity) -> None:
+        if self._is_revoked(peer):
+            self._endings[peer.name] = _REVOKED
+            raise Violation(_REVOKED)
+
+    def announce(
+        self, activation: Activation | None, vouches: bool, fingerprints: Mapping[str, str]
+    ) -> None:
+        """Tell every node, now and on linking. `fingerprints` are those that the epoch names."""
+        self._announced, self._named_fingerprints = (activation, vouches), fingerprints
+        for link in self.by_name.values():
+            self._announce_to(link.channel)
+
+    def record_verdict(self, link: Link, replay_key: bytes, verdict: str | None) -> None:
+        link.verdicts[replay_key] = verdict
+        self.changes.notify()
+
+    def forget_verdicts(self, replay_key: bytes) -> None:
+        for link in self.by_name.values():
+            link.verdicts.pop(replay_key, None)
+
+    def opened(self, channel: Channel) -> None:
+        name = channel.peer.name
+        self.check_revocation(channel.peer)  # again: it may have held back its hello
+        if name in self.by_name:
+            self.by_name[name].channel.close("connected a second time")
+        self.by_name[name] = Link(channel)
+        self._last_opened_s = time.monotonic()
+        self._log(name, f"connected, version {channel.version}")
+        self._announce_to(channel)
+
+    def received(self, channel: Channel, batch: list[FromNode]) -> None:
+        if channel.close_reason is not None:
+            return
+        name = channel.peer.name
+        for message in batch:
+            if type(message) is Standing:
+                self._take_standing(self.by_name[name], message)
+        if name not in self.quarantined:
+            self._flights.take_replies(name, batch)
+
+    def closed(self, channel: Channel) -> None:
+        name = channel.peer.name
+        self._log(name, str(channel.close_reason))
+        self._endings[name] = str(channel.close_reason)
+        if name in self.by_name and self.by_name[name].channel is channel:
+            del self.by_name[name]
+            self._fewest = min(self._fewest, len(self.by_name))
+            self.changes.notify()
+
+    def _announce_to(self, channel: Channel) -> None:
+        fingerprint = self._named_fingerprints.get(channel.peer.name, "")
+        channel.send(Announcement(*self._announced, fingerprint))
+
+    def _take_standing(self, link: Link, standing: Standing) -> None:
+        activation = standing.activation
+        if activation is not None and activation != link.activation:
+            if activation.number <= link.pinned:
+                raise Violation("took back its pin")
+            if not verify(activation, self._consortium):
+                raise Violation("showed an activation that this consortium did not sign")
+            link.activation = activation
+            if self.shown is None or activation.number > self.shown.number:
+                self.shown = activation
+        link.confirmed, link.fingerprints = standing.confirmed, standing.fingerprints
+        self.changes.notify()
+
+    def _obey_orders(self) -> None:
+        self.quarantined = self._orders.in_force("quarantine")
+        self._revoked = self._orders.in_force("revocation")
+        for link in self.by_name.values():
+            if self._is_revoked(link.channel.peer):
+                link.channel.close(_REVOKED)
+        self.changes.notify()
+
+    def _is_revoked(self, peer: Identity) -> bool:
+        return f"{peer.serial:x}" in self._revoked
+
+    def _log(self, name: str, event: str) -> None:
+        if self._log_limit.take(time.monotonic()):
+            log.info("%s %s", name, event)

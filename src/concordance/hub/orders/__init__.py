@@ -1,0 +1,1 @@
+"""The operator's standing orders, and the tokens that they grant."""

@@ -1,0 +1,30 @@
+"""Waiting for a condition on state that another part of the hub owns."""
+
+import asyncio
+from collections.abc import Callable
+from contextlib import suppress
+
+
+class Changes:
+    """The state's owner calls `notify` after each change, and every waiter then looks again."""
+
+    def __init__(self) -> None:
+        self._event = asyncio.Event()
+
+    def notify(self) -> None:
+        self._event.set()
+        self._event = asyncio.Event()
+
+    async def next(self, timeout_s: float | None = None) -> None:
+        """Wait for the next change, or for the time to pass."""
+        with suppress(TimeoutError):
+            async with asyncio.timeout(timeout_s):
+                await self._event.wait()
+
+    async def until(self, condition: Callable[[], object], timeout_s: float | None = None) -> bool:
+        """Wait until `condition` holds or the time has passed, and say whether it holds."""
+        with suppress(TimeoutError):
+            async with asyncio.timeout(timeout_s):
+                while not condition():
+                    await self._event.wait()
+        return bool(condition())
