@@ -1,8 +1,10 @@
 """The HTTP API's bodies and limits, shared by the hub and the client."""
 
-from typing import Annotated, Literal
+from typing import Annotated, Any, Literal
 
-from msgspec import Meta, Struct
+from msgspec import Meta, Struct, field
+
+from concordance.wire.catalogue import MAX_CONDITIONS, Condition
 
 MAX_QUESTION_CHARACTERS = 20_000
 MAX_CANDIDATES = 1_000
@@ -59,7 +61,11 @@ class Candidate(Struct, forbid_unknown_fields=True, omit_defaults=True):
 
 
 class AskRequest(Struct, forbid_unknown_fields=True, omit_defaults=True):
-    """POST /v1/answers. Without `candidates`, the epoch's default list is used."""
+    """POST /v1/answers.
+
+    In an open epoch, `candidates` only filters the set. Otherwise it is the list to choose from,
+    and the epoch's default list stands in for it.
+    """
 
     question: QuestionText
     candidates: (
@@ -76,10 +82,24 @@ class KeptCandidate(Struct, omit_defaults=True):
     id: str | None = None
 
 
+class NotExcluded(Struct, frozen=True):
+    """A condition of a stratum that is not in the set, and can't be ruled out either."""
+
+    text: str
+    id: str | None
+    backed: bool  # whether it has real support. This carries no guarantee.
+
+
+def _always_sent() -> list[Any]:
+    """An empty list as a default that `omit_defaults` doesn't leave out."""
+    return []
+
+
 class Trace(Struct):
     """What the members replied, before sharpening. A member that gave no valid reply is absent."""
 
-    candidates: list[str]  # sorted, as the nodes saw them
+    # Sorted, as the nodes saw them. In an open epoch, only those that some member named.
+    candidates: list[str]
     support: dict[str, list[int]]
     waits_ms: dict[str, float]
 
@@ -93,15 +113,17 @@ class Answer(Struct, omit_defaults=True):
     missing: list[str]
     muted: list[str]
     trace: Trace | None = None
+    not_excluded: list[NotExcluded] = field(default_factory=_always_sent)
 
     def holds(self, candidate: str) -> bool:
-        return any(kept.text == candidate for kept in self.answers)
+        """Whether the set has a candidate with this text or id."""
+        return any(candidate in (kept.text, kept.id) for kept in self.answers)
 
 
 class LabelledQuestion(Struct, omit_defaults=True):
     question: QuestionText
-    answer: CandidateText
-    candidates: CandidateTexts | None = None  # None: the default list
+    answer: CandidateText  # with a catalogue, a condition's id or text
+    candidates: CandidateTexts | None = None  # None: the default list. A catalogue overrides it.
     group: str | None = None
 
 
@@ -114,7 +136,14 @@ class CalibrationRequest(Struct, forbid_unknown_fields=True, omit_defaults=True)
     questions: (
         Annotated[list[LabelledQuestion], Meta(max_length=MAX_CALIBRATION_QUESTIONS)] | None
     ) = None  # None: the stored ones
+    # At most one of the next three. With none, the newest epoch's list or catalogue stays.
     default_candidates: CandidateTexts | None = None
+    catalogue: Annotated[list[Condition], Meta(max_length=MAX_CONDITIONS)] | None = None
+    own_lists: bool = False  # each question must bring its candidates
+    # Cases that set the floors of the catalogue's strata, and nothing else. None: the stored ones.
+    extra_questions: (
+        Annotated[list[LabelledQuestion], Meta(max_length=MAX_CALIBRATION_QUESTIONS)] | None
+    ) = None
     budget: Annotated[int, Meta(ge=0)] | None = None
     deadline_ms: DeadlineMs | None = None
     strict: bool | None = None
@@ -163,6 +192,8 @@ class EpochSummary(Struct, kw_only=True):
     questions: int  # those that set the cutoffs
     longest_list: int
     default_candidates: list[str]
+    conditions: int = 0  # in the catalogue, which GET /v1/catalogue gives. 0: not an open epoch.
+    catalogue_digest: str | None = None
 
 
 class EpochDetail(Struct):

@@ -14,11 +14,14 @@ PROTOCOL = 1
 MAX_NODE_FRAME_BYTES = 64 << 10
 MAX_HUB_FRAME_BYTES = 4 << 20
 MAX_FINGERPRINTS = 16
+MAX_PREPARATIONS = 16
+CATALOGUE_PIECE_BYTES = 256 << 10
 # Questions whose replies make no answer need no fence. Calibration questions carry this in place
 # of an epoch, and a replay of epoch n's calibration carries -n.
 CALIBRATION = 0
 
 Fingerprint = Annotated[str, Meta(pattern=r"\A[0-9a-f]{32}\Z")]
+Digest = Annotated[bytes, Meta(min_length=32, max_length=32)]
 
 
 class Hello(Struct):
@@ -56,6 +59,16 @@ class Questions(Message, tag=2):
     sent_ms: int  # on the hub's monotonic clock
     deadline_ms: int
     questions: Raw
+    # In an open epoch, the catalogue's digest. The questions then have no candidates, and each
+    # reply is sparse: see merge/sparse.py.
+    catalogue: bytes = b""
+
+
+class Preparation(Struct, frozen=True, array_like=True):
+    """One of a node's scorers, and a catalogue for it to score."""
+
+    fingerprint: Fingerprint
+    catalogue: Digest
 
 
 class Standing(Message, tag=3):
@@ -65,6 +78,8 @@ class Standing(Message, tag=3):
     confirmed: bool
     # What it can serve, oldest first.
     fingerprints: Annotated[tuple[Fingerprint, ...], Meta(max_length=MAX_FINGERPRINTS)]
+    # The catalogues that it is ready to score. None: it is too old to score any.
+    prepared: Annotated[tuple[Preparation, ...], Meta(max_length=MAX_PREPARATIONS)] | None = None
 
 
 class Reply(Message, tag=4):
@@ -100,6 +115,28 @@ class Orders(Message, tag=7):
     entries: dict[str, Order]
 
 
-ToNode = Heartbeat | Announcement | Questions
-FromNode = Heartbeat | Standing | Reply | Decline
+class CataloguesWanted(Message, tag=8):
+    """Hub to node, in place of its last such message. Only a node with `prepared` gets one."""
+
+    preparations: tuple[Preparation, ...]
+
+
+class CataloguePull(Message, tag=9):
+    """Node to a hub that wants this catalogue: send the piece that begins at `offset`."""
+
+    catalogue: Digest
+    offset: Annotated[int, Meta(ge=0)]
+
+
+class CataloguePiece(Message, tag=10):
+    """Hub to node: part of `Catalogue.encoded`. A total of 0 means that it is no longer wanted."""
+
+    catalogue: Digest
+    offset: int
+    total: int
+    data: bytes
+
+
+ToNode = Heartbeat | Announcement | Questions | CataloguesWanted | CataloguePiece
+FromNode = Heartbeat | Standing | Reply | Decline | CataloguePull
 BetweenHubs = Heartbeat | Consensus | Orders

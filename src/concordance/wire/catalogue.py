@@ -1,0 +1,96 @@
+"""The consortium's catalogue: the conditions that an open epoch chooses its answers from."""
+
+import hashlib
+import unicodedata
+from collections.abc import Iterable
+from functools import lru_cache
+from typing import Annotated
+
+import msgspec
+from msgspec import Meta, Struct
+
+from concordance.errors import ConcordanceError
+
+MAX_CONDITIONS = 20_000
+MAX_SYNONYMS = 200
+MAX_STRATA = 8
+MAX_CATALOGUE_BYTES = 32 << 20
+
+ConditionName = Annotated[str, Meta(min_length=1, max_length=1_000)]
+
+
+class BadCatalogue(ConcordanceError):
+    """A catalogue that is too large, or in which a name would be ambiguous."""
+
+
+class Condition(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
+    """One possible answer. A stratum, such as `rare`, gets a guarantee of its own."""
+
+    text: ConditionName
+    id: ConditionName | None = None
+    synonyms: Annotated[tuple[ConditionName, ...], Meta(max_length=MAX_SYNONYMS)] = ()
+    stratum: ConditionName | None = None
+
+
+def fold(name: str) -> str:
+    """What two spellings share if they differ only in case, accents or spacing."""
+    plain = name.lower() if name.isascii() else "".join(map(_fold_character, name))
+    return " ".join(plain.split())
+
+
+@lru_cache(maxsize=1 << 14)
+def _fold_character(character: str) -> str:
+    # One at a time, since normalising a long run of marks is quadratic. Marks outside this range
+    # are parts of letters, as in Hindi or Japanese.
+    parts = unicodedata.normalize("NFKD", character).casefold()
+    return "".join(part for part in parts if not "\u0300" <= part <= "\u036f")
+
+
+class Catalogue:
+    """Checked conditions in the order of their texts. Replies name each by its place in it."""
+
+    def __init__(self, conditions: Iterable[Condition]) -> None:
+        self.conditions = tuple(sorted(conditions, key=lambda condition: condition.text))
+        if not 0 < len(self.conditions) <= MAX_CONDITIONS:
+            count = len(self.conditions)
+            raise BadCatalogue(f"a catalogue has 1 to {MAX_CONDITIONS:,} conditions, not {count:,}")
+        self.texts = [condition.text for condition in self.conditions]
+        self.strata: dict[str, list[int]] = {}
+        self._by_id: dict[str, int] = {}
+        self._by_text: dict[str, int] = {}
+        for place, condition in enumerate(self.conditions):
+            self._enter(place, condition)
+        if len(self.strata) > MAX_STRATA:
+            raise BadCatalogue(f"{len(self.strata)} strata are over the limit of {MAX_STRATA}")
+        self.encoded = msgspec.msgpack.encode(self.conditions)
+        if len(self.encoded) > MAX_CATALOGUE_BYTES:
+            raise BadCatalogue(
+                f"the catalogue is over the limit of {MAX_CATALOGUE_BYTES >> 20} MiB"
+            )
+        self.digest = hashlib.sha256(self.encoded).digest()
+
+    @staticmethod
+    def decode(encoded: bytes) -> "Catalogue":
+        """The catalogue whose `encoded` this is."""
+        return Catalogue(msgspec.msgpack.decode(encoded, type=list[Condition]))
+
+    def __len__(self) -> int:
+        return len(self.conditions)
+
+    def place_of(self, name: str) -> int | None:
+        """The one condition with this id or text."""
+        place = self._by_id.get(name)
+        return self._by_text.get(fold(name)) if place is None else place
+
+    def _enter(self, place: int, condition: Condition) -> None:
+        if not (text := fold(condition.text)):
+            raise BadCatalogue("a condition's text is blank")
+        if (first := self._by_text.setdefault(text, place)) != place:
+            raise BadCatalogue(
+                f"{self.texts[first]!r} and {condition.text!r} would split their support, since "
+                "they read the same; keep one, or tell them apart"
+            )
+        if condition.id is not None and self._by_id.setdefault(condition.id, place) != place:
+            raise BadCatalogue(f"two conditions have the id {condition.id!r}")
+        if condition.stratum is not None:
+            self.strata.setdefault(condition.stratum, []).append(place)
