@@ -12,6 +12,17 @@ Reading has three steps, and only the first works on characters.
 
 from concordance.node.reading.marks import Context, contexts
 from concordance.node.reading.names import Mentions, Names
+from concordance.node.reading.phrases import terms_of
 from concordance.node.reading.reader import RULES, UNKNOWN, Reader, Reading
 
-__all__ = ["RULES", "UNKNOWN", "Context", "Mentions", "Names", "Reader", "Reading", "contexts"]
+__all__ = [
+    "RULES",
+    "UNKNOWN",
+    "Context",
+    "Mentions",
+    "Names",
+    "Reader",
+    "Reading",
+    "contexts",
+    "terms_of",
+]
