@@ -34,7 +34,8 @@ def scored(folder, hospitals, documents, count):
 
 
 def test_the_files_are_those_that_published_figures_were_measured_on(small_workload):
-    content = b"".join(path.read_bytes() for path in sorted(small_workload.glob("*.jsonl")))
+    files = set(small_workload.glob("*.jsonl")) - {small_workload / "catalogue.jsonl"}
+    content = b"".join(path.read_bytes() for path in sorted(files))
     assert hashlib.sha256(content).hexdigest()[:16] == "716c61b305296390"
 
 
@@ -43,6 +44,16 @@ def test_questions_are_distinct_with_fifty_candidates_that_hold_the_answer(small
     assert len({row["question"] for row in asked}) == len(asked) == 4000
     assert all(len({*row["candidates"], row["answer"]}) == 50 for row in asked)
     assert {row["group"] for row in asked} == {"common", "uncommon", "rare"}
+
+
+def test_the_catalogue_names_each_candidate_once_and_marks_the_rare(small_workload):
+    entries = rows(small_workload / "catalogue.jsonl")
+    names = [name for e in entries for name in (e["id"], e["text"], *e.get("synonyms", []))]
+    assert len(set(names)) == len(names) > 2 * len(entries)
+    strata = {entry["text"]: entry.get("stratum") for entry in entries}
+    for row in rows(small_workload / "heldout.jsonl"):
+        assert strata.keys() >= set(row["candidates"])
+        assert (strata[row["answer"]] == "rare") == (row["group"] == "rare")
 
 
 def test_traffic_has_hot_questions_and_bursts(small_workload):

@@ -82,6 +82,30 @@ SPECIALITIES = [
     ),
 ]
 
+# What else a note may call a disease.
+SYNONYMS = dict(
+    pair.split(" = ")
+    for pair in _list("""pericarditis = pericardial inflammation, endocarditis = valve infection,
+        heart failure = CHF, atrial fibrillation = AF, aortic stenosis = AS,
+        heart block = AV block, pneumonia = chest infection, asthma = reactive airway disease,
+        pleurisy = pleuritis, emphysema = COPD, sarcoidosis = sarcoid,
+        pulmonary fibrosis = lung scarring, pneumothorax = collapsed lung,
+        hepatitis = liver inflammation, colitis = IBD, esophagitis = GERD,
+        cirrhosis = liver scarring, cholecystitis = gallbladder inflammation,
+        epilepsy = seizure disorder, neuropathy = nerve damage, myasthenia = MG,
+        parkinsonism = Parkinson's disease, dementia = neurocognitive disorder, cystitis = UTI,
+        nephrosis = nephrotic syndrome, pyelonephritis = kidney infection,
+        kidney failure = renal failure, nephrolithiasis = kidney stones, tubular acidosis = RTA,
+        leukemia = ALL, myeloma = plasma cell dyscrasia, thrombocytopenia = platelet deficiency,
+        polycythemia = erythrocytosis, thrombosis = DVT, hemochromatosis = iron overload,
+        diabetes = DM, hypothyroidism = underactive thyroid, hyperthyroidism = thyrotoxicosis,
+        adrenal insufficiency = Addison's disease, osteoporosis = bone loss, lupus = SLE,
+        gout = podagra, scleroderma = systemic sclerosis, tendinitis = tendonitis,
+        polymyalgia = PMR, dermatitis = eczema, urticaria = hives, cellulitis = skin infection,
+        alopecia = hair loss, sinusitis = sinus infection, otitis = ear infection,
+        rhinitis = coryza, conjunctivitis = pink eye""")
+)
+
 FORMS = _list("""acute, chronic, recurrent, idiopathic, familial, secondary, atypical,
     drug-induced, late-onset, refractory""")
 

@@ -9,6 +9,7 @@ import msgspec
 
 from concordance.errors import ConcordanceError
 from concordance.lab.parallel import in_parallel
+from concordance.lab.synth.catalogue import catalogue
 from concordance.lab.synth.notes import notes
 from concordance.lab.synth.questions import questions, traffic
 from concordance.lab.synth.sizes import (
@@ -49,6 +50,7 @@ def write_workload(
             progress(hospital + 1, hospitals)
     else:
         in_parallel(write, [(hospital,) for hospital in range(hospitals)], progress, jobs)
+    _write_lines(directory / "catalogue.jsonl", catalogue(world))
     stream = questions(world)
     _write_lines(directory / "calibration.jsonl", islice(stream, CALIBRATION_QUESTIONS))
     _write_lines(directory / "heldout.jsonl", islice(stream, heldout))
