@@ -73,7 +73,7 @@ def test_ids_come_back_with_their_candidates(shared_cluster):
 
 
 def test_every_documented_operation_exists_and_checks_its_role(shared_cluster):
-    assert call(shared_cluster, path="/openapi.json")[2] == document()
+    assert call(shared_cluster, path="/openapi.json")[2] == json.loads(json.dumps(document()))
     for template, operations in document()["paths"].items():
         path = template.format(name="x", number=1, serial="1", answer_id="x")
         for method, operation in operations.items():
