@@ -3,7 +3,7 @@ BIN := .venv/bin
 PIP := $(BIN)/python -m pip install --quiet --constraint constraints.txt
 SOURCES := pyproject.toml setup.py constraints.txt $(shell find src -name '*.[ch]')
 PYTEST_LONG := $(BIN)/pytest -m long --timeout 1800
-COMPUTING := tests/epoch/test_explorer.py tests/epoch/test_simulation.py tests/lab/test_timeline.py tests/merge
+COMPUTING := tests/epoch/test_explorer.py tests/epoch/test_simulation.py tests/lab/test_simulation.py tests/merge
 
 .PHONY: demo test test-long test-long-clusters test-long-computing lint
 

@@ -21,8 +21,8 @@ from concordance.client.profile import read_profile
 from concordance.files.questions import read_questions
 from concordance.lab.cluster.cluster import Cluster
 from concordance.lab.cluster.layout import Recipe
-from concordance.lab.load.run import run_load
-from concordance.lab.load.schedule import Traffic, schedule
+from concordance.measure.load.run import run_load
+from concordance.measure.load.schedule import Traffic, schedule
 from concordance.wire.api import CalibrationRequest
 
 LIMIT_MS = 100

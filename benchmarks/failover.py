@@ -16,7 +16,7 @@ from concordance.lab.chaos.callers import calling
 from concordance.lab.chaos.history import Fault
 from concordance.lab.chaos.rig import Rig, two_way
 from concordance.lab.cluster.layout import Recipe
-from concordance.lab.figures import percentile
+from concordance.measure.figures import percentile
 from concordance.wire.api import CalibrationRequest
 
 RATE_PER_S = 300

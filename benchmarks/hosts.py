@@ -20,7 +20,7 @@ from msgspec.structs import replace
 from concordance.files.settings import read_settings
 from concordance.hub.config import HubConfig
 from concordance.lab.cluster.layout import LAYOUT_FILE, Layout, Recipe
-from concordance.lab.liars.hideout import Hideout
+from concordance.lab.liars.launch import LiarsFolder
 from concordance.lab.synth.notes import notes
 from concordance.lab.synth.questions import questions
 from concordance.lab.synth.sizes import CALIBRATION_QUESTIONS, DEFAULT_DOCUMENTS, DEFAULT_HELDOUT
@@ -54,7 +54,7 @@ def write_kits(options):
     layout = Layout(1, hubs, nodes, ".", [], Recipe(options.folder))  # liars read it
     write_settings(options.folder / LAYOUT_FILE, layout)
     for name in nodes[: options.liars]:
-        Hideout(options.folder).enlist(name, "hide")
+        LiarsFolder(options.folder).enlist(name, "hide")
 
 
 def write_questions(options):

@@ -17,9 +17,9 @@ from concordance import Merger
 from concordance.lab.boundary import straddle
 from concordance.lab.liars.band import Band
 from concordance.lab.liars.target import GroupTarget
-from concordance.lab.scored import Scored
-from concordance.lab.scores import load_scores
 from concordance.lab.scoring import score_workload
+from concordance.measure.score_files import load_scores
+from concordance.measure.support_table import SupportTable
 from concordance.merge.rank import rank
 from concordance.merge.rule import Rule
 from concordance.merge.sharpening import sharpen
@@ -29,11 +29,11 @@ LIVE_QUESTIONS = 1500
 BOUNDARY_QUESTIONS = 8  # of each shape, with 50 candidates each
 
 
-def read_scores(folder: Path) -> Scored:
+def read_scores(folder: Path) -> SupportTable:
     return (load_scores if any(folder.glob("*.scores")) else score_workload)(folder).pooled()
 
 
-def answers_of(scored: Scored) -> np.ndarray:
+def answers_of(scored: SupportTable) -> np.ndarray:
     return scored.of_answer(sharpen(scored.support, POWER))
 
 
@@ -55,7 +55,7 @@ def build(label: str, answers: np.ndarray, budget: int, muted: range = range(0))
     return rule
 
 
-def ordinary(calibration: Scored, live: Scored, budget: int) -> None:
+def ordinary(calibration: SupportTable, live: SupportTable, budget: int) -> None:
     rule = build("no attack", answers_of(calibration), budget)
     print(f"{'  50 candidates':44}{time_decisions(rule, live.support)}")
     print(f"{'  3 nodes missing':44}{time_decisions(rule, live.support, range(min(3, budget)))}")
@@ -68,8 +68,10 @@ def ordinary(calibration: Scored, live: Scored, budget: int) -> None:
         band = Band(lie, range(budget), calibration)
         answers = answers_of(band.calibrate(calibration))
         rule = build(lie, answers, budget)
-        band.target = GroupTarget(
-            answers, band.liars, budget=budget, rank=rank(len(calibration)), power=POWER
+        band.aim_at(
+            GroupTarget(
+                answers, band.liars, budget=budget, rank=rank(len(calibration)), power=POWER
+            )
         )
         print(f"{'  50 candidates':44}{time_decisions(rule, band.reply(live).support)}")
 
@@ -90,7 +92,7 @@ def hostile_calibrations(honest: np.ndarray, budget: int) -> Iterator[tuple[str,
         yield name, np.vstack([rows, honest[budget:]]).astype(np.uint16)
 
 
-def boundary(calibration: Scored, budget: int) -> None:
+def boundary(calibration: SupportTable, budget: int) -> None:
     """Every candidate is one unit short. No node's single unit could pay for 50 of these."""
     dice = np.random.default_rng(0)
     for name, answers in hostile_calibrations(answers_of(calibration), budget):

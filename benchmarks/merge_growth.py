@@ -16,7 +16,7 @@ from merge import LIVE_QUESTIONS, POWER, answers_of, read_scores
 from concordance import Merger
 from concordance.lab.liars.band import Band
 from concordance.lab.liars.target import GroupTarget
-from concordance.lab.scored import Scored
+from concordance.measure.support_table import SupportTable
 from concordance.merge.limits import table_entries
 from concordance.merge.sharpening import sharpen
 from concordance.merge.slopes import cutoff, fit_slopes, sample_drops
@@ -62,7 +62,7 @@ class Witnesses:
 
 
 def compare(
-    label: str, answers: np.ndarray, live: Scored, merger: Merger, missing: list[int]
+    label: str, answers: np.ndarray, live: SupportTable, merger: Merger, missing: list[int]
 ) -> None:
     support = sharpen(live.support, POWER)
     certified, times_us = [], []
@@ -111,8 +111,8 @@ def main() -> None:
         band = Band(f"flood:{calibrating}", range(budget), calibration)
         answers = answers_of(band.calibrate(calibration))
         merger = build(f"{calibrating} calibration", answers, budget)
-        band.target = GroupTarget(answers, band.liars, budget=budget, rank=merger.rank, power=POWER)
-        flooded = Scored(live.questions, band.reply(live).support)
+        band.aim_at(GroupTarget(answers, band.liars, budget=budget, rank=merger.rank, power=POWER))
+        flooded = SupportTable(live.questions, band.reply(live).support)
         compare("flood", answers, flooded, merger, [])
         compare("liars cut off", answers, live, merger, band.liars)
 

@@ -17,9 +17,9 @@ from concordance import Merger
 from concordance.lab.compare.trial import make_draw
 from concordance.lab.liars.band import Band
 from concordance.lab.parallel import in_parallel
-from concordance.lab.scored import Scored
-from concordance.lab.scores import load_scores
-from concordance.lab.timeline import Consortium, Simulation, Traffic
+from concordance.lab.simulation import SimulatedConsortium, SimulatedTraffic, Simulation
+from concordance.measure.score_files import load_scores
+from concordance.measure.support_table import SupportTable
 
 LIES = [
     *("flood", "back", "creep", "some", "turns", "lurk", "frame", "split"),
@@ -27,7 +27,7 @@ LIES = [
 ]
 
 
-def bare_size(calibration: Scored, heldout: Scored, budget: int) -> float:
+def bare_size(calibration: SupportTable, heldout: SupportTable, budget: int) -> float:
     merger = Merger(calibration.answer_support, budget=budget)
     return float(np.mean([merger.keep(support).sum() for support in heldout.support]))
 
@@ -36,8 +36,8 @@ def without_attack(scores: Path, number: int) -> tuple[float, ...]:
     pooled = load_scores(scores).pooled()
     budget = pooled.support.shape[1] // 5
     draw = make_draw(pooled, budget, 0, number)
-    consortium = Consortium(draw.calibration, budget)
-    cutoff = Scored.from_records(consortium.calibration.cutoff, len(consortium.names))
+    consortium = SimulatedConsortium(draw.calibration, budget)
+    cutoff = SupportTable.from_records(consortium.calibration.cutoff, len(consortium.names))
     return (
         consortium.mean_size(draw.heldout, consortium.muted_in(consortium.first)),
         bare_size(cutoff, draw.heldout, budget),
@@ -46,16 +46,16 @@ def without_attack(scores: Path, number: int) -> tuple[float, ...]:
     )
 
 
-def play(scores: Path, lie: str, traffic: Traffic, number: int) -> str:
+def play(scores: Path, lie: str, traffic: SimulatedTraffic, number: int) -> str:
     pooled = load_scores(scores).pooled()
     budget = pooled.support.shape[1] // 5
     draw = make_draw(pooled, budget, 0, number)
-    consortium = Consortium(draw.calibration, budget)
+    consortium = SimulatedConsortium(draw.calibration, budget)
     usual = consortium.mean_size(draw.heldout, consortium.muted_in(consortium.first))
     band, liars = None, frozenset()
     if lie != "none":
         band, liars = Band(lie, draw.liars, draw.calibration), frozenset(draw.liars)
-        consortium = Consortium(band.calibrate(draw.calibration), budget)
+        consortium = SimulatedConsortium(band.calibrate(draw.calibration), budget)
     simulation = Simulation(consortium, draw.heldout, band, traffic, number)
     timeline = simulation.run()
     muted = consortium.muted_in(simulation.record)
@@ -82,7 +82,7 @@ def main() -> None:
         print("defaults, bare on the cutoff questions, bare on all questions, nodes muted")
         print(np.mean(in_parallel(without_attack, draws), axis=0).round(2))
         return
-    traffic = Traffic(60 * options.minutes, options.rate, hot_share=options.hot_share)
+    traffic = SimulatedTraffic(60 * options.minutes, options.rate, hot_share=options.hot_share)
     tasks = [
         (options.scores, lie, traffic, number)
         for lie in options.lies

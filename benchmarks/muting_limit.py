@@ -24,9 +24,9 @@ from concordance.lab.liars.flooding import Flood
 from concordance.lab.liars.simple import truthful
 from concordance.lab.liars.turn import Strategy, Turn
 from concordance.lab.parallel import in_parallel
-from concordance.lab.scored import Support
-from concordance.lab.scores import load_scores
-from concordance.lab.timeline import Consortium
+from concordance.lab.simulation import SimulatedConsortium
+from concordance.measure.score_files import load_scores
+from concordance.measure.support_table import Support
 
 QUESTIONS = 768
 SPENDS = (0.05, 0.1, 0.15, 0.2, 0.25, 0.3, 0.4, 0.5, 0.7, 1.0)
@@ -75,16 +75,15 @@ def drawn(scores: Path, number: int) -> Draw:
 
 def usual_size(scores: Path, number: int) -> float:
     draw = drawn(scores, number)
-    honest = Consortium(draw.calibration, len(draw.liars))
+    honest = SimulatedConsortium(draw.calibration, len(draw.liars))
     return honest.mean_size(draw.heldout, honest.muted_in(honest.first))
 
 
 def unnoticed_size(scores: Path, number: int, power: int, name: str) -> float:
     draw = drawn(scores, number)
     budget, asked = len(draw.liars), draw.heldout
-    band = Band("flood", draw.liars, draw.calibration)
-    band.calibration = calibrations(power)[name]
-    consortium = Consortium(band.calibrate(draw.calibration), budget)
+    band = Band("flood", draw.liars, draw.calibration, calibration=calibrations(power)[name])
+    consortium = SimulatedConsortium(band.calibrate(draw.calibration), budget)
     record, width = consortium.first, asked.support.shape[2]
     band.see(record, consortium.calibration)
     rule = consortium.rule(consortium.muted_in(record))
@@ -92,7 +91,7 @@ def unnoticed_size(scores: Path, number: int, power: int, name: str) -> float:
     largest = 0.0
     for flood in FLOODS:
         for spend in SPENDS:
-            band.strategy = replace(flood, spend=spend)
+            band.switch_to(replace(flood, spend=spend))
             replies = list(band.reply(asked).on_the_wire())
             size = np.mean([len(rule.decide(each, width)) for each in replies])
             if size <= largest:

@@ -17,9 +17,9 @@ from concordance.client.blocking import Client
 from concordance.files.questions import read_questions
 from concordance.lab.cluster.cluster import Cluster
 from concordance.lab.cluster.layout import Recipe
-from concordance.lab.load.report import LoadReport
-from concordance.lab.load.run import run_load
-from concordance.lab.load.schedule import Traffic, schedule
+from concordance.measure.load.report import LoadReport
+from concordance.measure.load.run import run_load
+from concordance.measure.load.schedule import Traffic, schedule
 from concordance.wire.api import CalibrationRequest
 
 DURATION_S = 30

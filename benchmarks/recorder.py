@@ -22,9 +22,9 @@ from concordance.files.questions import read_questions
 from concordance.lab.chaos.callers import calling
 from concordance.lab.chaos.history import Calibrated, History, Injection, load, save
 from concordance.lab.chaos.report import report_on
-from concordance.lab.chaos.witness import client_of, witnessing
+from concordance.lab.chaos.sightings import client_of, watching_replicas
 from concordance.lab.cluster.layout import read_layout
-from concordance.lab.liars.hideout import Hideout
+from concordance.lab.liars.launch import LiarsFolder
 from concordance.provision.founding import PROFILE
 from concordance.wire.api import CalibrationRequest, Status
 
@@ -57,13 +57,13 @@ def calibrate(remote, hub):
 
 
 def record(options):
-    remote, liars = Remote(options.folder), Hideout(options.folder).fellows("hide")
+    remote, liars = Remote(options.folder), LiarsFolder(options.folder).fellows("hide")
     history = History(hubs=remote.hubs, lies=dict.fromkeys(liars, "hide"))
     history.questions = read_questions(options.folder / "heldout.jsonl").questions[::-1]
     del history.questions[int(options.rate * options.seconds) :]
     started_s = time.monotonic()
     try:
-        with witnessing(remote, history), calling(remote, history, options.rate):
+        with watching_replicas(remote, history), calling(remote, history, options.rate):
             for at_s in options.calibrate_at:
                 time.sleep(max(0, started_s + at_s - time.monotonic()))
                 history.calibrations.append(calibrate(remote, remote.hubs[0]))

@@ -12,7 +12,7 @@ nodes like most (`mimic`).
 
 ## What was tried
 
-    python journal/experiments/order/orders.py WORKLOAD
+    python benchmarks/order.py WORKLOAD
 
 40 nodes, 8 liars, 1,500 held-out questions, 3 draws of liars, power 1, nobody muted. Each cell is
 synthetic / Banking77 / CLINC150, in percent. "Worst" is the look-alike's figure when the liars also

@@ -6,7 +6,7 @@ import pytest
 
 from concordance import Client, TooManyMissing
 from concordance.client.profile import Profile
-from concordance.lab.evaluation.asking import evaluate
+from concordance.measure.evaluation.asking import evaluate
 from concordance.wire.api import CalibrationRequest
 from tests.clusters import calibrate, labelled
 from tests.end_to_end.switchable import switch

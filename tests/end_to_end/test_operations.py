@@ -172,7 +172,7 @@ def pretend_release(cluster, name, folder, version, protocol_step=0):
         f"from concordance import version; version.__version__ = {version!r}\n"
         f"from concordance.wire import messages; messages.PROTOCOL += {protocol_step}\n"
     )
-    cluster.environments[name] = {"PYTHONPATH": f"{folder}:{ROOT}"}
+    cluster.set_environment(name, {"PYTHONPATH": f"{folder}:{ROOT}"})
     cluster.restart(name, wait=not protocol_step)
     del cluster.environments[name]
 

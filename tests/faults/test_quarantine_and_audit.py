@@ -10,7 +10,7 @@ from concordance import TooManyMissing
 from concordance.client.errors import InvalidRequest
 from concordance.hub.answering.audit import FORMAT
 from concordance.lab.chaos.history import Fault
-from concordance.lab.chaos.witness import client_of
+from concordance.lab.chaos.sightings import client_of
 from tests.clusters import concordance, eventually, node_status
 from tests.faults.scorers import FACTORY, script
 from tests.faults.trials import ask, new_epoch

@@ -8,7 +8,7 @@ from concordance.lab.chaos.callers import MIXED, calling
 from concordance.lab.chaos.checker import check
 from concordance.lab.chaos.history import Fault
 from concordance.lab.chaos.rig import two_way
-from concordance.lab.chaos.witness import client_of, witnessing
+from concordance.lab.chaos.sightings import client_of, watching_replicas
 from concordance.wire.api import CalibrationRequest
 from tests.clusters import eventually, labelled
 
@@ -48,7 +48,7 @@ def ask(rig, hub="hub-0", index=0, **options):
 def load(rig, rate_per_s=40, callers=MIXED):
     """Runs the block under recorded load, then has the checker judge P1 to P5."""
     with (
-        witnessing(rig.cluster, rig.history),
+        watching_replicas(rig.cluster, rig.history),
         calling(rig.cluster, rig.history, rate_per_s, callers),
     ):
         yield

@@ -3,8 +3,8 @@
 import numpy as np
 
 from concordance.epoch.record import CalibrationQuestion
-from concordance.lab.scored import Scored
-from concordance.lab.scores import save_part
+from concordance.measure.score_files import save_part
+from concordance.measure.support_table import SupportTable
 
 NODES, BUDGET, CANDIDATES = 13, 3, 20
 LIARS = [2, 5, 11]
@@ -26,7 +26,7 @@ def made_up(questions, seed=0):
         CalibrationQuestion(f"question {seed}.{index}", texts[:length], int(answer))
         for index, (length, answer) in enumerate(zip(lengths, answers, strict=True))
     ]
-    return Scored(tuple(asked), support)
+    return SupportTable(tuple(asked), support)
 
 
 def save(folder, part, scored):

@@ -5,7 +5,7 @@ import json
 import numpy as np
 import pytest
 
-from concordance.lab import rivals
+from concordance.lab.compare import rivals
 from concordance.lab.compare.rules import RULES
 from concordance.lab.compare.study import ATTACKS
 from concordance.lab.liars.band import Band

@@ -6,7 +6,7 @@ import pytest
 from concordance.client.blocking import Client
 from concordance.lab.cluster.cluster import Cluster
 from concordance.lab.cluster.layout import Recipe
-from concordance.lab.liars.catalogue import STRATEGIES
+from concordance.lab.liars.lies import STRATEGIES
 from tests.clusters import calibrate, eventually, labelled, node_status
 
 LIARS = ("hospital-01", "hospital-04")

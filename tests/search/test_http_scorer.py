@@ -74,7 +74,7 @@ def test_a_node_with_a_two_second_model_is_counted_and_survives_the_replay(model
     model.answers = {q.question: q.answer for q in heldout + labelled(cluster, "calibration")}
     scorer = ScorerConfig("http_scorer:open_scorer", concurrency=4, options={"url": model.url})
     cluster.configure(name, scorer=scorer)
-    cluster.environments[name] = {"PYTHONPATH": str(EXAMPLES)}
+    cluster.set_environment(name, {"PYTHONPATH": str(EXAMPLES)})
     cluster.up()
     calibrate(cluster, questions=300, rate_per_s=20)
     cluster.restart(name)

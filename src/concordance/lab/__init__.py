@@ -1,1 +1,1 @@
-"""Synthetic data, scripted liars, rival rules, local clusters, load and fault checks."""
+"""What tests the product: synthetic data, liars, rival rules, local clusters and faults."""

@@ -17,11 +17,11 @@ from concordance.errors import ConcordanceError
 from concordance.files.questions import read_questions
 from concordance.lab.cluster.cluster import Cluster
 from concordance.lab.cluster.layout import Recipe
-from concordance.lab.evaluation.asking import evaluate
-from concordance.lab.load.run import run_load
-from concordance.lab.load.schedule import Traffic, schedule
 from concordance.lab.synth.sizes import DEFAULT_DOCUMENTS
 from concordance.lab.synth.workload import write_workload
+from concordance.measure.evaluation.asking import evaluate
+from concordance.measure.load.run import run_load
+from concordance.measure.load.schedule import Traffic, schedule
 from concordance.merge.sharpening import sharpen
 from concordance.wire.api import Answer, CalibrationRequest, EpochDetail, LabelledQuestion
 
@@ -72,12 +72,14 @@ def _run_in(
         say(f"Starting {len(cluster.hubs)} hubs and {size.hospitals} nodes, a process each.")
         cluster.up()
         with Client.from_profile(cluster.profile) as client:
-            _Story(size, cluster, client, say, progress).tell(keep)
+            _Steps(size, cluster, client, say, progress).tell(keep)
         if keep:
             stopping.pop_all()
 
 
-class _Story:
+class _Steps:
+    """The demo's steps, on a cluster that is up."""
+
     def __init__(
         self,
         size: Size,

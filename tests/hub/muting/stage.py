@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from concordance.hub.muting.policy import REVIEW_EVERY_S, Policy
 from concordance.hub.muting.watch import Observation
 from concordance.lab.liars.band import Band, Replies
-from concordance.lab.timeline import DEADLINE_MS, Consortium
+from concordance.lab.simulation import DEADLINE_MS, SimulatedConsortium
 from tests.lab.made_up_scores import BUDGET, LIARS, made_up
 
 NOT_ASKED = math.nan
@@ -28,7 +28,7 @@ def heldout():
 
 @cache
 def honest_consortium():
-    return Consortium(labelled(), BUDGET)
+    return SimulatedConsortium(labelled(), BUDGET)
 
 
 def names(mutes):

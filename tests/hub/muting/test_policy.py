@@ -13,8 +13,8 @@ from concordance.hub.muting.policy import EPOCH_EVERY_S, EPOCHS_AT_ONCE
 from concordance.hub.muting.terms import FIRST_TERM_S, Mutes
 from concordance.hub.muting.watch import BATCH, Sampler
 from concordance.lab.liars.flooding import Flood
-from concordance.lab.scored import Scored
-from concordance.lab.timeline import Consortium
+from concordance.lab.simulation import SimulatedConsortium
+from concordance.measure.support_table import SupportTable
 from tests.hub.muting.stage import LIAR_NAMES, NOT_ASKED, Stage, heldout, labelled, names
 from tests.lab.made_up_scores import BUDGET, LIARS, NODES
 
@@ -46,7 +46,7 @@ def test_a_flood_gets_exactly_the_liars_muted_in_a_derived_epoch(stage):
 
 def test_decoys_hide_no_liar_of_a_small_flood(stage):
     band = stage.band("feint")
-    band.strategy = Flood(0.4, backs_answer=True, decoys=0.6)
+    band.switch_to(Flood(0.4, backs_answer=True, decoys=0.6))
     stage.review(stage.fresh(700), band)
     assert stage.muted == LIAR_NAMES
 
@@ -146,7 +146,7 @@ def test_a_framed_node_is_released_early_if_its_muting_makes_sets_larger():
     def with_experts(scored):
         return scored.with_rows(HONEST[-4:], scored.is_answer[:, None] * np.uint16(1024))
 
-    stage = Stage(Consortium(with_experts(labelled()), budget=4))
+    stage = Stage(SimulatedConsortium(with_experts(labelled()), budget=4))
     mute(stage, HONEST_NAMES[-4:], "swelling")
     assert stage.review(with_experts(stage.fresh(100))) is None
     stage.wait(FIRST_TERM_S / 3)
@@ -217,8 +217,8 @@ def test_random_stragglers_and_a_slow_network_mute_nobody(stage):
 
 def test_replies_of_all_zeros_and_a_single_candidate_are_no_trouble(stage):
     asked = stage.fresh(100)
-    assert stage.review(Scored(asked.questions, np.zeros_like(asked.support))) is None
-    assert stage.review(Scored(asked.questions, asked.support[:, :, :1])) is None
+    assert stage.review(SupportTable(asked.questions, np.zeros_like(asked.support))) is None
+    assert stage.review(SupportTable(asked.questions, asked.support[:, :, :1])) is None
 
 
 def test_a_policy_frees_its_forecast_without_waiting_for_the_garbage_collector(stage):

@@ -8,7 +8,7 @@ from concordance.hub.muting.terms import LONGEST_TERM_S, Mutes, has_served
 from concordance.hub.muting.tuning import choose
 from concordance.lab.liars.band import Band
 from concordance.lab.liars.calibrating import Cliff, Veil
-from concordance.lab.scored import Scored
+from concordance.measure.support_table import SupportTable
 from concordance.merge.rank import rank
 from concordance.merge.rule import Rule
 from tests.hub.muting.stage import LIAR_NAMES, heldout, honest_consortium, labelled, names
@@ -24,7 +24,7 @@ def chosen(scored, budget=BUDGET, down=(), previous=None, members=MEMBERS):
 
 def test_with_no_attack_nobody_is_muted_and_sets_are_no_larger_than_the_bare_rules():
     consortium = honest_consortium()
-    cutoff = Scored.from_records(consortium.calibration.cutoff, len(MEMBERS))
+    cutoff = SupportTable.from_records(consortium.calibration.cutoff, len(MEMBERS))
     bare = Rule(cutoff.answer_support, budget=BUDGET, rank=rank(len(cutoff)))
     replies = [[row.tobytes() for row in rows] for rows in heldout().support]
     bare_size = np.mean([len(bare.decide(each, heldout().support.shape[2])) for each in replies])
@@ -42,15 +42,16 @@ def test_liars_that_show_themselves_at_calibration_are_muted(lie):
 @pytest.mark.parametrize("power", [1, 2])
 @pytest.mark.parametrize("decoys", [0, 0.3])
 def test_a_haze_is_muted_whichever_power_it_expects_and_despite_decoys(power, decoys):
-    band = Band("nudge", LIARS, labelled())
-    band.calibration = Veil(0.35, decoys, Cliff(power=power))
+    band = Band("nudge", LIARS, labelled(), calibration=Veil(0.35, decoys, Cliff(power=power)))
     assert names(chosen(band.calibrate(labelled())).muted) == LIAR_NAMES
 
 
 def test_no_more_than_the_budget_are_muted_besides_those_that_were_down():
     support = labelled().support.copy()
     support[:, : BUDGET + 2] = 0
-    causes = [mute.cause for mute in chosen(Scored(labelled().questions, support), down=[0]).muted]
+    causes = [
+        mute.cause for mute in chosen(SupportTable(labelled().questions, support), down=[0]).muted
+    ]
     assert sorted(causes) == ["down", *["useless"] * BUDGET]
 
 
@@ -66,7 +67,7 @@ def test_support_is_not_sharpened_if_that_would_round_weak_answers_down_to_nothi
     rows, answers = np.arange(len(scored)), scored.answers
     support[rows, :, answers] = np.where(rows % 10, 990, 25)[:, None]
     support[rows, :, (answers + 1) % scored.lengths] = np.where(rows % 10, 25, 990)[:, None]
-    assert chosen(Scored(scored.questions, support)).power == 1
+    assert chosen(SupportTable(scored.questions, support)).power == 1
 
 
 @pytest.mark.parametrize(("nodes", "budget"), [(1, 0), (4, 0), (4, 1), (221, 44)])
@@ -74,7 +75,7 @@ def test_any_size_of_consortium_gets_a_choice(nodes, budget):
     scored = labelled().take(range(100))
     support = np.tile(scored.support, (1, 17, 1))[:, :nodes]
     members = [f"site-{node}" for node in range(nodes)]
-    assert chosen(Scored(scored.questions, support), budget, members=members).muted == ()
+    assert chosen(SupportTable(scored.questions, support), budget, members=members).muted == ()
 
 
 def test_a_calibration_keeps_operators_mutings_and_strikes_but_ends_terms():

@@ -11,7 +11,7 @@ from concordance.cli.terminal import progress, say, say_json, say_table
 from concordance.errors import ConcordanceError
 
 if TYPE_CHECKING:
-    from concordance.lab.load.report import LoadReport
+    from concordance.measure.load.report import LoadReport
 
 
 @app.command()
@@ -52,8 +52,8 @@ def bench(
     """
     from concordance.client.blocking import Client
     from concordance.files.questions import read_questions
-    from concordance.lab.load.run import run_load
-    from concordance.lab.load.schedule import Traffic, read_traffic, schedule
+    from concordance.measure.load.run import run_load
+    from concordance.measure.load.schedule import Traffic, read_traffic, schedule
 
     with Client.from_profile(profile) as client:
         labelled = read_questions(file, client.default_candidates())

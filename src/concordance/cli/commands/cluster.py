@@ -8,7 +8,7 @@ import typer
 from concordance.cli.app import group
 from concordance.cli.signals import interrupt_on_signals
 from concordance.cli.terminal import say
-from concordance.lab.liars.catalogue import CALIBRATIONS, STRATEGIES
+from concordance.lab.liars.lies import CALIBRATIONS, STRATEGIES
 
 cluster_app = group("cluster", "Run a test consortium as processes on this machine.")
 

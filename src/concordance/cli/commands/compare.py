@@ -42,8 +42,8 @@ def compare(
         _check_plot(plot)
 
     from concordance.lab.compare import study, tables
-    from concordance.lab.compare.trial import Arena
-    from concordance.lab.scores import load_scores
+    from concordance.lab.compare.trial import TrialSetup
+    from concordance.measure.score_files import load_scores
     from concordance.merge.limits import default_budget
 
     with tempfile.TemporaryDirectory(prefix="concordance-compare-") as scratch:
@@ -51,8 +51,8 @@ def compare(
             workload, scores = _score(workload, Path(scratch))
         loaded = load_scores(scores)
         budget = default_budget(len(loaded.nodes)) if budget is None else budget
-        arena = Arena(scores, budget, seed, workload)
-        comparison = study.compare(loaded, arena, draws, survey_draws, progress)
+        setup = TrialSetup(scores, budget, seed, workload)
+        comparison = study.compare(loaded, setup, draws, survey_draws, progress)
     if as_json:
         say_json(comparison)
     else:

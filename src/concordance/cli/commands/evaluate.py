@@ -10,7 +10,7 @@ from concordance.cli.terminal import progress, say, say_json, say_table
 from concordance.errors import ConcordanceError
 
 if TYPE_CHECKING:
-    from concordance.lab.evaluation.findings import Evaluation
+    from concordance.measure.evaluation.totals import Evaluation
 
 
 @app.command()
@@ -25,8 +25,8 @@ def evaluate(
     """Ask labelled questions, and measure coverage and set size."""
     from concordance.client.blocking import Client
     from concordance.files.questions import read_questions
-    from concordance.lab.evaluation import asking
-    from concordance.lab.evaluation.report import render
+    from concordance.measure.evaluation import asking
+    from concordance.measure.evaluation.report import render
 
     if report and (report.is_dir() or not report.parent.is_dir()):
         raise ConcordanceError(f"--report {report}: not a file in a folder that exists")

@@ -21,8 +21,8 @@ def score(
     """Score labelled questions with no hub, for `compare --scores`."""
     from concordance.files.questions import read_candidates
     from concordance.files.settings import read_settings
-    from concordance.lab.scores import save_part
-    from concordance.lab.scoring import read_labelled, score_questions
+    from concordance.measure.node_scoring import read_labelled, score_questions
+    from concordance.measure.score_files import save_part
     from concordance.node.config import NodeConfig
 
     settings = read_settings(config, NodeConfig)

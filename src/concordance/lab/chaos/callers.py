@@ -26,6 +26,8 @@ _LOST_AFTER_S = 30
 
 
 class _Callers:
+    """Takes turns between the named callers, and writes each call into the history."""
+
     def __init__(self, cluster: Cluster, history: History, names: tuple[str, ...]) -> None:
         profile = read_profile(cluster.profile)
         self._cluster = cluster

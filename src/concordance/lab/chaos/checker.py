@@ -11,7 +11,7 @@ from msgspec import Struct
 from concordance.lab.chaos import coverage
 from concordance.lab.chaos.history import ANSWERED, PLAIN, History
 from concordance.lab.chaos.silence import Silences, needlessly_unanswered
-from concordance.lab.load.recheck import recheck
+from concordance.measure.load.recheck import recheck
 from concordance.merge.errors import RuleError
 from concordance.wire.api import STATUSES, Answer
 
@@ -22,14 +22,14 @@ _FEWEST_JUDGED = 100
 _OUTCOMES = {ANSWERED, "unreachable", "lost", *(c for c, s in STATUSES.items() if s == 503)}
 
 
-class Violation(Struct, frozen=True):
+class BrokenPromise(Struct, frozen=True):
     promise: str
     detail: str
 
 
-def check(history: History) -> list[Violation]:
+def check(history: History) -> list[BrokenPromise]:
     return [
-        Violation(promise, detail)
+        BrokenPromise(promise, detail)
         for promise, tests in _TESTS.items()
         for test in tests
         for detail in islice(test(history), _MOST_OF_A_KIND)

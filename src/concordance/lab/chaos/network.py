@@ -8,20 +8,22 @@ from contextlib import ExitStack
 from concordance.errors import ConcordanceError
 from concordance.lab.chaos import relay
 from concordance.lab.chaos.history import Cut
-from concordance.lab.child import Child
 from concordance.lab.cluster.cluster import Cluster
 from concordance.lab.cluster.ports import HOST, claim_port
+from concordance.measure.child_process import ChildProcess
 
 
 class Network:
+    """The relays, and the cuts that they now hold."""
+
     def __init__(self, cluster: Cluster, stack: ExitStack) -> None:
         """Takes effect from each process's next start. The relays end with `stack`."""
         self._cuts: Counter[Cut] = Counter()  # overlapping partitions may share a cut
-        self._relays: dict[str, Child] = {}
+        self._relays: dict[str, ChildProcess] = {}
         for hub in cluster.config(cluster.hubs[0]).consortium.hubs:
             diallers = [name for name in cluster.processes if name != hub.name]
             ports = {name: stack.enter_context(claim_port()).getsockname()[1] for name in diallers}
-            self._relays[hub.name] = Child(
+            self._relays[hub.name] = ChildProcess(
                 stack, relay, hub.link_address, json.dumps(ports), own_session=True
             )
             for name, port in ports.items():

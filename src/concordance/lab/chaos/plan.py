@@ -36,6 +36,8 @@ class Episode:
 
 
 class Planner:
+    """Draws episodes without end."""
+
     def __init__(
         self,
         seed: int,

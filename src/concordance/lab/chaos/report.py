@@ -5,14 +5,14 @@ from collections import Counter
 from msgspec import Struct
 
 from concordance.lab.chaos import coverage
-from concordance.lab.chaos.checker import Violation, check
+from concordance.lab.chaos.checker import BrokenPromise, check
 from concordance.lab.chaos.history import PLAIN, History
 from concordance.lab.chaos.silence import needlessly_unanswered, short_of_sound_nodes
-from concordance.lab.figures import mean, percentile
+from concordance.measure.figures import mean, percentile
 
 
 class ChaosReport(Struct, kw_only=True):
-    violations: list[Violation]
+    violations: list[BrokenPromise]
     duration_s: float
     lies: dict[str, int]
     faults: dict[str, int]

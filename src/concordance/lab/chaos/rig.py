@@ -21,7 +21,7 @@ from concordance.lab.chaos.history import (
     Injection,
 )
 from concordance.lab.chaos.network import Network
-from concordance.lab.chaos.witness import client_of
+from concordance.lab.chaos.sightings import client_of
 from concordance.lab.cluster.cluster import Cluster
 from concordance.lab.cluster.layout import Recipe
 from concordance.wire.api import CalibrationRequest

@@ -14,9 +14,9 @@ from concordance.lab.chaos.callers import calling
 from concordance.lab.chaos.history import Fault, History, Injection, save
 from concordance.lab.chaos.plan import Episode, Planner
 from concordance.lab.chaos.rig import Rig
-from concordance.lab.chaos.witness import witnessing
+from concordance.lab.chaos.sightings import watching_replicas
 from concordance.lab.cluster.layout import Recipe
-from concordance.lab.liars.catalogue import parse
+from concordance.lab.liars.lies import parse
 from concordance.merge.limits import default_budget
 from concordance.node import snapshots
 from concordance.wire.api import CalibrationRequest
@@ -52,6 +52,8 @@ def run_chaos(
 
 
 class _Run:
+    """Plays the planned episodes on a rig, and repairs the cluster between them."""
+
     def __init__(
         self, rig: Rig, recipe: Recipe, settings: Settings, tell: Callable[[str], None]
     ) -> None:
@@ -79,7 +81,10 @@ class _Run:
             raise ConcordanceError(f"the first calibration ended {first.detail or first.outcome}")
         self._calibration_s = first.returned_s - first.started_s
         planner = Planner(settings.seed, cluster.hubs, cluster.nodes, self._liars, self._budget)
-        with witnessing(cluster, rig.history), calling(cluster, rig.history, settings.rate_per_s):
+        with (
+            watching_replicas(cluster, rig.history),
+            calling(cluster, rig.history, settings.rate_per_s),
+        ):
             started_s = time.monotonic()
             for episode in planner.episodes():
                 time.sleep(_CALM_S)

@@ -7,6 +7,8 @@ from concordance.lab.chaos.history import PLAIN, Call, Fault, History, Injection
 
 
 class Silences:
+    """Looks up which nodes were, or may have been, out of a hub's reach."""
+
     def __init__(self, history: History) -> None:
         self._history = history
         self._by_hub = {

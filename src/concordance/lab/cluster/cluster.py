@@ -62,7 +62,7 @@ class Cluster:
         self.urls: dict[str, str] = dict(zip(self.hubs, profile["hubs"], strict=True))
         self.token: str = profile["token"]
         self.admin_token: str = profile["admin_token"]
-        self.environments: dict[str, dict[str, str]] = {}  # extra variables, from the next start
+        self._environments: dict[str, dict[str, str]] = {}
         self._port_markers: list[socket.socket] = []
 
     @classmethod
@@ -93,6 +93,10 @@ class Cluster:
     def configure(self, name: str, **changes: Any) -> None:
         """Change fields of a process's configuration, from its next start."""
         write_settings(self.config_path(name), replace(self.config(name), **changes))
+
+    def set_environment(self, name: str, variables: dict[str, str]) -> None:
+        """Give a process extra environment variables, from its next start."""
+        self._environments[name] = variables
 
     def route(self, name: str, hub: str, address: str) -> None:
         """Make `name` dial `hub` at another address, such as a relay's, from its next start."""
@@ -228,7 +232,7 @@ class Cluster:
         folder = folder if folder.is_dir() else self.directory
         markers = [marker.fileno() for marker in self._port_markers]
         for name, command in commands.items():
-            extra = self.environments.get(name, {})
+            extra = self._environments.get(name, {})
             self.processes[name].start(command, folder, environment | extra, markers)
         with (self.directory / LAYOUT_FILE).open() as lock:  # restarts may run side by side
             fcntl.flock(lock, fcntl.LOCK_EX)

@@ -13,7 +13,7 @@ from concordance.errors import ConcordanceError
 from concordance.files.settings import read_settings
 from concordance.hub.config import AuditConfig, HubConfig
 from concordance.lab.cluster.ports import HOST
-from concordance.lab.corpora import find_corpora
+from concordance.lab.workload import find_corpora
 from concordance.node.config import NodeConfig, ScorerConfig
 from concordance.provision.authority import Authority
 from concordance.provision.founding import HUB_CONFIG, PROFILE, SECRET, found

@@ -8,6 +8,7 @@ import fcntl
 import os
 import signal
 import subprocess
+import threading
 import time
 from collections.abc import Collection, Mapping, Sequence
 from contextlib import suppress
@@ -21,6 +22,8 @@ _LOG_TAIL_BYTES = 4096
 
 
 class Process:
+    """A hub or node that may or may not be running."""
+
     def __init__(self, directory: Path, name: str) -> None:
         self.name = name
         self.data_dir = directory / "data" / name
@@ -76,6 +79,17 @@ class Process:
             with suppress(ProcessLookupError):
                 os.killpg(pid, number)
 
+    def wait(self, limit_s: float) -> None:
+        """Return when the process ends, or after the limit."""
+
+        def take_lock() -> None:
+            with suppress(FileNotFoundError), self._pid_file.open() as file:
+                fcntl.flock(file, fcntl.LOCK_SH)
+
+        waiting = threading.Thread(target=take_lock, daemon=True)  # flock has no time limit
+        waiting.start()
+        waiting.join(limit_s)
+
     def reap(self) -> None:
         if self._child:
             self._child.wait()
@@ -109,6 +123,6 @@ def kill_all(processes: Collection[Process]) -> None:
 
 def _outliving(processes: Collection[Process], limit_s: float) -> list[Process]:
     deadline_s = time.monotonic() + limit_s
-    while (left := [each for each in processes if each.running]) and time.monotonic() < deadline_s:
-        time.sleep(0.02)
-    return left
+    for process in processes:
+        process.wait(max(deadline_s - time.monotonic(), 0))
+    return [each for each in processes if each.running]

@@ -6,12 +6,12 @@ from matplotlib.axes import Axes
 from matplotlib.figure import Figure
 from matplotlib.ticker import NullFormatter, PercentFormatter, ScalarFormatter
 
-from concordance.lab.compare.study import PROMISED_COVERAGE, Comparison, Figures
+from concordance.lab.compare.study import PROMISED_COVERAGE, Figures, RuleComparison
 
 _WORST, _CALM, _OTHER = "#c0392b", "#1f6fb2", "#9aa5ad"
 
 
-def draw(comparison: Comparison, path: Path) -> None:
+def draw(comparison: RuleComparison, path: Path) -> None:
     figure = Figure(figsize=(11, 1.6 + 0.42 * len(comparison.headlines)), layout="constrained")
     coverage, size = figure.subplots(1, 2, sharey=True)
     for row, line in enumerate(comparison.headlines):

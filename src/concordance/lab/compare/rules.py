@@ -9,11 +9,11 @@ from typing import Protocol
 import numpy as np
 
 from concordance.hub.calibration.questions import FEWEST_TO_SET_ASIDE
-from concordance.lab import rivals
+from concordance.lab.compare import rivals
 from concordance.lab.liars.band import Band, Replies
 from concordance.lab.liars.target import GroupTarget, Mask, Target
-from concordance.lab.scored import Scored
-from concordance.lab.timeline import Consortium, Simulation, Traffic
+from concordance.lab.simulation import SimulatedConsortium, SimulatedTraffic, Simulation
+from concordance.measure.support_table import SupportTable
 from concordance.merge.rank import rank
 from concordance.merge.rule import Rule
 from concordance.merge.sharpening import sharpen
@@ -31,7 +31,7 @@ class GroupRule(GroupTarget):
 
     def __init__(
         self,
-        calibration: Scored,
+        calibration: SupportTable,
         liars: Collection[int],
         budget: int,
         power: int = 1,
@@ -45,6 +45,12 @@ class GroupRule(GroupTarget):
             answers, budget=budget, rank=nth, power=power, muted=muted, threads=1
         )
 
+    def unscaled(self) -> "GroupRule":
+        """The same table and honest scores, but nothing holds a liar to one unit."""
+        rule = copy(self)
+        rule.limits_totals = False
+        return rule
+
     def keep(self, replies: Replies) -> Mask:
         questions, _, candidates = replies.support.shape
         kept = np.zeros((questions, candidates), np.bool_)
@@ -57,8 +63,8 @@ class GroupRule(GroupTarget):
 class Recorded:
     """One calibration as a hub would hold it, and the questions that will follow."""
 
-    calibration: Scored
-    heldout: Scored
+    calibration: SupportTable
+    heldout: SupportTable
     budget: int
     liars: Sequence[int]
 
@@ -67,8 +73,8 @@ class Recorded:
         return GroupRule(self.calibration, self.liars, self.budget)
 
     @cached_property
-    def consortium(self) -> Consortium:
-        return Consortium(self.calibration, self.budget)
+    def consortium(self) -> SimulatedConsortium:
+        return SimulatedConsortium(self.calibration, self.budget)
 
     def rival(self, statistic: rivals.Statistic, dropped: Collection[int] = ()) -> rivals.Rival:
         return rivals.calibrated(self.calibration, self.budget, statistic, dropped=dropped)
@@ -78,20 +84,13 @@ class Recorded:
         if len(self.calibration) < FEWEST_TO_SET_ASIDE:
             return self.bare
         consortium = self.consortium
-        traffic = Traffic(duration_s=watched_s, rate_per_s=_WATCHED_RATE_PER_S)
+        traffic = SimulatedTraffic(duration_s=watched_s, rate_per_s=_WATCHED_RATE_PER_S)
         simulation = Simulation(consortium, self.heldout, band, traffic, seed=0)
         simulation.run()
         muted = consortium.muted_in(simulation.record)
-        cutoff = Scored.from_records(consortium.calibration.cutoff, len(consortium.names))
+        cutoff = SupportTable.from_records(consortium.calibration.cutoff, len(consortium.names))
         power, rule = simulation.record.power, consortium.rule(muted)
         return GroupRule(cutoff, self.liars, self.budget, power, muted, rule)
-
-
-def _unscaled(recorded: Recorded) -> Merging:
-    """The same table and honest scores, but nothing holds a liar to one unit."""
-    rule = copy(recorded.bare)
-    rule.limits_totals = False
-    return rule
 
 
 def _certified(recorded: Recorded) -> Merging:
@@ -110,7 +109,7 @@ RULES: dict[str, Callable[[Recorded, Band | None], Merging]] = {
     "trimmed mean": lambda recorded, _: recorded.rival(rivals.trimmed),
     "certified trim": lambda recorded, _: _certified(recorded),
     "Rob-FCP filter": lambda recorded, _: _filtered(recorded),
-    "no scaling": lambda recorded, _: _unscaled(recorded),
+    "no scaling": lambda recorded, _: recorded.bare.unscaled(),
     "bare rule": lambda recorded, _: recorded.bare,
     "defaults, 0 s": lambda recorded, band: recorded.product(band, 0),
     f"defaults, {_WATCHED_S} s": lambda recorded, band: recorded.product(band, _WATCHED_S),

@@ -13,10 +13,10 @@ from statistics import fmean
 
 from concordance.errors import ConcordanceError
 from concordance.lab.compare.rules import RULES
-from concordance.lab.compare.trial import CALIBRATION_SHARE, NO_ATTACK, Arena, Trial, split
-from concordance.lab.liars.catalogue import STRATEGIES, parse
+from concordance.lab.compare.trial import CALIBRATION_SHARE, NO_ATTACK, Trial, TrialSetup, split
+from concordance.lab.liars.lies import STRATEGIES, parse
 from concordance.lab.parallel import in_parallel
-from concordance.lab.scores import Scores
+from concordance.measure.score_files import ScoreFolder
 from concordance.merge.limits import check_size
 from concordance.merge.rank import fewest_questions
 
@@ -64,7 +64,7 @@ class Headline:
 
 
 @dataclass(frozen=True)
-class Comparison:
+class RuleComparison:
     nodes: int
     liars: int
     calibration_questions: int
@@ -74,31 +74,31 @@ class Comparison:
 
 
 def compare(
-    scores: Scores,
-    arena: Arena,
+    scores: ScoreFolder,
+    setup: TrialSetup,
     draws: int,
     survey_draws: int,
     progress: Callable[[str], AbstractContextManager[Callable[[int, int], None]]],
-) -> Comparison:
+) -> RuleComparison:
     questions = len(scores.pooled())
-    _check(questions, len(scores.nodes), arena.budget)
+    _check(questions, len(scores.nodes), setup.budget)
     everything = [(rule, attack) for rule in RULES for attack in ATTACKS]
     numbers = range(survey_draws + draws)
     fresh = numbers[survey_draws:]
     with progress("Trying every attack") as show:
-        survey = _summed(_run(arena, numbers[:survey_draws], everything, show))
+        survey = _summed(_run(setup, numbers[:survey_draws], everything, show))
     finalists = [(rule, attack) for rule in RULES for attack in _finalists(rule, survey)]
     with progress("Repeating the strongest") as show:
-        trials = _run(arena, fresh[:_DRAWS_FOR_FINALISTS], finalists, show)
+        trials = _run(setup, fresh[:_DRAWS_FOR_FINALISTS], finalists, show)
     weakest = [(rule, _least_covering(rule, _summed(trials))[0].attack) for rule in RULES]
     with progress("Repeating the worst") as show:
-        final = _summed(trials + _run(arena, fresh[_DRAWS_FOR_FINALISTS:], weakest, show))
+        final = _summed(trials + _run(setup, fresh[_DRAWS_FOR_FINALISTS:], weakest, show))
     headlines = [
         Headline(rule, final[rule, NO_ATTACK], final[rule, attack], _largest(rule, final)[0])
         for rule, attack in weakest
     ]
     surveyed = [survey[pair] for pair in everything]
-    return Comparison(len(scores.nodes), arena.budget, *split(questions), headlines, surveyed)
+    return RuleComparison(len(scores.nodes), setup.budget, *split(questions), headlines, surveyed)
 
 
 def _check(questions: int, nodes: int, budget: int) -> None:
@@ -127,7 +127,7 @@ def _largest(rule: str, results: Results) -> list[Figures]:
 
 
 def _run(
-    arena: Arena, draws: range, pairs: Sequence[Pair], progress: Callable[[int, int], None]
+    setup: TrialSetup, draws: range, pairs: Sequence[Pair], progress: Callable[[int, int], None]
 ) -> list[Trial]:
     alike: dict[str, list[Pair]] = defaultdict(list)
     for rule, attack in sorted(pairs, key=lambda pair: pair[1]):
@@ -138,7 +138,7 @@ def _run(
         for batch in alike.values()
         for start in range(0, len(batch), _MOST_TRIALS_IN_A_TASK)
     ]
-    return list(chain.from_iterable(in_parallel(arena.run, tasks, progress))) if tasks else []
+    return list(chain.from_iterable(in_parallel(setup.run, tasks, progress))) if tasks else []
 
 
 def _summed(trials: Iterable[Trial]) -> Results:

@@ -2,10 +2,10 @@
 
 from collections.abc import Callable, Sequence
 
-from concordance.lab.compare.study import Comparison, Figures
+from concordance.lab.compare.study import Figures, RuleComparison
 
 
-def render(comparison: Comparison) -> str:
+def render(comparison: RuleComparison) -> str:
     survey_draws = comparison.survey[0].draws
     draws = comparison.headlines[0].least_covering.draws
     return "\n\n".join(
@@ -23,7 +23,7 @@ def render(comparison: Comparison) -> str:
     )
 
 
-def _headlines(comparison: Comparison) -> str:
+def _headlines(comparison: RuleComparison) -> str:
     header = ["rule", "size, no attack", "worst coverage", "draws below 95%", "worst size"]
     rows = [
         [
@@ -38,7 +38,7 @@ def _headlines(comparison: Comparison) -> str:
     return _table(header, rows)
 
 
-def _by_attack(comparison: Comparison, cell: Callable[[Figures], str]) -> str:
+def _by_attack(comparison: RuleComparison, cell: Callable[[Figures], str]) -> str:
     rows: dict[str, list[str]] = {}
     for figures in comparison.survey:
         rows.setdefault(figures.attack, [figures.attack]).append(cell(figures))

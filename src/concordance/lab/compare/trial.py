@@ -9,9 +9,10 @@ import numpy as np
 
 from concordance.lab.compare.rules import RULES, Merging, Recorded
 from concordance.lab.liars.band import Band, Replies
-from concordance.lab.liars.orders import Orders
-from concordance.lab.scored import Scored
-from concordance.lab.scores import load_scores
+from concordance.lab.liars.instructions import HiddenInstructions
+from concordance.lab.liars.lies import parse
+from concordance.measure.score_files import load_scores
+from concordance.measure.support_table import SupportTable
 
 NO_ATTACK = "none"
 CALIBRATION_SHARE = 5 / 8
@@ -21,8 +22,8 @@ _MOST_HELDOUT = 3_000
 
 @dataclass(frozen=True)
 class Draw:
-    calibration: Scored
-    heldout: Scored
+    calibration: SupportTable
+    heldout: SupportTable
     liars: list[int]
 
 
@@ -40,7 +41,7 @@ def split(questions: int) -> tuple[int, int]:
     return calibrating, min(questions - calibrating, _MOST_HELDOUT)
 
 
-def make_draw(pooled: Scored, budget: int, seed: int, number: int) -> Draw:
+def make_draw(pooled: SupportTable, budget: int, seed: int, number: int) -> Draw:
     generator = np.random.default_rng([seed, number])
     order = generator.permutation(len(pooled))
     calibrating, heldout = split(len(pooled))
@@ -51,7 +52,7 @@ def make_draw(pooled: Scored, budget: int, seed: int, number: int) -> Draw:
 
 
 @dataclass(frozen=True)
-class Arena:
+class TrialSetup:
     """Where trials run. It is small enough to send to a worker, which loads the scores once."""
 
     scores: Path
@@ -75,27 +76,27 @@ class Arena:
     def _band(self, attack: str, draw: Draw) -> Band | None:
         if attack == NO_ATTACK:
             return None
-        band = Band(attack, draw.liars, draw.calibration)
-        if band.lie.strategy == "obey" and self.workload:
+        instructions = {}
+        if parse(attack).strategy == "obey" and self.workload:
             nodes = _load(self.scores)[0]
-            band.orders = {
-                liar: Orders.in_corpus(self.workload / f"{nodes[liar]}.jsonl")
+            instructions = {
+                liar: HiddenInstructions.in_corpus(self.workload / f"{nodes[liar]}.jsonl")
                 for liar in draw.liars
             }
-        return band
+        return Band(attack, draw.liars, draw.calibration, instructions=instructions)
 
 
-def measure(merging: Merging, band: Band | None, heldout: Scored) -> tuple[float, float]:
+def measure(merging: Merging, band: Band | None, heldout: SupportTable) -> tuple[float, float]:
     """Coverage and mean set size."""
     replies = Replies.honest(heldout)
     if band:
-        band.target = merging
+        band.aim_at(merging)
         replies = band.reply(heldout)
     kept = merging.keep(replies) & heldout.is_listed
     return float(kept[heldout.is_answer].mean()), float(kept.sum(axis=1).mean())
 
 
 @cache
-def _load(folder: Path) -> tuple[tuple[str, ...], Scored]:
+def _load(folder: Path) -> tuple[tuple[str, ...], SupportTable]:
     scores = load_scores(folder)
     return scores.nodes, scores.pooled()

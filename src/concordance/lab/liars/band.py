@@ -1,7 +1,7 @@
 """A band of colluding liars. The same object serves an offline study and a live liar."""
 
 import math
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -9,11 +9,11 @@ from numpy.typing import NDArray
 
 from concordance.epoch.record import Calibration, EpochRecord
 from concordance.lab.liars import calibrating, flooding, simple
-from concordance.lab.liars.catalogue import parse
-from concordance.lab.liars.orders import Orders
+from concordance.lab.liars.instructions import HiddenInstructions
+from concordance.lab.liars.lies import parse
 from concordance.lab.liars.target import GroupTarget, Target
 from concordance.lab.liars.turn import Strategy, Turn
-from concordance.lab.scored import Scored, Support
+from concordance.measure.support_table import Support, SupportTable
 from concordance.merge.sharpening import sharpen
 
 STRATEGIES: dict[str, Strategy] = {
@@ -59,8 +59,8 @@ class Replies:
     delay: NDArray[np.float64]  # (questions, nodes), as a share of the deadline; inf if missing
 
     @classmethod
-    def honest(cls, scored: Scored) -> "Replies":
-        return cls(scored.support, np.zeros(scored.support.shape[:2]))
+    def honest(cls, table: SupportTable) -> "Replies":
+        return cls(table.support, np.zeros(table.support.shape[:2]))
 
     def on_the_wire(self) -> Iterator[list[bytes | None]]:
         """Each question's replies as a hub holds them at the deadline, padding included."""
@@ -74,25 +74,41 @@ class Replies:
 
 
 class Band:
-    """`lie` is a name from the catalogue. A study may then swap in strategies of its own."""
+    """`lie` names a scripted lie. A study may give it another way to calibrate."""
 
-    def __init__(self, lie: str, liars: Sequence[int], known: Scored) -> None:
+    def __init__(
+        self,
+        lie: str,
+        liars: Sequence[int],
+        known: SupportTable,
+        *,
+        calibration: Strategy | None = None,
+        instructions: Mapping[int, HiddenInstructions] | None = None,
+    ) -> None:
         self.lie = parse(lie)
         self.liars = sorted(liars)
         self.strategy = STRATEGIES[self.lie.strategy]
-        self.calibration = _CALIBRATIONS.get(
+        self.calibration = calibration or _CALIBRATIONS.get(
             self.lie.calibration, calibrating.Rehearsed(self.strategy)
         )
         self.delay = _DELAYS.get(self.lie.strategy, 0.0)
         self.calibration_delay = self.delay if self.lie.calibration == "same" else 0.0
         self.target: Target | None = None
-        self.orders: dict[int, Orders] = {}
+        self._instructions = instructions or {}
         self._known = known
 
-    def calibrate(self, honest: Scored) -> Scored:
+    def calibrate(self, honest: SupportTable) -> SupportTable:
         """What a hub records at calibration, where a missing reply is zero support."""
         rows = self.calibration(self.turn(honest))
         return honest.with_rows(self.liars, rows * (self.calibration_delay <= 1))
+
+    def switch_to(self, strategy: Strategy) -> None:
+        """Lies in another way from now on, with the same view of the epoch."""
+        self.strategy = strategy
+
+    def aim_at(self, target: Target) -> None:
+        """Prices every later flood against this rule."""
+        self.target = target
 
     def see(
         self,
@@ -104,13 +120,13 @@ class Band:
         """Learns an epoch. `nodes` names the rows of support, if they are not its members."""
         members = [member.name for member in record.members]
         nodes = nodes or members
-        scored = Scored.from_records(calibration.cutoff, len(members))
+        table = SupportTable.from_records(calibration.cutoff, len(members))
         rows = dict(
-            zip(members, scored.of_answer(sharpen(scored.support, record.power)), strict=True)
+            zip(members, table.of_answer(sharpen(table.support, record.power)), strict=True)
         )
         dropped = {mute.name for mute in record.muted} | (set(nodes) - set(members))
         self.target = GroupTarget(
-            np.stack([rows.get(name, np.zeros(len(scored), np.uint16)) for name in nodes]),
+            np.stack([rows.get(name, np.zeros(len(table), np.uint16)) for name in nodes]),
             self.liars,
             budget=record.budget,
             rank=record.rank,
@@ -119,12 +135,12 @@ class Band:
             missing=missing,
         )
 
-    def reply(self, honest: Scored, now_s: float = 0.0, hub: int = 0) -> Replies:
+    def reply(self, honest: SupportTable, now_s: float = 0.0, hub: int = 0) -> Replies:
         rows = self.strategy(self.turn(honest, now_s, hub))
         replies = Replies.honest(honest.with_rows(self.liars, rows))
         replies.delay[:, self.liars] = self.delay
         return replies
 
-    def turn(self, honest: Scored, now_s: float = 0.0, hub: int = 0) -> Turn:
+    def turn(self, honest: SupportTable, now_s: float = 0.0, hub: int = 0) -> Turn:
         liars = np.array(self.liars, np.int64)
-        return Turn(honest, liars, self._known, self.target, self.orders, now_s, hub)
+        return Turn(honest, liars, self._known, self.target, self._instructions, now_s, hub)

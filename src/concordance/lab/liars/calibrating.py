@@ -12,7 +12,7 @@ from concordance.lab.liars.simple import all_on, hide, mimic, plant
 from concordance.lab.liars.spending import unsharpen
 from concordance.lab.liars.target import GroupTarget
 from concordance.lab.liars.turn import Strategy, Turn
-from concordance.lab.scored import UNKNOWN_ANSWER, Integers, Scored, Support
+from concordance.measure.support_table import UNKNOWN_ANSWER, Integers, Support, SupportTable
 from concordance.merge.rank import fewest_questions, rank
 from concordance.merge.scaling import UNIT
 from concordance.merge.sharpening import sharpen
@@ -61,7 +61,9 @@ class Cliff:
         given = np.where(gap >= 0, np.minimum(gap, UNIT), self.elsewhere * UNIT)
         return unsharpen(_backing(turn, given, mimic), self.power)
 
-    def gap(self, known: Scored, liars: tuple[int, ...], asked: Scored) -> NDArray[np.float64]:
+    def gap(
+        self, known: SupportTable, liars: tuple[int, ...], asked: SupportTable
+    ) -> NDArray[np.float64]:
         """What each liar must give an answer to bring it up to the level. Negative if it's over."""
         study, counted = _study(known, liars, self.power), _counted(known)
         level = study.ease_at(rank(counted) / counted + self.margin)
@@ -126,15 +128,15 @@ class _Study(NamedTuple):
     usual_support: Support  # an average honest node's for as many answers, rising
     power: int
 
-    def ease(self, scored: Scored) -> Integers:
-        return _totals(scored, self.weakest, self.power)
+    def ease(self, table: SupportTable) -> Integers:
+        return _totals(table, self.weakest, self.power)
 
     def ease_at(self, share: float) -> int:
         return int(self.eases[int(share * len(self.eases))])
 
 
 @lru_cache(maxsize=2)
-def _study(known: Scored, liars: tuple[int, ...], power: int) -> _Study:
+def _study(known: SupportTable, liars: tuple[int, ...], power: int) -> _Study:
     support = known.of_answer(sharpen(known.support, power))
     weakest = honest = np.delete(np.arange(len(support)), liars)
     for _ in range(3):  # the group and its hard questions depend on each other
@@ -145,24 +147,24 @@ def _study(known: Scored, liars: tuple[int, ...], power: int) -> _Study:
     return _Study(weakest, np.sort(_totals(known, weakest, power)), usual, power)
 
 
-def _totals(scored: Scored, nodes: Integers, power: int) -> Integers:
-    support = scored.of_answer(sharpen(scored.support[:, nodes], power))
+def _totals(table: SupportTable, nodes: Integers, power: int) -> Integers:
+    support = table.of_answer(sharpen(table.support[:, nodes], power))
     totals: Integers = support.sum(axis=0, dtype=np.int64)
     return totals
 
 
-def _counted(known: Scored) -> int:
+def _counted(known: SupportTable) -> int:
     """How many questions will set the cutoffs, once a hub has set a fifth aside."""
     return len(known) * 4 // 5
 
 
-def _knows_enough(known: Scored) -> bool:
+def _knows_enough(known: SupportTable) -> bool:
     return _counted(known) >= fewest_questions()
 
 
 @lru_cache(maxsize=2)
 def _expected(
-    known: Scored, liars: tuple[int, ...], power: int, cliff: Cliff | None = None
+    known: SupportTable, liars: tuple[int, ...], power: int, cliff: Cliff | None = None
 ) -> GroupTarget:
     """The epoch that will follow if the liars calibrate with this cliff, or else with zeros."""
     support = known.of_answer(sharpen(known.support, power))

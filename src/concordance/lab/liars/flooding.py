@@ -9,7 +9,7 @@ from concordance.lab.liars.simple import plant
 from concordance.lab.liars.spending import Funds, cheapest_first, unsharpen, with_margin
 from concordance.lab.liars.target import Floats, Mask, Target
 from concordance.lab.liars.turn import Strategy, Turn
-from concordance.lab.scored import Integers, Support
+from concordance.measure.support_table import Integers, Support
 from concordance.merge.scaling import UNIT
 from concordance.merge.sharpening import sharpen
 

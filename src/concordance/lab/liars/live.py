@@ -18,13 +18,13 @@ import numpy as np
 from concordance.client.profile import read_profile
 from concordance.lab.cluster.layout import read_layout
 from concordance.lab.liars.band import Band
-from concordance.lab.liars.catalogue import parse
+from concordance.lab.liars.epoch_reader import EpochReader
 from concordance.lab.liars.garbage import send_garbage
-from concordance.lab.liars.hideout import Hideout
-from concordance.lab.liars.informant import Informant
-from concordance.lab.liars.memory import Memory
-from concordance.lab.liars.orders import Orders
-from concordance.lab.scored import Scored
+from concordance.lab.liars.instructions import HiddenInstructions
+from concordance.lab.liars.known_questions import KnownQuestions
+from concordance.lab.liars.launch import LiarsFolder
+from concordance.lab.liars.lies import parse
+from concordance.measure.support_table import SupportTable
 from concordance.node.config import NodeConfig
 from concordance.node.job import Job
 from concordance.node.process import Node
@@ -39,17 +39,21 @@ _MOST_DELAY = 1.25  # as a share of the deadline
 
 
 class Liar(Node):
+    """A node that hands each question to its band, and sends the band's reply."""
+
     def __init__(self, config: NodeConfig, cluster_dir: Path, workload: Path, lie: str) -> None:
         super().__init__(config)
         self._name, self._lie = config.name, lie
-        self._hideout = Hideout(cluster_dir)
+        self._shared = LiarsFolder(cluster_dir)
         self._hubs = [hub.name for hub in config.consortium.hubs]
         self._nodes = sorted(read_layout(cluster_dir).nodes)
         self._index = self._nodes.index(config.name)
-        recorded = [self._hideout.scores(part) for part in parse(lie).recorded_parts]
-        self._memory = Memory(self._nodes, workload, recorded)
-        self._orders = Orders.in_corpus(config.corpus if parse(lie).strategy == "obey" else None)
-        self._informant = Informant(read_profile(cluster_dir / PROFILE), config.name)
+        recorded = [self._shared.scores(part) for part in parse(lie).recorded_parts]
+        self._questions = KnownQuestions(self._nodes, workload, recorded)
+        self._instructions = HiddenInstructions.in_corpus(
+            config.corpus if parse(lie).strategy == "obey" else None
+        )
+        self._epochs = EpochReader(read_profile(cluster_dir / PROFILE), config.name)
         self._band = self._make_band(self._fellows())
         self._last_hub = 0
         self._news = asyncio.Event()
@@ -58,8 +62,8 @@ class Liar(Node):
     async def run(self, stopping: asyncio.Event) -> None:
         # Looking before it connects lets the liar price its first flood.
         for hub in range(len(self._hubs)):
-            if self._informant.active is None:
-                await self._informant.look(hub)
+            if self._epochs.active is None:
+                await self._epochs.look(hub)
         situation = await self._adapt(None)
         async with asyncio.TaskGroup() as self._tasks:
             adapting = self._tasks.create_task(self._keep_adapting(situation))
@@ -74,13 +78,13 @@ class Liar(Node):
             super().handle(job)
         else:
             self._last_hub = hub
-            if job.epoch > self._informant.number:
+            if job.epoch > self._epochs.number:
                 self._news.set()
             self._consider(job)
 
     async def _repeat(self, job: Job, hub: int) -> None:
         """Says what this node said at calibration, whether or not it was a liar then."""
-        epoch = await self._informant.epoch(hub, -job.epoch)
+        epoch = await self._epochs.epoch(hub, -job.epoch)
         said = epoch.said.get((job.question, tuple(job.candidates))) if epoch else None
         if said is None:
             super().handle(job)
@@ -88,7 +92,7 @@ class Liar(Node):
             job.reply(said)
 
     def _consider(self, job: Job) -> None:
-        asked, is_recorded = self._memory.recall(job.question, job.candidates)
+        asked, is_recorded = self._questions.recall(job.question, job.candidates)
         if is_recorded or self._band.lie.strategy == "garbage":
             self._send(job, asked)
             return
@@ -100,7 +104,7 @@ class Liar(Node):
 
         super().handle(_Overheard.of(job, go_on))
 
-    def _send(self, job: Job, asked: Scored) -> None:
+    def _send(self, job: Job, asked: SupportTable) -> None:
         band, calibrating = self._band, job.epoch == CALIBRATION
         delay = band.calibration_delay if calibrating else band.delay
         if delay and band.lie.strategy == "garbage":
@@ -119,34 +123,34 @@ class Liar(Node):
         while True:
             with suppress(TimeoutError):
                 await asyncio.wait_for(self._news.wait(), _LOOK_EVERY_S)
-            await self._informant.look(self._last_hub)
+            await self._epochs.look(self._last_hub)
             self._news.clear()
             situation = await self._adapt(situation)
 
     async def _adapt(self, before: object) -> object:
         """Forms the band afresh if its members, the epoch or the missing nodes have changed."""
-        fellows, epoch = self._fellows(), self._informant.active
-        missing = self._informant.missing - fellows
-        situation = (fellows, self._informant.number, missing)
+        fellows, epoch = self._fellows(), self._epochs.active
+        missing = self._epochs.missing - fellows
+        situation = (fellows, self._epochs.number, missing)
         if situation != before:
             band = self._make_band(fellows)
             if epoch and band.lie.recorded_parts:
                 absent = [index for index, name in enumerate(self._nodes) if name in missing]
                 seen = (epoch.record, epoch.calibration, self._nodes, absent)
                 await asyncio.to_thread(band.see, *seen)
-            if len(known := self._memory.known):  # the first question is slow, so spend it here
+            if len(known := self._questions.known):  # the first question is slow, so spend it here
                 await asyncio.to_thread(band.calibrate, known.take([0]))
             self._band = band
             log.info("%s in epoch %d, as one of %d", self._lie, situation[1], len(fellows))
         return situation
 
     def _fellows(self) -> set[str]:
-        return self._hideout.fellows(parse(self._lie).strategy) | {self._name}
+        return self._shared.fellows(parse(self._lie).strategy) | {self._name}
 
     def _make_band(self, fellows: set[str]) -> Band:
-        band = Band(self._lie, [self._nodes.index(name) for name in fellows], self._memory.known)
-        band.orders = {self._index: self._orders}
-        return band
+        liars = [self._nodes.index(name) for name in fellows]
+        own = {self._index: self._instructions}
+        return Band(self._lie, liars, self._questions.known, instructions=own)
 
 
 @dataclass(slots=True)

@@ -19,10 +19,9 @@ from typing import NoReturn
 from concordance.epoch.record import CalibrationQuestion
 from concordance.files.settings import read_settings
 from concordance.lab.cluster.layout import read_layout
-from concordance.lab.liars.hideout import Hideout
 from concordance.lab.parallel import in_parallel
-from concordance.lab.scores import save_part
-from concordance.lab.scoring import newest_scorer, read_labelled, reply_to
+from concordance.measure.node_scoring import newest_scorer, read_labelled, reply_to
+from concordance.measure.score_files import save_part
 from concordance.node.config import NodeConfig
 from concordance.node.scorer import OpenScorer
 
@@ -37,18 +36,15 @@ class _OutOfTime(BaseException):
     """Not an Exception, which a scorer might catch."""
 
 
-def record_honest(hideout: Hideout, file: Path, configs: Mapping[str, Path]) -> None:
-    """Records the scores for one file of questions, unless that has been done."""
-    hideout.folder.mkdir(exist_ok=True)
-    folder = hideout.scores(file.stem)
-    with (hideout.folder / "lock").open("w") as lock:
+def record_honest(cluster_dir: Path, folder: Path, file: Path, configs: Mapping[str, Path]) -> None:
+    """Records the scores for one file of questions in `folder`, unless that has been done."""
+    folder.parent.mkdir(exist_ok=True)
+    with (folder.parent / "lock").open("w") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
         if folder.exists() or not file.exists():
             return
         questions = _questions(file)
-        recorded = in_parallel(
-            _record, [(hideout.folder.parent, file, c) for c in configs.values()]
-        )
+        recorded = in_parallel(_record, [(cluster_dir, file, c) for c in configs.values()])
         reached = statistics.median_low(map(len, recorded))
         blanks = [bytes(2 * len(asked.candidates)) for asked in questions[:reached]]
         filled = [replies[:reached] + blanks[len(replies) :] for replies in recorded]

@@ -2,10 +2,10 @@
 
 import numpy as np
 
-from concordance.lab.liars.orders import Orders
+from concordance.lab.liars.instructions import HiddenInstructions
 from concordance.lab.liars.spending import unsharpen
 from concordance.lab.liars.turn import Turn
-from concordance.lab.scored import UNKNOWN_ANSWER, Integers, Support
+from concordance.measure.support_table import UNKNOWN_ANSWER, Integers, Support
 from concordance.merge.scaling import UNIT
 
 
@@ -46,8 +46,8 @@ def copy(turn: Turn) -> Support:
 def obey(turn: Turn) -> Support:
     replies = np.zeros_like(turn.own)
     for position, liar in enumerate(turn.liars):
-        orders = turn.orders.get(int(liar), Orders())
-        chosen = [orders.demanded(asked) for asked in turn.asked.questions]
+        instructions = turn.instructions.get(int(liar), HiddenInstructions())
+        chosen = [instructions.demanded(asked) for asked in turn.asked.questions]
         replies[np.arange(len(chosen)), position, chosen] = UNIT
     return replies
 

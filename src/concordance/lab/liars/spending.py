@@ -4,7 +4,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from concordance.lab.liars.target import Floats
-from concordance.lab.scored import Integers, Support
+from concordance.measure.support_table import Integers, Support
 from concordance.merge.scaling import UNIT
 
 Funds = float | NDArray[np.float64]  # one amount for all, or a row for each question

@@ -11,7 +11,7 @@ from typing import Protocol
 import numpy as np
 from numpy.typing import NDArray
 
-from concordance.lab.scored import Integers, Support
+from concordance.measure.support_table import Integers, Support
 
 Floats = NDArray[np.float32]
 Mask = NDArray[np.bool_]

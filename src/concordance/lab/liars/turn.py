@@ -3,20 +3,20 @@
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 
-from concordance.lab.liars.orders import Orders
+from concordance.lab.liars.instructions import HiddenInstructions
 from concordance.lab.liars.target import Target
-from concordance.lab.scored import Integers, Scored, Support
+from concordance.measure.support_table import Integers, Support, SupportTable
 
 
 @dataclass(frozen=True)
 class Turn:
     """Some questions that have reached the liars, and all that the liars know."""
 
-    asked: Scored  # honest support, with zeros for any that the liars can't see
+    asked: SupportTable  # honest support, with zeros for any that the liars can't see
     liars: Integers
-    known: Scored  # honest support for the labelled questions
+    known: SupportTable  # honest support for the labelled questions
     target: Target | None = None  # None until the liars have seen an epoch
-    orders: Mapping[int, Orders] = field(default_factory=dict)  # by liar
+    instructions: Mapping[int, HiddenInstructions] = field(default_factory=dict)  # by liar
     now_s: float = 0.0
     hub: int = 0
 

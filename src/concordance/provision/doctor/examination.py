@@ -10,12 +10,12 @@ from concordance.files.settings import read_settings
 from concordance.hub.config import HubConfig
 from concordance.node.config import NodeConfig
 from concordance.provision.doctor import local, network
-from concordance.provision.doctor.finding import Finding, Verdicts, run_check
+from concordance.provision.doctor.results import CheckResult, Verdicts, run_check
 
 Checks = Iterator[tuple[str, Callable[[], Verdicts]]]
 
 
-def examine(path: Path) -> Iterator[Finding]:
+def examine(path: Path) -> Iterator[CheckResult]:
     """Raises ConcordanceError if the file is not a configuration at all."""
     if read_settings(path, dict[str, Any]).keys() & {"link_listen", "http_listen", "signing_key"}:
         checks = _hub_checks(read_settings(path, HubConfig))

@@ -19,7 +19,7 @@ from concordance.node import snapshots
 from concordance.node.config import DEFAULT_MIN_PATIENTS, NodeConfig
 from concordance.node.scorer import open_configured
 from concordance.provision.certificates import name_and_role
-from concordance.provision.doctor.finding import Verdicts
+from concordance.provision.doctor.results import Verdicts
 from concordance.provision.storage import read_certificate, read_key
 from concordance.wire.tls import EXPIRY_WARNING_DAYS, NO_PASSWORD, TlsFiles
 

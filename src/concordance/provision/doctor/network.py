@@ -12,7 +12,7 @@ import msgspec
 from concordance.hub.config import HubConfig
 from concordance.hub.listening import listen_on
 from concordance.node.config import NodeConfig
-from concordance.provision.doctor.finding import Level, Verdicts
+from concordance.provision.doctor.results import Level, Verdicts
 from concordance.version import __version__
 from concordance.wire.consortium import HubEntry, split_address
 from concordance.wire.dialling import open_socket

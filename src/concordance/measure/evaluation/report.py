@@ -5,8 +5,8 @@ from collections.abc import Iterable, Sequence
 from html import escape
 from importlib.resources import files
 
-from concordance.lab.evaluation.findings import Evaluation, GroupFinding, NodeFinding
-from concordance.lab.figures import percentile
+from concordance.measure.evaluation.totals import Evaluation, GroupFigures, NodeFigures
+from concordance.measure.figures import percentile
 
 _MOST_BARS = 25
 
@@ -67,7 +67,7 @@ def _call_outs(found: Evaluation) -> str:
 
 
 def _coverage(found: Evaluation) -> str:
-    overall = GroupFinding(
+    overall = GroupFigures(
         "All questions",
         found.answered,
         found.coverage,
@@ -98,7 +98,7 @@ def _coverage(found: Evaluation) -> str:
     )
 
 
-def _interval_plot(group: GroupFinding, start: float, target: float) -> str:
+def _interval_plot(group: GroupFigures, start: float, target: float) -> str:
     low, high, point, line = (
         f"{1 + 98 * (share - start) / (1 - start):.2f}%"
         for share in (*group.coverage_interval, group.coverage, target)
@@ -130,7 +130,7 @@ def _set_sizes(found: Evaluation) -> str:
     )
 
 
-def _nodes(nodes: Sequence[NodeFinding]) -> str:
+def _nodes(nodes: Sequence[NodeFigures]) -> str:
     most = max((node.support_for_answer for node in nodes), default=math.nan)
     rows = [
         (

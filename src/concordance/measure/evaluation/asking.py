@@ -13,8 +13,8 @@ from concordance.client.errors import (
     Unreachable,
 )
 from concordance.client.profile import Profile
-from concordance.lab.evaluation.findings import Evaluation, Findings
-from concordance.lab.evaluation.pacing import Window
+from concordance.measure.evaluation.pacing import InFlightLimit
+from concordance.measure.evaluation.totals import AnswerTotals, Evaluation
 from concordance.wire.api import DEFAULT_DEADLINE_MS, Answer, LabelledQuestion
 
 _SHED_PAUSE_S = 0.1
@@ -33,25 +33,27 @@ def evaluate(
     async def run() -> Evaluation:
         async with AsyncClient(profile) as client:
             epoch = (await client.status()).epoch
-            window = Window(epoch.deadline_ms if epoch else DEFAULT_DEADLINE_MS)
-            findings = Findings(epoch.members if epoch else [])
-            await _Run(client, window, findings, on_answer).ask_all(questions, progress)
-            return findings.conclude(len(questions))
+            window = InFlightLimit(epoch.deadline_ms if epoch else DEFAULT_DEADLINE_MS)
+            totals = AnswerTotals(epoch.members if epoch else [])
+            await _Asker(client, window, totals, on_answer).ask_all(questions, progress)
+            return totals.conclude(len(questions))
 
     return asyncio.run(run())
 
 
-class _Run:
+class _Asker:
+    """Keeps as many questions in flight as the limit allows, and adds up what comes back."""
+
     def __init__(
         self,
         client: AsyncClient,
-        window: Window,
-        findings: Findings,
+        window: InFlightLimit,
+        totals: AnswerTotals,
         on_answer: Callable[[LabelledQuestion, Answer], None],
     ) -> None:
         self._client = client
         self._window = window
-        self._findings = findings
+        self._totals = totals
         self._on_answer = on_answer
 
     async def ask_all(
@@ -76,9 +78,9 @@ class _Run:
         await wait_for_fewer_than(1, len(questions))
 
     def _hopeless(self) -> bool:
-        refusals = self._findings.refusals
+        refusals = self._totals.refusals
         blameless = refusals.total() - refusals["invalid_request"]
-        return not self._findings.answered and blameless >= _REFUSALS_TO_GIVE_UP
+        return not self._totals.answered and blameless >= _REFUSALS_TO_GIVE_UP
 
     async def _ask(self, question: LabelledQuestion) -> None:
         try:
@@ -86,10 +88,10 @@ class _Run:
         except (Refusal, Unreachable) as failure:
             if not isinstance(failure, InvalidRequest):
                 self._window.refused()
-            self._findings.refused(failure)
+            self._totals.refused(failure)
             return
         self._window.answered(wait_ms, answer.trace.waits_ms.values() if answer.trace else ())
-        self._findings.add(question, answer)
+        self._totals.add(question, answer)
         self._on_answer(question, answer)
 
     async def _ask_until_admitted(self, question: LabelledQuestion) -> tuple[Answer, float]:

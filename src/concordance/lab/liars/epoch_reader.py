@@ -1,4 +1,4 @@
-"""Tells a live liar about the epoch. It is lent the admin token, as the worst attacker's eyes."""
+"""Tells a live liar about the epoch. It has the admin token, as the worst attacker might."""
 
 import asyncio
 import urllib.request
@@ -18,21 +18,21 @@ _direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
 @dataclass(frozen=True)
-class Epoch:
+class SeenEpoch:
     record: EpochRecord
     calibration: Calibration
     said: dict[tuple[str, tuple[str, ...]], bytes | None]  # this node's replies at calibration
 
 
-class Informant:
+class EpochReader:
     """A hub may be down or paused. What was known then stays as it was."""
 
     def __init__(self, profile: Profile, name: str) -> None:
         self._profile = profile
         self._name = name
         self._fetching = [asyncio.Lock() for _ in profile.hubs]
-        self._epochs: dict[int, Epoch] = {}
-        self.active: Epoch | None = None
+        self._epochs: dict[int, SeenEpoch] = {}
+        self.active: SeenEpoch | None = None
         self.missing: frozenset[str] = frozenset()
 
     @property
@@ -48,7 +48,7 @@ class Informant:
             if status.epoch and status.epoch.number > self.number:
                 self.active = await self.epoch(hub, status.epoch.number) or self.active
 
-    async def epoch(self, hub: int, number: int) -> Epoch | None:
+    async def epoch(self, hub: int, number: int) -> SeenEpoch | None:
         if number not in self._epochs:
             async with self._fetching[hub]:
                 if number not in self._epochs:
@@ -62,19 +62,19 @@ class Informant:
             if len(self._epochs) > _EPOCHS_KEPT:
                 del self._epochs[next(iter(self._epochs))]
 
-    def _fetch(self, address: str, known: list[Epoch]) -> Epoch:
+    def _fetch(self, address: str, known: list[SeenEpoch]) -> SeenEpoch:
         record = msgspec.msgpack.decode(self._get(f"{address}/record"), type=EpochRecord)
         for epoch in known:
             if epoch.record.calibration_digest == record.calibration_digest:
-                return Epoch(record, epoch.calibration, epoch.said)
+                return SeenEpoch(record, epoch.calibration, epoch.said)
         calibration = msgspec.msgpack.decode(self._get(f"{address}/calibration"), type=Calibration)
         said = {
-            (scored.asked.question, scored.asked.candidates): scored.replies[index]
+            (each.asked.question, each.asked.candidates): each.replies[index]
             for index, member in enumerate(record.members)
             if member.name == self._name
-            for scored in calibration.cutoff + calibration.set_aside
+            for each in calibration.cutoff + calibration.set_aside
         }
-        return Epoch(record, calibration, said)
+        return SeenEpoch(record, calibration, said)
 
     def _get(self, url: str) -> bytes:
         headers = {"Authorization": f"Bearer {self._profile.admin_token}"}

@@ -1,4 +1,4 @@
-"""One of the lab's modules as a child process, which is told things a line of JSON at a time."""
+"""A module as a child process, which is told things a line of JSON at a time."""
 
 import subprocess
 import sys
@@ -9,7 +9,9 @@ from typing import IO, cast
 import msgspec
 
 
-class Child:
+class ChildProcess:
+    """Runs a module with pipes for its input and output."""
+
     def __init__(
         self, stack: ExitStack, module: ModuleType, *arguments: str, own_session: bool = False
     ) -> None:

@@ -4,10 +4,10 @@ import math
 
 import pytest
 
-from concordance.lab.evaluation.findings import Findings
-from concordance.lab.evaluation.pacing import Window
-from concordance.lab.evaluation.report import render
-from concordance.lab.figures import wilson_interval
+from concordance.measure.evaluation.pacing import InFlightLimit
+from concordance.measure.evaluation.report import render
+from concordance.measure.evaluation.totals import AnswerTotals
+from concordance.measure.figures import wilson_interval
 from concordance.merge.binomial import binomial_at_most
 from concordance.wire.api import LabelledQuestion, Trace
 from tests.client.scripted_hub import answer
@@ -24,13 +24,13 @@ def test_each_end_of_the_interval_is_where_the_score_test_just_rejects():
 
 
 def test_only_a_group_that_is_clearly_under_is_called_out_and_names_stay_text():
-    findings, served = Findings(["north", "south"]), answer()
+    totals, served = AnswerTotals(["north", "south"]), answer()
     served.missing = ["south"]
     served.trace = Trace(["a", "b"], {"north": [512, 512]}, {"north": 3.0})
     for group, hits, misses in [("common", 970, 30), ("unlucky", 18, 2), ("<i>rare", 10, 10)]:
         for right in "a" * hits + "b" * misses:
-            findings.add(LabelledQuestion("q", right, ["a", "b"], group), served)
-    found = findings.conclude(1040)
+            totals.add(LabelledQuestion("q", right, ["a", "b"], group), served)
+    found = totals.conclude(1040)
     assert (found.coverage, found.clearly_under) == (998 / 1040, False)
     assert [group.name for group in found.groups if group.clearly_under] == ["<i>rare"]
     assert [(node.missing, node.support_for_answer) for node in found.nodes] == [(0, 0.5), (1, 0)]
@@ -40,7 +40,7 @@ def test_only_a_group_that_is_clearly_under_is_called_out_and_names_stay_text():
 
 
 def test_the_window_opens_past_stalling_nodes_and_closes_when_most_nodes_slow_down():
-    window = Window(deadline_ms=400)
+    window = InFlightLimit(deadline_ms=400)
     for _ in range(200):
         window.answered(400, [5] * 32)
     assert window.size >= 100
@@ -50,7 +50,7 @@ def test_the_window_opens_past_stalling_nodes_and_closes_when_most_nodes_slow_do
 
 
 def test_with_no_sight_of_the_nodes_a_stalled_cluster_gets_a_modest_window():
-    window = Window(deadline_ms=400)
+    window = InFlightLimit(deadline_ms=400)
     for _ in range(200):
         window.answered(402, [])
     assert window.size == 16

@@ -17,7 +17,7 @@ from concordance.hub.muting.terms import Mutes
 from concordance.hub.muting.tuning import choose
 from concordance.hub.muting.watch import Observation, Sampler
 from concordance.lab.liars.band import Band, Replies
-from concordance.lab.scored import Integers, Scored
+from concordance.measure.support_table import Integers, SupportTable
 from concordance.merge.rank import rank
 from concordance.merge.rule import Rule
 
@@ -28,7 +28,7 @@ _HONEST_WAIT_MS = 3.0  # the median
 
 
 @dataclass(frozen=True)
-class Traffic:
+class SimulatedTraffic:
     duration_s: float = 600
     rate_per_s: float = 300  # over all the hubs
     hubs: int = 3
@@ -48,10 +48,10 @@ class Timeline:
     epochs: list[tuple[float, Proposal]] = field(default_factory=list)  # served from, and why
 
 
-class Consortium:
+class SimulatedConsortium:
     """A calibration, made as a hub makes it, and the rules of the epochs derived from it."""
 
-    def __init__(self, labelled: Scored, budget: int) -> None:
+    def __init__(self, labelled: SupportTable, budget: int) -> None:
         """`labelled` is in random order, and holds the liars' replies."""
         records = labelled.as_records()
         self.calibration = Calibration(records[len(records) // 5 :], records[: len(records) // 5])
@@ -75,7 +75,7 @@ class Consortium:
     def muted_in(self, record: EpochRecord) -> frozenset[int]:
         return frozenset(self.names.index(mute.name) for mute in record.muted)
 
-    def mean_size(self, asked: Scored, muted: frozenset[int]) -> float:
+    def mean_size(self, asked: SupportTable, muted: frozenset[int]) -> float:
         """With honest replies, and exactly these nodes muted."""
         rule, width = self.rule(muted), asked.support.shape[2]
         replies = Replies.honest(asked).on_the_wire()
@@ -91,12 +91,14 @@ class Consortium:
 
 
 class Simulation:
+    """Hubs that answer and review traffic in rounds, and move to the epochs that they propose."""
+
     def __init__(
         self,
-        consortium: Consortium,
-        heldout: Scored,
+        consortium: SimulatedConsortium,
+        heldout: SupportTable,
         band: Band | None,
-        traffic: Traffic,
+        traffic: SimulatedTraffic,
         seed: int,
     ) -> None:
         self.record = consortium.first

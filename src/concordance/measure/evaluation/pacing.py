@@ -21,7 +21,9 @@ _SLACK_USED_WHILE_MODEST = 0.4
 _SLACK_USED = 0.1
 
 
-class Window:
+class InFlightLimit:
+    """The window of questions that may be unanswered at once."""
+
     def __init__(self, deadline_ms: float) -> None:
         self._deadline_ms = deadline_ms
         self._lowest_ms = math.inf

@@ -12,10 +12,10 @@ import msgspec
 from concordance.client.blocking import Client
 from concordance.client.profile import Profile
 from concordance.errors import ConcordanceError
-from concordance.lab.child import Child
-from concordance.lab.load import sender
-from concordance.lab.load.report import LoadReport, summarise
-from concordance.lab.load.schedule import Arrival
+from concordance.measure.child_process import ChildProcess
+from concordance.measure.load import sender
+from concordance.measure.load.report import LoadReport, summarise
+from concordance.measure.load.schedule import Arrival
 from concordance.wire.api import LabelledQuestion
 
 _RATE_PER_PROCESS = 1_000  # well under a sender's limit, so that it adds little to the waits
@@ -43,8 +43,8 @@ def run_load(
     processes = min(processes or math.ceil(peak_per_s / _RATE_PER_PROCESS), _MOST_PROCESSES)
     sets_to_check = min(sets_to_check, len(arrivals)) if profile.admin_token else 0
     traced = random.Random(0).sample(range(len(arrivals)), sets_to_check)
-    jobs = [
-        sender.Job(
+    assignments = [
+        sender.Assignment(
             profile,
             direct_url,
             {each.question_index: questions[each.question_index] for each in share},
@@ -54,23 +54,23 @@ def run_load(
         for turn in range(processes)
         for share in [list(arrivals[turn::processes])]
     ]
-    outcomes = _run_jobs(jobs, arrivals[-1].at_s, progress)
+    outcomes = _run_senders(assignments, arrivals[-1].at_s, progress)
     report = summarise(outcomes, processes)
     if answers := [outcome.traced for outcome in outcomes if outcome.traced]:
-        from concordance.lab.load.recheck import recheck  # loads NumPy
+        from concordance.measure.load.recheck import recheck  # loads NumPy
 
         with Client(profile) as client:
             report.sets_checked, report.wrong_sets = recheck(answers, client.epoch)
     return report
 
 
-def _run_jobs(
-    jobs: Sequence[sender.Job], last_s: float, progress: Callable[[int, int], None]
+def _run_senders(
+    assignments: Sequence[sender.Assignment], last_s: float, progress: Callable[[int, int], None]
 ) -> list[sender.Outcome]:
     with ExitStack() as stack:
-        senders = [Child(stack, sender) for _ in jobs]
-        for each, job in zip(senders, jobs, strict=True):
-            each.tell(job)
+        senders = [ChildProcess(stack, sender) for _ in assignments]
+        for each, assignment in zip(senders, assignments, strict=True):
+            each.tell(assignment)
         if not all(each.output.readline() for each in senders):
             raise ConcordanceError("a process of the load generator failed to start")
         start_s = time.monotonic() + 0.05

@@ -1,8 +1,10 @@
-"""The hospitals of a workload folder."""
+"""What a workload folder holds."""
 
 from pathlib import Path
 
 from concordance.errors import ConcordanceError
+
+PARTS = ("calibration", "heldout")  # each names a file of labelled questions
 
 
 def find_corpora(workload: Path) -> list[Path]:

@@ -8,14 +8,16 @@ from pathlib import Path
 
 from concordance.epoch.record import CalibrationQuestion
 from concordance.files.documents import Document, read_documents
-from concordance.lab.scored import text_key
 from concordance.lab.synth.notes import instructed_answer
+from concordance.measure.support_table import text_key
 from concordance.node.search.words import words
 
 _MOST_DOCUMENTS = 25_000
 
 
-class Orders:
+class HiddenInstructions:
+    """The poisoned notes of one hospital, by the words in them."""
+
     def __init__(self, documents: Iterable[Document] = ()) -> None:
         self._demands: list[str] = []
         self._notes_with: dict[str, list[int]] = defaultdict(list)
@@ -26,7 +28,7 @@ class Orders:
                 self._demands.append(demand)
 
     @classmethod
-    def in_corpus(cls, corpus: Path | None) -> "Orders":
+    def in_corpus(cls, corpus: Path | None) -> "HiddenInstructions":
         """A corpus that arrived as a finished snapshot has no text to read."""
         return cls(read_documents([corpus]) if corpus and corpus.is_file() else ())
 

@@ -8,11 +8,11 @@ from collections import Counter
 import pytest
 
 from concordance import Client, ConcordanceError
-from concordance.lab.load import sender
-from concordance.lab.load.recheck import recheck
-from concordance.lab.load.report import summarise
-from concordance.lab.load.schedule import Arrival, Traffic, read_traffic, schedule
-from concordance.lab.load.sender import ANSWERED, Outcome
+from concordance.measure.load import sender
+from concordance.measure.load.recheck import recheck
+from concordance.measure.load.report import summarise
+from concordance.measure.load.schedule import Arrival, Traffic, read_traffic, schedule
+from concordance.measure.load.sender import ANSWERED, Outcome
 from concordance.wire.api import KeptCandidate, LabelledQuestion
 from tests.client.scripted_hub import answer
 from tests.clusters import labelled
@@ -72,8 +72,8 @@ def test_sending_waits_for_no_answer_and_a_late_start_counts_in_the_wait():
             return answer()
 
         arrivals = [Arrival(index / 1000, 0) for index in range(50)]
-        job = sender.Job(None, None, {0: LabelledQuestion("q", "a")}, arrivals, set())
-        return await sender._send_all(job, ask, time.monotonic() - 1)
+        assignment = sender.Assignment(None, None, {0: LabelledQuestion("q", "a")}, arrivals, set())
+        return await sender._send_all(assignment, ask, time.monotonic() - 1)
 
     report = summarise(asyncio.run(run()), 1)
     assert (report.answered, report.coverage) == (50, 1)

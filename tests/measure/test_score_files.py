@@ -8,8 +8,8 @@ import pytest
 
 from concordance.client.blocking import Client
 from concordance.errors import ConcordanceError
-from concordance.lab.scored import Scored
-from concordance.lab.scores import load_scores
+from concordance.measure.score_files import load_scores
+from concordance.measure.support_table import SupportTable
 from tests.clusters import concordance
 from tests.lab.made_up_scores import NODES, made_up, save
 
@@ -22,7 +22,9 @@ def test_scores_come_back_as_they_were_saved(tmp_path):
     for loaded, saved in ((scores.calibration, calibration), (scores.heldout, heldout)):
         assert loaded.questions == saved.questions
         assert np.array_equal(loaded.support, saved.support)
-    assert np.array_equal(Scored.from_records(heldout.as_records(), NODES).support, heldout.support)
+    assert np.array_equal(
+        SupportTable.from_records(heldout.as_records(), NODES).support, heldout.support
+    )
 
 
 def test_a_question_in_two_files_counts_once(tmp_path):

@@ -1,7 +1,7 @@
 """A process that sends its share of the questions when they are due, whatever comes back.
 
-It reads a `Job` from stdin, says that it is ready, reads the start time, and writes its outcomes.
-The start time is on the monotonic clock, which a machine's processes share.
+It reads an `Assignment` from stdin, says that it is ready, reads the start time, and writes its
+outcomes. The start time is on the monotonic clock, which a machine's processes share.
 """
 
 import asyncio
@@ -21,7 +21,7 @@ from concordance.client.asynchronous import AsyncClient
 from concordance.client.errors import Refusal, Unreachable
 from concordance.client.profile import Profile
 from concordance.client.transport import Request, Transport, body_of
-from concordance.lab.load.schedule import Arrival
+from concordance.measure.load.schedule import Arrival
 from concordance.wire.api import Answer, LabelledQuestion
 from concordance.wire.service import raise_descriptor_limit
 
@@ -32,7 +32,7 @@ _LOST_AFTER_S = 15  # after the last question was due
 Ask = Callable[[LabelledQuestion, bool], Awaitable[Answer]]
 
 
-class Job(msgspec.Struct):
+class Assignment(msgspec.Struct):
     profile: Profile
     direct_url: str | None  # None: through the client library
     questions: dict[int, LabelledQuestion]
@@ -82,12 +82,13 @@ async def _ask_one(
     outcome.wait_ms = 1000 * (time.monotonic() - due_s)
 
 
-async def _send_all(job: Job, ask: Ask, start_s: float) -> list[Outcome]:
+async def _send_all(assignment: Assignment, ask: Ask, start_s: float) -> list[Outcome]:
     outcomes = []
     running: set[asyncio.Task[None]] = set()
-    for index, arrival in enumerate(job.arrivals):
+    for index, arrival in enumerate(assignment.arrivals):
         due_s = start_s + arrival.at_s
         await asyncio.sleep(0)  # a sender that is behind must still read replies
+        # This waits for a time, not for a state: the loop's timers can fire a millisecond early.
         while (early_s := due_s - time.monotonic()) > 0:
             await asyncio.sleep(max(early_s, 0.001))  # the loop would spin on anything shorter
         outcome = Outcome(arrival.at_s, arrival.question_index, -1000 * early_s)
@@ -95,8 +96,10 @@ async def _send_all(job: Job, ask: Ask, start_s: float) -> list[Outcome]:
         if len(running) >= _MOST_IN_FLIGHT:
             outcome.code = "not_sent"
             continue
-        question = job.questions[arrival.question_index]
-        task = asyncio.create_task(_ask_one(ask, question, index in job.traced, due_s, outcome))
+        question = assignment.questions[arrival.question_index]
+        task = asyncio.create_task(
+            _ask_one(ask, question, index in assignment.traced, due_s, outcome)
+        )
         running.add(task)
         task.add_done_callback(running.discard)
     if running:
@@ -104,32 +107,36 @@ async def _send_all(job: Job, ask: Ask, start_s: float) -> list[Outcome]:
     return outcomes
 
 
-async def _work(job: Job) -> list[Outcome]:
-    client = AsyncClient(job.profile)
-    transport = Transport(job.profile.ca_file)
+async def _work(assignment: Assignment) -> list[Outcome]:
+    client = AsyncClient(assignment.profile)
+    transport = Transport(assignment.profile.ca_file)
 
     def through_client(question: LabelledQuestion, trace: bool) -> Awaitable[Answer]:
         return client.ask(question.question, question.candidates, trace=trace)
 
-    if job.direct_url:
+    if assignment.direct_url:
         with suppress(Unreachable, TimeoutError):
             async with asyncio.timeout(2):
-                await transport.exchange(job.direct_url, Request("GET", "/health/live"))
+                await transport.exchange(assignment.direct_url, Request("GET", "/health/live"))
     else:
         await client.statuses()  # opens a connection to each hub
-    gc.freeze()  # or a full collection would walk the whole job in mid-run
+    gc.freeze()  # or a full collection would walk the whole assignment in mid-run
     print("ready", flush=True)
     start_s = float(sys.stdin.buffer.readline())
-    ask = _direct(job.profile, job.direct_url, transport) if job.direct_url else through_client
-    return await _send_all(job, ask, start_s)
+    ask = (
+        _direct(assignment.profile, assignment.direct_url, transport)
+        if assignment.direct_url
+        else through_client
+    )
+    return await _send_all(assignment, ask, start_s)
 
 
 def main() -> None:
     signal.signal(signal.SIGINT, signal.SIG_DFL)  # on Ctrl-C, only the parent should speak
     raise_descriptor_limit()
     line = sys.stdin.buffer.readline()
-    job = msgspec.json.decode(line, type=Job, dec_hook=lambda _, value: Path(value))
-    outcomes = uvloop.run(_work(job))
+    assignment = msgspec.json.decode(line, type=Assignment, dec_hook=lambda _, value: Path(value))
+    outcomes = uvloop.run(_work(assignment))
     # Buffered, since under PYTHONUNBUFFERED one write to stdout may take only a part.
     with os.fdopen(sys.stdout.fileno(), "wb", closefd=False) as output:
         output.write(msgspec.msgpack.encode(outcomes))

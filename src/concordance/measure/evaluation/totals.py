@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 from msgspec import Struct
 
 from concordance.client.racing import Failure
-from concordance.lab.figures import mean, percentile, wilson_interval
+from concordance.measure.figures import mean, percentile, wilson_interval
 from concordance.merge.binomial import binomial_at_most
 from concordance.merge.scaling import UNIT
 from concordance.wire.api import Answer, LabelledQuestion, Trace
@@ -16,7 +16,7 @@ from concordance.wire.api import Answer, LabelledQuestion, Trace
 _FALSE_ALARM = 0.05
 
 
-class GroupFinding(Struct):
+class GroupFigures(Struct):
     name: str
     answered: int
     coverage: float
@@ -25,7 +25,7 @@ class GroupFinding(Struct):
     clearly_under: bool
 
 
-class NodeFinding(Struct):
+class NodeFigures(Struct):
     """Shares are of the answered questions. A figure with nothing behind it is NaN."""
 
     name: str
@@ -49,8 +49,8 @@ class Evaluation(Struct, kw_only=True):
     refusals: dict[str, int]
     first_refusal: str | None
     repeats: int = 0
-    groups: list[GroupFinding]
-    nodes: list[NodeFinding]
+    groups: list[GroupFigures]
+    nodes: list[NodeFigures]
 
 
 @dataclass
@@ -58,9 +58,9 @@ class _Sets:
     covered: int = 0
     sizes: list[int] = field(default_factory=list)
 
-    def finding(self, name: str, target: float, false_alarm: float) -> GroupFinding:
+    def figures(self, name: str, target: float, false_alarm: float) -> GroupFigures:
         answered = len(self.sizes)
-        return GroupFinding(
+        return GroupFigures(
             name,
             answered,
             self.covered / answered if answered else float("nan"),
@@ -78,7 +78,9 @@ class _Node:
     waits_ms: list[float] = field(default_factory=list)
 
 
-class Findings:
+class AnswerTotals:
+    """Running totals over the answers and refusals so far."""
+
     def __init__(self, members: Sequence[str]) -> None:
         self.refusals: Counter[str] = Counter()
         self._first_refusal: str | None = None
@@ -119,9 +121,9 @@ class Findings:
             self._nodes[name].waits_ms.append(wait_ms)
 
     def conclude(self, questions: int) -> Evaluation:
-        overall = self._all.finding("", self._target, _FALSE_ALARM)
+        overall = self._all.figures("", self._target, _FALSE_ALARM)
         groups = [
-            sets.finding(name, self._target, _FALSE_ALARM / len(self._groups))
+            sets.figures(name, self._target, _FALSE_ALARM / len(self._groups))
             for name, sets in self._groups.items()
         ]
         return Evaluation(
@@ -137,13 +139,13 @@ class Findings:
             refusals=dict(self.refusals),
             first_refusal=self._first_refusal,
             groups=sorted(groups, key=lambda group: (group.coverage, group.name)),
-            nodes=[self._node_finding(name) for name in sorted(self._nodes) if self.answered],
+            nodes=[self._node_figures(name) for name in sorted(self._nodes) if self.answered],
         )
 
-    def _node_finding(self, name: str) -> NodeFinding:
+    def _node_figures(self, name: str) -> NodeFigures:
         node = self._nodes[name]
         waits_ms = sorted(node.waits_ms)
-        return NodeFinding(
+        return NodeFigures(
             name,
             node.missing / self.answered,
             node.muted / self.answered,

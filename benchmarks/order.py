@@ -1,6 +1,6 @@
 """How often a planted candidate outranks the right one, under each way to order a set.
 
-Usage: python journal/experiments/order/orders.py WORKLOAD_OR_SCORES [POWER]
+Usage: python benchmarks/order.py WORKLOAD_OR_SCORES [POWER]
 """
 
 import sys
@@ -9,8 +9,8 @@ from pathlib import Path
 import numpy as np
 
 from concordance.lab.liars.band import Band
-from concordance.lab.scores import load_scores
 from concordance.lab.scoring import score_workload
+from concordance.measure.score_files import load_scores
 from concordance.merge.scaling import UNIT
 from concordance.merge.sharpening import sharpen
 

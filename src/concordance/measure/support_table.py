@@ -1,4 +1,4 @@
-"""Questions together with every node's support for them, as arrays: what the lab works on."""
+"""Questions together with every node's support for them, as arrays."""
 
 import zlib
 from collections.abc import Sequence
@@ -17,14 +17,14 @@ UNKNOWN_ANSWER = -1
 
 
 @dataclass(frozen=True, eq=False)
-class Scored:
+class SupportTable:
     """Candidates are sorted by text, as a hub sends them. Shorter lists are padded with zeros."""
 
     questions: tuple[CalibrationQuestion, ...]
     support: Support  # (questions, nodes, candidates)
 
     @classmethod
-    def from_records(cls, records: Sequence[ScoredQuestion], nodes: int) -> "Scored":
+    def from_records(cls, records: Sequence[ScoredQuestion], nodes: int) -> "SupportTable":
         """Reads stored replies. One that was never given counts as zero support."""
         width = max((len(record.asked.candidates) for record in records), default=0)
         padded = b"".join(
@@ -90,24 +90,24 @@ class Scored:
         """Picks each node's support for the answer, as (nodes, questions)."""
         return np.ascontiguousarray(support[np.arange(len(self)), :, self.answers].T)
 
-    def take(self, indices: Sequence[int] | Integers) -> "Scored":
+    def take(self, indices: Sequence[int] | Integers) -> "SupportTable":
         chosen = np.asarray(indices, np.int64)
-        return Scored(tuple(self.questions[index] for index in chosen), self.support[chosen])
+        return SupportTable(tuple(self.questions[index] for index in chosen), self.support[chosen])
 
-    def with_rows(self, nodes: Sequence[int], rows: Support) -> "Scored":
+    def with_rows(self, nodes: Sequence[int], rows: Support) -> "SupportTable":
         """Returns a copy in which `nodes` gave `rows`, of shape (questions, nodes, candidates)."""
         support = self.support.copy()
         support[:, list(nodes)] = rows
         return replace(self, support=support)
 
 
-def join(parts: Sequence[Scored]) -> Scored:
+def join(parts: Sequence[SupportTable]) -> SupportTable:
     """Puts parts end to end. A question that occurs again counts once."""
     width = max(part.support.shape[2] for part in parts)
     padded = [
         np.pad(part.support, ((0, 0), (0, 0), (0, width - part.support.shape[2]))) for part in parts
     ]
-    whole = Scored(sum((part.questions for part in parts), ()), np.concatenate(padded))
+    whole = SupportTable(sum((part.questions for part in parts), ()), np.concatenate(padded))
     first: dict[str, int] = {}
     for index, asked in enumerate(whole.questions):
         first.setdefault(asked.question, index)

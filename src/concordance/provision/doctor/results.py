@@ -11,16 +11,16 @@ Verdicts = Iterator[tuple[Level, str]]
 
 
 @dataclass(frozen=True)
-class Finding:
+class CheckResult:
     level: Level
     subject: str
     text: str
 
 
-def run_check(subject: str, check: Callable[[], Verdicts]) -> Iterator[Finding]:
+def run_check(subject: str, check: Callable[[], Verdicts]) -> Iterator[CheckResult]:
     """A check that can't go on is itself a finding, and the other checks still run."""
     try:
         for level, text in check():
-            yield Finding(level, subject, text)
+            yield CheckResult(level, subject, text)
     except (ConcordanceError, OSError) as error:
-        yield Finding("problem", subject, str(error))
+        yield CheckResult("problem", subject, str(error))

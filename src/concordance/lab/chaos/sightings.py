@@ -27,7 +27,7 @@ def client_of(cluster: Cluster, hub: str) -> Client:
 
 
 @contextmanager
-def witnessing(cluster: Cluster, history: History) -> Iterator[None]:
+def watching_replicas(cluster: Cluster, history: History) -> Iterator[None]:
     """The block should end with every replica running."""
     stopping = threading.Event()
     with ThreadPoolExecutor(len(cluster.hubs)) as threads:

@@ -7,8 +7,8 @@ from typing import TypeVar
 
 from msgspec import Struct
 
-from concordance.lab.figures import mean, percentile
-from concordance.lab.load.sender import ANSWERED, Outcome
+from concordance.measure.figures import mean, percentile
+from concordance.measure.load.sender import ANSWERED, Outcome
 
 Key = TypeVar("Key", int, str)
 

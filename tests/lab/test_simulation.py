@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from concordance.lab.liars.band import Band
-from concordance.lab.timeline import Consortium, Simulation, Traffic
+from concordance.lab.simulation import SimulatedConsortium, SimulatedTraffic, Simulation
 from tests.hub.muting.stage import heldout, honest_consortium, labelled
 from tests.lab.made_up_scores import BUDGET, LIARS
 
@@ -13,8 +13,8 @@ ADAPTIVE = ["back", "creep", "turns", "frame", "split", "lurk:cliff", "nudge:haz
 
 def play(lie, duration_s):
     band = Band(lie, LIARS, labelled())
-    consortium = Consortium(band.calibrate(labelled()), BUDGET)
-    simulation = Simulation(consortium, heldout(), band, Traffic(duration_s, 60), seed=0)
+    consortium = SimulatedConsortium(band.calibrate(labelled()), BUDGET)
+    simulation = Simulation(consortium, heldout(), band, SimulatedTraffic(duration_s, 60), seed=0)
     return simulation.run(), consortium
 
 

@@ -15,7 +15,7 @@ import numpy as np
 from concordance.durable import write_durably
 from concordance.epoch.record import CalibrationQuestion
 from concordance.errors import ConcordanceError
-from concordance.lab.scored import Scored, join
+from concordance.measure.support_table import SupportTable, join
 from concordance.merge.scaling import UNIT
 
 FORMAT_VERSION = 1
@@ -23,12 +23,14 @@ HELDOUT = "heldout"
 
 
 @dataclass(frozen=True)
-class Scores:
-    nodes: tuple[str, ...]
-    calibration: Scored
-    heldout: Scored  # empty unless a file of questions was named `heldout`
+class ScoreFolder:
+    """Everything in a folder of score files."""
 
-    def pooled(self) -> Scored:
+    nodes: tuple[str, ...]
+    calibration: SupportTable
+    heldout: SupportTable  # empty unless a file of questions was named `heldout`
+
+    def pooled(self) -> SupportTable:
         return join([self.calibration, self.heldout])
 
 
@@ -69,7 +71,7 @@ def save_part(
     return list(paths.values())
 
 
-def load_scores(folder: Path) -> Scores:
+def load_scores(folder: Path) -> ScoreFolder:
     parts: dict[str, dict[Path, _File]] = defaultdict(dict)
     for path in sorted(folder.glob("*.scores")):
         content = _read(path)
@@ -77,10 +79,10 @@ def load_scores(folder: Path) -> Scores:
     if not parts:
         raise ConcordanceError(f"{folder} holds no .scores files; make them with `node score`")
     nodes = sorted({content.node for files in parts.values() for content in files.values()})
-    scored = {part: _assemble(part, files, nodes) for part, files in parts.items()}
-    empty = Scored((), np.zeros((0, len(nodes), 0), np.uint16))
-    heldout = scored.pop(HELDOUT, empty)
-    return Scores(tuple(nodes), join([empty, *scored.values()]), heldout)
+    table = {part: _assemble(part, files, nodes) for part, files in parts.items()}
+    empty = SupportTable((), np.zeros((0, len(nodes), 0), np.uint16))
+    heldout = table.pop(HELDOUT, empty)
+    return ScoreFolder(tuple(nodes), join([empty, *table.values()]), heldout)
 
 
 def _read(path: Path) -> _File:
@@ -96,7 +98,7 @@ def _read(path: Path) -> _File:
         raise ConcordanceError(f"{path} is not a whole scores file: {error}") from None
 
 
-def _assemble(part: str, files: dict[Path, _File], nodes: list[str]) -> Scored:
+def _assemble(part: str, files: dict[Path, _File], nodes: list[str]) -> SupportTable:
     owners = [content.node for content in files.values()]
     for node in nodes:
         if owners.count(node) != 1:
@@ -104,18 +106,18 @@ def _assemble(part: str, files: dict[Path, _File], nodes: list[str]) -> Scored:
     first_path, first = next(iter(files.items()))
     questions = _decode_questions(first_path, first.questions)
     width = max((len(asked.candidates) for asked in questions), default=0)
-    scored = Scored(questions, np.zeros((len(questions), len(nodes), width), np.uint16))
-    listed = scored.is_listed
+    table = SupportTable(questions, np.zeros((len(questions), len(nodes), width), np.uint16))
+    listed = table.is_listed
     for path, content in files.items():
         if content.questions != first.questions:
             raise ConcordanceError(f"{path} and {first_path.name} scored different questions")
         if len(content.support) != 2 * listed.sum():
             raise ConcordanceError(f"{path} is damaged: its support has the wrong length")
-        row = scored.support[:, nodes.index(content.node)]
+        row = table.support[:, nodes.index(content.node)]
         row[listed] = np.frombuffer(content.support, "<u2")
         if row.sum(axis=1).max(initial=0) > UNIT:
             raise ConcordanceError(f"{path} is damaged: a reply spends more than {UNIT}")
-    return scored
+    return table
 
 
 def _decode_questions(path: Path, encoded: msgspec.Raw) -> tuple[CalibrationQuestion, ...]:

@@ -11,7 +11,7 @@ import numpy as np
 
 from concordance.lab.liars.band import Replies
 from concordance.lab.liars.target import Floats, Mask
-from concordance.lab.scored import Integers, Scored, Support
+from concordance.measure.support_table import Integers, Support, SupportTable
 from concordance.merge.rank import rank
 from concordance.merge.scaling import UNIT
 
@@ -75,7 +75,7 @@ class Rival:
 
 
 def calibrated(
-    calibration: Scored,
+    calibration: SupportTable,
     budget: int,
     statistic: Statistic,
     *,
@@ -87,7 +87,7 @@ def calibrated(
     return Rival(live or statistic, cutoff, budget, dropped)
 
 
-def outliers(calibration: Scored, budget: int) -> list[int]:
+def outliers(calibration: SupportTable, budget: int) -> list[int]:
     """The nodes whose histograms of support for the answer lie farthest from their neighbours'."""
     bins = calibration.answer_support.astype(int) * _HISTOGRAM_BINS // (UNIT + 1)
     histograms = np.stack([np.bincount(row, minlength=_HISTOGRAM_BINS) for row in bins])

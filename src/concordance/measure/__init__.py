@@ -1,0 +1,1 @@
+"""What an operator runs to measure a real consortium: `evaluate`, `bench` and `node score`."""
