@@ -4,12 +4,15 @@ import json
 import os
 import signal
 import tomllib
+from array import array
 
 import pytest
 
 from concordance import Client
+from concordance.epoch.record import CalibrationQuestion
 from concordance.lab.cluster.cluster import Cluster
 from concordance.lab.synth.workload import write_workload
+from concordance.measure.node_scoring import newest_scorer, reply_to
 from tests.clusters import PATIENT_DEADLINE_MS, calibrate, concordance, labelled
 
 PLUG_IN = "from concordance.node.search.scorer import open_scorer as make\n"
@@ -47,6 +50,21 @@ def test_up_restart_from_another_folder_and_down(workload, tmp_path):
 
         concordance("cluster", "down", cluster.directory)
         assert not any(process.running for process in cluster.processes.values())
+
+
+def test_min_patients_is_every_nodes_floor(tmp_path):
+    (workload := tmp_path / "workload").mkdir()
+    notes = ["swollen toe. Gout."] * 3 + ["swollen toe. Cellulitis."] * 2
+    lines = [json.dumps({"id": str(number), "text": text}) for number, text in enumerate(notes)]
+    (workload / "hospital-00.jsonl").write_text("\n".join(lines))
+    up = ["cluster", "up", tmp_path / "c", "--workload", workload, "--hubs", 1]
+    concordance(*up, "--min-patients", 3)
+    with Cluster(tmp_path / "c") as cluster:
+        config = cluster.config("hospital-00")
+    asked = CalibrationQuestion("swollen toe", ("cellulitis", "gout"), 1)
+    below, at_floor = array("H", reply_to(newest_scorer(config), asked))
+    assert config.min_patients == 3
+    assert at_floor > 5 * below
 
 
 def test_a_process_that_dies_is_reported_and_nothing_is_left(workload, tmp_path):

@@ -40,13 +40,16 @@ def up(
         str | None,
         typer.Option(metavar="MODULE:FACTORY", help="From this folder, or from PYTHONPATH."),
     ] = None,
+    min_patients: Annotated[
+        int, typer.Option(min=1, help="Every node's privacy floor. A real node's is 5.")
+    ] = 1,
 ) -> None:
     """Start the hubs and a node for each hospital, and leave them running, uncalibrated."""
     from concordance.lab.cluster.cluster import bring_up
     from concordance.lab.cluster.layout import Recipe
 
     interrupt_on_signals()
-    cluster = bring_up(directory, Recipe(workload, hubs, budget, deadline_ms, scorer))
+    cluster = bring_up(directory, Recipe(workload, hubs, budget, deadline_ms, scorer, min_patients))
     say(f"Hubs ready: {len(cluster.hubs)}. Nodes ready: {len(cluster.nodes)}.")
     say(f"Client commands take --profile {cluster.profile}")
 

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from concordance.errors import ConcordanceError
 from concordance.files.settings import read_settings
-from concordance.hub.config import AuditConfig, HubConfig
+from concordance.hub.config import HubConfig
 from concordance.lab.cluster.ports import HOST
 from concordance.lab.workload import find_corpora
 from concordance.node.config import NodeConfig, ScorerConfig
@@ -38,6 +38,7 @@ class Recipe(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     budget: int | None = None
     deadline_ms: int = DEFAULT_DEADLINE_MS
     scorer: str | None = None
+    min_patients: int = 1
 
 
 class Layout(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -115,7 +116,7 @@ def _adapt_hub(authority: Authority, name: str, recipe: Recipe, members: tuple[s
         budget=recipe.budget,
         deadline_ms=recipe.deadline_ms,
         tokens=tuple(replace(token, rate_per_s=_TOKEN_RATE_PER_S) for token in config.tokens),
-        audit=AuditConfig(data_dir / "audit"),
+        audit=config.audit and replace(config.audit, folder=data_dir / "audit"),
     )
     write_settings(kit / HUB_CONFIG, config)
     write_file(kit / SECRET, _SECRET, private=True)
@@ -128,7 +129,7 @@ def _add_node(authority: Authority, name: str, recipe: Recipe, corpus: Path) -> 
         read_settings(kit / NODE_CONFIG, NodeConfig),
         data_dir=authority.directory / "data" / name,
         corpus=corpus,
-        min_patients=1,
+        min_patients=recipe.min_patients,
         support_step=1,
     )
     if recipe.scorer:
