@@ -16,3 +16,15 @@ def keep(calibration, support, budget, rank, missing=(), strict=False):
             cutoff = np.sort(calibration[group].sum(axis=0))[rank - 1]
             kept |= support[group].sum(axis=0) >= cutoff
     return kept
+
+
+def keep_with_spare(calibration, support, budget, rank, spare, absent, unfinished, quarantined):
+    calibration, support = np.array(calibration, int), np.array(support, int)
+    support[list(unfinished)] = 1024
+    counted = [node for node in range(len(support)) if node not in [*absent, *quarantined]]
+    kept = np.zeros(support.shape[1], bool)
+    for size in range(len(support) - budget - min(spare, len(absent)), len(counted) + 1):
+        for group in map(list, combinations(counted, size)):
+            cutoff = np.sort(calibration[group].sum(axis=0))[rank - 1]
+            kept |= support[group].sum(axis=0) >= cutoff
+    return kept

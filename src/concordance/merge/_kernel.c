@@ -12,7 +12,8 @@
 
 typedef struct {
     Tree tree;
-    Py_buffer cutoffs;
+    Hard hard;
+    Py_buffer cutoffs, hard_support;
 } OwnedTree;
 
 typedef struct {
@@ -28,7 +29,7 @@ static PyObject *refuse(const char *reason) {
 
 static void free_tree(PyObject *capsule) {
     OwnedTree *owned = PyCapsule_GetPointer(capsule, "tree");
-    PyBuffer_Release(&owned->cutoffs);
+    PyBuffer_Release(&owned->cutoffs), PyBuffer_Release(&owned->hard_support);
     free(owned->tree.minima);
     free(owned);
 }
@@ -50,7 +51,7 @@ static PyObject *new_capsule(size_t size, const char *name, PyCapsule_Destructor
 }
 
 static bool is_size(int nodes, int budget) {
-    return 0 <= budget && budget < nodes && nodes <= MAX_NODES && 3 * budget < MAX_NODES;
+    return 0 <= budget && budget < nodes && nodes <= MAX_NODES;
 }
 
 static PyObject *py_measure(PyObject *module, PyObject *args) {
@@ -77,10 +78,14 @@ static PyObject *open_tree(PyObject *capsule, PyObject *args) {
     const char *slopes;
     Py_ssize_t slopes_size;
     int exact;
-    if (!PyArg_ParseTuple(args, "iiiy#pw*", &tree->nodes, &tree->budget, &tree->base, &slopes,
-                          &slopes_size, &exact, &owned->cutoffs))
+    if (!PyArg_ParseTuple(args, "iiiy#pw*y*i", &tree->nodes, &tree->budget, &tree->base, &slopes,
+                          &slopes_size, &exact, &owned->cutoffs, &owned->hard_support,
+                          &owned->hard.rank))
         return NULL;
     if (!is_size(tree->nodes, tree->budget)) return refuse("the size is out of range");
+    owned->hard.support = owned->hard_support.buf;
+    owned->hard.count = owned->hard_support.len / sizeof(uint16_t) / tree->nodes;
+    if (owned->hard.count > MAX_HARD) return refuse("there are too many hard questions");
     size_t row_size = tree->nodes * sizeof(int32_t), size = owned->cutoffs.len;
     int count = tree->slope_count = MIN(slopes_size / row_size, SLOPES);
     if ((exact && (count != SLOPES || !lay_out(tree))) ||
@@ -198,8 +203,10 @@ static bool read_replies(const Tree *tree, PyObject *replies, int power, Questio
     for (int i = 0; i < tree->nodes; i++) {
         PyObject *reply = PyTuple_GET_ITEM(replies, i);
         uint16_t *support = question->support + i * question->stride, most = 0;
-        question->missing_count += question->missing[i] = reply == Py_None;
-        if (reply == Py_None) continue;
+        question->left_out_count += reply == Py_None;
+        question->credited_count += reply == Py_Ellipsis;
+        question->stand_in[i] = reply == Py_None ? -FORCED : reply == Py_Ellipsis ? UNIT : 0;
+        if (question->stand_in[i]) continue;
         if (!PyBytes_Check(reply) || (size_t)PyBytes_GET_SIZE(reply) != size)
             return refuse("a reply doesn't have one value for each candidate");
         memcpy(support, PyBytes_AS_STRING(reply), size);
@@ -207,7 +214,8 @@ static bool read_replies(const Tree *tree, PyObject *replies, int power, Questio
         if (most > UNIT) return refuse("a reply has support over 1024");
         sharpen(support, question->candidates, power);
     }
-    return question->missing_count <= tree->budget || refuse("too many nodes are missing");
+    return question->left_out_count <= MIN(question->depth, MAX_NODES / 3) ||
+           refuse("too many nodes are missing");
 }
 
 static PyObject *list_kept(const Question *question, bool everything) {
@@ -224,28 +232,32 @@ static PyObject *list_kept(const Question *question, bool everything) {
 /* A typical question takes microseconds, far less than winning the GIL back can. */
 static void release_gil(void *state) { *(PyThreadState **)state = PyEval_SaveThread(); }
 
-static void run_search(const Tree *tree, Question *question, int32_t *cheapest) {
+static void run_search(const OwnedTree *owned, Question *question, int32_t *cheapest) {
+    const Tree *tree = &owned->tree;
     PyThreadState *state = NULL;
     Search search;
     search.tree = tree, search.steps = 0, search.when_long = release_gil, search.context = &state;
     for (int s = 0; s < tree->slope_count; s++) search.cheapest[s] = cheapest + s * places(tree);
-    decide(&search, question);
+    decide(&search, &owned->hard, question);
     if (state) PyEval_RestoreThread(state);
 }
 
 static PyObject *py_decide(PyObject *module, PyObject *args) {
     PyObject *capsule, *replies, *result = NULL;
     Py_ssize_t count;
-    int power, strict, everything;
-    if (!PyArg_ParseTuple(args, "OO!nipp", &capsule, &PyTuple_Type, &replies, &count, &power,
-                          &strict, &everything))
+    int power, depth, suspects, everything;
+    if (!PyArg_ParseTuple(args, "OO!niiip", &capsule, &PyTuple_Type, &replies, &count, &power,
+                          &depth, &suspects, &everything))
         return NULL;
-    const Tree *tree = PyCapsule_GetPointer(capsule, "tree");
-    if (!tree) return NULL;
+    const OwnedTree *owned = PyCapsule_GetPointer(capsule, "tree");
+    if (!owned) return NULL;
+    const Tree *tree = &owned->tree;
+    if (depth > tree->budget || suspects < 0 || suspects > tree->budget)
+        return refuse("the depth or the suspects are out of range");
     if (PyTuple_GET_SIZE(replies) != tree->nodes || count < 0 || !is_power(power))
         return refuse("the replies, the candidates or the power are out of range");
     size_t stride = (count / WIDTH + 1) * WIDTH;
-    Question question = {.candidates = count, .stride = stride, .strict = strict};
+    Question question = {.candidates = count, .stride = stride, .depth = depth, .suspects = suspects};
     question.support = calloc(stride, tree->nodes * sizeof(uint16_t));
     question.totals = calloc(stride, 2 * sizeof(int32_t) + sizeof(bool));
     int32_t *cheapest = malloc(tree->slope_count * places(tree) * sizeof(int32_t));
@@ -255,8 +267,9 @@ static PyObject *py_decide(PyObject *module, PyObject *args) {
         question.assured = question.totals + stride;
         question.kept = (bool *)(question.assured + stride);
         add_up(tree, &question);
-        if (!everything) run_search(tree, &question, cheapest);
-        result = list_kept(&question, everything);
+        if (!everything) run_search(owned, &question, cheapest);
+        result = Py_BuildValue("NN", list_kept(&question, everything),
+                               PyBool_FromLong(question.exact));
     }
     free(question.support), free(question.totals), free(cheapest);
     return result;

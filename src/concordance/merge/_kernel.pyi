@@ -1,5 +1,6 @@
 """The native kernel. Arrays must be C-contiguous, of the types given here."""
 
+from types import EllipsisType
 from typing import NewType
 
 import numpy as np
@@ -12,12 +13,20 @@ def measure(nodes: int, budget: int, /) -> tuple[int, int] | None:
     """Returns a table's entries and its bytes with the minima, or None if it can't be indexed."""
 
 def tree(
-    nodes: int, budget: int, base: int, slopes: bytes, exact: bool, cutoffs: NDArray[np.integer], /
+    nodes: int,
+    budget: int,
+    base: int,
+    slopes: bytes,
+    exact: bool,
+    cutoffs: NDArray[np.integer],
+    hard: NDArray[np.uint16],
+    rank: int,
+    /,
 ) -> Tree:
     """Lays a tree over an int16 table or, unless `exact`, over an int32 floor for each slope.
 
     Both are less `base`. `slopes` is int32 (slope, node), and the first slope is zero. A table
-    needs exactly four.
+    needs exactly four. Floors need `hard`, the (nodes, questions) on which witnesses are sought.
     """
 
 def questions(tree: Tree, support: NDArray[np.uint16], rank: int, /) -> Questions:
@@ -45,11 +54,17 @@ def sharpen(support: NDArray[np.uint16], candidates: int, power: int, /) -> None
 
 def decide(
     tree: Tree,
-    replies: tuple[bytes | None, ...],
+    replies: tuple[bytes | EllipsisType | None, ...],
     candidates: int,
     power: int,
-    strict: bool,
+    depth: int,
+    suspects: int,
     everything: bool,
     /,
-) -> list[tuple[int, int]]:
-    """Returns (index, assured support) of the kept candidates, or with `everything` of all."""
+) -> tuple[list[tuple[int, int]], bool]:
+    """Returns (index, assured support) of the kept candidates, and whether that is proved exact.
+
+    A node whose reply is None is left out of every group, and one with `...` gets a full unit for
+    every candidate. Groups leave out at most `depth` nodes. Assured support does without the
+    `suspects` strongest supporters. With `everything`, all candidates are listed, undecided.
+    """

@@ -1,15 +1,18 @@
 """The cutoffs of every group, built once for an epoch, and the decision that reads them."""
 
 import hashlib
+import math
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
+from types import EllipsisType
+from typing import Final
 
 import numpy as np
 from numpy.typing import NDArray
 
 from concordance.merge import _kernel
 from concordance.merge.certify import WORK, certify_floor
-from concordance.merge.errors import OverBudget, RuleError
+from concordance.merge.errors import RuleError
 from concordance.merge.limits import table_entries
 from concordance.merge.slopes import cutoff, fit_slopes, sample_drops
 
@@ -18,13 +21,21 @@ CUTOFFS_PER_TASK = 1 << 20
 # In percent of the fitted slope. A bound is tightest where its slope resembles the live support.
 TABLE_SLOPES = (0, 30, 60, 100)
 CERTIFIED_SLOPES = (0, 100)
+MOST_HARD_QUESTIONS = 4096
+MOST_SPARE_ENTRIES = 50_000_000  # 110 MB and 2 core-seconds, which is what floors would take
+
+# In place of a missing node's reply: it stays in the groups, with a full unit for every candidate.
+# None leaves the node out of every group.
+FULL_UNIT: Final = ...
+Row = bytes | EllipsisType | None
 
 
 class Cutoffs:
     """The exact table where it fits and `table` allows, and otherwise two certified floors.
 
-    `saved` is the `values` of an earlier build from the same arguments. Cutoffs never change once
-    built, so any number of threads may call `decide`.
+    `saved` is the `values` of an earlier build from the same arguments. `work_percents` scales the
+    effort spent on the flat and the sloped floor. Cutoffs never change once built, so any number of
+    threads may call `decide`.
     """
 
     def __init__(
@@ -35,6 +46,7 @@ class Cutoffs:
         threads: int,
         table: bool = True,
         saved: NDArray[np.integer] | None = None,
+        work_percents: tuple[int, int] = (100, 100),
     ) -> None:
         nodes, questions = support.shape
         if not 1 <= rank <= questions:
@@ -56,10 +68,14 @@ class Cutoffs:
         if saved is not None:
             self.values = saved
         elif entries is None:
-            self.values = _certify(support, planes, budget, rank, threads) - base
+            work = [WORK * percent // 100 for percent in work_percents]
+            self.values = _certify(support, planes, budget, rank, threads, work) - base
         else:
             self.values = np.empty(entries, np.int16)
-        self._tree = _kernel.tree(nodes, budget, base, planes.tobytes(), self.exact, self.values)
+        hard = np.empty((nodes, 0), np.uint16) if self.exact else _hardest(support, budget, rank)
+        self._tree = _kernel.tree(
+            nodes, budget, base, planes.tobytes(), self.exact, self.values, hard, rank
+        )
         if self.exact and saved is None:
             _fill(_kernel.questions(self._tree, support, rank), len(self.values), threads)
         self.smallest = _kernel.summarise(self._tree)
@@ -70,18 +86,50 @@ class Cutoffs:
 
     def decide(
         self,
-        replies: Sequence[bytes | None],
+        replies: Sequence[Row],
         candidates: int,
+        *,
+        depth: int,
+        suspects: int,
         power: int = 1,
-        strict: bool = False,
         everything: bool = False,
-    ) -> list[tuple[int, int]]:
-        """Returns (index, assured support) of the kept candidates, or with `everything` of all."""
+    ) -> tuple[list[tuple[int, int]], bool]:
+        """Returns (index, assured support) of the kept candidates, and whether that is exact.
+
+        Groups leave out at most `depth` nodes, which may be less than the budget that was built.
+        Assured support does without the `suspects` strongest supporters. With `everything`, all
+        candidates are listed.
+        """
         ordered = tuple([replies[node] for node in self._order])
-        missing = ordered.count(None)
-        if missing > self.budget:
-            raise OverBudget(f"{missing} nodes are missing, and the budget is {self.budget}")
-        return _kernel.decide(self._tree, ordered, candidates, power, strict, everything)
+        return _kernel.decide(self._tree, ordered, candidates, power, depth, suspects, everything)
+
+
+def spare_cutoffs(
+    support: NDArray[np.uint16], budget: int, spare: int, rank: int, threads: int, table: bool
+) -> list[Cutoffs]:
+    """The cutoffs to use when groups may leave out 1, 2, ... `spare` more nodes than the budget.
+
+    At most three depths are built, each of which also serves those just short of it. Muting waits
+    for this build, so tables are kept small, and floors get less work than the plain rule's.
+    """
+
+    def build(places: int) -> Cutoffs:
+        entries = table_entries(len(support), budget + places)
+        fits = table and entries is not None and entries <= MOST_SPARE_ENTRIES
+        percents = (100, 10) if places == spare else (50, 5)
+        return Cutoffs(support, budget + places, rank, 1, fits, work_percents=percents)
+
+    depths = sorted({math.ceil(spare * third / 3) for third in (1, 2, 3)} - {0}, reverse=True)
+    with ThreadPoolExecutor(threads, "cutoffs") as pool:
+        built = dict(zip(depths, pool.map(build, depths), strict=True))
+    return [built[min(each for each in depths if each >= used)] for used in range(1, spare + 1)]
+
+
+def _hardest(support: NDArray[np.uint16], budget: int, rank: int) -> NDArray[np.uint16]:
+    """The questions most likely to set a cutoff: low in all, and lower without their best nodes."""
+    weakest = np.sort(support, axis=0)[: len(support) - budget].sum(axis=0)
+    order = np.argsort(2 * weakest + support.sum(axis=0), kind="stable")
+    return np.ascontiguousarray(support[:, order[: min(4 * rank + 36, MOST_HARD_QUESTIONS)]])
 
 
 def _fill(questions: "_kernel.Questions", entries: int, threads: int) -> None:
@@ -93,8 +141,15 @@ def _fill(questions: "_kernel.Questions", entries: int, threads: int) -> None:
 
 
 def _certify(
-    support: NDArray[np.uint16], planes: NDArray[np.int32], budget: int, rank: int, threads: int
+    support: NDArray[np.uint16],
+    planes: NDArray[np.int32],
+    budget: int,
+    rank: int,
+    threads: int,
+    work: Sequence[int],
 ) -> NDArray[np.int32]:
+    def floor_under(slopes: NDArray[np.int32], work: int) -> int:
+        return certify_floor(support, slopes, budget, rank, work)
+
     with ThreadPoolExecutor(threads, "cutoffs") as pool:
-        floors = pool.map(lambda slopes: certify_floor(support, slopes, budget, rank, WORK), planes)
-        return np.array(list(floors), np.int32)
+        return np.array(list(pool.map(floor_under, planes, work)), np.int32)

@@ -1,7 +1,7 @@
 """The sizes that the rule serves."""
 
 from concordance.merge import _kernel
-from concordance.merge.errors import RuleError
+from concordance.merge.errors import OverBudget, RuleError
 
 MAX_NODES = 1024
 MAX_QUESTIONS = 65_535  # the kernel counts questions in 16 bits
@@ -17,6 +17,21 @@ def table_entries(nodes: int, budget: int) -> int | None:
 
 def default_budget(nodes: int) -> int:
     return nodes // 5
+
+
+def default_spare(budget: int) -> int:
+    """Three eighths of the budget, with a half rounded up."""
+    return (3 * budget + 4) // 8
+
+
+def check_spare(spare: int, budget: int) -> None:
+    if not 0 <= spare <= budget:
+        raise RuleError(f"the spare places must be from 0 to the budget of {budget}, not {spare}")
+
+
+def check_missing(missing: int, budget: int) -> None:
+    if missing > budget:
+        raise OverBudget(f"{missing} nodes are missing, and the budget is {budget}")
 
 
 def check_size(nodes: int, budget: int, questions: int = 0) -> None:

@@ -9,10 +9,10 @@ from typing import Self
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from concordance.merge.cutoffs import DEFAULT_THREADS, Cutoffs
+from concordance.merge.cutoffs import DEFAULT_THREADS, FULL_UNIT, Cutoffs, Row
 from concordance.merge.errors import RuleError
 from concordance.merge.inputs import as_integer, as_matrix, as_nodes, as_support
-from concordance.merge.limits import check_size
+from concordance.merge.limits import check_missing, check_size
 from concordance.merge.rank import check_alpha
 from concordance.merge.rank import rank as safe_rank
 
@@ -77,14 +77,20 @@ class Merger:
         with full support for every candidate, and still use up the budget.
         """
         replies, candidates = self._replies(support, missing)
-        pairs = self._cutoffs.decide(replies, candidates, strict=strict)
+        rows: list[Row] = [FULL_UNIT if strict and reply is None else reply for reply in replies]
+        depth = self.budget - rows.count(FULL_UNIT)
+        pairs, _ = self._cutoffs.decide(rows, candidates, depth=depth, suspects=0)
         kept = np.zeros(candidates, np.bool_)
         kept[[index for index, _ in pairs]] = True
         return kept
 
     def assured(self, support: ArrayLike, missing: Iterable[int] = ()) -> NDArray[np.int64]:
         """Each candidate's total without as many of its strongest supporters as could be lying."""
-        pairs = self._cutoffs.decide(*self._replies(support, missing), everything=True)
+        replies, candidates = self._replies(support, missing)
+        suspects = self.budget - replies.count(None)
+        pairs, _ = self._cutoffs.decide(
+            replies, candidates, depth=self.budget, suspects=suspects, everything=True
+        )
         return np.array([assured for _, assured in pairs], np.int64)
 
     def _replies(
@@ -96,6 +102,7 @@ class Merger:
                 f"support must have a row for each of {self.nodes} nodes, not {len(matrix)}"
             )
         absent = as_nodes(missing, self.nodes, "missing")
+        check_missing(len(absent), self.budget)
         if absent:
             matrix = matrix.copy()
             matrix[list(absent)] = 0

@@ -2,18 +2,20 @@
 #pragma once
 
 #include "search.h"
+#include "witness.h"
 
-/* What leaving a missing node out earns: more than all the support, so every witness does it. */
+/* What leaving a missing node out earns: more than all the support, so every group does it. */
 enum { FORCED = 2 * UNIT * MAX_NODES };
 
 typedef struct {
     size_t candidates, stride; /* the stride is rounded up to whole vectors */
-    bool strict;
-    int missing_count;
-    bool missing[MAX_NODES];
+    int depth;                 /* how many nodes a group may leave out, missing ones included */
+    int suspects;              /* how many supporters assured support does without */
+    int left_out_count, credited_count;
+    int32_t stand_in[MAX_NODES]; /* for a missing node's support: -FORCED, or UNIT if credited */
     uint16_t *support; /* [node][candidate], zero for a missing node */
     int32_t *totals, *assured;
-    bool *kept;
+    bool *kept, exact;
 } Question;
 
 INLINE uint64_t raised(uint64_t value, int power) {
@@ -34,7 +36,7 @@ static void sharpen(uint16_t *support, size_t candidates, int power) {
 
 /* Totals WIDTH candidates' support, with and without their strongest supporters. */
 INLINE void add_up_lanes(const Tree *tree, Question *question, size_t first) {
-    int suspects = tree->budget - question->missing_count;
+    int suspects = question->suspects;
     int16_t strongest[suspects + 1][WIDTH], passed[WIDTH];
     int32_t totals[WIDTH] = {0}, assured[WIDTH] = {0};
     memset(strongest, 0, sizeof strongest);
@@ -59,20 +61,26 @@ VECTORISED static void add_up(const Tree *tree, Question *question) {
         add_up_lanes(tree, question, first);
 }
 
-static void decide(Search *search, Question *question) {
+/* With a table the answer is exact. With floors it is exact if every kept candidate has a witness. */
+static void decide(Search *search, const Hard *hard, Question *question) {
     const Tree *tree = search->tree;
-    int32_t cost[MAX_NODES], missing_cost = question->strict ? UNIT : -FORCED;
-    int32_t smallest = tree->base + tree->minima[0][0];
+    int32_t cost[MAX_NODES], smallest = tree->base + tree->minima[0][0];
+    Hunt hunt;
+    hunt.tree = tree, hunt.hard = hard, hunt.live = cost, hunt.work = WITNESS_WORK;
+    hunt.places = question->depth - question->left_out_count;
     search->cost = cost;
-    search->spare = question->strict ? question->missing_count : 0;
+    search->unused = tree->budget - question->depth;
+    question->exact = true;
     for (size_t y = 0; y < question->candidates; y++) {
-        int32_t total = question->totals[y] + search->spare * UNIT;
+        int32_t total = question->totals[y] + question->credited_count * UNIT;
         question->kept[y] = total >= tree->base; /* no group's cutoff is higher */
         if (question->kept[y] || total < smallest) continue;
         const uint16_t *support = question->support + y;
         for (int i = 0; i < tree->nodes; i++)
-            cost[i] = question->missing[i] ? missing_cost : support[i * question->stride];
-        int32_t limit = question->totals[y] + question->missing_count * missing_cost - tree->base;
+            cost[i] = support[i * question->stride] + question->stand_in[i];
+        int32_t limit = total - question->left_out_count * FORCED - tree->base;
         question->kept[y] = search_tree(search, limit);
+        if (question->kept[y] && !tree->table && question->exact)
+            question->exact = finds_witness(&hunt);
     }
 }

@@ -1,15 +1,18 @@
-"""The rule as an epoch applies it: to raw replies, with muting, sharpening and an order."""
+"""The rule as an epoch applies it: to raw replies, with muting, sharpening and spare places."""
 
+import hashlib
 from collections.abc import Collection, Sequence
+from functools import partial
 from operator import itemgetter
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from concordance.merge.cutoffs import DEFAULT_THREADS, Cutoffs
+from concordance.merge.cutoffs import DEFAULT_THREADS, FULL_UNIT, Cutoffs, spare_cutoffs
 from concordance.merge.errors import RuleError
 from concordance.merge.inputs import as_nodes, as_support
-from concordance.merge.limits import check_size
+from concordance.merge.limits import check_missing, check_size, check_spare
 from concordance.merge.sharpening import check_power, sharpen
 
 
@@ -29,8 +32,29 @@ def answer_support(
     return support
 
 
+class Decision(NamedTuple):
+    """A set, and what is known about it."""
+
+    kept: list[tuple[int, int]]  # (candidate index, assured support), best first, ties by index
+    precautions: frozenset[int]  # the candidates kept only because missing nodes got a full unit
+    exact: bool  # whether it is proved to be the rule's own set, and not a superset
+    liars_tolerated: int  # among the nodes that were not left out
+
+
 class Rule:
-    """Decides sets for one epoch. Building takes seconds and releases the GIL."""
+    """Decides sets for one epoch. Building takes seconds and releases the GIL.
+
+    With no `spare` places this is the plain rule, in which every missing node uses up a place of
+    the budget. With some, a missing node is one of three kinds:
+
+    - *absent*: left out of every group. For each of the first `spare`, groups may leave out one
+      more node.
+    - *unfinished*: stays in the groups, with a full unit for every candidate.
+    - *quarantined*: left out of every group. It is a known liar, so it gets no spare place.
+
+    `strict` gives every missing node a full unit, so it needs no assumption about absence.
+    `table=False` uses certified floors even where a table fits.
+    """
 
     def __init__(
         self,
@@ -41,31 +65,72 @@ class Rule:
         power: int = 1,
         muted: Collection[int] = (),
         strict: bool = False,
+        spare: int = 0,
+        table: bool = True,
         threads: int = DEFAULT_THREADS,
     ) -> None:
         support = as_support(answer_support, "calibration", "questions")
         self._members = len(support)
         check_size(self._members, budget, support.shape[1])
         check_power(power)
+        check_spare(spare, budget)
         muted = as_nodes(muted, self._members, "muted")
         self._unmuted = [node for node in range(self._members) if node not in muted]
-        if len(self._unmuted) <= budget:
-            raise RuleError(f"a budget of {budget} needs at least {budget + 1} unmuted nodes")
-        self._power = power
-        self._strict = strict
-        self._cutoffs = Cutoffs(support[self._unmuted], budget, rank, threads)
-        self.smallest_cutoff = self._cutoffs.smallest
-        self.exact = self._cutoffs.exact
-        self.checksum = self._cutoffs.checksum
+        if len(self._unmuted) <= (deepest := budget + spare):
+            places = f"a budget of {budget}" + (f" with {spare} spare places" if spare else "")
+            raise RuleError(f"{places} needs at least {deepest + 1} unmuted nodes")
+        self._budget, self._spare, self._power, self._strict = budget, spare, power, strict
+        support = support[self._unmuted]
+        plain = Cutoffs(support, budget, rank, threads, table)
+        deeper = [] if strict else spare_cutoffs(support, budget, spare, rank, threads, table)
+        self._by_spare_used = [plain, *deeper]
+        self.smallest_cutoff = plain.smallest
+        self.smallest_with_spare = self._by_spare_used[-1].smallest
+        self.exact = plain.exact  # whether every set is exact while no node is absent
+        checksums = "".join(each.checksum for each in self._by_spare_used)
+        self.checksum = hashlib.sha256(checksums.encode()).hexdigest() if deeper else checksums
 
     def decide(self, replies: Sequence[bytes | None], candidates: int) -> list[tuple[int, int]]:
-        """Returns (candidate index, assured support) for the set, best first, ties by index.
+        """The set alone, where every missing node is absent."""
+        return self.decision(replies, candidates).kept
 
-        `replies` holds every member's raw reply, or None. Muted members' are not read.
+    def decision(
+        self,
+        replies: Sequence[bytes | None],
+        candidates: int,
+        unfinished: Collection[int] = (),
+        quarantined: Collection[int] = (),
+    ) -> Decision:
+        """`replies` holds every member's raw reply, or None. Muted members' are not read.
+
+        A member with None is absent, unless it is listed as `unfinished` or `quarantined`.
         """
         if len(replies) != self._members:
             raise RuleError(f"expected replies of {self._members} members, not {len(replies)}")
-        unmuted = [replies[node] for node in self._unmuted]
-        kept = self._cutoffs.decide(unmuted, candidates, self._power, self._strict)
+        heard = [replies[node] for node in self._unmuted]
+        missing = [node for node in self._unmuted if replies[node] is None] if None in heard else []
+        check_missing(len(missing), self._budget)
+        credited, spare_used, tolerated = self._treat(missing, unfinished, quarantined)
+        cutoffs = self._by_spare_used[spare_used]
+        decide = partial(cutoffs.decide, candidates=candidates, power=self._power)
+        kept, exact = decide(heard, depth=self._budget + spare_used, suspects=tolerated)
+        precautions: frozenset[int] = frozenset()
+        if credited:
+            without = {index for index, _ in kept}
+            rows = [FULL_UNIT if node in credited else replies[node] for node in self._unmuted]
+            depth = tolerated + len(missing) - len(credited)
+            kept, exact = decide(rows, depth=depth, suspects=tolerated)
+            precautions = frozenset(index for index, _ in kept if index not in without)
         kept.sort(key=itemgetter(1), reverse=True)  # stable, so ties stay in index order
-        return kept
+        return Decision(kept, precautions, exact, tolerated)
+
+    def _treat(
+        self, missing: list[int], unfinished: Collection[int], quarantined: Collection[int]
+    ) -> tuple[list[int], int, int]:
+        """Returns the nodes that get a full unit, the spare places used and the liars tolerated."""
+        if not self._spare:
+            return missing if self._strict else [], 0, self._budget - len(missing)
+        silent = [node for node in missing if node not in quarantined]
+        credited = [node for node in silent if self._strict or node in unfinished]
+        spare_used = min(self._spare, len(silent) - len(credited))
+        return credited, spare_used, self._budget + spare_used - (len(missing) - len(credited))

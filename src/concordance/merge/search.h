@@ -12,7 +12,7 @@
 typedef struct {
     const Tree *tree;
     const int32_t *cost;
-    int spare;
+    int unused; /* places of the budget that no group may take */
     int32_t *cheapest[SLOPES]; /* of cost - slope */
     bool has_lanes;
     Lanes lanes;
@@ -42,7 +42,7 @@ VECTORISED static bool has_witness(Search *search, Subtree at, int32_t limit) {
     const Tree *tree = search->tree;
     if (++search->steps == LONG_STEPS) search->when_long(search->context);
     if (size_of(tree, at) <= BLOCK) {
-        if (!search->has_lanes) sum_lanes(tree, search->cost, search->spare, search->lanes);
+        if (!search->has_lanes) sum_lanes(tree, search->cost, search->unused, search->lanes);
         search->has_lanes = true;
         return scan_block(tree, at, search->lanes) <= limit;
     }
@@ -63,7 +63,7 @@ VECTORISED static bool search_tree(Search *search, int32_t limit) {
     int32_t reduced[MAX_NODES];
     for (int s = 0; s < tree->slope_count; s++) {
         for (int i = 0; i < tree->nodes; i++) reduced[i] = search->cost[i] - tree->slopes[s][i];
-        find_cheapest(tree, reduced, search->spare, search->cheapest[s]);
+        find_cheapest(tree, reduced, search->unused, search->cheapest[s]);
         if (tree->minima[0][s] + search->cheapest[s][whole] > limit) return false;
     }
     search->has_lanes = false;

@@ -87,10 +87,10 @@ INLINE Subtree leaving_out(const Tree *tree, Subtree at) {
 }
 
 /* Sets lanes[k][l] to cost(X) for the l-th set X of any block (m, k). One array serves every m,
- * since (m, k) is a prefix of (m + 1, k). `spare` places of the budget must stay unused. */
-INLINE void sum_lanes(const Tree *tree, const int32_t *cost, int spare, Lanes lanes) {
+ * since (m, k) is a prefix of (m + 1, k). No set takes the last `unused` places. */
+INLINE void sum_lanes(const Tree *tree, const int32_t *cost, int unused, Lanes lanes) {
     for (int k = 0; k <= tree->budget; k++) {
-        lanes[k][0] = k < spare ? NEVER : 0;
+        lanes[k][0] = k < unused ? NEVER : 0;
         for (int m = 0; k && m < tree->nodes && tree->entries[m + 1][k] <= BLOCK; m++) {
             int32_t *restrict to = lanes[k] + tree->entries[m][k];
             const int32_t *restrict from = lanes[k - 1];
@@ -106,12 +106,12 @@ INLINE size_t place_of(const Tree *tree, int m, int k) { return k * (tree->nodes
 INLINE size_t places(const Tree *tree) { return place_of(tree, 0, tree->budget + 1); }
 
 /* Sets `least` at each (m, k) to the least cost(X) of any set X in that subtree. */
-INLINE void find_cheapest(const Tree *tree, const int32_t *cost, int spare, int32_t *least) {
+INLINE void find_cheapest(const Tree *tree, const int32_t *cost, int unused, int32_t *least) {
     int nodes = tree->nodes;
-    for (int m = 0; m <= nodes; m++) least[m] = spare ? NEVER : 0;
+    for (int m = 0; m <= nodes; m++) least[m] = unused ? NEVER : 0;
     for (int k = 1; k <= tree->budget; k++) {
         const int32_t *fewer = least + place_of(tree, 0, k - 1);
-        int32_t *row = least + place_of(tree, 0, k), best = row[0] = k < spare ? NEVER : 0;
+        int32_t *row = least + place_of(tree, 0, k), best = row[0] = k < unused ? NEVER : 0;
         for (int m = 0; m < nodes; m++) row[m + 1] = best = MIN(best, fewer[m] + cost[m]);
     }
 }
