@@ -61,9 +61,9 @@ _EXCLUDED = "ruled_out|excluded"
 _RELATIVE = (
     "mother|father|mom|mum|dad|parent|parents|sister|sisters|brother|brothers|sibling|siblings|"
     "son|sons|daughter|daughters|aunt|aunts|uncle|uncles|cousin|cousins|niece|nephew|grandmother|"
-    "grandfather|grandparent|grandparents|grandma|grandpa|wife|husband|spouse|partner|relative_with|"
-    "relatives|family_member|family_members"
+    "grandfather|grandparent|grandparents|grandma|grandpa|relatives|family_member|family_members"
 )
+_OTHER_PERSON = "wife|husband|spouse|partner|friend|roommate"
 _WHOSE = "|a|the|his|her|their|my|both|one|two|patient's|the_patient's"
 _SIDE = "|maternal|paternal|older|younger|twin"
 _SPAN = "hour|hours|day|days|week|weeks|month|months"
@@ -72,10 +72,13 @@ _SPAN = "hour|hours|day|days|week|weeks|month|months"
 # within one choice.
 _PHRASES = {
     Cue(opens=_NEGATED, traits=Trait.FENCE): f"""
-        deny|denying, neither, nor, negative|neg for, free|absence of,
+        deny|denying, neither, nor, |{_BE}|came_back negative|neg for, free|absence of,
         no evidence|sign|signs|suggestion|history|hx, without evidence|sign|signs|history|any,
         {_NOT_DO} have|had|show|reveal|demonstrate|report|endorse|complain|experience|suggest,
-        fails|failed to show|reveal|demonstrate, never had|has, ruled out for,
+        fails|failed to show|reveal|demonstrate, never had|has,
+        |{_BE} ruled out for, |{_BE} not found|noted|observed to have, has|have|had not {_FOUND},
+        |{_BE} unlikely to be|have|represent,
+        {_NOT_DO} believe|think|feel |that |he|she|the_patient|this|it|there |is|has|had,
         pertinent negatives, unremarkable for, nothing to suggest, rules out""",
     Cue(opens=_NEGATED, behind=Context.NEGATED, traits=Trait.IF_LAST | Trait.FENCE): """
         no, nil, none, denies|denied""",
@@ -95,14 +98,17 @@ _PHRASES = {
         |{_BE}|came_back negative|neg, absent, refuted""",
     Cue(behind=Context.NEGATED, reach=1, traits=Trait.IF_LAST): "free",
     Cue(opens=_FAMILY, traits=Trait.FENCE): f"""
-        family|fam |medical history|hx|h/o, fh|fhx|fmh|fmhx, {_RELATIVE}""",
+        family|fam |medical history|hx|h/o, fh|fhx|fmh|fmhx,
+        {_RELATIVE}|{_OTHER_PERSON} |also|who has|have|had|with|is|was|were|died|suffers|suffered,
+        {_RELATIVE} -""",
+    Cue(opens=_FAMILY, traits=Trait.BRIEF | Trait.FENCE): _RELATIVE,
     Cue(behind=Context.FAMILY, traits=Trait.FENCE): f"""
         in {_WHOSE} {_SIDE} {_RELATIVE}, |run|runs in the|his|her|their|my family""",
     Cue(behind=Context.FAMILY, opens=_FAMILY, traits=Trait.IF_LAST): f"( {_SIDE} {_RELATIVE}",
     Cue(opens=_HYPOTHETICAL, traits=Trait.FENCE): """
         rule|ruling out, r/o, to exclude, if, unless, in case of, should he|she|they|there,
         return|watch|monitor|observe|look|looking for, warned|counseled|counselled about|on,
-        risk|risks of|for, allergies""",
+        risk|risks of|for""",
     Cue(opens=_HYPOTHETICAL, traits=Trait.BRIEF | Trait.FENCE): """
         screen|screened|screening|evaluate|assess|check|test|testing|tested for,
         evaluation|workup|work_up|prophylaxis|vaccine|vaccination|vaccinated for|against,
@@ -157,7 +163,7 @@ _PHRASES = {
         not only|just|necessarily|certain|sure|improved|improving|responding|controlled,
         with or|and without, whether or not, no doubt, without difficulty|delay, gram negative,
         {_SPAN} history|hx |of, history of |the present|presenting illness|complaint, prior to,
-        as soon as possible, by|with|per|to {_WHOSE} {_RELATIVE},
+        as soon as possible, by|with|per|to {_WHOSE} {_RELATIVE}|{_OTHER_PERSON},
         with|on|shows|showed|revealed""",
     Cue(traits=Trait.CONTINUES): "of, for, and, the, to, any",
     Cue(traits=Trait.CONTINUES | Trait.ALTERNATIVE): "or",

@@ -29,3 +29,8 @@ def contexts(marks: NDArray[np.uint8]) -> NDArray[np.uint8]:
     """Each term's `Context`."""
     highest: NDArray[np.uint8] = np.maximum(marks & 7, marks >> 3 & 7)
     return highest
+
+
+def context_of_phrase(marks: NDArray[np.uint8]) -> Context:
+    """The context of a run of terms, as `mentions.h` gives it to a name."""
+    return Context(max(marks[0] & 7, marks[-1] >> 3 & 7))

@@ -4,24 +4,25 @@ import struct
 from collections import defaultdict
 from collections.abc import Callable, Iterable
 from functools import cache, lru_cache
-from itertools import count
+from itertools import count, islice
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
+from concordance.node.letters import MAX_QUESTION_WORDS
 from concordance.node.reading import _loops, stems
 from concordance.node.reading.cues import cues
 from concordance.node.reading.marks import BREAK, CAPITALS
 from concordance.node.reading.phrases import Step, packed
-from concordance.node.reading.spellings import acronyms, spellings
+from concordance.node.reading.spellings import needs_capitals, spellings
 from concordance.node.reading.words import Shape, chunks, spelled_out, tokens
 
 # Part of every fingerprint. Change the number with any change that could alter a reading.
 RULES = f"reading-1 {stems.VERSION}"
 UNKNOWN = 2**32 - 1
 
-_CACHED_CHUNKS = 100_000
+_CACHED = 100_000
 _LONGEST_CACHED = 40
 _TOKEN = struct.Struct("=IHH")  # `Token` in scopes.h
 _CUE = struct.Struct("=BBBBI")  # `Cue` in scopes.h
@@ -43,53 +44,77 @@ class Reader:
 
     def __init__(self, number: Callable[[str], int]) -> None:
         self._cues = _compiled_cues()
-        self._tokens = _PackedTokens(number, self._cues.keys).__getitem__
+        self._tokens = _PackedTokens(number, self._cues.keys)
 
     def read(self, texts: Iterable[str]) -> Reading:
-        terms, marks, ends = self._mark([b"".join(map(self._tokens, chunks(t))) for t in texts])
-        return Reading(
-            np.frombuffer(terms, np.uint32),
-            np.frombuffer(marks, np.uint8),
-            np.frombuffer(ends, np.int64),
-        )
+        """Reads whole texts, in time proportional to their length."""
+        tokens_of = self._tokens.__getitem__
+        return self._mark([b"".join(map(tokens_of, chunks(text))) for text in texts])
+
+    def read_question(self, question: str) -> Reading:
+        """Like `read`, but takes no new word after the first `MAX_QUESTION_WORDS` distinct ones.
+
+        Punctuation counts as words. What is read doesn't depend on what the cache holds.
+        """
+        found = chunks(question)
+        if len(question) <= MAX_QUESTION_WORDS and question.isascii():
+            return self._mark([b"".join(map(self._tokens.__getitem__, found))])
+        taken, left = {}, MAX_QUESTION_WORDS
+        for chunk in dict.fromkeys(found):
+            if left <= 0:
+                break
+            short = len(chunk) <= _LONGEST_CACHED
+            taken[chunk] = self._tokens[chunk] if short else self._tokens.pack(chunk, left)
+            left -= max(1, len(taken[chunk]) // _TOKEN.size)
+        return self._mark([b"".join(filter(None, map(taken.get, found)))])
 
     def spell(self, name: str) -> bytes:
         """The ways to write a name in known terms, for `Names`. Join those of its synonyms."""
         return b"".join(dict.fromkeys(map(self._phrase, spellings(name))))
 
     def _phrase(self, spelling: str) -> bytes:
-        known = []
-        for tokens_of_chunk in map(self._tokens, chunks(spelling)):
-            if any(term == UNKNOWN for term, _, _ in _TOKEN.iter_unpack(tokens_of_chunk)):
-                return b""
-            known.append(tokens_of_chunk)
-        terms, marks, _ = self._mark([b"".join(known)])
-        steps = zip(memoryview(terms).cast("I"), acronyms(spelling), marks, strict=True)
+        known, shapes = b"", []
+        for chunk in chunks(spelling):
+            found = self._tokens[chunk]
+            for term, _, shape in _TOKEN.iter_unpack(found):
+                if term == UNKNOWN:
+                    return b""
+                if shape & Shape.WORD:
+                    shapes.append(shape)
+            known += found
+        terms, marks, _ = self._mark([known])
+        steps = zip(terms.tolist(), needs_capitals(spelling, shapes), marks.tolist(), strict=True)
         # A mention may span the end of a sentence only where the name itself seems to.
-        return packed(
-            [Step(term, CAPITALS * acronym, ~mark & BREAK) for term, acronym, mark in steps]
-        )
+        return packed([Step(term, CAPITALS * need, ~mark & BREAK) for term, need, mark in steps])
 
-    def _mark(self, packed_tokens: list[bytes]) -> tuple[bytes, bytes, bytes]:
-        return _loops.mark(self._cues.phrases, self._cues.effects, packed_tokens)
+    def _mark(self, packed_tokens: list[bytes]) -> Reading:
+        terms, marks, ends = _loops.mark(self._cues.phrases, self._cues.effects, packed_tokens)
+        return Reading(
+            np.frombuffer(terms, np.uint32),
+            np.frombuffer(marks, np.uint8),
+            np.frombuffer(ends, np.int64),
+        )
 
 
 class _PackedTokens(dict[str, bytes]):
     """The tokens of the chunks met lately. Nearly every chunk of a note is found here."""
 
     def __init__(self, number: Callable[[str], int], keys: dict[str, int]) -> None:
-        self._term = lru_cache(_CACHED_CHUNKS)(lambda word: number(stems.stem(spelled_out(word))))
+        self._term = lru_cache(_CACHED)(lambda word: number(stems.stem(spelled_out(word))))
         self._keys = keys
 
-    def __missing__(self, chunk: str) -> bytes:
-        found = b"".join(
+    def pack(self, chunk: str, most_tokens: int | None = None) -> bytes:
+        return b"".join(
             [
                 _TOKEN.pack(shape & Shape.WORD and self._term(text), self._keys.get(text, 0), shape)
-                for text, shape in tokens(chunk)
+                for text, shape in islice(tokens(chunk), most_tokens)
             ]
         )
+
+    def __missing__(self, chunk: str) -> bytes:
+        found = self.pack(chunk)
         if len(chunk) <= _LONGEST_CACHED:
-            if len(self) >= _CACHED_CHUNKS:
+            if len(self) >= _CACHED:
                 self.clear()
             self[chunk] = found
         return found

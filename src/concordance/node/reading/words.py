@@ -1,18 +1,17 @@
 """Splits text into words and punctuation, the same way for notes, questions, names and cues."""
 
 import re
-import unicodedata
 from collections.abc import Iterator
-from enum import IntEnum
 from typing import NamedTuple
 
-from concordance.node.reading.letters import UNSPACED, decomposed, unaccented
+from concordance.node.letters import UNSPACED, Spacing, decomposed, unaccented
+from concordance.node.reading.everyday import EVERYDAY_WORDS
 
 NEWLINE = "\0"  # stands for one, since `str.split` would drop it
 MAX_WORD_LENGTH = 64
 
 
-class Shape(IntEnum):
+class Shape:
     """Bits that tell how a token was written. `scopes.h` has the same."""
 
     WORD = 1
@@ -22,6 +21,7 @@ class Shape(IntEnum):
     ARTICLE = 16  # "a", which is also the letter in "hepatitis A"
     NEWLINE = 32
     INITIAL_DOT = 64  # after one letter or an abbreviation, so it may not end a sentence
+    EVERYDAY = 128  # a word that is spelled like an acronym
 
 
 class Token(NamedTuple):
@@ -34,39 +34,41 @@ class Token(NamedTuple):
 _ABBREVIATIONS = "approx|dr|drs|etc|hx|incl|mr|mrs|neg|poss|prob|pt|sp|spp|st|susp|vs"
 # These make a different condition of the word after them, with or without a hyphen.
 _PREFIXES = "anti|hemi|hyper|hypo|para|peri|post|pre|pseudo|sub"
-_LETTER = rf"[^\0\x20-\x2f\x3a-\x40\x5b-\x60\x7b-\x7f{UNSPACED}]"  # or digit, after `_Plain`
+_LETTER = rf"[^\0\x20-\x2f\x3a-\x40\x5b-\x60\x7b-\x7f{UNSPACED}]"  # or digit, after `_SPACING`
 _TOKEN = re.compile(
     rf"""(?P<word>
             (?i:(?:{_PREFIXES})-(?=[a-z]))?
             (?:[A-Za-z]{{1,5}}-(?=\d{{1,3}}(?![\d/.-]\d|\d)))?  # B-12, but not BP-120/80
             {_LETTER}+ (?:(?:'|(?<=\d)\.(?=\d)){_LETTER}+)*
          )
-         (?P<sign>[+-](?![\w+-]))?
+         (?:(?P<sign>[+-])(?:ve)?(?![\w+-]))?
+       | (?<!\w)(?P<ve>[+-])ve(?!\w)
        | (?P<unspaced>[{UNSPACED}])
        | (?P<dash>-(?!\w))
        | (?P<query>^\(?\?+(?=\w))
-       | (?P<punctuation>[\0.,:;()/?!])""",
+       | (?P<punctuation>[\0.,;()/?!]|(?<!\d):|:(?!\w))  # not the colon of 2:1""",
     re.VERBOSE,
 )
 _ABBREVIATED = re.compile(rf"(?<![^\W_])(?:[a-z]|{_ABBREVIATIONS})\.$", re.IGNORECASE)
 _SIGNS = {"+": "positive", "-": "negative"}
-
-
-class _Plain(dict[int, int | str]):
-    """For `str.translate`: leaves letters, marks, digits and the punctuation that has a meaning."""
-
-    def __missing__(self, code: int) -> int | str:
-        self[code] = chr(code) if unicodedata.category(chr(code))[0] in "LMN" else " "
-        return self[code]
-
-
-_PLAIN = _Plain(
-    str.maketrans(
-        "\0.,:;()/?!+-'" "[]{}" "‘’ʼ`" "‐‑−–" "。、•|",
-        "\0.,:;()/?!+-'" "()()" "''''" "----" ".,;;",
-    )
-    | str.maketrans({"—": " - ", "α": "alpha", "β": "beta", "γ": "gamma"})
-)  # fmt: skip
+_SPECIAL_SHAPES = dict.fromkeys(EVERYDAY_WORDS, Shape.EVERYDAY) | {"a": Shape.ARTICLE}
+_SAME_AS = {
+    "(": "[{",
+    ")": "]}",
+    "'": "‘’ʼ`",
+    "-": "‐‑−–",
+    " - ": "—",
+    ".": "。",
+    ",": "、",
+    ";": "•|",
+    "alpha": "α",
+    "beta": "β",
+    "gamma": "γ",
+}
+_SPACING = Spacing(
+    {ord(kept): kept for kept in "\0.,:;()/?!+-'"}
+    | {ord(sign): plain for plain, signs in _SAME_AS.items() for sign in signs}
+)
 
 
 def chunks(text: str) -> list[str]:
@@ -80,14 +82,16 @@ def tokens(chunk: str) -> Iterator[Token]:
     elif chunk.isalnum():
         yield from _words(chunk)
         return
-    chunk = chunk.translate(_PLAIN)
+    chunk = chunk.translate(_SPACING)
     for found in _TOKEN.finditer(chunk):
         if word := found["word"] or found["unspaced"]:
             yield from _words(word)
             if (sign := found["sign"]) and (sign == "+" or not word[1:].islower()):
                 yield Token(sign, Shape.WORD)
+        elif found["ve"]:
+            yield Token(_SIGNS[found["ve"]], Shape.WORD)
         elif found["query"]:
-            yield Token("query", 0)
+            yield Token("query", 0)  # the cue, with no term
         elif found[0] == NEWLINE:
             yield Token(NEWLINE, Shape.NEWLINE)
         else:
@@ -101,18 +105,18 @@ def spelled_out(word: str) -> str:
 
 
 def _words(written: str) -> Iterator[Token]:
-    """ "Non" is always a word of its own, so that it is a cue however it is attached."""
+    """One word, or two if the first is "non", which is a cue however it is attached."""
     written = written.removesuffix("'s").removesuffix("'S").replace("'", "").replace("-", "")
     if len(written) > 2 and written[-1] == "s" and written[:-1].isupper():
         written = written[:-1]  # UTIs
     word = written.casefold()[:MAX_WORD_LENGTH]
-    shape = (
-        Shape.WORD
-        | Shape.UPPER * (len(written) > 1 and written.isupper() and written.isalpha())
-        | Shape.LOWER * (written != written.upper())
-        | Shape.OPENER * (not written[0].islower())
-        | Shape.ARTICLE * (word == "a")
-    )
+    shape = Shape.WORD | _SPECIAL_SHAPES.get(word, 0)
+    if written != written.upper():
+        shape |= Shape.LOWER
+    elif len(written) > 1 and written.isupper() and written.isalpha():
+        shape |= Shape.UPPER | Shape.EVERYDAY * (len(written) == 2)
+    if not written[0].islower():
+        shape |= Shape.OPENER
     if word.startswith("non") and len(word) > 6 and word != "nonetheless":
         yield Token("non", shape)
         word = word[3:]

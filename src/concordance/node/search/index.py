@@ -4,8 +4,10 @@ import math
 import mmap
 from collections.abc import Sequence
 from functools import lru_cache
+from itertools import islice
 from pathlib import Path
 
+from concordance.node.letters import MAX_QUESTION_WORDS
 from concordance.node.search import _kernel, layout
 from concordance.node.search.lexicon import CACHED, Lexicon, Term
 from concordance.node.search.words import words
@@ -33,7 +35,8 @@ class Index:
         self, question: str, candidates: Sequence[str], patients: int
     ) -> list[tuple[int, int, float]]:
         """(candidate, patient, BM25 score) for each mention by the best patients, best first."""
-        found = {self._term(word) for word in words(question) if len(word) <= _MAX_WORD_LENGTH}
+        distinct = islice(dict.fromkeys(words(question)), MAX_QUESTION_WORDS)
+        found = {self._term(word) for word in distinct if len(word) <= _MAX_WORD_LENGTH}
         terms = sorted(filter(None, found))[:_MAX_TERMS]
         return _kernel.search(
             self._postings,

@@ -5,9 +5,11 @@ import sqlite3
 import struct
 import threading
 from functools import lru_cache, partial
+from itertools import takewhile
 from pathlib import Path
 from typing import Any, NamedTuple
 
+from concordance.node.letters import MAX_NAME_CHARACTERS, MAX_NAME_WORDS
 from concordance.node.search.words import stem, words
 
 CACHED = 20_000
@@ -50,8 +52,11 @@ class Lexicon:
 
     def phrase(self, candidate: str) -> bytes:
         """The candidate's word numbers, or nothing if the corpus lacks one of its words."""
-        numbers = list(map(self._number, words(candidate)))
-        return b"".join(numbers) if all(numbers) else b""
+        wanted = words(candidate) if len(candidate) <= MAX_NAME_CHARACTERS else []
+        if len(wanted) > MAX_NAME_WORDS:
+            return b""
+        numbers = list(takewhile(bool, map(self._number, wanted)))
+        return b"".join(numbers) if len(numbers) == len(wanted) else b""
 
 
 def _number(tables: sqlite3.Connection, word: str) -> bytes:

@@ -1,8 +1,14 @@
-"""Brings the many ways to encode a letter down to one, in time proportional to the text."""
+"""Gives each letter one encoding, and bounds the work that a text can cause."""
 
 import re
 import unicodedata
 from typing import Literal
+
+# A question's later words are skipped. Prose of the greatest length allowed has fewer than this.
+MAX_QUESTION_WORDS = 2000  # distinct ones
+# A longer name is mentioned by no note.
+MAX_NAME_WORDS = 64
+MAX_NAME_CHARACTERS = 300
 
 # Thai, Lao, Myanmar, Khmer, kana, Han and Hangul: words have no spaces between them, or take
 # particles without one. Each character is a word, and a phrase is then a run of characters.
@@ -16,9 +22,22 @@ _OPTIONAL = re.compile("[\u0300-\u036f\u0591-\u05bd\u064b-\u065f\u0640\u00ad\u20
 _LONG_RUN = re.compile(r"((?:[^\w\x00-\x7f]|[\uff9e\uff9f]){32})")
 
 
+class Spacing(dict[int, int | str]):
+    """For `str.translate`: a space in place of all but letters, marks, digits and its entries."""
+
+    def __missing__(self, code: int) -> int | str:
+        kept = code if unicodedata.category(chr(code))[0] in "LMN" else " "
+        if code <= 0xFFFF:  # or a caller could fill it with a million characters
+            self[code] = kept
+        return kept
+
+
 def decomposed(text: str) -> str:
-    """Takes apart accented letters, ligatures, superscripts and the like."""
-    return _normalised("NFKD", text)
+    """Takes apart accented letters, ligatures, superscripts and the like.
+
+    One ligature stands for 18 characters. A text that is full of such is cut short.
+    """
+    return _normalised("NFKD", text)[: 4 * len(text) + 64]
 
 
 def unaccented(decomposed_text: str) -> str:
