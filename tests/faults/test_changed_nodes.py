@@ -24,7 +24,7 @@ def if_changed(cluster):
     return json.loads(done.stdout)
 
 
-@pytest.mark.parametrize("change", ["corpus", "scorer", "min_patients", "support_step"])
+@pytest.mark.parametrize("change", ["corpus", "min_patients", "support_step"])
 def test_p1_a_changed_node_is_missing_until_the_next_epoch(make_rig, change):
     rig = make_rig(scorer=FACTORY)
     cluster, first = rig.cluster, new_epoch(rig)
@@ -34,7 +34,6 @@ def test_p1_a_changed_node_is_missing_until_the_next_epoch(make_rig, change):
 
     changes = {
         "corpus": cluster.workload / "hospital-04.jsonl",
-        "scorer": replace(cluster.config(NODE).scorer, factory=BUILT_IN_SCORER),
         "min_patients": 2,
         "support_step": 8,
     }
@@ -45,6 +44,26 @@ def test_p1_a_changed_node_is_missing_until_the_next_epoch(make_rig, change):
 
     assert if_changed(cluster)["epoch"] > first
     assert [ask(rig, hub).missing for hub in cluster.hubs] == [[]] * 3
+
+
+def test_p3_nodes_that_change_their_scorer_serve_the_old_one_until_the_next_epoch(make_rig):
+    rig = make_rig(scorer=FACTORY)
+    cluster = rig.cluster
+    script(cluster, NODE, drifted=True)  # so the old scorer and the new one differ
+    first, before = new_epoch(rig), ask(rig, trace=True).trace.support
+    for name in cluster.nodes:
+        cluster.configure(
+            name, scorer=replace(cluster.config(name).scorer, factory=BUILT_IN_SCORER)
+        )
+        cluster.restart(name)
+    for hub in cluster.hubs:
+        answer = ask(rig, hub, trace=True)
+        assert (answer.missing, answer.trace.support) == ([], before)
+
+    assert if_changed(cluster)["epoch"] > first
+    assert [ask(rig, hub).missing for hub in cluster.hubs] == [[]] * 3
+    assert ask(rig, trace=True).trace.support != before
+    assert if_changed(cluster)["outcome"] == "unchanged"
 
 
 def test_p1_a_node_whose_fingerprint_hides_a_change_never_counts_after_a_restart(make_rig):

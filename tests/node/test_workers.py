@@ -1,7 +1,10 @@
 import asyncio
+import random
 import threading
 import time
 from types import SimpleNamespace
+
+import pytest
 
 from concordance.merge.scaling import pack
 from concordance.node.config import ScorerConfig
@@ -13,8 +16,12 @@ from concordance.wire.messages import Decline, Reply
 
 def serve(scorer, questions, *, left_s=60, step=1, after_submit=lambda: None, **settings):
     async def run():
-        workers, sent = Workers(ScorerConfig(**settings)), []
-        channel, opened = SimpleNamespace(send=sent.append), OpenScorer(scorer, None, "", step)
+        config = ScorerConfig(**settings)
+        workers, sent = Workers(config), []
+        channel, opened = (
+            SimpleNamespace(send=sent.append),
+            OpenScorer(scorer, None, "", step, config),
+        )
         for number, text in enumerate(questions):
             expires_s = time.monotonic() + left_s
             workers.submit(Job(channel, number, 1, True, opened, text, ["a", "b"], expires_s))
@@ -70,3 +77,45 @@ def test_a_scorer_whose_own_task_was_cancelled_fails_one_question_and_serves_the
 
     sent = serve(SimpleNamespace(score=score), ["cancelled", "next"], left_s=20)
     assert sent == [Decline(0, "failed"), Reply(1, True, bytes(4))]
+
+
+@pytest.mark.parametrize("inline", [True, False])
+def test_a_scorer_that_fails_at_random_is_tried_again(inline):
+    luck = random.Random(0)
+
+    def score(question, candidates):
+        if luck.random() < 0.3:
+            raise ConnectionResetError
+        return [1, 1]
+
+    sent = serve(SimpleNamespace(score=score, inline=inline), ["why"] * 1_000)
+    assert sent == [Reply(number, True, pack([1, 1])) for number in range(1_000)]
+
+
+def test_a_failure_is_declined_at_once_when_another_try_would_be_too_late():
+    calls = []
+
+    def score(question, candidates):
+        calls.append(question)
+        time.sleep(0.3)
+        raise TimeoutError
+
+    scorer = SimpleNamespace(score=score, inline=True)
+    assert serve(scorer, ["why"], left_s=0.5) == [Decline(0, "failed")]
+    assert len(calls) == 1
+
+
+def test_one_unbearable_question_does_not_fail_the_rest_of_its_batch():
+    def score_batch(requests):
+        return [[1, int(question)] for question, _ in requests]
+
+    questions = [*map(str, range(31)), "not a number"]
+    sent = serve(SimpleNamespace(score_batch=score_batch), questions)
+    assert sent == [*(Reply(n, True, pack([1, n])) for n in range(31)), Decline(31, "failed")]
+
+
+def test_a_scorer_that_is_down_is_hardly_called_more_often_than_it_is_asked():
+    calls = []
+    scorer = SimpleNamespace(inline=True, score=lambda *_: calls.append(1) or 1 / 0)
+    assert serve(scorer, ["why"] * 2_000) == [Decline(n, "failed") for n in range(2_000)]
+    assert len(calls) < 2_400

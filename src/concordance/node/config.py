@@ -30,6 +30,8 @@ class NodeConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     data_dir: Path
     corpus: Path | None = None  # indexed at start, unless a snapshot was built from it
     min_patients: Annotated[int, Meta(ge=1)] = DEFAULT_MIN_PATIENTS
+    # The operator vouches that notes with no patient are of different people.
+    each_note_is_a_patient: bool = False
     support_step: Annotated[int, Meta(ge=1, le=16)] = 8  # support is rounded down to a multiple
     proxy: Annotated[str, Meta(pattern=r"^http://.")] | None = None
     scorer: ScorerConfig = ScorerConfig()
@@ -40,3 +42,17 @@ class NodeConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
         # Reading the port raises ValueError for a bad one, which is reported like the others.
         if self.proxy and not ((url := urlsplit(self.proxy)).hostname and url.port != 0):
             raise ValueError("`proxy` must look like http://HOST:PORT")
+        if type(self.floor) is not int or self.floor < 1:
+            raise ValueError("`scorer.options.min_patients` must be a whole number from 1")
+
+    @property
+    def floor(self) -> int:
+        """The privacy floor that the scorer is given."""
+        floor: int = self.scorer.options.get("min_patients", self.min_patients)
+        return floor
+
+    @property
+    def scoring(self) -> tuple[str, dict[str, Any], int]:
+        """The settings on which scores depend: the factory, its options and the rounding step."""
+        options = {"min_patients": self.min_patients, **self.scorer.options}
+        return self.scorer.factory, options, self.support_step

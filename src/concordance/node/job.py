@@ -4,6 +4,7 @@ import time
 from dataclasses import dataclass
 
 from concordance.node.scorer import OpenScorer
+from concordance.wire.catalogue import Catalogue
 from concordance.wire.channel import Channel
 from concordance.wire.messages import Decline, Reply
 
@@ -24,6 +25,11 @@ class Job:
     @property
     def hub(self) -> str:
         return self.channel.peer.name
+
+    @property
+    def catalogue(self) -> Catalogue | None:
+        """In an open epoch, what it chooses from. It then has no candidates, and a sparse reply."""
+        return self.scorer.catalogue
 
     def time_left_s(self) -> float:
         return self.expires_s - time.monotonic()

@@ -7,8 +7,10 @@ from dataclasses import dataclass, field
 
 import msgspec
 
+from concordance.node.catalogues import Catalogues
 from concordance.node.job import Job
 from concordance.node.pin import Pin
+from concordance.node.scorer import OpenScorer
 from concordance.node.versions import ScorerVersions
 from concordance.wire.activation import verify
 from concordance.wire.channel import WITH_HUB, Channel
@@ -17,8 +19,11 @@ from concordance.wire.frames import Violation
 from concordance.wire.messages import (
     CALIBRATION,
     Announcement,
+    CataloguePiece,
+    CataloguesWanted,
     Decline,
     DeclineReason,
+    Preparation,
     Question,
     Questions,
     Standing,
@@ -68,6 +73,7 @@ class HubLinks:
         self._consortium = consortium
         self._versions = versions
         self._handle = handle
+        self._catalogues = Catalogues(versions.find, self._tell_standing)
         self._pin = Pin(len(consortium.hubs))
         self._links: dict[Channel, _Link] = {}
 
@@ -82,21 +88,31 @@ class HubLinks:
                 self._take_questions(channel, message)
             elif type(message) is Announcement:
                 self._take_announcement(channel, message)
+            elif type(message) is CataloguesWanted:
+                self._catalogues.want(channel, message.preparations)
+            elif type(message) is CataloguePiece:
+                self._catalogues.take_piece(channel, message)
         channel.flush()
 
     def closed(self, channel: Channel) -> None:
         self._links.pop(channel, None)
+        self._catalogues.lose(channel)
 
-    def tell_standing(self) -> None:
-        for channel in self._links:
-            channel.send(self._standing())
+    def versions_changed(self) -> None:
+        self._catalogues.reconcile()
+        self._tell_standing()
 
     def close_all(self, reason: str) -> None:
         for channel in list(self._links):
             channel.close(reason)
 
     def _standing(self) -> Standing:
-        return Standing(self._pin.activation, self._pin.confirmed, self._versions.fingerprints)
+        pin, prepared = self._pin, self._catalogues.prepared
+        return Standing(pin.activation, pin.confirmed, self._versions.fingerprints, prepared)
+
+    def _tell_standing(self) -> None:
+        for channel in self._links:
+            channel.send(self._standing())
 
     def _take_announcement(self, channel: Channel, announcement: Announcement) -> None:
         activation = announcement.activation
@@ -109,11 +125,20 @@ class HubLinks:
             self._versions.mark_in_use(announcement.fingerprint)
         if self._standing() != before:
             log.info("pinned epoch %d, confirmed: %s", self._pin.number, self._pin.confirmed)
-            self.tell_standing()
+            self._tell_standing()
 
     def _agrees(self, channel: Channel) -> bool:
         pinned = self._pin.activation
         return pinned is not None and pinned.digest == self._links[channel].digest
+
+    def _scorer_for(self, batch: Questions) -> OpenScorer | None:
+        scorer = self._versions.find(batch.fingerprint)
+        if scorer is None:
+            return None
+        preparation = Preparation(scorer.fingerprint, batch.catalogue) if batch.catalogue else None
+        if batch.epoch != CALIBRATION and abs(batch.epoch) == self._pin.number:
+            self._catalogues.mark_in_use(preparation)
+        return self._catalogues.scorer_for(preparation) if preparation else scorer
 
     def _take_questions(self, channel: Channel, batch: Questions) -> None:
         now_s = time.monotonic()
@@ -123,7 +148,7 @@ class HubLinks:
         if left_ms <= 0:
             return
         questions = _decode_questions(batch.questions)
-        scorer = self._versions.find(batch.fingerprint)
+        scorer = self._scorer_for(batch)
         fenced = batch.epoch > CALIBRATION and not (
             batch.epoch == self._pin.number and self._agrees(channel)
         )

@@ -10,7 +10,7 @@ from concordance.node.workers import Workers
 from concordance.wire.dialling import keep_linked
 from concordance.wire.tls import Credentials
 
-_UPKEEP_S = 0.5
+_LOOK_AT_CERTIFICATE_S = 0.5
 
 
 class Node:
@@ -20,29 +20,43 @@ class Node:
         self._config = config
         self._credentials = Credentials(config.tls)
         self._versions = ScorerVersions(config)
-        self._workers = Workers(config.scorer)
+        # Former settings keep their own limits: that scorer may not be safe in more threads.
+        self._workers: dict[tuple[str, int, int], Workers] = {}
+        self._draining = False
 
     def handle(self, job: Job) -> None:
         """Score one question, and reply now or later."""
-        self._workers.submit(job)
+        if self._draining:
+            job.fail()
+            return
+        config = job.scorer.config
+        kind = config.factory, config.concurrency, config.batch_size
+        if kind not in self._workers:
+            self._workers[kind] = Workers(config)
+        self._workers[kind].submit(job)
 
     async def run(self, stopping: asyncio.Event) -> None:
         config = self._config
         links = HubLinks(config.consortium, self._versions, self.handle)
-        async with asyncio.TaskGroup() as group:
-            tasks = [group.create_task(self._keep_up(links))] + [
-                group.create_task(keep_linked(hub, self._credentials, links, config.proxy))
+        duties = [
+            self._versions.run(links.versions_changed),
+            self._follow_certificate(links),
+            *(
+                keep_linked(hub, self._credentials, links, config.proxy)
                 for hub in config.consortium.hubs
-            ]
+            ),
+        ]
+        async with asyncio.TaskGroup() as group:
+            tasks = list(map(group.create_task, duties))
             await stopping.wait()
-            await self._workers.drain()
+            self._draining = True
+            for workers in self._workers.values():
+                await workers.drain()
             for task in tasks:
                 task.cancel()
 
-    async def _keep_up(self, links: HubLinks) -> None:
+    async def _follow_certificate(self, links: HubLinks) -> None:
         while True:
-            await asyncio.sleep(_UPKEEP_S)
-            if await self._versions.refresh():
-                links.tell_standing()
+            await asyncio.sleep(_LOOK_AT_CERTIFICATE_S)
             if self._credentials.refresh():
                 links.close_all("is being dialled again with the new certificate")

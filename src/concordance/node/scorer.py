@@ -1,21 +1,34 @@
 """The plug-in interface for scorers, and opening the one that a configuration names."""
 
 import hashlib
+import heapq
 import json
+from array import array
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from pkgutil import resolve_name
-from typing import Protocol
+from typing import Any, Protocol
 
 from concordance.errors import ConcordanceError
 from concordance.merge.scaling import pack
-from concordance.node.config import NodeConfig
+from concordance.merge.sparse import MOST_NAMED, pack_sparse
+from concordance.node.config import NodeConfig, ScorerConfig
+from concordance.wire.catalogue import Catalogue
+
+Request = tuple[str, list[str]]  # a question and its candidates
+
+
+class BadWeights(ConcordanceError, ValueError):
+    """What a scorer returned does not fit what it was asked."""
 
 
 class Scorer(Protocol):
-    """A scorer may also have `score_batch(requests)`, which takes (question, candidates) pairs,
-    and `inline = True` if it never waits and takes about a millisecond at most.
+    """What a plug-in's factory returns. It may also have:
+
+    - `score_batch(requests)`, which takes (question, candidates) pairs;
+    - `for_catalogue(conditions)`, which may take seconds and returns a `Ranker`;
+    - `inline = True`, if it never waits and takes about a millisecond at most.
     """
 
     fingerprint: str
@@ -24,25 +37,95 @@ class Scorer(Protocol):
         """One non-negative weight for each candidate. Raise on failure: zeros are an opinion."""
 
 
+class Ranker(Protocol):
+    """A scorer that has prepared for one catalogue."""
+
+    def best(self, question: str, count: int) -> tuple[Sequence[int], Sequence[float]]:
+        """The places of at most `count` conditions in the catalogue, and their weights."""
+
+
 @dataclass(frozen=True)
 class OpenScorer:
-    """A scorer on one snapshot, with the node's own settings."""
+    """A scorer on one snapshot, with the node's own settings.
+
+    With a `catalogue`, it takes no notice of a request's candidates, and its replies are sparse.
+    """
 
     scorer: Scorer
     snapshot: Path | None
     fingerprint: str
     support_step: int
+    config: ScorerConfig
+    catalogue: Catalogue | None = None
+    ranker: Ranker | None = None
+
+    def for_catalogue(self, catalogue: Catalogue) -> "OpenScorer":
+        """The same scorer for an open epoch. This may take seconds."""
+        scorer: Any = self.scorer
+        ranker = scorer.for_catalogue(catalogue.conditions) if _ranks(scorer) else None
+        return replace(self, catalogue=catalogue, ranker=ranker)
+
+    @property
+    def inline(self) -> bool:
+        """Whether it may run on the event loop. A whole catalogue is too long a list for that."""
+        is_short = self.catalogue is None or self.ranker is not None
+        return is_short and getattr(self.scorer, "inline", False)
+
+    @property
+    def takes_batches(self) -> bool:
+        return self.ranker is None and hasattr(self.scorer, "score_batch")
+
+    def replies(self, requests: Sequence[Request]) -> list[bytes]:
+        """What the node publishes for each request. Raises whatever the scorer does."""
+        if self.ranker is not None:
+            return [self._sparse(*self.ranker.best(asked, MOST_NAMED)) for asked, _ in requests]
+        if self.catalogue is not None:
+            requests = [(asked, self.catalogue.texts.copy()) for asked, _ in requests]
+        scorer: Any = self.scorer
+        if self.takes_batches:
+            weights = scorer.score_batch(list(requests))
+        else:
+            weights = [scorer.score(*request) for request in requests]
+        if len(weights) != len(requests):
+            raise BadWeights(f"{len(weights)} results for {len(requests)} requests")
+        return [
+            self.support(each, len(asked[1])) for each, asked in zip(weights, requests, strict=True)
+        ]
 
     def support(self, weights: Sequence[float], candidates: int) -> bytes:
-        """What the node publishes for these weights."""
+        """What the node publishes for one weight for each candidate."""
         if len(weights) != candidates:
-            raise ValueError(f"{len(weights)} weights for {candidates} candidates")
-        return pack(weights, self.support_step)
+            raise BadWeights(f"{len(weights)} weights for {candidates} candidates")
+        reply = pack(weights, self.support_step)  # which also checks those that won't be named
+        if self.catalogue is None:
+            return reply
+        values = array("d", weights)
+        places = heapq.nlargest(MOST_NAMED, range(candidates), key=values.__getitem__)
+        return self._sparse(places, [values[place] for place in places])
+
+    def _sparse(self, places: Sequence[int], weights: Sequence[float]) -> bytes:
+        if len(places) and not 0 <= min(places) <= max(places) < len(self.catalogue or ()):
+            raise BadWeights("a place outside the catalogue")
+        return pack_sparse(places, weights, self.support_step)
+
+
+def _ranks(scorer: Scorer) -> bool:
+    """Whether it has a `for_catalogue` that speaks for it.
+
+    A plug-in that wraps or extends another scorer may change `score`, and inherit `for_catalogue`
+    without knowing of it. Calling that would bypass the plug-in, and any privacy rule of its own.
+    """
+    namespaces = [getattr(scorer, "__dict__", {}), *map(vars, type(scorer).__mro__)]
+    for names in namespaces:
+        if "for_catalogue" in names:
+            return True
+        if "score" in names or "score_batch" in names:
+            return False
+    return hasattr(scorer, "for_catalogue")
 
 
 def open_configured(config: NodeConfig, snapshot: Path | None) -> OpenScorer:
-    factory = config.scorer.factory
-    options = {"min_patients": config.min_patients, **config.scorer.options}
+    factory, options, support_step = config.scoring
     try:
         scorer = resolve_name(factory)(
             config.name, {**options, "snapshot": snapshot and str(snapshot)}
@@ -53,6 +136,6 @@ def open_configured(config: NodeConfig, snapshot: Path | None) -> OpenScorer:
         raise ConcordanceError(f"the scorer {factory} did not open: {error!r}") from error
     if not isinstance(getattr(scorer, "fingerprint", None), str) or not hasattr(scorer, "score"):
         raise ConcordanceError(f"the scorer {factory} needs a string `fingerprint` and `score`")
-    identity = [factory, scorer.fingerprint, options, config.support_step]
+    identity = [factory, scorer.fingerprint, options, support_step]
     fingerprint = hashlib.sha256(json.dumps(identity, sort_keys=True, default=str).encode())
-    return OpenScorer(scorer, snapshot, fingerprint.hexdigest()[:32], config.support_step)
+    return OpenScorer(scorer, snapshot, fingerprint.hexdigest()[:32], support_step, config.scorer)

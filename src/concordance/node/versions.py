@@ -1,72 +1,184 @@
-"""The scorers that a node can serve: one for each snapshot, from the active epoch's onwards."""
+"""The versions of its scorer that a node can serve. A hub names one by its fingerprint.
+
+A version is the scorer's settings on one snapshot. Calibration takes the newest, while the active
+epoch goes on using the one that it was calibrated with. Once an epoch names a version, those before
+it are dropped and their snapshots deleted. A version whose snapshot the operator has deleted is
+dropped at once, even if it is in use.
+"""
 
 import asyncio
 import logging
+from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
+from typing import NamedTuple
 
 from concordance.errors import ConcordanceError
-from concordance.node import snapshots
+from concordance.node import in_use, snapshots
 from concordance.node.config import NodeConfig
 from concordance.node.scorer import OpenScorer, open_configured
+from concordance.node.search.manifest import FILE_NAME
+from concordance.node.workers import in_thread
 from concordance.wire.messages import MAX_FINGERPRINTS
 
 log = logging.getLogger(__name__)
 
+_LOOK_AT_DISK_S = 0.5
+
+
+class _Snapshot(NamedTuple):
+    """A deleted snapshot's name can be given out again, so its manifest's file tells them apart."""
+
+    path: Path
+    inode: int
+    written_ns: int
+
+
+class _Version(NamedTuple):
+    scorer: OpenScorer
+    config: NodeConfig
+    snapshot: _Snapshot | None
+
 
 class ScorerVersions:
-    """The open scorers, oldest first. A hub names the one that it wants by its fingerprint."""
+    """The open scorers. `run` keeps them in step with the disk and with the pinned epoch."""
 
     def __init__(self, config: NodeConfig) -> None:
         self._config = config
         if config.corpus is not None:
             snapshots.ensure(config.data_dir, config.corpus)
-        found = snapshots.listed(config.data_dir)
-        self._tried = set(found)
-        self._scorers = [open_configured(config, snapshot) for snapshot in found]
-        self._scorers = self._scorers or [open_configured(config, None)]
+        self._seen = _on_disk(config.data_dir)
+        self._versions = _open_all(config, self._seen)  # oldest first
+        self._versions[:0] = _open_former(config, self._seen)
         self._in_use = ""  # the fingerprint that the pinned epoch names, once a hub has said
+        self._recorded = ""
+        self._news = asyncio.Event()
 
     @property
     def fingerprints(self) -> tuple[str, ...]:
         """Oldest first. Past the limit, the oldest stay, since one of them is in use."""
-        *older, newest = (each.fingerprint for each in self._scorers)
-        return (*older[: MAX_FINGERPRINTS - 1], newest)
+        every = [each.scorer.fingerprint for each in self._versions]
+        return (*every[:-1][: MAX_FINGERPRINTS - 1], *every[-1:])
 
     def find(self, fingerprint: str) -> OpenScorer | None:
         """The scorer with this fingerprint, or the newest for an empty one."""
-        for each in reversed(self._scorers):
-            if each.fingerprint == fingerprint or not fingerprint:
-                return each
-        return None
+        version = self._find(fingerprint)
+        return version.scorer if version else None
 
     def mark_in_use(self, fingerprint: str) -> None:
         """The pinned epoch names this version, so the older ones can go."""
-        self._in_use = fingerprint
+        if fingerprint != self._in_use:
+            self._in_use = fingerprint
+            self._news.set()
 
-    async def refresh(self) -> bool:
-        """Open new snapshots and retire outdated ones. Says whether the offer has changed."""
-        before = self.fingerprints
-        for snapshot in snapshots.listed(self._config.data_dir):
-            if snapshot not in self._tried:
-                self._tried.add(snapshot)
-                await self._open(snapshot)
-        in_use = self.find(self._in_use) if self._in_use else None
-        while in_use is not None and self._scorers[0] is not in_use:
-            await self._retire(self._scorers.pop(0).snapshot)
-        return self.fingerprints != before
+    async def run(self, changed: Callable[[], None]) -> None:
+        """Calls `changed` after each change to the versions, until it is cancelled."""
+        async with asyncio.TaskGroup() as opening:
+            while True:
+                with suppress(TimeoutError):
+                    async with asyncio.timeout(_LOOK_AT_DISK_S):
+                        await self._news.wait()
+                self._news.clear()
+                before, self._seen = self._seen, _on_disk(self._config.data_dir)
+                for snapshot in sorted(set(self._seen) - set(before)):
+                    opening.create_task(self._open(snapshot, changed))
+                for snapshot in set(before) - set(self._seen):
+                    log.info("snapshot %s is deleted, and no longer serves", snapshot.path.name)
+                used = self._find(self._in_use) if self._in_use else None
+                kept = [each for each in self._versions if self._is_kept(each, used)]
+                if len(kept) < len(self._versions):
+                    self._versions = kept
+                    changed()
+                if used in kept and used is not None:
+                    await self._settle_on(used)
 
-    async def _open(self, snapshot: Path) -> None:
+    def _find(self, fingerprint: str) -> _Version | None:
+        for each in reversed(self._versions):
+            if each.scorer.fingerprint == fingerprint or not fingerprint:
+                return each
+        return None
+
+    def _is_kept(self, version: _Version, used: _Version | None) -> bool:
+        if not self._exists(version):
+            return False
+        if used is None or version is used or not self._exists(used):
+            return True
+        return version.config is self._config and _name(version) >= _name(used)
+
+    def _exists(self, version: _Version) -> bool:
+        return version.snapshot is None or version.snapshot in self._seen
+
+    async def _open(self, snapshot: _Snapshot, changed: Callable[[], None]) -> None:
+        """A plug-in may take long over this, for example to embed the documents."""
         try:
-            self._scorers.append(await asyncio.to_thread(open_configured, self._config, snapshot))
-            log.info("snapshot %s will serve from the next calibration", snapshot.name)
+            version = await in_thread(lambda: _open(self._config, snapshot))
         except (ConcordanceError, OSError) as error:
-            log.error("snapshot %s does not open: %s", snapshot.name, error)
-
-    async def _retire(self, snapshot: Path | None) -> None:
-        if snapshot is None:
+            log.error("snapshot %s does not open: %s", snapshot.path.name, error)
             return
+        if self._exists(version):
+            self._versions.append(version)
+            self._versions.sort(key=lambda each: (each.config is self._config, _name(each)))
+            log.info("snapshot %s will serve from the next calibration", snapshot.path.name)
+            changed()
+
+    async def _settle_on(self, used: _Version) -> None:
+        """Record its settings, and delete the snapshots before its own."""
+        if self._recorded == (identity := f"{used.scorer.fingerprint} {used.snapshot}"):
+            return
+        self._recorded = identity
+        older = [each.path for each in self._seen if each.path.name < _name(used)]
         try:
-            await asyncio.to_thread(snapshots.retire, snapshot)
-            log.info("snapshot %s is deleted, as the epoch names a later one", snapshot.name)
+            await asyncio.to_thread(in_use.record, used.config, used.scorer.snapshot)
         except OSError as error:
-            log.warning("snapshot %s could not be deleted: %s", snapshot.name, error)
+            log.warning("a change of settings will leave this node missing: %s", error)
+        for path in older:
+            try:
+                await asyncio.to_thread(snapshots.retire, path)
+            except OSError as error:
+                log.warning("snapshot %s could not be deleted: %s", path.name, error)
+
+
+def _on_disk(data_dir: Path) -> list[_Snapshot]:
+    found = []
+    for path in snapshots.listed(data_dir):
+        try:
+            manifest = (path / FILE_NAME).stat()
+            found.append(_Snapshot(path, manifest.st_ino, manifest.st_mtime_ns))
+        except OSError:
+            found.append(_Snapshot(path, 0, 0))  # opening it will say what is wrong
+    return found
+
+
+def _name(version: _Version) -> str:
+    return version.snapshot.path.name if version.snapshot else ""
+
+
+def _open(config: NodeConfig, snapshot: _Snapshot | None) -> _Version:
+    return _Version(open_configured(config, snapshot.path if snapshot else None), config, snapshot)
+
+
+def _open_all(config: NodeConfig, found: list[_Snapshot]) -> list[_Version]:
+    """Raises unless at least one opens."""
+    versions = []
+    for snapshot in found:
+        try:
+            versions.append(_open(config, snapshot))
+        except (ConcordanceError, OSError) as error:
+            if snapshot is found[-1] and not versions:
+                raise
+            log.error("snapshot %s does not open: %s", snapshot.path.name, error)
+    return versions or [_open(config, None)]
+
+
+def _open_former(config: NodeConfig, found: list[_Snapshot]) -> list[_Version]:
+    if (former := in_use.former_settings(config)) is None:
+        return []
+    former_config, name = former
+    snapshot = next((each for each in found if each.path.name == name), None)
+    try:
+        if name and snapshot is None:
+            raise ConcordanceError(f"snapshot {name} is gone")
+        return [_open(former_config, snapshot)]
+    except (ConcordanceError, OSError) as error:
+        log.warning("the old settings can't serve after all: %s", error)
+        return []

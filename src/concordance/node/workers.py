@@ -1,4 +1,9 @@
-"""Runs scorers: a quick one on the event loop, any other in threads so that the links stay live."""
+"""Runs a scorer: a quick one on the event loop, any other in threads so that the links stay live.
+
+A call that fails is made again while there is time, since the hub must assume the worst of a node
+that took a question and gave no scores. A batch is halved each time, so that one question that the
+scorer can't bear does not fail the others.
+"""
 
 import asyncio
 import logging
@@ -6,49 +11,65 @@ import threading
 import time
 import traceback
 from collections import deque
+from collections.abc import Callable
+from concurrent.futures import Future
 from contextlib import suppress
 from queue import SimpleQueue
+from typing import NamedTuple, TypeVar
 
+from concordance.merge.errors import RuleError
 from concordance.node.config import ScorerConfig
 from concordance.node.job import Job
+from concordance.node.scorer import BadWeights
 from concordance.wire.bucket import Bucket
 
 log = logging.getLogger(__name__)
 
 _MAX_QUEUED = 4_096
 _LAST_REPLIES_S = 0.02  # lets them leave before the links are cut
+_RETRIES = 7  # of one question on its own
+# Repeated calls are earned mostly by successes, so a scorer that is down is not asked the more.
+_RETRIES_PER_SUCCESS = 4
+_RETRIES_PER_S = 10
+_RETRY_BURST = 200
 
-Inbox = SimpleQueue[list[Job]]
+Result = TypeVar("Result")
+
+
+class _Call(NamedTuple):
+    """The jobs for one call of the scorer."""
+
+    jobs: list[Job]
+    retries: int = _RETRIES
+
+
+class _Outcome(NamedTuple):
+    replies: list[bytes] | None  # None if the scorer failed
+    took_s: float
+
+
+_Inbox = SimpleQueue[_Call]
 
 
 class Workers:
-    """The queue of jobs, and the threads that score them."""
+    """The queue of jobs for one kind of scorer, and the threads that score them."""
 
     def __init__(self, config: ScorerConfig) -> None:
         self._config = config
         self._queue: deque[Job] = deque()
+        self._repeats: deque[_Call] = deque()  # these go first
         self._threads = 0
-        self._idle: list[Inbox] = []
-        self._draining = False
+        self._idle: list[_Inbox] = []
         self._all_done = asyncio.Event()
         self._all_done.set()
         self._last_expiry_s = 0.0
+        self._retry_budget = Bucket(_RETRIES_PER_S, _RETRY_BURST)
         self._complaints = Bucket(rate_per_s=0.1, burst=3)
 
-    async def drain(self) -> None:
-        """Fail new questions at once, and finish the queued ones unless they expire first."""
-        self._draining = True
-        with suppress(TimeoutError):
-            async with asyncio.timeout(self._last_expiry_s - time.monotonic()):
-                await self._all_done.wait()
-        await asyncio.sleep(_LAST_REPLIES_S)
-
     def submit(self, job: Job) -> None:
-        if self._draining:
-            job.fail()
-        elif getattr(job.scorer.scorer, "inline", False):
-            if job.time_left_s() > 0:
-                _deliver([job], self._score([job]))
+        # A scorer that some thread is in may not be safe to call from the loop as well.
+        if job.scorer.inline and self._all_done.is_set():
+            self._score_here(_Call([job]))
         elif len(self._queue) >= _MAX_QUEUED:
             job.fail()
         else:
@@ -59,80 +80,117 @@ class Workers:
             self._all_done.clear()
             self._queue.append(job)
 
+    async def drain(self) -> None:
+        """Wait until every job is finished or has expired."""
+        with suppress(TimeoutError):
+            async with asyncio.timeout(self._last_expiry_s - time.monotonic()):
+                await self._all_done.wait()
+        await asyncio.sleep(_LAST_REPLIES_S)
+
+    def _score_here(self, call: _Call) -> None:
+        if call.jobs[0].time_left_s() > 0:
+            for repeat in self._conclude(call, self._score(call.jobs)):
+                self._score_here(repeat)
+
     def _dispatch(self) -> None:
         while self._idle or self._threads < self._config.concurrency:
-            if not (jobs := self._take()):
+            if (call := self._next_call()) is None:
                 break
             # The thread that worked last, since its memory is still in the processor's cache.
-            (self._idle.pop() if self._idle else self._start_thread()).put(jobs)
-        if not self._queue and len(self._idle) == self._threads:
+            (self._idle.pop() if self._idle else self._start_thread()).put(call)
+        if len(self._idle) == self._threads:
             self._all_done.set()
 
-    def _take(self) -> list[Job]:
+    def _next_call(self) -> _Call | None:
         """The next unexpired jobs that one call can score."""
+        while self._repeats:
+            repeat = self._repeats.popleft()
+            if unexpired := [job for job in repeat.jobs if job.time_left_s() > 0]:
+                return _Call(unexpired, repeat.retries)
         jobs: list[Job] = []
-        while self._queue and (not jobs or self._joins(jobs, self._queue[0])):
+        while self._queue and len(jobs) < self._config.batch_size:
+            if jobs and not (
+                jobs[0].scorer.takes_batches and jobs[0].scorer is self._queue[0].scorer
+            ):
+                break
             job = self._queue.popleft()
             if job.time_left_s() > 0:
                 jobs.append(job)
-        return jobs
+        return _Call(jobs) if jobs else None
 
-    def _joins(self, jobs: list[Job], job: Job) -> bool:
-        batches = job.scorer is jobs[0].scorer and hasattr(job.scorer.scorer, "score_batch")
-        return batches and len(jobs) < self._config.batch_size
-
-    def _start_thread(self) -> Inbox:
-        inbox: Inbox = SimpleQueue()
+    def _start_thread(self) -> _Inbox:
+        inbox: _Inbox = SimpleQueue()
         self._threads += 1
         # A daemon, so that a scorer that hangs cannot keep the process from ending.
         loop = asyncio.get_running_loop()
         threading.Thread(target=self._work, args=(loop, inbox), daemon=True).start()
         return inbox
 
-    def _work(self, loop: asyncio.AbstractEventLoop, inbox: Inbox) -> None:
+    def _work(self, loop: asyncio.AbstractEventLoop, inbox: _Inbox) -> None:
         while not loop.is_closed():
-            jobs = inbox.get()
-            supports = self._score(jobs)
+            call = inbox.get()
+            outcome = self._score(call.jobs)
             with suppress(RuntimeError):  # the loop has closed
-                loop.call_soon_threadsafe(self._finish, inbox, jobs, supports)
+                loop.call_soon_threadsafe(self._finish, inbox, call, outcome)
+            del call  # an idle thread must not keep a retired scorer in memory
 
-    def _finish(self, inbox: Inbox, jobs: list[Job], supports: list[bytes | None]) -> None:
-        _deliver(jobs, supports)
+    def _finish(self, inbox: _Inbox, call: _Call, outcome: _Outcome) -> None:
+        self._repeats += self._conclude(call, outcome)
         self._idle.append(inbox)
         self._dispatch()
 
-    def _score(self, jobs: list[Job]) -> list[bytes | None]:
-        """Support for each job, or None where the scorer failed."""
-        scorer = jobs[0].scorer.scorer
-        try:
-            if hasattr(scorer, "score_batch"):
-                weights = scorer.score_batch([(job.question, job.candidates) for job in jobs])
+    def _conclude(self, call: _Call, outcome: _Outcome) -> list[_Call]:
+        """Send what can be sent, and return the calls to make again."""
+        if outcome.replies is not None:
+            for job, reply in zip(call.jobs, outcome.replies, strict=True):
+                job.reply(reply)
+            self._retry_budget.add(_RETRIES_PER_SUCCESS * len(call.jobs))
+            return []
+        failed = []
+        for job in call.jobs:
+            if call.retries and job.time_left_s() > outcome.took_s:
+                failed.append(job)
             else:
-                weights = [scorer.score(jobs[0].question, jobs[0].candidates)]
-            pairs = list(zip(jobs, weights, strict=True))
-        except BaseException as error:  # SystemExit and CancelledError too, or a thread is lost
-            self._complain("raised", error)
-            return [None] * len(jobs)
-        return [self._support(*pair) for pair in pairs]
+                job.fail()
+        if half := len(failed) // 2:
+            repeats = [_Call(failed[:half]), _Call(failed[half:])]
+        else:
+            repeats = [_Call([job], call.retries - 1) for job in failed]
+        if self._retry_budget.take(time.monotonic(), len(repeats)):
+            return repeats
+        for job in failed:
+            job.fail()
+        return []
 
-    def _support(self, job: Job, weights: list[float]) -> bytes | None:
+    def _score(self, jobs: list[Job]) -> _Outcome:
+        started_s, replies = time.monotonic(), None
         try:
-            return job.scorer.support(weights, len(job.candidates))
-        except Exception as error:
-            self._complain("did not give one finite, non-negative weight a candidate:", error)
-            return None
+            replies = jobs[0].scorer.replies([(job.question, job.candidates) for job in jobs])
+        except BaseException as error:  # SystemExit and CancelledError too, or a thread is lost
+            self._complain(error)
+        return _Outcome(replies, time.monotonic() - started_s)
 
-    def _complain(self, what: str, error: BaseException) -> None:
-        # The error's own message is left out, since it may quote the question.
-        if self._complaints.take(time.monotonic()):
+    def _complain(self, error: BaseException) -> None:
+        if not self._complaints.take(time.monotonic()):
+            return
+        if isinstance(error, BadWeights | RuleError):
+            log.error("the scorer's weights are unusable: %s", error)
+        else:  # the error's own message is left out, since it may quote the question
             place = traceback.extract_tb(error.__traceback__)[-1]
             kind = type(error).__name__
-            log.error("the scorer %s %s at %s:%s", what, kind, place.filename, place.lineno)
+            log.error("the scorer raised %s at %s:%s", kind, place.filename, place.lineno)
 
 
-def _deliver(jobs: list[Job], supports: list[bytes | None]) -> None:
-    for job, support in zip(jobs, supports, strict=True):
-        if support is None:
-            job.fail()
-        else:
-            job.reply(support)
+async def in_thread(work: Callable[[], Result]) -> Result:
+    """Like `asyncio.to_thread`, but a plug-in that takes long can't delay the process's exit."""
+    result: Future[Result] = Future()
+
+    def run() -> None:
+        try:
+            result.set_result(work())
+        except Exception as error:
+            result.set_exception(error)
+
+    result.set_running_or_notify_cancel()
+    threading.Thread(target=run, daemon=True).start()
+    return await asyncio.wrap_future(result)

@@ -1,0 +1,201 @@
+"""Fetches the catalogues that hubs want, and has each scorer prepare for them.
+
+A catalogue is pulled once, in pieces, from any hub that wants it, and checked against its digest.
+What a hub wanted is kept while its link is down, and so is what the pinned epoch uses. A node that
+is dialled again is therefore ready at once.
+"""
+
+import asyncio
+import hashlib
+import logging
+from collections.abc import Callable
+from contextlib import suppress
+from functools import partial
+from itertools import chain
+from typing import NamedTuple
+
+import msgspec
+
+from concordance.errors import ConcordanceError
+from concordance.node.scorer import OpenScorer
+from concordance.node.workers import in_thread
+from concordance.wire.catalogue import MAX_CATALOGUE_BYTES, Catalogue
+from concordance.wire.channel import Channel
+from concordance.wire.frames import Violation
+from concordance.wire.messages import (
+    MAX_PREPARATIONS,
+    CataloguePiece,
+    CataloguePull,
+    Preparation,
+)
+
+log = logging.getLogger(__name__)
+
+_PIECE_TIMEOUT_S = 10.0
+# After a failure to fetch or to prepare. The wait doubles.
+_FIRST_RETRY_S = 1.0
+_LONGEST_RETRY_S = 300.0
+
+
+class _Work(NamedTuple):
+    """The preparing of one scorer for one catalogue, under way or finished."""
+
+    scorer: OpenScorer
+    task: asyncio.Task[None]
+
+
+class Catalogues:
+    """`find` gives the scorer for a fingerprint, and `changed` hears when `prepared` has."""
+
+    def __init__(
+        self, find: Callable[[str], OpenScorer | None], changed: Callable[[], None]
+    ) -> None:
+        self._find = find
+        self._changed = changed
+        self._wanted: dict[str, tuple[Preparation, ...]] = {}  # by hub, the latest word last
+        self._in_use: Preparation | None = None
+        self._downloads = _Downloads()
+        self._work: dict[Preparation, _Work] = {}
+        self._ready: dict[Preparation, OpenScorer] = {}
+
+    @property
+    def prepared(self) -> tuple[Preparation, ...]:
+        return tuple(self._ready)
+
+    def scorer_for(self, preparation: Preparation) -> OpenScorer | None:
+        return self._ready.get(preparation)
+
+    def want(self, channel: Channel, preparations: tuple[Preparation, ...]) -> None:
+        self._wanted.pop(channel.peer.name, None)
+        self._wanted[channel.peer.name] = preparations
+        self._downloads.offer(channel, {each.catalogue for each in preparations})
+        self.reconcile()
+
+    def mark_in_use(self, preparation: Preparation | None) -> None:
+        """The pinned epoch's questions ask for this, or for no catalogue."""
+        if preparation != self._in_use:
+            self._in_use = preparation
+            self.reconcile()
+
+    def take_piece(self, channel: Channel, piece: CataloguePiece) -> None:
+        self._downloads.take_piece(channel, piece)
+
+    def lose(self, channel: Channel) -> None:
+        self._downloads.offer(channel, set())
+
+    def reconcile(self) -> None:
+        """Start what is wanted and drop what is not. Call it when the scorers have changed."""
+        wanted = chain(filter(None, [self._in_use]), *reversed(self._wanted.values()))
+        found = {each: scorer for each in wanted if (scorer := self._find(each.fingerprint))}
+        scorers = dict(list(found.items())[:MAX_PREPARATIONS])
+        for preparation, work in list(self._work.items()):
+            # The same documents, indexed again, give another scorer with the same fingerprint.
+            # The old one then serves until the new one is prepared.
+            if scorers.get(preparation) is not work.scorer:
+                self._work.pop(preparation).task.cancel()
+        for preparation, scorer in scorers.items():
+            if preparation not in self._work:
+                task = asyncio.create_task(self._prepare(preparation, scorer))
+                self._work[preparation] = _Work(scorer, task)
+        self._downloads.keep_only({each.catalogue for each in scorers})
+        if unwanted := self._ready.keys() - scorers.keys():
+            for preparation in unwanted:
+                del self._ready[preparation]
+            self._changed()
+
+    async def _prepare(self, preparation: Preparation, scorer: OpenScorer) -> None:
+        catalogue = await self._downloads.get(preparation.catalogue)
+        wait_s = _FIRST_RETRY_S
+        while True:
+            try:
+                self._ready[preparation] = await in_thread(lambda: scorer.for_catalogue(catalogue))
+            except Exception as error:  # a plug-in may raise anything
+                log.error("the scorer could not prepare for a catalogue: %r", error)
+                await asyncio.sleep(wait_s)
+                wait_s = min(2 * wait_s, _LONGEST_RETRY_S)
+            else:
+                log.info("ready for a catalogue of %d conditions", len(catalogue))
+                self._changed()
+                return
+
+
+class _Downloads:
+    """Catalogues by digest, fetched or on their way, and the links that can send them."""
+
+    def __init__(self) -> None:
+        self._offers: dict[Channel, set[bytes]] = {}
+        self._new_offer = asyncio.Event()
+        self._fetches: dict[bytes, asyncio.Task[Catalogue]] = {}
+        # By link, digest and offset. None stands for a piece that will not come.
+        self._pulls: dict[tuple[Channel, bytes, int], asyncio.Future[CataloguePiece | None]] = {}
+
+    def offer(self, channel: Channel, digests: set[bytes]) -> None:
+        """Says what this link can send from now on."""
+        self._offers.pop(channel, None)
+        if digests:
+            self._offers[channel] = digests
+            self._new_offer.set()
+        for (asked, digest, _), piece in self._pulls.items():
+            if asked is channel and digest not in digests and not piece.done():
+                piece.set_result(None)
+
+    def take_piece(self, channel: Channel, piece: CataloguePiece) -> None:
+        if piece.total > MAX_CATALOGUE_BYTES or (piece.total and not piece.data):
+            raise Violation("sent a piece of a catalogue that is too large, or an empty piece")
+        awaited = self._pulls.get((channel, piece.catalogue, piece.offset))
+        if awaited is not None and not awaited.done():
+            awaited.set_result(piece if piece.total else None)
+
+    async def get(self, digest: bytes) -> Catalogue:
+        if digest not in self._fetches:
+            self._fetches[digest] = asyncio.create_task(self._fetch(digest))
+        return await asyncio.shield(self._fetches[digest])  # other scorers may be waiting too
+
+    def keep_only(self, digests: set[bytes]) -> None:
+        for digest in self._fetches.keys() - digests:
+            self._fetches.pop(digest).cancel()
+
+    async def _fetch(self, digest: bytes) -> Catalogue:
+        """Goes on from the same offset with another hub, if one fails part of the way."""
+        content, failed = bytearray(), set[Channel]()
+        wait_s = _FIRST_RETRY_S
+        while True:
+            sources = (link for link, digests in self._offers.items() if digest in digests)
+            channel = next((link for link in sources if link not in failed), None)
+            if channel is None:
+                self._new_offer.clear()
+                with suppress(TimeoutError):
+                    async with asyncio.timeout(wait_s):
+                        await self._new_offer.wait()
+                failed, wait_s = set(), min(2 * wait_s, _LONGEST_RETRY_S)
+            elif (piece := await self._pull(channel, digest, len(content))) is None:
+                failed.add(channel)
+            else:
+                content += piece.data
+                if len(content) < piece.total:
+                    continue
+                try:
+                    return await in_thread(partial(_decode, bytes(content), digest))
+                except (ConcordanceError, msgspec.DecodeError) as error:
+                    log.error("%s sent a catalogue that is unusable: %s", channel.peer.name, error)
+                    content = bytearray()
+                    failed.add(channel)
+
+    async def _pull(self, channel: Channel, digest: bytes, offset: int) -> CataloguePiece | None:
+        key = channel, digest, offset
+        awaited = self._pulls[key] = asyncio.Future[CataloguePiece | None]()
+        channel.send(CataloguePull(digest, offset))
+        try:
+            async with asyncio.timeout(_PIECE_TIMEOUT_S):
+                return await awaited
+        except TimeoutError:
+            return None
+        finally:
+            if self._pulls.get(key) is awaited:
+                del self._pulls[key]
+
+
+def _decode(content: bytes, digest: bytes) -> Catalogue:
+    if hashlib.sha256(content).digest() != digest:
+        raise ConcordanceError("it does not match its digest")
+    return Catalogue.decode(content)

@@ -1,0 +1,72 @@
+"""The scorer settings that the active epoch uses, kept on disk so that they outlast a change.
+
+Settings change only at a restart, and give the node a new fingerprint. With this file the node can
+go on serving the old ones until a calibration has taken up the new.
+"""
+
+import logging
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+from msgspec.structs import replace
+
+from concordance.durable import make_folder, write_durably
+from concordance.errors import ConcordanceError
+from concordance.files.settings import read_settings
+from concordance.node.config import BUILT_IN_SCORER, NodeConfig, ScorerConfig
+
+log = logging.getLogger(__name__)
+
+_FILE_NAME = "in-use.toml"
+
+
+class _InUse(msgspec.Struct, frozen=True):
+    format: Literal[1]
+    snapshot: str  # its folder's name; empty for a plug-in that has none
+    min_patients: int
+    support_step: int
+    scorer: ScorerConfig
+
+
+def record(config: NodeConfig, snapshot: Path | None) -> None:
+    name = snapshot.name if snapshot else ""
+    in_use = _InUse(1, name, config.min_patients, config.support_step, config.scorer)
+    make_folder(config.data_dir)
+    # Private, since a plug-in's options may hold a password.
+    write_durably(config.data_dir / _FILE_NAME, msgspec.toml.encode(in_use), private=True)
+
+
+def former_settings(config: NodeConfig) -> tuple[NodeConfig, str] | None:
+    """The recorded settings and snapshot, if they differ from `config` and may still serve."""
+    path = config.data_dir / _FILE_NAME
+    if not path.exists():
+        return None
+    try:
+        in_use = read_settings(path, _InUse)
+    except (ConcordanceError, OSError) as error:
+        log.warning("the settings of the last epoch are lost: %s", error)
+        return None
+    former = replace(
+        config,
+        min_patients=in_use.min_patients,
+        support_step=in_use.support_step,
+        scorer=in_use.scorer,
+    )
+    if former.scoring == config.scoring:
+        return None
+    if _is_stricter(config, former):
+        log.warning("privacy is now stricter, so this node is missing until the next calibration")
+        return None
+    log.info(
+        "the settings have changed, and the old ones serve until the next calibration; "
+        "to stop them sooner, delete %s and restart",
+        path,
+    )
+    return former, in_use.snapshot
+
+
+def _is_stricter(new: NodeConfig, old: NodeConfig) -> bool:
+    # The built-in scorer keeps the floor for certain, and a plug-in may not have.
+    gains_floor = old.scorer.factory != new.scorer.factory == BUILT_IN_SCORER and new.floor > 1
+    return new.floor > old.floor or new.support_step > old.support_step or gains_floor

@@ -1,0 +1,138 @@
+"""Which snapshots and settings a node serves, across indexing, deletion and restarts."""
+
+import asyncio
+import json
+import shutil
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from concordance.errors import ConcordanceError
+from concordance.node import snapshots, versions
+from concordance.node.config import NodeConfig, ScorerConfig
+from concordance.node.search.scorer import open_scorer
+from concordance.node.versions import ScorerVersions
+
+PLUG_IN = ScorerConfig("tests.node.test_versions:plug_in")
+plug_in = open_scorer
+
+
+@pytest.fixture
+def config(tmp_path, monkeypatch):
+    monkeypatch.setattr(versions, "_LOOK_AT_DISK_S", 0.01)
+    config = NodeConfig(name="north", data_dir=tmp_path / "data", tls=None, consortium=None)
+    index(config, "gout")
+    return config
+
+
+def index(config, diagnosis):
+    source = config.data_dir.with_name("notes.jsonl")
+    notes = [{"id": n, "patient": n, "text": f"Sore toe. Dx: {diagnosis}"} for n in range(9)]
+    source.write_text("".join(json.dumps(note) + "\n" for note in notes))
+    return snapshots.build(config.data_dir, [source])
+
+
+def watch(served, *steps):
+    """Runs the versions, and calls each step until it returns something true."""
+
+    async def main():
+        running = asyncio.create_task(served.run(lambda: None))
+        async with asyncio.timeout(30):
+            for step in steps:
+                while not step():
+                    assert not running.done()
+                    await asyncio.sleep(0.01)
+
+    asyncio.run(main())
+
+
+def calibrated(config):
+    """Starts a node, lets an epoch name its newest version, and returns that fingerprint."""
+    served, record = ScorerVersions(config), config.data_dir / "in-use.toml"
+    record.unlink(missing_ok=True)
+    served.mark_in_use(served.fingerprints[-1])
+    watch(served, record.exists, lambda: len(snapshots.listed(config.data_dir)) <= 1)
+    [fingerprint] = served.fingerprints
+    return fingerprint
+
+
+def favourite(served, fingerprint=""):
+    if (opened := served.find(fingerprint)) is None:
+        return None
+    weights = opened.scorer.score("sore toe", ["gout", "syphilis"])
+    return "gout" if weights[0] > weights[1] else "syphilis"
+
+
+@pytest.mark.parametrize("whole_folder", [False, True])
+def test_a_deleted_snapshot_stops_serving_though_its_number_is_used_again(config, whole_folder):
+    wrong = index(config, "syphilis")
+    served = ScorerVersions(config)
+    assert favourite(served) == "syphilis"
+    fingerprint = served.fingerprints[-1]
+    served.mark_in_use(fingerprint)
+    shutil.rmtree(wrong.parent if whole_folder else wrong)
+    right = index(config, "gout")
+    watch(served, lambda: favourite(served) == "gout" and served.find("").snapshot == right)
+    assert served.find(fingerprint) is None
+    assert right.exists()
+
+
+def test_with_every_snapshot_deleted_a_node_offers_nothing(config):
+    served = ScorerVersions(config)
+    shutil.rmtree(config.data_dir)
+    watch(served, lambda: served.fingerprints == ())
+    assert served.find("") is None
+
+
+def test_an_epoch_on_a_new_snapshot_deletes_the_older(config):
+    newer = index(config, "syphilis")
+    calibrated(config)
+    assert snapshots.listed(config.data_dir) == [newer]
+
+
+def test_a_node_starts_if_any_snapshot_opens(config):
+    (index(config, "syphilis") / "snapshot.json").unlink()
+    assert favourite(ScorerVersions(config)) == "gout"
+    (snapshots.listed(config.data_dir)[0] / "snapshot.json").unlink()
+    with pytest.raises(ConcordanceError, match="000002"):
+        ScorerVersions(config)
+
+
+@pytest.mark.parametrize("change", [{"scorer": PLUG_IN}, {"min_patients": 2}, {"support_step": 1}])
+def test_old_settings_serve_through_restarts_until_an_epoch_takes_the_new(config, change):
+    old, changed = calibrated(config), replace(config, **change)
+    for _ in range(2):
+        served = ScorerVersions(changed)
+        assert served.fingerprints[0] == old != served.fingerprints[1]
+        assert favourite(served, old) == "gout"
+    new = calibrated(changed)
+    assert ScorerVersions(changed).fingerprints == (new,) == served.fingerprints[1:]
+    assert len(snapshots.listed(config.data_dir)) == 1
+
+
+@pytest.mark.parametrize(
+    ("before", "after"),
+    [
+        ({}, {"min_patients": 6}),
+        ({}, {"scorer": ScorerConfig(options={"min_patients": 6})}),
+        ({}, {"min_patients": 2, "support_step": 16}),
+        ({"scorer": PLUG_IN}, {}),
+    ],
+)
+def test_stricter_privacy_stops_the_old_settings_at_once(config, before, after):
+    old = calibrated(replace(config, **before))
+    assert old not in ScorerVersions(replace(config, **after)).fingerprints
+
+
+def test_old_settings_that_no_longer_open_do_not_keep_the_node_from_starting(config, monkeypatch):
+    old = calibrated(replace(config, scorer=PLUG_IN, min_patients=1))
+    monkeypatch.delattr("tests.node.test_versions.plug_in")
+    [only] = ScorerVersions(replace(config, min_patients=1)).fingerprints
+    assert only != old
+
+
+def test_the_saved_sample_of_settings_in_use_still_opens(config):
+    [old] = ScorerVersions(replace(config, min_patients=3)).fingerprints
+    shutil.copy(Path("tests/samples/in-use-1.toml"), config.data_dir / "in-use.toml")
+    assert ScorerVersions(replace(config, min_patients=2)).fingerprints[0] == old
