@@ -1,6 +1,6 @@
 """Times a whole cluster on one machine, and prints one line for each run.
 
-    concordance synth WORKLOAD --documents 2000000 --indexed --jobs 30 --heldout 100000
+    concordance synth WORKLOAD --plain --documents 2000000 --indexed --jobs 30 --heldout 100000
     python benchmarks/cluster.py WORKLOAD liars cut-off hub-killed ladder
 
 Load is open loop and timed from the intended send time. A refusal is an infinite wait. No question

@@ -15,7 +15,7 @@ SMALL = {"budget": 2, "deadline_ms": PATIENT_DEADLINE_MS}
 @pytest.fixture(scope="session")
 def small_workload(tmp_path_factory):
     directory = tmp_path_factory.mktemp("workload")
-    write_workload(directory, hospitals=7, documents=300, seed=0)
+    write_workload(directory, hospitals=7, documents=300, seed=0, plain=True)
     return directory
 
 

@@ -21,7 +21,7 @@ PLUG_IN = "from concordance.node.search.scorer import open_scorer as make\n"
 @pytest.fixture(scope="module")
 def workload(tmp_path_factory):
     directory = tmp_path_factory.mktemp("four")
-    write_workload(directory, hospitals=4, documents=300)
+    write_workload(directory, hospitals=4, documents=300, plain=True)
     return directory
 
 

@@ -17,7 +17,7 @@ LIES = ("hide", "plant", "flood", "garbage", "stall", "obey")
 @pytest.fixture(scope="module")
 def workload(tmp_path_factory):
     directory = tmp_path_factory.mktemp("forty")
-    write_workload(directory)
+    write_workload(directory, plain=True)
     return directory
 
 

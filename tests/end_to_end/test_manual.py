@@ -84,7 +84,7 @@ class Hosts:
 
 
 def hand_out_data(root):
-    write_workload(root / "workload", len(HOSPITALS), documents=20_000, heldout=1000)
+    write_workload(root / "workload", len(HOSPITALS), documents=20_000, heldout=1000, plain=True)
     for name, notes in zip(HOSPITALS, sorted(root.glob("workload/hospital-*")), strict=True):
         shutil.move(notes, root / name / "notes.jsonl")
         first_id = re.search(r'"id":"(.*?)"', (root / name / "notes.jsonl").read_text())[1]

@@ -34,7 +34,7 @@ ROOT = Path(__file__).parents[2]
 def cluster(tmp_path_factory):
     """Each test leaves it whole: five members, all present."""
     workload = tmp_path_factory.mktemp("five")
-    write_workload(workload, hospitals=5, documents=300, heldout=10)
+    write_workload(workload, hospitals=5, documents=300, heldout=10, plain=True)
     recipe = Recipe(workload, budget=1, deadline_ms=PATIENT_DEADLINE_MS, scorer=FACTORY)
     with Cluster.create(tmp_path_factory.mktemp("operations"), recipe) as cluster:
         cluster.up()

@@ -14,7 +14,7 @@ from tests.clusters import PATIENT_DEADLINE_MS, labelled
 def forty_workload(tmp_path_factory):
     """With 3,000 held-out questions, a sound epoch measures under 95% once in 250 seeds."""
     directory = tmp_path_factory.mktemp("forty")
-    write_workload(directory, documents=600, seed=0, heldout=3000)
+    write_workload(directory, documents=600, seed=0, heldout=3000, plain=True)
     return directory
 
 

@@ -95,7 +95,7 @@ def test_the_default_workload_is_not_easy(tmp_path):
 def test_streaming_into_snapshots_equals_indexing_the_files(tmp_path, small_workload):
     streamed = tmp_path / "streamed"
     options = ["--hospitals", 7, "--documents", 300, "--heldout", 1600, "--indexed", "--jobs", 2]
-    concordance("synth", streamed, *options)
+    concordance("synth", streamed, "--plain", *options)
     built = snapshots.build(tmp_path, [small_workload / "hospital-03.jsonl"])
     assert read_manifest(streamed / "hospital-03.snapshot") == read_manifest(built)
     assert rows(streamed / "heldout.jsonl")[:1500] == rows(small_workload / "heldout.jsonl")

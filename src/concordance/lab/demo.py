@@ -65,7 +65,9 @@ def _run_in(
 ) -> None:
     workload = directory / "workload"
     say(f"Writing notes for {size.hospitals} hospitals, about {size.documents:,} each.")
-    write_workload(workload, size.hospitals, size.documents, heldout=size.heldout_questions)
+    write_workload(
+        workload, size.hospitals, size.documents, heldout=size.heldout_questions, plain=True
+    )
     recipe = Recipe(workload, budget=size.budget)
     with ExitStack() as stopping:
         cluster = stopping.enter_context(Cluster.create(directory / "cluster", recipe))

@@ -78,7 +78,7 @@ def _score(workload: Path | None, scratch: Path) -> tuple[Path, Path]:
     from concordance.lab.synth.workload import write_workload
 
     if workload is None:
-        write_workload(workload := scratch / "workload")
+        write_workload(workload := scratch / "workload", plain=True)
     with progress("Scoring") as show:
         score_workload(workload, scratch / "scores", show)
     return workload, scratch / "scores"

@@ -17,6 +17,9 @@ def synth(
     documents: Annotated[int, typer.Option(help="The mean for one hospital.")] = DEFAULT_DOCUMENTS,
     seed: int = 0,
     heldout: Annotated[int, typer.Option(help="Distinct held-out questions.")] = DEFAULT_HELDOUT,
+    plain: Annotated[
+        bool, typer.Option("--plain", help="Leave out negations, histories, synonyms and codes.")
+    ] = False,
     indexed: Annotated[
         bool, typer.Option("--indexed", help="Write finished snapshots in place of the notes.")
     ] = False,
@@ -33,6 +36,7 @@ def synth(
             documents,
             seed,
             heldout=heldout,
+            plain=plain,
             indexed=indexed,
             jobs=jobs,
             progress=show,

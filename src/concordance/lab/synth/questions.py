@@ -5,6 +5,7 @@ from itertools import count
 
 import numpy as np
 
+from concordance.lab.synth.realistic import denials
 from concordance.lab.synth.vocabulary import DURATIONS, PEOPLE
 from concordance.lab.synth.world import (
     ABSENT,
@@ -25,14 +26,16 @@ _BURST_EVERY_S = 10
 _BURST_FACTOR = 3
 
 
-def questions(world: World) -> Iterator[dict[str, object]]:
+def questions(world: World, *, with_denials: bool = False) -> Iterator[dict[str, object]]:
     """An endless stream of distinct questions, each drawn like every other."""
     seen: set[str] = set()
     for block in count():
         dice = Dice(world.seed, 2, block)
         conditions = dice.weighted(world.prevalence, _BLOCK)
-        for condition, findings in zip(conditions, world.findings(conditions, dice), strict=True):
-            text = _wording([FINDINGS[each] for each in findings if each != ABSENT], dice)
+        shown = world.findings(conditions, dice)
+        denied = denials(world, conditions, shown, dice) if with_denials else [""] * _BLOCK
+        for condition, findings, denial in zip(conditions, shown, denied, strict=True):
+            text = _wording([FINDINGS[each] for each in findings if each != ABSENT], denial, dice)
             if text not in seen:
                 seen.add(text)
                 yield {
@@ -56,11 +59,11 @@ def traffic(heldout: int, seed: int) -> Iterator[dict[str, object]]:
         yield {"at_s": round(at_s, 4), "question_index": index}
 
 
-def _wording(findings: list[str], dice: Dice) -> str:
+def _wording(findings: list[str], denial: str, dice: Dice) -> str:
     *others, last = dict.fromkeys(findings)
     listed = f"{', '.join(others)} and {last}" if others else last
     person, duration = PEOPLE[dice.below(len(PEOPLE))], DURATIONS[dice.below(len(DURATIONS))]
-    return f"{person} with {listed} for {duration}. What is the likely cause?"
+    return f"{person} with {listed} for {duration}.{denial} What is the likely cause?"
 
 
 def _candidates(world: World, condition: int, dice: Dice) -> list[str]:

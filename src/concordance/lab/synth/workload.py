@@ -8,17 +8,19 @@ from pathlib import Path
 import msgspec
 
 from concordance.errors import ConcordanceError
+from concordance.files.documents import Document
 from concordance.lab.parallel import in_parallel
 from concordance.lab.synth.catalogue import catalogue
 from concordance.lab.synth.notes import notes
 from concordance.lab.synth.questions import questions, traffic
+from concordance.lab.synth.realistic import realistic_notes
 from concordance.lab.synth.sizes import (
     CALIBRATION_QUESTIONS,
     DEFAULT_DOCUMENTS,
     DEFAULT_HELDOUT,
     check_limits,
 )
-from concordance.lab.synth.world import World, make_world
+from concordance.lab.synth.world import make_world
 from concordance.node.snapshots import write_snapshot
 
 
@@ -29,6 +31,7 @@ def write_workload(
     seed: int = 0,
     *,
     heldout: int = DEFAULT_HELDOUT,
+    plain: bool = False,
     indexed: bool = False,
     jobs: int = 1,
     progress: Callable[[int, int], None] = lambda done, total: None,
@@ -36,6 +39,7 @@ def write_workload(
     """Hospitals hold from half to one and a half times `documents`, which is their mean.
 
     The same arguments give the same bytes. More held-out questions only lengthen that list.
+    A `plain` workload has no negations, histories, synonyms or codes.
     With `indexed`, notes stream into a `hospital-00.snapshot` folder in place of each file.
     """
     check_limits(hospitals=hospitals, documents=documents, seed=seed, heldout=heldout, jobs=jobs)
@@ -43,7 +47,8 @@ def write_workload(
         raise ConcordanceError(f"{directory} is not empty; name a new folder")
     directory.mkdir(parents=True, exist_ok=True)
     world = make_world(hospitals, documents, seed)
-    write = partial(_write_hospital, directory, world, indexed)
+    notes_of = partial(notes if plain else realistic_notes, world)
+    write = partial(_write_hospital, directory, notes_of, indexed)
     if jobs == 1:
         for hospital in range(hospitals):
             write(hospital)
@@ -51,20 +56,22 @@ def write_workload(
     else:
         in_parallel(write, [(hospital,) for hospital in range(hospitals)], progress, jobs)
     _write_lines(directory / "catalogue.jsonl", catalogue(world))
-    stream = questions(world)
+    stream = questions(world, with_denials=not plain)
     _write_lines(directory / "calibration.jsonl", islice(stream, CALIBRATION_QUESTIONS))
     _write_lines(directory / "heldout.jsonl", islice(stream, heldout))
     _write_lines(directory / "traffic.jsonl", traffic(heldout, seed))
 
 
-def _write_hospital(directory: Path, world: World, indexed: bool, hospital: int) -> None:
+def _write_hospital(
+    directory: Path, notes_of: Callable[[int], Iterable[Document]], indexed: bool, hospital: int
+) -> None:
     name = f"hospital-{hospital:02}"
     if indexed:
         snapshot = directory / f"{name}.snapshot"
         snapshot.mkdir()
-        write_snapshot(snapshot, notes(world, hospital))
+        write_snapshot(snapshot, notes_of(hospital))
     else:
-        _write_lines(directory / f"{name}.jsonl", notes(world, hospital))
+        _write_lines(directory / f"{name}.jsonl", notes_of(hospital))
 
 
 def _write_lines(path: Path, rows: Iterable[object]) -> None:

@@ -15,6 +15,7 @@ from concordance.lab.synth.vocabulary import CLUES, FORMS, GENERAL_COMPLAINTS, S
 
 Integers = NDArray[np.int64]
 Floats = NDArray[np.float64]
+Booleans = NDArray[np.bool_]
 
 FORMS_PER_DISEASE = 5
 MIN_DISEASES = 10
@@ -30,6 +31,7 @@ _DOCUMENTS_PER_DISEASE = 40
 _SHARED = (0.8, 0.7, 0.6, 0.5, 0.4)
 _OWN = (0.5, 0.38, 0.28, 0.18)
 _STRAY = (0.5, 0.3, 0.4, 0.4)
+_DENIED = 0.4  # the chance that each finding which was looked for in vain is written down
 _SHARE_OF_CASES = {"common": 0.888, "uncommon": 0.1, "rare": 0.012}
 
 
@@ -80,6 +82,15 @@ class World:
         shown[:, 0] |= ~shown[:, : len(_SHARED)].any(axis=1)
         return np.where(shown, possible, ABSENT)
 
+    def denied(self, conditions: Integers, shown: Integers, dice: Dice) -> Integers:
+        """Like `findings`, for those said to be lacking: of the disease, and of two look-alikes."""
+        count = len(conditions)
+        usual = self.profiles[conditions, dice.below(len(_SHARED), count)]
+        clues = [self.profiles[sibling(conditions, dice), len(_SHARED) + clue] for clue in range(2)]
+        sought = np.column_stack([usual, *clues])
+        lacking = (sought[:, :, None] != shown[:, None, :]).all(axis=2)
+        return np.where(lacking & (dice.uniform(*sought.shape) < _DENIED), sought, ABSENT)
+
 
 def make_world(hospitals: int, documents: int, seed: int) -> World:
     """Small corpora get fewer diseases, so that each hospital has still seen most of them."""
@@ -97,6 +108,13 @@ def make_world(hospitals: int, documents: int, seed: int) -> World:
 
 def speciality_of(disease: Integers) -> Integers:
     return disease % len(SPECIALITIES)
+
+
+def sibling(conditions: Integers, dice: Dice) -> Integers:
+    """Another form of each condition's disease."""
+    step = 1 + dice.below(FORMS_PER_DISEASE - 1, len(conditions))
+    forms: Integers = (conditions + step) % FORMS_PER_DISEASE
+    return conditions - conditions % FORMS_PER_DISEASE + forms
 
 
 def _names(disease: int, dice: Dice) -> list[str]:
