@@ -1,19 +1,24 @@
-"""Makes a workload from Banking77 or CLINC150. docs/workloads.md has their sources and credits.
+"""Makes a workload from a public data set. docs/public-data.md has their sources and credits.
 
     python examples/public_workload.py banking77 task-specific-datasets/banking_data workload
 
-The text is real, but not clinical. A label stands for a diagnosis, and each document names its own.
+Only Phenopackets is clinical. Elsewhere, a label stands for a diagnosis.
+Each document names its own label.
 """
 
 import argparse
 import csv
 import json
 import random
+from collections import Counter
 from pathlib import Path
 
 CANDIDATES = 50
 CALIBRATION_QUESTIONS = 2500
 QUESTIONS = CALIBRATION_QUESTIONS + 1500
+MOST_PERCENT_ASKED = 45  # a small set has fewer questions, so that documents are left
+FEWEST_CASES = 10
+RARE_BELOW_CASES = 15
 
 
 def read_banking77(source):
@@ -28,7 +33,36 @@ def read_clinc150(source):
         yield from splits[split]
 
 
-READERS = {"banking77": read_banking77, "clinc150": read_clinc150}
+def read_phenopackets(source):
+    cases = list(phenopacket_cases(source))
+    counts = Counter(case["disease"] for case in cases)
+    for case in cases:
+        if counts[case["disease"]] >= FEWEST_CASES:
+            absent = f" No {', '.join(case['absent'])}." if case["absent"] else ""
+            yield f"{', '.join(case['present'])}.{absent}".capitalize(), case["disease"]
+
+
+def phenopacket_cases(source):
+    """Each case's first disease and its findings, from the store or from an extract of it."""
+    if (source / "cases.jsonl").exists():
+        yield from map(json.loads, (source / "cases.jsonl").read_bytes().splitlines())
+        return
+    for path in sorted(source.glob("notebooks/*/phenopackets/*.json")):
+        packet = json.loads(path.read_bytes())
+        diseases = [each["term"] for each in packet.get("diseases", ())]
+        diseases += [each["diagnosis"]["disease"] for each in packet.get("interpretations", ())]
+        present, absent = [], []
+        for finding in packet.get("phenotypicFeatures", ()):
+            (absent if finding.get("excluded") else present).append(finding["type"]["label"])
+        if diseases and len(present) >= 2:
+            yield {"disease": diseases[0]["label"], "present": present, "absent": absent}
+
+
+READERS = {
+    "banking77": read_banking77,
+    "clinc150": read_clinc150,
+    "phenopackets": read_phenopackets,
+}
 
 
 def distinct(examples):
@@ -56,15 +90,24 @@ def pose(text, label, names, dice):
 def make_files(examples, hospitals, dice):
     # The sources' own splits are sorted by label, and Banking77's differ in balance.
     dice.shuffle(examples)
-    labels = sorted({label for _, label in examples})
+    counts = Counter(label for _, label in examples)
+    labels = sorted(counts)
     # The code stops a label such as "time" from matching ordinary words.
     names = {label: f"{label.replace('_', ' ')} T{index:03}" for index, label in enumerate(labels)}
-    corpora = deal(examples[QUESTIONS:], names, hospitals, dice)
-    questions = [pose(text, label, names, dice) for text, label in examples[:QUESTIONS]]
+    catalogue = [
+        {"id": name.split()[-1], "text": name}
+        | ({"stratum": "rare"} if counts[label] < RARE_BELOW_CASES else {})
+        for label, name in names.items()
+    ]
+    asked = min(QUESTIONS, len(examples) * MOST_PERCENT_ASKED // 100)
+    calibrating = asked * CALIBRATION_QUESTIONS // QUESTIONS
+    corpora = deal(examples[asked:], names, hospitals, dice)
+    questions = [pose(text, label, names, dice) for text, label in examples[:asked]]
     return {
         **{f"hospital-{number:02}": corpus for number, corpus in enumerate(corpora)},
-        "calibration": questions[:CALIBRATION_QUESTIONS],
-        "heldout": questions[CALIBRATION_QUESTIONS:],
+        "calibration": questions[:calibrating],
+        "heldout": questions[calibrating:],
+        "catalogue": catalogue,
     }
 
 
@@ -78,6 +121,8 @@ def main():
     options = parser.parse_args()
     try:
         examples = distinct(READERS[options.name](options.source))
+        if len({label for _, label in examples}) < CANDIDATES:
+            parser.error(f"{options.source} holds examples of fewer than {CANDIDATES} labels")
         options.workload.mkdir(parents=True)
     except OSError as error:
         parser.error(str(error))
