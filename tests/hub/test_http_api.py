@@ -2,11 +2,13 @@
 
 import http.client
 import json
+import shutil
 import subprocess
 import sys
 import urllib.error
 import urllib.request
 from contextlib import closing
+from pathlib import Path
 
 import pytest
 
@@ -57,6 +59,46 @@ def test_a_bad_request_gets_a_4xx_that_names_the_cause(shared_cluster, case):
 def test_an_oversized_body_gets_413(shared_cluster):
     status, _, problem = call(shared_cluster, b" " * (MAX_REQUEST_BYTES + 1))
     assert (status, problem["code"]) == (413, "too_large")
+
+
+def headers_of(cluster, path, token=None):
+    connection = http.client.HTTPConnection(cluster.urls["hub-0"].removeprefix("http://"))
+    with closing(connection):
+        connection.request(
+            "GET", path, headers={"Authorization": f"Bearer {token}"} if token else {}
+        )
+        return connection.getresponse().headers
+
+
+def test_a_refused_token_gets_the_challenge_of_rfc_6750(shared_cluster):
+    def challenge(token):
+        return headers_of(shared_cluster, "/v1/tokens", token)["WWW-Authenticate"]
+
+    assert challenge(None) == 'Bearer realm="concordance"'
+    assert challenge("unknown") == 'Bearer realm="concordance", error="invalid_token"'
+    assert 'error="insufficient_scope"' in challenge(shared_cluster.token)
+
+
+@pytest.mark.parametrize(
+    "segment", ["9" * 4_301, "9" * 20, "0", "-1", "%D9%A3", "%00", "%ff", "a-9-b"]
+)
+def test_no_path_fails_the_hub(shared_cluster, segment):
+    for template in (
+        "/v1/epochs/{}",
+        "/v1/epochs/{}/record",
+        "/v1/answers/{}",
+        "/v1/answers/a-{}-b",
+    ):
+        path = template.format(segment)
+        assert call(shared_cluster, None, path, shared_cluster.admin_token)[0] == 404
+        assert call(shared_cluster, None, path, "unknown")[0] == 401
+
+
+@pytest.mark.skipif(not shutil.which("javac"), reason="no Java development kit is installed")
+def test_javas_default_client_can_ask_over_plain_http(shared_cluster):
+    source = Path(__file__).with_name("Ask.java")
+    command = ["java", source, shared_cluster.urls["hub-0"], shared_cluster.token]
+    assert subprocess.check_output(command, text=True).split() == ["200"] * 3
 
 
 def test_an_empty_set_is_an_answer_and_no_refusal(shared_cluster):

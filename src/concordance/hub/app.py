@@ -17,8 +17,10 @@ from concordance.hub.calibration.calibrator import Calibrator
 from concordance.hub.config import HubConfig
 from concordance.hub.consensus.peers import Peers
 from concordance.hub.epochs.active import Epochs
-from concordance.hub.http.server import Server
+from concordance.hub.http.routes import Routes
+from concordance.hub.http.server import Server, is_loopback
 from concordance.hub.http.services import Services
+from concordance.hub.http.tls import HttpsCertificate
 from concordance.hub.keys import read_secret
 from concordance.hub.listening import LinkListener
 from concordance.hub.muting.driver import Muting
@@ -50,6 +52,7 @@ class Hub:
         secret = read_secret(config)
         make_folder(config.data_dir, 0o700)
         credentials = Credentials(config.tls)
+        https_certificate = HttpsCertificate(*config.https_files)
         orders = StandingOrders(config.data_dir)
         flights = Flights()
         links = NodeLinks(config.consortium, orders, flights)
@@ -71,6 +74,7 @@ class Hub:
         self.services = Services(
             config=config,
             credentials=credentials,
+            https_certificate=https_certificate,
             orders=orders,
             tokens=Tokens(config.tokens, orders),
             peers=peers,
@@ -83,7 +87,8 @@ class Hub:
             muting=muting,
             calibrator=Calibrator(config, secret, orders, epochs, links, fanout),
         )
-        self.server = Server(self.services)
+        served_certificate = None if is_loopback(config.http_listen) else https_certificate
+        self.server = Server(config.http_listen, served_certificate, Routes(self.services).respond)
         self._audit = audit
         self._duties: list[Duty] = [
             listener.run,
@@ -91,7 +96,7 @@ class Hub:
             drift.run,
             muting.run,
             orders.keep_saved,
-            partial(_follow_certificates, credentials, self.server),
+            partial(_follow_certificates, credentials, https_certificate),
             *(part.run for part in (audit, spot_checks) if part is not None),
             # Of each pair of replicas, the one with the lower name dials.
             *(
@@ -133,8 +138,8 @@ def _route(config: HubConfig, links: NodeLinks, peers: Peers, peer: Identity) ->
     raise Violation("is neither a node nor another replica")
 
 
-async def _follow_certificates(credentials: Credentials, server: Server) -> None:
+async def _follow_certificates(credentials: Credentials, https: HttpsCertificate) -> None:
     while True:
         await asyncio.sleep(_CERTIFICATE_POLL_S)
         credentials.refresh()
-        server.refresh_certificate()
+        https.refresh()

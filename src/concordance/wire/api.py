@@ -13,6 +13,8 @@ MAX_REQUEST_BYTES = 1 << 20
 MAX_CALIBRATION_QUESTIONS = 50_000
 MAX_CALIBRATION_BYTES = 256 << 20
 DEFAULT_DEADLINE_MS = 400
+# In a Prefer header, it asks for a `102 Processing` each second until the reply.
+PREFER_PROCESSING = "processing"
 
 # Python's `$` also matches before a final newline, and JSON Schema has no `\Z`.
 NAME_PATTERN = r"^[A-Za-z0-9][A-Za-z0-9._-]{0,62}(?!\n)$"
@@ -26,15 +28,19 @@ Role = Literal["ask", "admin"]
 
 # Each problem code, with its HTTP status.
 STATUSES = {
+    "bad_request": 400,
     "unauthorized": 401,
     "forbidden": 403,
     "not_found": 404,
     "method_not_allowed": 405,
+    "request_timeout": 408,
     "conflict": 409,
     "too_large": 413,
     "invalid_request": 422,
     "calibration_failed": 422,
     "rate_limited": 429,
+    "headers_too_large": 431,
+    "internal_error": 500,
     "too_many_missing": 503,
     "epoch_not_ready": 503,
     "not_calibrated": 503,

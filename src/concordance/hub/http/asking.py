@@ -3,12 +3,10 @@
 import time
 
 from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
-from starlette.requests import Request
-from starlette.responses import Response
 
 from concordance.epoch.fence import enough
 from concordance.hub.config import TokenEntry
-from concordance.hub.http.bodies import as_json, read_body
+from concordance.hub.http.bodies import Request, Response, as_json, read_body
 from concordance.hub.http.metrics import Metrics
 from concordance.hub.http.services import Services
 from concordance.hub.http.status import status_of
@@ -18,6 +16,8 @@ from concordance.wire.api import AskRequest, Done
 
 
 class Asking:
+    """Questions, status, metrics and health."""
+
     def __init__(self, hub: Services, metrics: Metrics) -> None:
         self._hub = hub
         self._metrics = metrics

@@ -1,44 +1,64 @@
-"""Reading a request's body within a limit, and writing JSON and problem documents."""
+"""What an endpoint sees of a request, and its replies: JSON, or a problem document."""
 
-from typing import TypeVar
+import math
+from collections.abc import Mapping
+from dataclasses import dataclass
+from typing import Protocol, TypeVar
+from urllib.parse import parse_qsl
 
 import msgspec
-from starlette.requests import Request
-from starlette.responses import Response
 
+from concordance.hub.http.parsing import Head
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import MAX_REQUEST_BYTES
 
 Body = TypeVar("Body")
 
 _encode = msgspec.json.Encoder().encode
-_DISCARDED_BYTES = 32 << 20
-_PROBLEM_HEADERS = {
-    "unauthorized": {"WWW-Authenticate": "Bearer"},
-    "overloaded": {"Retry-After": "1"},
-    "rate_limited": {"Retry-After": "1"},
-}
+
+
+class Caller(Protocol):
+    """The connection that a request came on."""
+
+    async def read_body(self, limit_bytes: int) -> bytearray: ...
+
+    def has_left(self) -> bool: ...
+
+    def identified(self, token_name: str | None) -> None:
+        """The request has a valid token or, with None, should have had one."""
+
+
+@dataclass(slots=True)
+class Request:
+    """A request whose body has not been read yet."""
+
+    head: Head
+    caller: Caller
+    path_params: Mapping[str, str]
+
+    @property
+    def method(self) -> str:
+        return self.head.method
+
+    @property
+    def query_params(self) -> dict[str, str]:
+        return dict(parse_qsl(self.head.query, keep_blank_values=True))
+
+
+@dataclass(frozen=True, slots=True)
+class Response:
+    """A whole reply. `headers` are the hub's own text, and never a caller's."""
+
+    body: bytes
+    media_type: str
+    status: int = 200
+    headers: Mapping[str, str] | None = None
 
 
 async def read_body(
     request: Request, kind: type[Body], limit_bytes: int = MAX_REQUEST_BYTES
 ) -> Body:
-    size = int(request.headers.get("content-length", 0))
-    # A caller that is still sending would see a broken pipe and not the refusal. So a body that
-    # is too large is read to its end, within reason, unless the caller waits for leave to send it.
-    waits = size > limit_bytes and "expect" in request.headers
-    body, read, more = bytearray(), 0, not waits
-    while more and size <= limit_bytes + _DISCARDED_BYTES:
-        message = await request.receive()
-        if message["type"] == "http.disconnect":
-            raise HubRefusal("invalid_request", "the caller left before sending the body")
-        piece = message.get("body", b"")
-        read += len(piece)
-        size, more = max(size, read), message.get("more_body", False)
-        if size <= limit_bytes:
-            body += piece
-    if size > limit_bytes:
-        raise HubRefusal("too_large", f"the body is over the limit of {limit_bytes:,} bytes")
+    body = await request.caller.read_body(limit_bytes)
     try:
         return msgspec.json.decode(body, type=kind)
     except msgspec.ValidationError as error:
@@ -48,10 +68,12 @@ async def read_body(
 
 
 def as_json(value: object) -> Response:
-    return Response(_encode(value), media_type="application/json")
+    return Response(_encode(value), "application/json")
 
 
-def as_problem(refusal: HubRefusal) -> Response:
+def as_problem(refusal: HubRefusal, headers: Mapping[str, str] | None = None) -> Response:
+    headers = dict(headers or {})
+    if refusal.retry_after_s is not None:
+        headers["Retry-After"] = str(max(math.ceil(refusal.retry_after_s), 1))
     problem = refusal.problem
-    headers = _PROBLEM_HEADERS.get(problem.code)
-    return Response(_encode(problem), problem.status, headers, "application/problem+json")
+    return Response(_encode(problem), "application/problem+json", problem.status, headers)

@@ -1,46 +1,351 @@
-"""One HTTP connection: uvicorn's protocol, with the bounds that it lacks.
+"""One HTTP/1.1 connection, with a bound on everything that its caller can make the hub do.
 
-It takes headers of any size, and times a connection only from the end of a response to the next
-byte. Either would let a caller without a token use up the hub's memory or descriptors.
+A connection has one request at a time. It reads a head, and hands it to the application, which
+checks the token and only then asks for the body. The next head is not parsed until the reply has
+been written and the caller is reading it, so pipelined requests wait in the caller's own socket.
+
+Whenever the hub waits for the caller, a deadline runs. Until the connection has shown a token,
+all its work, the TLS handshake too, waits for its turn in the anonymous queue. What it holds
+counts against a budget, which may close it. sharing.py has both.
 """
 
 import asyncio
+import math
+import ssl
+import time
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass, field
+from email.utils import formatdate
+from functools import lru_cache
+from http import HTTPStatus
+from typing import cast
 
-from uvicorn.protocols.http.httptools_impl import HttpToolsProtocol
+from concordance.hub.http.bodies import Caller, Response, as_problem
+from concordance.hub.http.parsing import BodyParser, Head, HeadParser
+from concordance.hub.http.sharing import AnonymousQueue, ConnectionBudget
+from concordance.hub.http.tls import TlsSession
+from concordance.hub.refusal import HubRefusal
+from concordance.wire.api import MAX_REQUEST_BYTES, PREFER_PROCESSING
 
-MAX_HEAD_BYTES = 64 << 10
+PATIENCE_S = 10.0  # for a head, and for the next piece of a body
+IDLE_S = 120.0  # above that of clients and load balancers, so that they close first
+SLOWEST_BODY_BYTES_PER_S = 16 << 10
+PROCESSING_EVERY_S = 1.0
+
+_READ_AHEAD_BYTES = 16 << 10
+_TLS_SESSION_BYTES = 48 << 10
+# Enough for a handshake and a request. Those steps go ahead of connections that have not begun,
+# or an overloaded hub would begin every handshake and finish none.
+_OPENING_STEPS = 4
+_STATUS_LINES = {each.value: f"HTTP/1.1 {each.value} {each.phrase}\r\n" for each in HTTPStatus}
+
+# One buffer serves every read, as each is copied out of it at once.
+_READ_BUFFER = memoryview(bytearray(64 << 10))
+_ANONYMOUS_READ_BUFFER = _READ_BUFFER[:_READ_AHEAD_BYTES]
+
+Application = Callable[[Head, Caller], Awaitable[Response]]  # it raises nothing
 
 
-class Connection(HttpToolsProtocol):
-    _head_bytes = 0  # received since the last complete head or piece of a body
+@dataclass(frozen=True)
+class Shared:
+    """What all of a server's connections have in common."""
 
-    def connection_made(self, transport: asyncio.Transport) -> None:  # type: ignore[override]
-        super().connection_made(transport)
-        self._time_silence()
+    application: Application
+    with_token: ConnectionBudget
+    anonymous: ConnectionBudget
+    queue: AnonymousQueue = field(default_factory=AnonymousQueue)
+    replies: set[asyncio.Task[None]] = field(default_factory=set)  # in progress
+
+
+class Connection(asyncio.BufferedProtocol):
+    """Serves one caller's requests in order. `context` is None for plain HTTP."""
+
+    def __init__(self, shared: Shared, address: str, context: ssl.SSLContext | None) -> None:
+        self._shared = shared
+        self._address = address
+        self._context = context
+        self._loop = asyncio.get_running_loop()
+        self._token_name: str | None = None
+        self._steps = 0
+        self._tls: TlsSession | None = None
+        self._received = b""  # as it came from the socket
+        self._buffer = bytearray()  # decrypted, and not yet parsed
+        self._head_parser: HeadParser | None = None
+        self._head: Head | None = None  # of the request that is being served
+        self._body: tuple[BodyParser, asyncio.Future[bytearray]] | None = None
+        self._unread: int | None = 0  # bytes of a body that nobody has asked for; None: chunks
+        self._is_reading = True
+        self._is_backed_up = False  # the caller is behind with reading replies
+        self._is_last_request = False
+        self._is_ending = False  # nothing more will be sent
+        self._unsent_bytes = 0
+        self._deadline_s = time.monotonic() + PATIENCE_S
+        self.closed: asyncio.Future[None] = self._loop.create_future()
+
+    # What the server and the application call.
+
+    def stop(self) -> None:
+        """Close the connection once it has sent the reply that it owes, if any."""
+        self._is_last_request = True
+        if self._head is None:
+            self._is_ending = True
+            self._transport.close()
+
+    def abort(self) -> None:
+        self._is_ending = True
+        self._transport.abort()
+
+    def has_left(self) -> bool:
+        return self._is_ending
+
+    def identified(self, token_name: str | None) -> None:
+        if token_name != self._token_name:
+            self._release()
+            self._token_name = token_name
+            self._step_soon()
+
+    async def read_body(self, limit_bytes: int) -> bytearray:
+        assert self._head is not None
+        parser = BodyParser(self._head.length, limit_bytes)
+        self._unread = None
+        if parser.feed(self._buffer):
+            content = parser.content
+        else:
+            content = await self._rest_of_body(parser, self._head)
+        self._unread = 0
+        if not self._is_reading:
+            self._step_soon()
+        return content
+
+    # What the event loop calls.
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        self._timer = self._loop.call_later(PATIENCE_S, self._check_deadline)
+        self._account()
+
+    def get_buffer(self, sizehint: int) -> memoryview:
+        return _READ_BUFFER if self._token_name else _ANONYMOUS_READ_BUFFER
+
+    def buffer_updated(self, nbytes: int) -> None:
+        self._received += _READ_BUFFER[:nbytes]
+        self._step_soon()
+
+    def pause_writing(self) -> None:
+        self._is_backed_up = True
+
+    def resume_writing(self) -> None:
+        self._is_backed_up = False
+        self._step_soon()
 
     def connection_lost(self, exc: Exception | None) -> None:
-        super().connection_lost(exc)
-        self._unset_keepalive_if_required()  # uvicorn leaves the timer running after a reset
+        self._is_ending = True
+        self._timer.cancel()
+        self._release()
+        self._fail_body(_left())
+        self.closed.set_result(None)
 
-    def data_received(self, data: bytes | memoryview) -> None:
-        self._head_bytes += len(data)
-        super().data_received(data)
-        if self.transport.is_closing():
+    # Reading.
+
+    def _step_soon(self) -> None:
+        if self._transport.is_closing():
             return
-        if self._head_bytes > MAX_HEAD_BYTES:
-            self.send_400_response(f"The headers are over the limit of {MAX_HEAD_BYTES:,} bytes.")
-        elif self.cycle is None or self.cycle.response_complete:
-            self._time_silence()
+        if self._token_name:
+            self._step()
+        else:
+            self._set_reading(False)
+            is_opening = 0 < self._steps < _OPENING_STEPS
+            self._shared.queue.add(self._address, self._step, first=is_opening)
 
-    def on_headers_complete(self) -> None:
-        self._head_bytes = 0
-        super().on_headers_complete()
+    def _step(self) -> None:
+        """Do all that the bytes at hand allow."""
+        self._steps += 1
+        received, self._received = self._received, b""
+        if not self._is_ending:
+            try:
+                self._buffer += self._decrypt(received)
+                if self._body:
+                    self._feed_body(*self._body, len(received))
+                elif self._head is None and not self._is_backed_up:
+                    self._feed_head()
+            except HubRefusal as refusal:
+                self._refuse(refusal)
+            except ssl.SSLError:
+                self._end()
+                self._transport.close()
+        self._set_reading(len(self._buffer) < _READ_AHEAD_BYTES)
+        self._account()
 
-    def on_body(self, body: bytes) -> None:
-        self._head_bytes = 0
-        super().on_body(body)
+    def _decrypt(self, received: bytes) -> bytes:
+        if self._context is None:
+            return received
+        self._tls = self._tls or TlsSession(self._context)
+        plain = self._tls.decrypt(received)
+        if handshake := self._tls.unsent():
+            self._write_raw(handshake)
+        return plain
 
-    def _time_silence(self) -> None:
-        self.timeout_keep_alive_task = self.loop.call_later(
-            self.timeout_keep_alive, self.timeout_keep_alive_handler
+    def _feed_head(self) -> None:
+        if self._unread:
+            skipped = min(self._unread, len(self._buffer))
+            del self._buffer[:skipped]
+            self._unread -= skipped
+        if not self._buffer:
+            return
+        if self._head_parser is None:
+            self._head_parser = HeadParser()
+            self._deadline_s = time.monotonic() + PATIENCE_S
+        if head := self._head_parser.feed(self._buffer):
+            self._head_parser, self._head, self._unread = None, head, head.length
+            self._deadline_s = math.inf
+            reply = self._loop.create_task(self._reply(head))
+            self._shared.replies.add(reply)
+            reply.add_done_callback(self._shared.replies.discard)
+
+    async def _rest_of_body(self, parser: BodyParser, head: Head) -> bytearray:
+        if self._is_ending:
+            raise _left()
+        if head.is_http_1_1 and head.headers.get("expect", "").lower() == "100-continue":
+            self._write(b"HTTP/1.1 100 Continue\r\n\r\n")
+        whole: asyncio.Future[bytearray] = self._loop.create_future()
+        self._body = parser, whole
+        self._deadline_s = time.monotonic() + PATIENCE_S
+        self._step_soon()
+        try:
+            return await whole
+        finally:
+            self._body, self._deadline_s = None, math.inf
+
+    def _feed_body(self, parser: BodyParser, whole: asyncio.Future[bytearray], size: int) -> None:
+        earned_s = self._deadline_s + size / SLOWEST_BODY_BYTES_PER_S
+        self._deadline_s = min(earned_s, time.monotonic() + PATIENCE_S)
+        if not whole.done() and parser.feed(self._buffer):
+            whole.set_result(parser.content)
+
+    def _fail_body(self, refusal: HubRefusal) -> None:
+        if self._body and not self._body[1].done():
+            self._body[1].set_exception(refusal)
+
+    def _set_reading(self, wanted: bool) -> None:
+        if wanted != self._is_reading and not self._transport.is_closing():
+            self._is_reading = wanted
+            (self._transport.resume_reading if wanted else self._transport.pause_reading)()
+
+    # Writing.
+
+    async def _reply(self, head: Head) -> None:
+        if head.is_http_1_1 and head.headers.get("prefer") == PREFER_PROCESSING:
+            self._loop.call_later(PROCESSING_EVERY_S, self._say_processing, head)
+        response = await self._shared.application(head, self)
+        # A small body that was not wanted is skipped. Closing instead would make a refused
+        # caller shake hands again, just when the hub is overloaded.
+        can_skip_body = self._unread == 0 or (
+            self._unread is not None
+            and self._unread <= MAX_REQUEST_BYTES
+            and "expect" not in head.headers
         )
+        keep_alive = head.keep_alive and can_skip_body and not self._is_last_request
+        self._write(_encode(response, keep_alive, with_body=head.method != "HEAD"))
+        self._head, self._deadline_s = None, time.monotonic() + IDLE_S
+        if not keep_alive:
+            self._end()
+        if self._buffer or not self._is_reading:
+            self._step_soon()
+        else:
+            self._account()
+
+    def _say_processing(self, head: Head) -> None:
+        """Keeps a long request's connection from looking idle to firewalls and proxies."""
+        if self._head is head and not self._is_ending:
+            self._write(b"HTTP/1.1 102 Processing\r\n\r\n")
+            self._loop.call_later(PROCESSING_EVERY_S, self._say_processing, head)
+
+    def _refuse(self, refusal: HubRefusal) -> None:
+        """The request is broken or late, so nothing after it can be read either."""
+        if self._body:
+            self._fail_body(refusal)
+        else:
+            self._write(_encode(as_problem(refusal), keep_alive=False, with_body=True))
+            self._end()
+
+    def _write(self, plain: bytes) -> None:
+        if not self._is_ending:
+            self._write_raw(self._tls.encrypt(plain) if self._tls else plain)
+
+    def _write_raw(self, data: bytes) -> None:
+        if not self._transport.is_closing():
+            self._transport.write(data)
+
+    def _end(self) -> None:
+        """Send no more, but go on reading for a while.
+
+        Closing at once would reset a caller that is still sending, before it read the reply.
+        """
+        if self._is_ending or self._transport.is_closing():
+            return
+        if self._tls:
+            self._tls.end()
+            self._write_raw(self._tls.unsent())
+        self._is_ending, self._head_parser = True, None
+        self._buffer.clear()
+        self._deadline_s = time.monotonic() + PATIENCE_S
+        if self._is_last_request:
+            self._transport.close()
+        elif not self._transport.is_closing():
+            self._transport.write_eof()
+            self._step_soon()
+
+    # Limits.
+
+    def _check_deadline(self) -> None:
+        """No deadline is ever set less than PATIENCE_S ahead, so one timer serves them all."""
+        if time.monotonic() >= self._deadline_s:
+            unsent_bytes = self._transport.get_write_buffer_size()
+            self._deadline_s = time.monotonic() + PATIENCE_S
+            if self._body or (self._head_parser and not unsent_bytes):
+                self._refuse(HubRefusal("request_timeout", "the request was sent too slowly"))
+            elif unsent_bytes in (0, self._unsent_bytes):  # else a long reply is still being read
+                self.abort()
+            self._unsent_bytes = unsent_bytes
+        wait_s = min(self._deadline_s - time.monotonic(), PATIENCE_S)
+        self._timer = self._loop.call_later(wait_s, self._check_deadline)
+
+    def _account(self) -> None:
+        if self.closed.done():
+            return
+        size = len(self._buffer) + self._transport.get_write_buffer_size()
+        size += self._head_parser.size if self._head_parser else 0
+        size += len(self._body[0].content) if self._body else 0
+        # Only an operator's calibration or backup is larger, and must not be closed for that.
+        size = min(size, MAX_REQUEST_BYTES) + (_TLS_SESSION_BYTES if self._tls else 0)
+        if self._token_name:
+            self._shared.with_token.hold(self._token_name, self.abort, size)
+        else:
+            self._shared.anonymous.hold(self._address, self.abort, size)
+
+    def _release(self) -> None:
+        if self._token_name:
+            self._shared.with_token.release(self._token_name, self.abort)
+        else:
+            self._shared.anonymous.release(self._address, self.abort)
+            self._shared.queue.discard(self._address, self._step)
+
+
+def _left() -> HubRefusal:
+    return HubRefusal("bad_request", "the caller left before sending the body")
+
+
+def _encode(response: Response, keep_alive: bool, with_body: bool) -> bytes:
+    head = (
+        f"{_STATUS_LINES[response.status]}date: {_date(int(time.time()))}\r\n"
+        f"content-type: {response.media_type}\r\ncontent-length: {len(response.body)}\r\n"
+    )
+    if response.headers:
+        head += "".join(f"{name}: {value}\r\n" for name, value in response.headers.items())
+    head += "\r\n" if keep_alive else "connection: close\r\n\r\n"
+    return head.encode() + response.body if with_body else head.encode()
+
+
+@lru_cache(maxsize=1)
+def _date(now_s: int) -> str:
+    return formatdate(now_s, usegmt=True)

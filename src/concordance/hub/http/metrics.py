@@ -7,13 +7,15 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metri
 from prometheus_client.registry import Collector
 
 from concordance.hub.http.services import Services
-from concordance.hub.http.status import alerts_of, status_of
+from concordance.hub.http.status import alerts_of, expiries_of, status_of
 
 _WAITS_S = (0.002, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 10)
 _SET_SIZES = (0, 1, 2, 3, 5, 8, 13, 20, 35, 50)
 
 
 class Metrics(Collector):
+    """Counts answers and refusals, and reads the rest from the hub's status when scraped."""
+
     def __init__(self, hub: Services) -> None:
         self._hub = hub
         self.registry = registry = CollectorRegistry()
@@ -40,10 +42,7 @@ class Metrics(Collector):
             ("voting", "1 if this replica votes.", status.voting),
         ):
             yield GaugeMetricFamily(f"concordance_{name}", summary, value=value)
-        expiries = {
-            n.name: n.certificate_expires_s for n in status.nodes if n.certificate_expires_s
-        }
-        expiries[status.hub] = status.certificate_expires_s
+        expiries = expiries_of(self._hub, status)
         gauges: list[tuple[str, str, str, dict[str, int]]] = [
             (
                 "node_missing",

@@ -19,7 +19,7 @@ _PARAMETERS = {
     "answer_id": {"type": "string"},
 }
 _FORCE = {"name": "force", "in": "query", "schema": {"type": "boolean"}}
-_EVERY_CALL = ("unauthorized", "rate_limited", "overloaded")
+_EVERY_CALL = ("unauthorized", "rate_limited", "overloaded", "bad_request", "headers_too_large")
 _NAMED = ("not_found", "invalid_request")
 _UNANSWERED = ("too_many_missing", "epoch_not_ready", "not_calibrated")
 _NEW_EPOCH = ("conflict", "not_calibrated", "epoch_not_ready", "not_saved")
@@ -103,7 +103,7 @@ def _describe(operation: _Operation, schema_of: dict[Any, Any]) -> dict[str, Any
     names = re.findall(r"{(\w+)}", operation.path)
     codes = [*_EVERY_CALL, *operation.codes, *(_NAMED if names else ())]
     codes += ["forbidden"] if operation.role == "admin" or operation.body else []
-    codes += ["too_large", "invalid_request"] if operation.body else []
+    codes += ["too_large", "invalid_request", "request_timeout"] if operation.body else []
     media_type = _JSON if operation.reply else "application/vnd.msgpack"
     described: dict[str, Any] = {
         "summary": operation.summary,

@@ -5,14 +5,12 @@ import logging
 import re
 
 import msgspec
-from starlette.requests import Request
-from starlette.responses import Response
 
 from concordance.epoch.record import Calibration, EpochRecord
 from concordance.hub.answering.explaining import explain
 from concordance.hub.config import TokenEntry
 from concordance.hub.epochs.prepared import summarise
-from concordance.hub.http.bodies import as_json, read_body
+from concordance.hub.http.bodies import Request, Response, as_json, read_body
 from concordance.hub.http.services import Services
 from concordance.hub.http.status import status_of
 from concordance.hub.refusal import HubRefusal
@@ -25,16 +23,14 @@ _MAX_ENTRY_BYTES = 8 << 20
 
 
 class Operating:
+    """An operator's actions, each logged under the token's name."""
+
     def __init__(self, hub: Services) -> None:
         self._hub = hub
 
     async def calibrate(self, request: Request, caller: TokenEntry) -> Response:
         asked = await read_body(request, api.CalibrationRequest, api.MAX_CALIBRATION_BYTES)
-        departure = asyncio.ensure_future(request.receive())  # after the body, nothing else comes
-        try:
-            return as_json(await self._hub.calibrator.calibrate(asked, departure.done))
-        finally:
-            departure.cancel()
+        return as_json(await self._hub.calibrator.calibrate(asked, request.caller.has_left))
 
     async def epoch(self, request: Request, caller: TokenEntry) -> Response:
         record, calibration = await self._epoch(request)
@@ -121,11 +117,14 @@ class Operating:
         return _done(caller, f"the token {name} is revoked")
 
     async def _epoch(self, request: Request) -> tuple[EpochRecord, Calibration]:
-        return await self._hub.epochs.load(request.path_params["number"])
+        number = request.path_params["number"]
+        if not re.fullmatch(r"[0-9]{1,18}", number):
+            raise HubRefusal("not_found", "no epoch has that number")
+        return await self._hub.epochs.load(int(number))
 
 
 def _name(request: Request) -> str:
-    name: str = request.path_params["name"]
+    name = request.path_params["name"]
     if not re.fullmatch(api.NAME_PATTERN, name):
         raise HubRefusal("invalid_request", "a name is 1 to 63 letters, digits, dots, - and _")
     return name

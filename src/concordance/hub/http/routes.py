@@ -1,57 +1,60 @@
 """The routes, each with the role that it needs, and errors as problem documents."""
 
-from collections.abc import Awaitable, Callable
-
-from starlette.applications import Starlette
-from starlette.exceptions import HTTPException
-from starlette.requests import Request
-from starlette.responses import Response
-from starlette.routing import Route
-from starlette.types import ASGIApp, Receive, Scope, Send
+import logging
+import re
+import time
+from collections.abc import Awaitable, Callable, Mapping
+from dataclasses import dataclass
 
 from concordance.hub.config import TokenEntry
 from concordance.hub.http.asking import Asking
-from concordance.hub.http.bodies import as_json, as_problem
+from concordance.hub.http.bodies import Caller, Request, Response, as_json, as_problem
 from concordance.hub.http.metrics import Metrics
 from concordance.hub.http.openapi import document
 from concordance.hub.http.operating import Operating
-from concordance.hub.http.page.routes import routes as web_routes
+from concordance.hub.http.page.files import PAGE_FILES, page_file
+from concordance.hub.http.parsing import Head
 from concordance.hub.http.services import Services
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import Role
+from concordance.wire.bucket import Bucket
+
+log = logging.getLogger(__name__)
 
 Endpoint = Callable[[Request, TokenEntry], Awaitable[Response]]
+PublicEndpoint = Callable[[Request], Awaitable[Response]]
+
+_CHALLENGE = 'Bearer realm="concordance"'
 
 
-def make_app(hub: Services) -> ASGIApp:
-    metrics = Metrics(hub)
-    asking, operating = Asking(hub, metrics), Operating(hub)
+@dataclass(frozen=True)
+class _Route:
+    methods: list[str]
+    path: re.Pattern[str]
+    endpoint: PublicEndpoint
 
-    def route(methods: str, path: str, role: Role, endpoint: Endpoint) -> Route:
-        async def guarded(request: Request) -> Response:
-            try:
-                caller = hub.tokens.check(request.headers.get("authorization", ""), role)
-                return await endpoint(request, caller)
-            except HubRefusal as refusal:
-                metrics.refusals.labels(refusal.problem.code).inc()
-                return as_problem(refusal)
 
-        return Route(path, guarded, methods=methods.split())
+class Routes:
+    """Finds each request's endpoint, checks its token, and turns every failure into a reply."""
 
-    answers = route("POST", "/v1/answers", "ask", asking.answer)
-    app = Starlette(
-        routes=[
-            answers,
+    def __init__(self, hub: Services) -> None:
+        self._tokens = hub.tokens
+        self._metrics = Metrics(hub)
+        self._complaints = Bucket(rate_per_s=0.1, burst=5)
+        asking, operating = Asking(hub, self._metrics), Operating(hub)
+        route = self._guarded
+        self._routes = [
+            route("POST", "/v1/answers", "ask", asking.answer),
+            _route("GET", "/health/live", asking.live),
+            _route("GET", "/health/ready", asking.ready),
             route("GET", "/v1/status", "ask", asking.status),
             route("GET", "/metrics", "ask", asking.metrics),
             route("GET", "/openapi.json", "ask", _openapi),
-            *web_routes,
-            Route("/health/live", asking.live),
-            Route("/health/ready", asking.ready),
+            *(_route("GET", path, page_file) for path in PAGE_FILES),
             route("POST", "/v1/calibrations", "admin", operating.calibrate),
-            route("GET", "/v1/epochs/{number:int}", "admin", operating.epoch),
-            route("GET", "/v1/epochs/{number:int}/record", "admin", operating.record),
-            route("GET", "/v1/epochs/{number:int}/calibration", "admin", operating.calibration),
+            route("GET", "/v1/epochs/{number}", "admin", operating.epoch),
+            route("GET", "/v1/epochs/{number}/record", "admin", operating.record),
+            route("GET", "/v1/epochs/{number}/calibration", "admin", operating.calibration),
             route("GET", "/v1/answers/{id}", "admin", operating.audit_entry),
             route("POST", "/v1/explanations", "admin", operating.explain),
             route("PUT DELETE", "/v1/quarantines/{name}", "admin", operating.quarantine),
@@ -61,31 +64,56 @@ def make_app(hub: Services) -> ASGIApp:
             route("PUT", "/v1/revocations/{serial}", "admin", operating.revoke_certificate),
             route("GET POST", "/v1/tokens", "admin", operating.tokens),
             route("DELETE", "/v1/tokens/{name}", "admin", operating.revoke_token),
-        ],
-        exception_handlers=dict.fromkeys((HubRefusal, HTTPException), _explain),
-    )
-    app.router.redirect_slashes = False
+        ]
 
-    async def with_shortcut(scope: Scope, receive: Receive, send: Send) -> None:
-        """Questions skip Starlette's middleware and router, which cost a tenth of an answer."""
-        if scope["path"] == answers.path and scope["method"] == "POST":
-            response = await answers.endpoint(Request(scope, receive))
-            await response(scope, receive, send)
+    async def respond(self, head: Head, caller: Caller) -> Response:
+        for route in self._routes:
+            if match := route.path.fullmatch(head.path):
+                break
         else:
-            await app(scope, receive, send)
+            return as_problem(HubRefusal("not_found", "there is nothing at this path"))
+        if head.method not in route.methods:
+            allowed = {"Allow": ", ".join(route.methods)}
+            return as_problem(HubRefusal("method_not_allowed", "see the Allow header"), allowed)
+        try:
+            return await route.endpoint(Request(head, caller, match.groupdict()))
+        except HubRefusal as refusal:
+            return as_problem(refusal, _challenge(refusal, head))
+        except Exception:
+            if self._complaints.take(time.monotonic()):
+                log.exception("%s %s failed", head.method, route.path.pattern)
+            return as_problem(HubRefusal("internal_error", "the hub failed; its log says why"))
 
-    return with_shortcut
+    def _guarded(self, methods: str, path: str, role: Role, endpoint: Endpoint) -> _Route:
+        async def guarded(request: Request) -> Response:
+            try:
+                token = self._tokens.check(request.head.headers.get("authorization", ""), role)
+                request.caller.identified(token.name)
+                return await endpoint(request, token)
+            except HubRefusal as refusal:
+                if refusal.problem.code == "unauthorized":
+                    request.caller.identified(None)
+                self._metrics.refusals.labels(refusal.problem.code).inc()
+                raise
+
+        return _route(methods, path, guarded)
+
+
+def _route(methods: str, path: str, endpoint: PublicEndpoint) -> _Route:
+    """`{name}` in the path stands for any one segment."""
+    pattern = re.sub(r"\\{(\w+)\\}", r"(?P<\1>[^/]+)", re.escape(path))
+    return _Route(methods.replace("GET", "GET HEAD").split(), re.compile(pattern), endpoint)
+
+
+def _challenge(refusal: HubRefusal, head: Head) -> Mapping[str, str]:
+    """RFC 6750, section 3. A caller that sent no token is told of no error."""
+    if refusal.problem.code == "forbidden":
+        return {"WWW-Authenticate": f'{_CHALLENGE}, error="insufficient_scope", scope="admin"'}
+    if refusal.problem.code != "unauthorized":
+        return {}
+    has_token = head.headers.get("authorization", "").lower().startswith("bearer ")
+    return {"WWW-Authenticate": f'{_CHALLENGE}, error="invalid_token"' if has_token else _CHALLENGE}
 
 
 async def _openapi(request: Request, caller: TokenEntry) -> Response:
     return as_json(document())
-
-
-async def _explain(request: Request, error: Exception) -> Response:
-    if isinstance(error, HubRefusal):
-        return as_problem(error)
-    if isinstance(error, HTTPException) and error.status_code == 405:
-        response = as_problem(HubRefusal("method_not_allowed", "see the Allow header"))
-        response.headers.update(error.headers or {})
-        return response
-    return as_problem(HubRefusal("not_found", "there is nothing at this path"))

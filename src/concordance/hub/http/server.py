@@ -1,85 +1,90 @@
-"""Serves the API: plain HTTP on loopback, TLS anywhere else."""
+"""Listens for callers of the API."""
 
 import asyncio
 import ipaddress
-import logging
+import resource
 import socket
-from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import suppress
 
-import uvicorn
-
-from concordance.hub.http.connection import Connection
-from concordance.hub.http.routes import make_app
-from concordance.hub.http.services import Services
+from concordance.hub.http.connection import Application, Connection, Shared
+from concordance.hub.http.sharing import ConnectionBudget
+from concordance.hub.http.tls import HttpsCertificate
 from concordance.hub.listening import Acceptor
-from concordance.wire.tls import NO_PASSWORD, stamp_of
+from concordance.wire.consortium import split_address
+from concordance.wire.keepalive import keep_alive
 
-log = logging.getLogger(__name__)
+ANONYMOUS_BYTES = 64 << 20
+ANONYMOUS_CONNECTIONS = 4_096
+WITH_TOKEN_BYTES = 256 << 20
+WITH_TOKEN_CONNECTIONS = 16_384
 
 _DRAIN_S = 10
-_KEEP_ALIVE_S = 120  # above that of clients and load balancers, so that they close first
+_UNSENT_IN_KERNEL_BYTES = 64 << 10
 
 
-class Server(uvicorn.Server):
-    def __init__(self, hub: Services) -> None:
-        config = hub.config
-        self._acceptor = Acceptor(config.http_listen)
-        plain = ipaddress.ip_address(self._acceptor.socket.getsockname()[0]).is_loopback
-        self._certificate, self._key = config.https_files
-        self._stamp = stamp_of(self._certificate, self._key)
-        super().__init__(
-            uvicorn.Config(
-                make_app(hub),
-                http="httptools",
-                ws="none",
-                lifespan="off",
-                log_config=None,
-                log_level="warning",
-                access_log=False,
-                proxy_headers=False,
-                server_header=False,
-                timeout_keep_alive=_KEEP_ALIVE_S,
-                timeout_graceful_shutdown=_DRAIN_S,
-                ssl_certfile=None if plain else self._certificate,
-                ssl_keyfile=None if plain else self._key,
-                ssl_keyfile_password=NO_PASSWORD,
-            )
+class Server:
+    """Takes callers' connections and, when the hub stops, lets their requests finish.
+
+    With no certificate, it speaks plain HTTP.
+    """
+
+    def __init__(
+        self, address: str, certificate: HttpsCertificate | None, application: Application
+    ) -> None:
+        self._acceptor = Acceptor(address)
+        listening = self._acceptor.socket  # connections inherit its options
+        keep_alive(listening)
+        # Or the kernel would hold megabytes for each caller that reads no replies.
+        listening.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, _UNSENT_IN_KERNEL_BYTES)
+        self.address: tuple[str, int] = listening.getsockname()[:2]
+        self._certificate = certificate
+        # A quarter of the descriptors stay free for links and files.
+        descriptors, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
+        self._shared = Shared(
+            application,
+            ConnectionBudget(WITH_TOKEN_BYTES, min(WITH_TOKEN_CONNECTIONS, descriptors // 2)),
+            ConnectionBudget(ANONYMOUS_BYTES, min(ANONYMOUS_CONNECTIONS, descriptors // 4)),
         )
-        self.config.load()
+        self._connections: set[Connection] = set()
+        self._opening: set[asyncio.Task[None]] = set()
 
     async def serve_until(self, stopping: asyncio.Event) -> None:
         """Then stop listening, and finish the requests in progress."""
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self.serve(sockets=[]))
             accepting = tasks.create_task(self._acceptor.run(self._take))
             await stopping.wait()
             accepting.cancel()
-            self.should_exit = True
+        await asyncio.gather(*self._opening)
+        for connection in list(self._connections):
+            connection.stop()
+        if waiting := [*(each.closed for each in self._connections), *self._shared.replies]:
+            await asyncio.wait(waiting, timeout=_DRAIN_S)
+        for reply in self._shared.replies:
+            reply.cancel()
+        for connection in list(self._connections):
+            connection.abort()
 
-    async def _take(self, connection: socket.socket, host: str) -> None:
-        config = self.config
-        protocol = Connection(config, self.server_state, app_state={})
-        connecting = asyncio.get_running_loop().connect_accepted_socket(
-            lambda: protocol, connection, ssl=config.ssl
-        )
-        with suppress(OSError):  # a failed handshake is the caller's to report
-            # Cancelled, uvloop would close a plain connection without telling its protocol.
-            await (connecting if config.ssl else asyncio.shield(connecting))
+    async def _take(self, accepted: socket.socket, host: str) -> None:
+        # Cancelled, uvloop would close the connection without telling its protocol.
+        opening = asyncio.create_task(self._open(accepted, host))
+        self._opening.add(opening)
+        opening.add_done_callback(self._opening.discard)
 
-    def refresh_certificate(self) -> None:
-        try:
-            if self.config.ssl is None:
-                return
-            if (stamp := stamp_of(self._certificate, self._key)) != self._stamp:
-                self._stamp = stamp
-                # Tried on a spare context first: a failure would leave the live one half changed.
-                spare = type(self.config.ssl)(self.config.ssl.protocol)
-                for context in (spare, self.config.ssl):
-                    context.load_cert_chain(self._certificate, self._key, NO_PASSWORD)
-        except OSError as error:
-            log.warning("keeping the old HTTPS certificate: %s", error)
+    async def _open(self, accepted: socket.socket, host: str) -> None:
+        context = self._certificate.context if self._certificate else None
+        connection = Connection(self._shared, _network_of(host), context)
+        with suppress(OSError):  # the caller has already left
+            await asyncio.get_running_loop().connect_accepted_socket(lambda: connection, accepted)
+            self._connections.add(connection)
+            connection.closed.add_done_callback(lambda _: self._connections.discard(connection))
 
-    @contextmanager
-    def capture_signals(self) -> Iterator[None]:
-        yield  # the process handles them
+
+def is_loopback(address: str) -> bool:
+    """Whether only this machine can reach the address, so that it needs no TLS."""
+    host, _ = split_address(address)
+    return ipaddress.ip_address(host if ":" in host else socket.gethostbyname(host)).is_loopback
+
+
+def _network_of(host: str) -> str:
+    """One IPv6 machine can use any address in its /64, so those count as one caller."""
+    return str(ipaddress.ip_network((host.partition("%")[0], 64), False)) if ":" in host else host

@@ -10,6 +10,7 @@ from concordance.hub.calibration.calibrator import Calibrator
 from concordance.hub.config import HubConfig
 from concordance.hub.consensus.peers import Peers
 from concordance.hub.epochs.active import Epochs
+from concordance.hub.http.tls import HttpsCertificate
 from concordance.hub.muting.driver import Muting
 from concordance.hub.nodes.links import NodeLinks
 from concordance.hub.orders.standing import StandingOrders
@@ -23,6 +24,7 @@ class Services:
 
     config: HubConfig
     credentials: Credentials
+    https_certificate: HttpsCertificate
     orders: StandingOrders
     tokens: Tokens
     peers: Peers

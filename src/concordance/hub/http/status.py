@@ -43,10 +43,8 @@ def alerts_of(hub: Services, status: Status) -> dict[str, str | None]:
     """Every kind of alert, with its description if it is raised."""
     epoch, checks, audit = hub.epochs.active, hub.spot_checks, hub.audit
     away = [replica.name for replica in status.replicas if not replica.connected]
-    expiries = {node.name: node.certificate_expires_s for node in status.nodes}
-    expiries[status.hub] = status.certificate_expires_s
     soon_s = time.time() + EXPIRY_WARNING_DAYS * 86_400
-    expiring = [name for name, expires_s in expiries.items() if expires_s and expires_s < soon_s]
+    expiring = [name for name, expires_s in expiries_of(hub, status).items() if expires_s < soon_s]
     spent = epoch is not None and status.budget_in_use >= max(epoch.record.budget, 1)
     unaudited = audit and (audit.problem or audit.dropped)
     raised = {
@@ -69,6 +67,15 @@ def alerts_of(hub: Services, status: Status) -> dict[str, str | None]:
         and f"{audit.problem or 'the disk fell behind'}; {audit.dropped} answers went unrecorded",
     }
     return {kind: detail if isinstance(detail, str) else None for kind, detail in raised.items()}
+
+
+def expiries_of(hub: Services, status: Status) -> dict[str, int]:
+    """When each certificate that this hub knows of expires, by its holder's name."""
+    expiries = {n.name: n.certificate_expires_s for n in status.nodes if n.certificate_expires_s}
+    expiries[status.hub] = status.certificate_expires_s
+    if hub.config.http_certificate:
+        expiries[f"{status.hub} (http_certificate)"] = hub.https_certificate.expires_s
+    return expiries
 
 
 def _node(hub: Services, epoch: PreparedEpoch | None, name: str, next_member: bool) -> NodeStatus:

@@ -2,9 +2,7 @@
 
 from importlib.resources import files
 
-from starlette.requests import Request
-from starlette.responses import Response
-from starlette.routing import Route
+from concordance.hub.http.bodies import Request, Response
 
 _HEADERS = {
     # Trusted Types makes the browser itself refuse to parse any string as markup.
@@ -19,17 +17,17 @@ _HEADERS = {
 }
 
 
-def _route(path: str, name: str, media_type: str) -> Route:
+def _read(name: str, media_type: str) -> Response:
     content = files(__package__).joinpath(name).read_bytes()
-
-    async def serve(request: Request) -> Response:
-        return Response(content, media_type=media_type, headers=_HEADERS)
-
-    return Route(path, serve)
+    return Response(content, f"{media_type}; charset=utf-8", headers=_HEADERS)
 
 
-routes = [
-    _route("/", "page.html", "text/html"),
-    _route("/page.css", "page.css", "text/css"),
-    _route("/page.js", "page.js", "text/javascript"),
-]
+PAGE_FILES = {
+    "/": _read("page.html", "text/html"),
+    "/page.css": _read("page.css", "text/css"),
+    "/page.js": _read("page.js", "text/javascript"),
+}
+
+
+async def page_file(request: Request) -> Response:
+    return PAGE_FILES[request.head.path]

@@ -1,0 +1,163 @@
+"""Turns a connection's bytes into a request's head and body, within limits. It does no I/O.
+
+httptools (llhttp) does the parsing. Left to itself it runs on into the next request, and drops the
+body of one that offers an upgrade. So each head and each body gets a parser of its own, which is
+never fed past its end.
+"""
+
+from contextlib import suppress
+from dataclasses import dataclass
+from urllib.parse import unquote
+
+import httptools
+
+from concordance.hub.refusal import HubRefusal
+
+MAX_HEAD_BYTES = 64 << 10
+MAX_HEADERS = 100
+
+_BLANK_LINE = b"\r\n\r\n"
+_CHUNKED_HEAD = b"POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n"
+
+
+@dataclass(slots=True)
+class Head:
+    """A request's line and headers."""
+
+    method: str
+    path: str  # percent-decoded
+    query: str
+    headers: dict[str, str]  # by lower-case name
+    length: int | None  # of the body; None if it comes in chunks
+    is_http_1_1: bool
+    keep_alive: bool
+
+
+class HeadParser:
+    """Reads one request's line and headers."""
+
+    def __init__(self) -> None:
+        self._parser = httptools.HttpRequestParser(self)
+        self._target = b""
+        self._fields: list[tuple[bytes, bytes]] = []
+        self._is_complete = False
+        self.size = 0
+
+    def feed(self, buffer: bytearray) -> Head | None:
+        """Take what belongs to the head out of `buffer`. Returns the head once it is whole."""
+        while not self._is_complete:
+            piece = _take_to_blank_line(buffer)
+            if not piece:
+                return None
+            self.size += len(piece)
+            if self.size > MAX_HEAD_BYTES:
+                detail = f"the request's line and headers are over {MAX_HEAD_BYTES:,} bytes"
+                raise HubRefusal("headers_too_large", detail)
+            _parse(self._parser, piece)
+            if len(self._fields) > MAX_HEADERS:
+                raise HubRefusal("headers_too_large", f"there are over {MAX_HEADERS} headers")
+        head = self._head()
+        del self._parser  # it refers back to this object, and only the collector would free them
+        return head
+
+    def on_url(self, piece: bytes) -> None:
+        self._target += piece
+
+    def on_header(self, name: bytes, value: bytes) -> None:
+        self._fields.append((name, value))
+
+    def on_headers_complete(self) -> None:
+        self._keep_alive = self._parser.should_keep_alive()  # it forgets once the request ends
+        self._is_complete = True
+
+    def _head(self) -> Head:
+        headers: dict[str, str] = {}
+        for raw_name, raw_value in self._fields:
+            name, value = raw_name.decode("latin-1").lower(), raw_value.decode("latin-1").strip()
+            headers[name] = f"{headers[name]}, {value}" if name in headers else value
+        try:
+            url = httptools.parse_url(self._target)
+        except httptools.HttpParserInvalidURLError:
+            raise HubRefusal("bad_request", "the request's target is not a URL") from None
+        is_http_1_1 = self._parser.get_http_version() == "1.1"
+        return Head(
+            self._parser.get_method().decode(),
+            unquote((url.path or b"/").decode("latin-1")),
+            (url.query or b"").decode("latin-1"),
+            headers,
+            _body_length(headers),
+            is_http_1_1,
+            is_http_1_1 and self._keep_alive,
+        )
+
+
+class BodyParser:
+    """Reads one request's body, of a stated length or in chunks, into `content`."""
+
+    def __init__(self, length: int | None, limit_bytes: int) -> None:
+        self._length = length
+        self._limit_bytes = limit_bytes
+        self._taken = 0
+        self._is_complete = False
+        self.content = bytearray()
+        if length is None:
+            self._chunks = httptools.HttpRequestParser(self)
+            self._chunks.feed_data(_CHUNKED_HEAD)
+        else:
+            self._check_size(length)
+
+    def feed(self, buffer: bytearray) -> bool:
+        """Take what belongs to the body out of `buffer`. Returns whether the body is whole."""
+        if self._length is not None:
+            wanted = self._length - len(self.content)
+            self.content += buffer[:wanted]
+            del buffer[:wanted]
+            return len(self.content) == self._length
+        while not self._is_complete:
+            piece = _take_to_blank_line(buffer)
+            if not piece:
+                return False
+            self._taken += len(piece)
+            _parse(self._chunks, piece)
+            # Chunks' own lines and trailers add nothing to the content, and must end too.
+            self._check_size(max(len(self.content), self._taken // 2))
+        del self._chunks
+        return True
+
+    def on_body(self, piece: bytes) -> None:
+        self.content += piece
+
+    def on_message_complete(self) -> None:
+        self._is_complete = True
+
+    def _check_size(self, size: int) -> None:
+        if size > self._limit_bytes:
+            detail = f"the body is over the limit of {self._limit_bytes:,} bytes"
+            raise HubRefusal("too_large", detail)
+
+
+def _take_to_blank_line(buffer: bytearray) -> bytearray:
+    """A head and a chunked body both end in a blank line, so this never passes the end of one."""
+    found = buffer.find(_BLANK_LINE)
+    # The last three bytes may be the start of a blank line.
+    end = max(len(buffer) - 3, 0) if found < 0 else found + len(_BLANK_LINE)
+    piece = buffer[:end]
+    del buffer[:end]
+    return piece
+
+
+def _parse(parser: httptools.HttpRequestParser, piece: bytearray) -> None:
+    try:
+        with suppress(httptools.HttpParserUpgrade):  # an offer to upgrade may be ignored
+            parser.feed_data(piece)
+    except httptools.HttpParserError as error:
+        raise HubRefusal("bad_request", f"this is not valid HTTP/1.1: {error}") from None
+
+
+def _body_length(headers: dict[str, str]) -> int | None:
+    if (coding := headers.get("transfer-encoding")) is None:
+        # The parser has checked that it fits 64 bits, but allows any number of leading zeros.
+        return int(headers.get("content-length", "").lstrip("0") or 0)
+    if coding.lower() != "chunked" or "content-length" in headers:
+        raise HubRefusal("bad_request", "a body needs either a Content-Length or plain chunks")
+    return None

@@ -1,0 +1,105 @@
+"""Shares out the hub's memory, descriptors and time, so that no caller can take the others'.
+
+A connection belongs to a token once it has shown one, and until then to its address. No limit
+here turns a newcomer away, as whoever got there first could then lock everyone out. Whoever uses
+the most gives way instead.
+"""
+
+import asyncio
+import time
+from collections import Counter, OrderedDict
+from collections.abc import Callable
+
+_SHORTEST_SLICE_S = 0.001
+_LONGEST_SLICE_S = 0.01
+_SLICE_PER_OTHER_WORK = 1 / 3
+_LEAST_STEP_S = 0.0001  # a step may start a reply, which runs later and is not timed
+
+Action = Callable[[], None]
+
+
+class ConnectionBudget:
+    """The bytes that a kind of connection may hold in all.
+
+    When they are spent, the owner that holds the most loses its least recently active connection.
+    """
+
+    def __init__(self, limit_bytes: int, most_connections: int) -> None:
+        self._left_bytes = limit_bytes
+        self._least_bytes = limit_bytes // most_connections
+        self._connections: dict[str, OrderedDict[Action, int]] = {}
+        self._held: Counter[str] = Counter()
+
+    def hold(self, owner: str, close: Action, size_bytes: int) -> None:
+        """Note that the connection which `close` ends is active, and holds this much."""
+        if owner not in self._connections:
+            self._connections[owner] = OrderedDict()
+        connections = self._connections[owner]
+        size_bytes = max(size_bytes, self._least_bytes)
+        growth = size_bytes - connections.pop(close, 0)
+        connections[close] = size_bytes
+        self._held[owner] += growth
+        self._left_bytes -= growth
+        while self._left_bytes < 0:
+            largest = max(self._held, key=self._held.__getitem__)
+            oldest = next(iter(self._connections[largest]))
+            self.release(largest, oldest)
+            oldest()
+
+    def release(self, owner: str, close: Action) -> None:
+        connections = self._connections.get(owner)
+        if connections and close in connections:
+            size_bytes = connections.pop(close)
+            self._held[owner] -= size_bytes
+            self._left_bytes += size_bytes
+            if not connections:
+                del self._connections[owner], self._held[owner]
+
+
+class AnonymousQueue:
+    """Runs the work of connections that have shown no token, one step for each address in turn.
+
+    It gets a slice of each turn of the event loop: a third as long as the rest of the turn, within
+    limits. So a flood takes a quarter of a busy hub, and delays each turn of an idle one by 1 ms.
+    """
+
+    def __init__(self) -> None:
+        self._waiting: OrderedDict[str, OrderedDict[Action, None]] = OrderedDict()
+        self._is_scheduled = False
+        self._ran_s = 0.0
+
+    def add(self, address: str, step: Action, *, first: bool) -> None:
+        """With `first`, the step goes ahead of that address's others."""
+        steps = self._waiting.setdefault(address, OrderedDict())
+        steps[step] = None
+        if first:
+            steps.move_to_end(step, last=False)
+        self._schedule()
+
+    def discard(self, address: str, step: Action) -> None:
+        if steps := self._waiting.get(address):
+            steps.pop(step, None)
+            if not steps:
+                del self._waiting[address]
+
+    def _schedule(self) -> None:
+        if self._waiting and not self._is_scheduled:
+            self._is_scheduled = True
+            asyncio.get_running_loop().call_soon(self._run_slice)
+
+    def _run_slice(self) -> None:
+        earned_s = (time.monotonic() - self._ran_s) * _SLICE_PER_OTHER_WORK
+        left_s = min(max(earned_s, _SHORTEST_SLICE_S), _LONGEST_SLICE_S)
+        try:
+            while self._waiting and left_s > 0:
+                address, steps = self._waiting.popitem(last=False)
+                step, _ = steps.popitem(last=False)
+                if steps:
+                    self._waiting[address] = steps
+                started_s = time.monotonic()
+                step()
+                left_s -= max(time.monotonic() - started_s, _LEAST_STEP_S)
+        finally:
+            self._ran_s = time.monotonic()
+            self._is_scheduled = False
+            self._schedule()
