@@ -1,3 +1,4 @@
+import hashlib
 from collections import defaultdict
 from itertools import count
 
@@ -6,7 +7,10 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from concordance.node.reading import UNKNOWN, Context, Names, Reader, contexts, terms_of
+from concordance.lab.synth.world import FINDINGS
+from concordance.node.reading import RULES, UNKNOWN, Context, Names, Reader, contexts, terms_of
+from concordance.node.reading.cues import cues
+from concordance.node.reading.everyday import EVERYDAY_WORDS
 
 PIECES = [
     *["no", "family history", "ruled out", "negative", "mother", "non", "gout", "ALL", "a", "E."],
@@ -19,6 +23,22 @@ texts = st.lists(st.sampled_from(PIECES) | st.text(max_size=3), max_size=30).map
 def new_reader() -> tuple[Reader, dict[str, int]]:
     numbers: dict[str, int] = defaultdict(count().__next__)
     return Reader(numbers.__getitem__), numbers
+
+
+def test_no_phrase_is_two_cues() -> None:
+    phrases = [each for _, some in cues() for each in {" ".join(one.split()) for one in some}]
+    assert len(set(phrases)) == len(phrases)
+
+
+def test_the_rules_are_renumbered_when_a_reading_changes() -> None:
+    """Scores must not change under one fingerprint, whether by our rules or by the stemmer's."""
+    phrases = [phrase for _, some in cues() for phrase in some]
+    sample = [f"Gout {each} ALL, stenoses: {each}" for each in phrases + EVERYDAY_WORDS + PIECES]
+    sample += [" ".join(FINDINGS)]
+    reader, numbers = new_reader()
+    terms, marks, _ = reader.read(sample)
+    digest = hashlib.sha256(repr((list(numbers), terms.tolist(), marks.tolist())).encode())
+    assert (RULES.split()[0], digest.hexdigest()[:16]) == ("reading-1", "846e98e38cffcc34")
 
 
 def test_a_negation_carries_through_a_long_list_of_findings() -> None:

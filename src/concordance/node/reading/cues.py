@@ -11,7 +11,7 @@ If the heading ends its line, the scope is the section: up to a blank line or th
 import re
 from collections.abc import Iterator
 from enum import IntEnum
-from itertools import product
+from itertools import chain, product
 from typing import NamedTuple
 
 from concordance.node.reading.marks import Context
@@ -34,6 +34,7 @@ class Trait(IntEnum):
     FULL_STOP = 1 << 11
     OPEN_BRACKET = 1 << 12
     CLOSE_BRACKET = 1 << 13
+    JOINS = 1 << 14  # a name may span its comma, as in "diabetes, type 2"
 
 
 class Cue(NamedTuple):
@@ -65,60 +66,69 @@ _RELATIVE = (
 )
 _OTHER_PERSON = "wife|husband|spouse|partner|friend|roommate"
 _WHOSE = "|a|the|his|her|their|my|both|one|two|patient's|the_patient's"
-_SIDE = "|maternal|paternal|older|younger|twin"
+_SIDE = "|maternal|paternal|older|younger|twin|first-degree"
+_HAVING = "has|have|had|with|is|was|were|died|suffers|suffered|diagnosed"
+_SUBJECT = "he_has|he_is|she_has|she_is|it_is|this_is|there_is|the_patient_has|the_patient_is"
 _SPAN = "hour|hours|day|days|week|weeks|month|months"
+_TEST = "test|tests|testing|workup|work_up|screen|pcr|swab|serology|antigen"
 
-# Phrases are separated by commas. "a|b" is either word, "|a" may be left out, and "_" is a space
-# within one choice.
-_PHRASES = {
+# Phrases are separated by commas. "a|b" is either word, "|a" may be left out, "_" is a space within
+# one choice, and "a|," is that word or a comma.
+_NEGATIONS = {
     Cue(opens=_NEGATED, traits=Trait.FENCE): f"""
-        deny|denying, neither, nor, |{_BE}|came_back negative|neg for, free|absence of,
+        deny|denying|neither|nor, |{_TEST} |{_BE}|came_back negative|neg for, free of,
         no evidence|sign|signs|suggestion|history|hx, without evidence|sign|signs|history|any,
         {_NOT_DO} have|had|show|reveal|demonstrate|report|endorse|complain|experience|suggest,
-        fails|failed to show|reveal|demonstrate, never had|has,
-        |{_BE} ruled out for, |{_BE} not found|noted|observed to have, has|have|had not {_FOUND},
-        |{_BE} unlikely to be|have|represent,
-        {_NOT_DO} believe|think|feel |that |he|she|the_patient|this|it|there |is|has|had,
-        pertinent negatives, unremarkable for, nothing to suggest, rules out""",
-    Cue(opens=_NEGATED, behind=Context.NEGATED, traits=Trait.IF_LAST | Trait.FENCE): """
-        no, nil, none, denies|denied""",
+        fails|failed to show|reveal|demonstrate, never had|has, has|have|had not {_FOUND},
+        |{_BE} ruled out for, rules out, |{_BE} not found|noted|observed to have,
+        |{_BE} unlikely to be|have|represent, {_NOT_DO} believe|think|feel |that |{_SUBJECT},
+        pertinent negatives, unremarkable for, nothing to suggest""",
     Cue(opens=_NEGATED, traits=Trait.BRIEF | Trait.FENCE): f"""
-        {_NOT_DO}|{_NOT_BE}|never|without|w/o, rather than, instead of, as opposed to,
-        inconsistent with, no longer""",
+        {_NOT_DO}|{_NOT_BE}|never|without|w/o, rather than, instead of, as opposed to, doubt,
+        clear|absence|lack of, inconsistent with, no longer,
+        low suspicion|concern|probability|likelihood for|of""",
     Cue(opens=_NEGATED, traits=Trait.NEXT_WORD): "non",
+    Cue(opens=_NEGATED, behind=Context.NEGATED, traits=Trait.IF_LAST | Trait.FENCE): """
+        no|nil|none|denies|denied""",
     Cue(opens=_NEGATED, behind=Context.NEGATED, traits=Trait.IF_LAST | Trait.BRIEF): f"""
-        {_EXCLUDED}|unlikely, not likely|suspected""",
+        {_EXCLUDED}|unlikely, not|less likely|suspected, ( - )""",
     Cue(behind=Context.NEGATED, traits=Trait.FENCE): f"""
         is|was|has_been|had_been |now|effectively {_EXCLUDED}, {_EXCLUDED} by|on|with|after,
         |{_BE} not {_FOUND}, {_NOT_BE} {_FOUND}, has|have not been {_FOUND},
-        {_BE} absent|denied, is|are|was|were|seems |very|thought|felt unlikely""",
+        {_BE}|came_back absent|denied|negative, {_BE}|seems |very|thought|felt unlikely""",
+    Cue(behind=Context.NEGATED, traits=Trait.IF_LAST): "absent|refuted",
     Cue(behind=Context.NEGATED, reach=16, traits=Trait.OVER_COMMAS | Trait.FENCE): f"""
         are|were|have_been |all|both {_EXCLUDED}""",
-    Cue(behind=Context.NEGATED, traits=Trait.IF_LAST): f"""
-        |{_BE}|came_back negative|neg, absent, refuted""",
-    Cue(behind=Context.NEGATED, reach=1, traits=Trait.IF_LAST): "free",
+    Cue(behind=Context.NEGATED, reach=1): f"negative|neg|free, {_TEST} |{_BE}|came_back negative",
+}
+_RELATIVES = {
     Cue(opens=_FAMILY, traits=Trait.FENCE): f"""
-        family|fam |medical history|hx|h/o, fh|fhx|fmh|fmhx,
-        {_RELATIVE}|{_OTHER_PERSON} |also|who has|have|had|with|is|was|were|died|suffers|suffered,
-        {_RELATIVE} -""",
+        family|fam|maternal|paternal |medical history|hx|h/o, fh|fhx|fmh|fmhx|f/h, {_RELATIVE} -,
+        {_RELATIVE}|relative|{_OTHER_PERSON} |also|who|now {_HAVING}""",
     Cue(opens=_FAMILY, traits=Trait.BRIEF | Trait.FENCE): _RELATIVE,
     Cue(behind=Context.FAMILY, traits=Trait.FENCE): f"""
-        in {_WHOSE} {_SIDE} {_RELATIVE}, |run|runs in the|his|her|their|my family""",
-    Cue(behind=Context.FAMILY, opens=_FAMILY, traits=Trait.IF_LAST): f"( {_SIDE} {_RELATIVE}",
+        in {_WHOSE} {_SIDE} {_RELATIVE}|relative, |run|runs in |the|his|her|their|my family""",
+    Cue(opens=_FAMILY, behind=Context.FAMILY, traits=Trait.IF_LAST): f"( {_SIDE} {_RELATIVE}",
+}
+_HYPOTHESES = {
     Cue(opens=_HYPOTHETICAL, traits=Trait.FENCE): """
-        rule|ruling out, r/o, to exclude, if, unless, in case of, should he|she|they|there,
-        return|watch|monitor|observe|look|looking for, warned|counseled|counselled about|on,
-        risk|risks of|for""",
+        to exclude, if, unless, in case of, should he|she|they|there, risk|risks of|for,
+        return|watch|monitor|observe|look|looking for, warned|counseled|counselled about|on""",
     Cue(opens=_HYPOTHETICAL, traits=Trait.BRIEF | Trait.FENCE): """
         screen|screened|screening|evaluate|assess|check|test|testing|tested for,
         evaluation|workup|work_up|prophylaxis|vaccine|vaccination|vaccinated for|against,
         immunized|immunised against, to prevent|avoid, prevention of, exposure|exposed to,
         contact with""",
+    Cue(opens=_HYPOTHETICAL, traits=Trait.NEXT_WORD): "pre|pseudo",
+    Cue(opens=_HYPOTHETICAL, behind=Context.HYPOTHETICAL, traits=Trait.IF_LAST | Trait.FENCE): """
+        rule|ruling out, r/o, ro""",
     Cue(behind=Context.HYPOTHETICAL, traits=Trait.FENCE): f"""
         to|should|must|will be {_EXCLUDED}, is|are being {_EXCLUDED}""",
     Cue(behind=Context.HYPOTHETICAL, reach=1): """
         vaccine|vaccines|vaccination|immunization|immunisation|shot|jab|booster,
         screen|screening|prophylaxis|prevention|precautions|exposure|risk""",
+}
+_HISTORIES = {
     Cue(opens=_HISTORY, traits=Trait.FENCE): """
         history|hx of, h/o, hx, pmh|pmhx|psh|pshx, past|previous|prior |medical|surgical history,
         medical|surgical history, history |is significant|notable|remarkable for""",
@@ -129,45 +139,54 @@ _PHRASES = {
     Cue(behind=Context.HISTORY, traits=Trait.FENCE): """
         years|year|yrs ago, in the past, in childhood|infancy|remission, as a child,
         has|have|had|now|since resolved""",
+}
+_POSSIBILITIES = {
     Cue(opens=_POSSIBLE, closes=_NEGATED, traits=Trait.BRIEF | Trait.FENCE): """
-        possibly|probably|presumably|perhaps|suspect|query|consider|poss|prob, question of,
-        concern|concerning|suspicious|suspicion|worrisome for|of, may|might|could be|have|represent,
-        cannot|can't|can_not|could_not|unable_to|does_not|do_not exclude|rule_out, vs|versus,
-        possible|probable|presumed|questionable""",
-    Cue(
-        opens=_POSSIBLE, traits=Trait.FENCE
-    ): "differential|differentials |diagnosis|diagnoses, ddx",
-    Cue(opens=_POSSIBLE, behind=Context.POSSIBLE, traits=Trait.IF_LAST | Trait.BRIEF): """
-        suspected""",
+        possible|possibly|probable|probably|presumed|presumably|perhaps|questionable|poss|prob,
+        suspect|query|consider|vs|versus, question of, may|might|could be|have|represent,
+        concern|concerning|suspicious|suspicion|worrisome for|of,
+        cannot|can't|can_not|could_not|unable_to|does_not|do_not exclude|rule_out""",
+    Cue(opens=_POSSIBLE, traits=Trait.FENCE): "differential|differentials|ddx |diagnosis|diagnoses",
+    Cue(opens=_POSSIBLE, behind=Context.POSSIBLE, traits=Trait.IF_LAST | Trait.BRIEF): "suspected",
     Cue(behind=Context.POSSIBLE, traits=Trait.FENCE): f"""
         cannot|can't|can_not|could_not be |entirely|completely {_EXCLUDED},
         |{_BE}|has|have not |been|yet|entirely|completely {_EXCLUDED},
         is|are|was|were|remains possible|suspected""",
+}
+_CLOSERS = {
     # The patient's present state is the subject again.
-    Cue(closes=_EVERYTHING, traits=Trait.FENCE): """
-        presents|presented|presenting, admitted, complains|complaining|c/o, now, today,
-        currently, comes|came in, here for|with, patient|pt has|had|is|was, referred,
-        reports|states|says|notes|noticed|brought""",
+    Cue(closes=_EVERYTHING, traits=Trait.FENCE): f"""
+        presents|presented|presenting|admitted|referred, complains|complaining|c/o,
+        now|today|currently, comes|came in, here|seen for|with, patient|pt has|had|is|was,
+        |{_RELATIVE} reports|states|says|notes|noticed|brought, but he|she|the_patient,
+        and|, |a|the diagnosis""",
     Cue(closes=_DOUBTS | _HISTORY, traits=Trait.FENCE | Trait.SECTION): """
         assessment|impression|plan|diagnoses|dx, final|discharge|primary|working diagnosis""",
+    Cue(closes=_DOUBTS | _HISTORY, traits=Trait.FENCE): "developed|develops, found to have",
     Cue(closes=_DOUBTS, traits=Trait.FENCE): """
         but|however|although|though|yet|except|whereas|while|nevertheless|nonetheless|despite,
         apart|aside from, other than, besides, which|who, because|since|so|therefore,
-        positive for, significant|notable|remarkable for, diagnosed, treated|started,
-        cause|causes|source|etiology|aetiology|reason|explanation of|for, secondary|due to,
-        and|, he|she|they|i|it|there|has|had|is|was|does|shows|showed|only|just|likely,
-        and|, consistent with, found to have, in the setting of, endorses|admits""",
-    # These only look like cues.
+        positive for, significant|notable|remarkable for, diagnosed|treated|started|endorses|admits,
+        confirms|confirmed|shows|showed|reveals|revealed, in the setting of, secondary|due to,
+        cause|causes|source|etiology|aetiology|reason|explanation of|for,
+        and|, he|she|they|i|it|there|has|had|is|was|does|only|just|likely|known|consistent_with""",
+}
+# These open and close nothing. Most are here to keep a shorter cue within them from acting.
+_INERT = {
     Cue(traits=Trait.FENCE): f"""
         no|without |significant|interval|further change|changes|increase|improvement|relief,
         not only|just|necessarily|certain|sure|improved|improving|responding|controlled,
         with or|and without, whether or not, no doubt, without difficulty|delay, gram negative,
         {_SPAN} history|hx |of, history of |the present|presenting illness|complaint, prior to,
-        as soon as possible, by|with|per|to {_WHOSE} {_RELATIVE}|{_OTHER_PERSON},
-        with|on|shows|showed|revealed""",
-    Cue(traits=Trait.CONTINUES): "of, for, and, the, to, any",
+        as soon as possible, by|with|per|to {_WHOSE} {_RELATIVE}|{_OTHER_PERSON}, mother|father of,
+        free fluid|air, with|on""",
+    # They may stand between an opener and a closer that it disarms: "never been diagnosed".
+    Cue(): "been|being|ever|formally|clinical|current|real|strong",
+    Cue(traits=Trait.CONTINUES): "of|for|and|the|to|any",
     Cue(traits=Trait.CONTINUES | Trait.ALTERNATIVE): "or",
+    Cue(traits=Trait.COMMA | Trait.JOINS): ",_type|,_stage|,_grade",
 }
+_GROUPS = [_NEGATIONS, _RELATIVES, _HYPOTHESES, _HISTORIES, _POSSIBILITIES, _CLOSERS, _INERT]
 _PUNCTUATION = {
     Cue(traits=Trait.COMMA | Trait.CONTINUES): ",",
     Cue(traits=Trait.COLON): ":",
@@ -175,14 +194,17 @@ _PUNCTUATION = {
     Cue(traits=Trait.FULL_STOP): ".!?\0",
     Cue(traits=Trait.OPEN_BRACKET): "(",
     Cue(traits=Trait.CLOSE_BRACKET): ")",
-    Cue(traits=Trait.COMMA): "-",
+    Cue(closes=_DOUBTS, traits=Trait.COMMA): "-",
 }
 
 
 def cues() -> Iterator[tuple[Cue, list[str]]]:
     """Each cue, with every phrase that gives it."""
-    for cue, patterns in _PHRASES.items():
-        yield cue, [phrase for each in re.split(r"(?<!\|),", patterns) for phrase in _choices(each)]
+    for cue, patterns in chain.from_iterable(group.items() for group in _GROUPS):
+        yield (
+            cue,
+            [phrase for each in re.split(r"(?<!\|),\s", patterns) for phrase in _choices(each)],
+        )
     for cue, signs in _PUNCTUATION.items():
         yield cue, list(signs)
 

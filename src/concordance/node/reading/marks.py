@@ -10,7 +10,7 @@ from enum import IntEnum
 import numpy as np
 from numpy.typing import NDArray
 
-BREAK = 1 << 6  # the term starts a sentence, or follows a colon or a semicolon
+BREAK = 1 << 6  # the term starts a sentence, or follows a comma, a colon or a semicolon
 CAPITALS = 1 << 7  # it is written as an acronym is
 
 

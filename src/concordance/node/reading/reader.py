@@ -84,7 +84,7 @@ class Reader:
             known += found
         terms, marks, _ = self._mark([known])
         steps = zip(terms.tolist(), needs_capitals(spelling, shapes), marks.tolist(), strict=True)
-        # A mention may span the end of a sentence only where the name itself seems to.
+        # A mention may span punctuation only where the name itself has some.
         return packed([Step(term, CAPITALS * need, ~mark & BREAK) for term, need, mark in steps])
 
     def _mark(self, packed_tokens: list[bytes]) -> Reading:

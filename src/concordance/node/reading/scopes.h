@@ -33,6 +33,7 @@ enum {
     FULL_STOP = 1 << 11,
     OPEN_BRACKET = 1 << 12,
     CLOSE_BRACKET = 1 << 13,
+    JOINS = 1 << 14,
     BREAKS = COLON | SEMICOLON | FULL_STOP,
 };
 
@@ -111,11 +112,12 @@ static int stands_out(const Text *text, size_t at)
     return 0;
 }
 
-/* Gives a cue's context to the words before it. One comma, colon or bracket may come between. */
-static void mark_behind(Text *text, size_t at, const Cue *cue)
+/* Gives a cue's context to the words before it. One comma, colon or bracket may come between,
+ * unless the cue may be describing the next word, as in "cystitis, negative cultures". */
+static void mark_behind(Text *text, size_t at, const Cue *cue, int last)
 {
     if (at && !(shape_at(text, at - 1) & WORD) && !(text->traits[at - 1] & (FULL_STOP | SEMICOLON)))
-        at -= cue->reach > 1;
+        at -= last || cue->reach > 1;
     uint32_t fences = FENCE | BREAKS | OPEN_BRACKET | (cue->traits & OVER_COMMAS ? 0 : COMMA);
     for (size_t left = cue->reach; left && at-- && !(text->traits[at] & fences); left--)
         if (cue->behind > from_later(text->marks[at])) {
@@ -141,6 +143,7 @@ typedef struct {
     uint8_t clause;    /* until a semicolon */
     uint8_t sentence;  /* after a heading on the same line */
     uint8_t section;   /* under a heading on a line of its own */
+    uint8_t unused;    /* those that have met only cues, which can't close them: "not treated" */
     uint8_t outer_brief, outer_clause; /* as they were when a bracket opened */
 } Scopes;
 
@@ -165,8 +168,10 @@ static void close_scopes(Scopes *scopes, const Text *text, size_t at, const Cue 
         scopes->outer_brief = scopes->brief, scopes->outer_clause = scopes->clause;
     if (traits & CLOSE_BRACKET)
         scopes->brief = scopes->outer_brief, scopes->clause = scopes->outer_clause;
-    scopes->brief &= ~cue->closes;
-    scopes->clause &= ~cue->closes;
+    if (!(shape_at(text, at) & WORD))
+        scopes->unused = 0;
+    scopes->brief &= ~cue->closes | scopes->unused;
+    scopes->clause &= ~cue->closes | scopes->unused;
 }
 
 /* Opens the scopes of the cue from `start` to `end`. Returns where to read on, past a heading. */
@@ -180,6 +185,7 @@ static size_t open_scopes(Scopes *scopes, Text *text, size_t start, size_t end, 
                          : cue->traits & BRIEF   ? &scopes->brief
                                                  : &scopes->clause;
         *scope |= cue->opens;
+        scopes->unused |= cue->opens;
         return end;
     }
     *scopes = ends_line ? (Scopes){.section = cue->opens} : (Scopes){.sentence = cue->opens};
@@ -195,7 +201,9 @@ static void mark_text(Text *text)
     Scopes scopes = {0};
     for (size_t start = 0, end, length; start < text->count; start = end) {
         const Cue *cue = cue_at(text, start, text->count - start, &length);
-        if (cue != &NO_CUE)
+        if (cue == &NO_CUE)
+            scopes.unused = 0;
+        else
             close_scopes(&scopes, text, start, cue);
         for (end = start; end < start + length; end++) {
             text->traits[end] = cue->traits;
@@ -206,7 +214,7 @@ static void mark_text(Text *text)
             continue;
         int last = !(shape_at(text, end) & WORD) && !(own_traits(text, end) & COLON);
         if (cue->behind && (last || !(cue->traits & IF_LAST)))
-            mark_behind(text, start, cue);
+            mark_behind(text, start, cue, last);
         if (cue->opens && !(cue->behind && last))
             end = open_scopes(&scopes, text, start, end, cue);
     }
@@ -225,6 +233,6 @@ static size_t read_text(Text *text, const Token *tokens, size_t count, uint32_t 
             marks[words++] = text->marks[at] | (broken ? BREAK : 0);
             broken = 0;
         } else
-            broken |= text->traits[at] & BREAKS;
+            broken |= own_traits(text, at) & (BREAKS | COMMA) && !(text->traits[at] & JOINS);
     return words;
 }

@@ -10,6 +10,13 @@ VERSION = f"snowball-{Stemmer.version()}"
 _SNOWBALL = Stemmer.Stemmer("english", 0)
 _STEMMING = threading.Lock()  # a stemmer keeps its word in a buffer of its own
 _BRITISH = re.compile(r"[ao](?=e[a-z]{2})|(?<=[a-z]{3}o)u(?=rs?$)")  # anaemia, oedema, tumour
+_IRREGULAR = {
+    "diverticula": "diverticulum",
+    "feet": "foot",
+    "ganglia": "ganglion",
+    "teeth": "tooth",
+    "varices": "varix",
+}
 # Snowball would make "hepatitis" of "hepatic", and "alcoholism" of "alcohol".
 _DISEASE_ENDINGS = ("itis", "ism", "isms")
 
@@ -21,7 +28,10 @@ def stem(word: str) -> str:
     word = _BRITISH.sub("", word)
     if word.endswith(_DISEASE_ENDINGS):
         return word.removesuffix("s")
-    if word.endswith("sis"):
+    word = _IRREGULAR.get(word, word)
+    if word.endswith("i"):
+        word = word.removesuffix("i") + "us"  # emboli and embolus
+    elif word.endswith("sis"):
         word = word.removesuffix("is") + "es"  # stenosis and stenoses
     with _STEMMING:
         term: str = _SNOWBALL.stemWord(word)
