@@ -1,20 +1,27 @@
+import gzip
+
+import pyarrow
+import pyarrow.parquet
 import pytest
 
 from concordance.files.documents import (
     MAX_DOCUMENT_CHARACTERS,
     Document,
+    ReadOptions,
     read_documents,
 )
-from concordance.files.rows import UnreadableFile
+from concordance.files.omissions import Omissions
+from concordance.files.plain import Columns
+from concordance.files.streams import UnreadableFile
 
 CLEAN = [Document("1", 'Fièvre, "high";\nthen cough', "7"), Document("2", "Gout")]
 QUOTED = '"Fièvre, ""high"";\nthen cough"'
 FIRST_LINE = r'{"id": 1, "text": "Fièvre, \"high\";\nthen cough", "patient": 7, "ward": "B"}'
 
 
-def read(folder, name, content):
+def read(folder, name, content, **options):
     (folder / name).write_bytes(content if isinstance(content, bytes) else content.encode())
-    return list(read_documents([folder / name]))
+    return list(read_documents([folder / name], ReadOptions(**options)))
 
 
 @pytest.mark.parametrize(
@@ -30,6 +37,11 @@ def read(folder, name, content):
         ("a.csv", f"Notes, March\n\nward,patient,text,id\nB,7,{QUOTED},1\nB,,Gout,2,,\n"),
         ("a.csv", f"id,text,patient\n1,{QUOTED},7\nid,text,patient\n2,Gout,\n"),
         ("a.csv", f'id, text, patient\n1, {QUOTED}, "7"\n2, Gout,\n'),
+        ("a.csv", f'id,text,patient\n1,{QUOTED},7\n\ufeff"ID","Text","Patient",\n2,Gout,NULL\n'),
+        ("a.csv", f"Notes,all\nid,text,patient\n1,{QUOTED},7\nNotes,all\nid,text,patient\n2,Gout"),
+        ("a.csv.gz", gzip.compress(f"id,text,patient\n1,{QUOTED},7\n2,Gout,\n".encode())),
+        ("a.jsonl", FIRST_LINE + '\n\ufeff{"id": "2", "text": "Gout"}'),
+        ("a.tsv", f"text\tid\tpatient\n{QUOTED}\t1\t7\nGout\t2\t\\N\n"),
         ("a.tsv", f"id\ttext\tpatient\n1\t{QUOTED}\t7\n2\tGout\n"),
     ],
 )
@@ -54,6 +66,11 @@ def test_files_as_people_save_them_give_the_clean_result(tmp_path, name, content
         pytest.param("a.txt", "a" * (MAX_DOCUMENT_CHARACTERS + 1), "over 1,000,000", id="long"),
         pytest.param("a.csv", "a" * (MAX_DOCUMENT_CHARACTERS + 2), "no header", id="long line"),
         pytest.param("a.jsonl", '{"id": 1, "a": ' + "[" * 100_000, "line 1", id="deep"),
+        ("a.txt", "Fever".encode("utf-16-le"), "not UTF-8"),
+        ("a.csv", "id,text\n1,a\ntext,id\nb,2", "line 3: a second header"),
+        ("a.tsv", 'id\ttext\n1\t"Fine" he said', "line 2: .*--no-quotes"),
+        pytest.param("a.csv.gz", gzip.compress(b"id,text\n1,a")[:-5], "cut short", id="cut"),
+        ("a.parquet", "id,text", "Parquet"),
         ("a.xlsx", "", "expected .jsonl"),
     ],
 )
@@ -79,8 +96,65 @@ def test_a_missing_source_is_found_before_any_is_read(tmp_path):
         next(read_documents([tmp_path / "a.txt", tmp_path / "b.txt"]))
 
 
-def test_diagnoses_are_read_from_json_lines_and_csv(tmp_path):
-    lines, table = tmp_path / "a.jsonl", tmp_path / "a.csv"
-    lines.write_text('{"id": "a", "text": "t", "diagnoses": ["I50.9", " gout"]}\n')
-    table.write_text("id,text,diagnoses\na,t,I50.9 | gout\n")
-    assert list(read_documents([lines, table])) == [Document("a", "t", "", ("I50.9", "gout"))] * 2
+@pytest.mark.parametrize(
+    "cell", ["I50.9 | 428.0", "I50.9;428.0", '"I50.9, 428.0"', "\"['I50.9', '428.0']\""]
+)
+def test_diagnoses_are_read_from_json_lines_and_csv(tmp_path, cell):
+    expected = [Document("a", "t", "", ("I50.9", "428.0"))]
+    assert read(tmp_path, "a.csv", f"id,text,diagnoses\na,t,{cell}\n") == expected
+    line = '{"id": "a", "text": "t", "diagnoses": ["I50.9", " 428.0"]}'
+    assert read(tmp_path, "a.jsonl", line) == expected
+
+
+def test_a_comma_does_not_split_the_name_of_a_diagnosis(tmp_path):
+    (found,) = read(tmp_path, "a.csv", 'id,text,diagnoses\na,t,"anaemia, aplastic"\n')
+    assert found.diagnoses == ("anaemia, aplastic",)
+
+
+@pytest.mark.parametrize("delimiter", "\t,;|")
+@pytest.mark.parametrize("header", ["id patient text", "id text patient", "text id patient"])
+def test_stray_quotes_never_merge_rows(tmp_path, delimiter, header):
+    notes = [
+        Document("n1", '"Fine he said', "p1"),
+        Document("n2", "Has HIV", "p2"),
+        Document("n3", 'A lump of 2"', "p3"),
+    ]
+    rows = [header.split(), *([getattr(note, name) for name in header.split()] for note in notes)]
+    content = "".join(delimiter.join(row) + "\n" for row in rows)
+    with pytest.raises(UnreadableFile, match="line 2: a quote joins lines 2 to 4"):
+        read(tmp_path, "a.csv", content)
+    assert read(tmp_path, "a.csv", content, quoted=False) == notes
+    assert len(read(tmp_path, "a.csv", content, quoted=True)) == 1
+
+
+def test_a_quoted_note_with_commas_on_every_line_is_one_note(tmp_path):
+    text = "Fever\ncough, rash\nthen, better"
+    assert read(tmp_path, "a.csv", f'id,text\n1,"{text}"\n') == [Document("1", text)]
+
+
+def test_columns_of_any_name_are_read_from_csv_json_and_parquet(tmp_path):
+    columns, expected = Columns("N", "Body", "PAT_ID", "dx"), [Document("1", "t", "7", ("I50",))]
+    line = '{"N": 1, "Body": "t", "PAT_ID": 7, "dx": "I50"}'
+    assert read(tmp_path, "a.jsonl", line, columns=columns) == expected
+    assert read(tmp_path, "a.csv", "n,body,pat_id,DX\n1,t,7,I50", columns=columns) == expected
+    table = pyarrow.table({"N": [1], "body": ["t"], "pat_id": [7.0], "dx": [["I50"]]})
+    pyarrow.parquet.write_table(table, tmp_path / "a.parquet")
+    assert list(read_documents([tmp_path / "a.parquet"], ReadOptions(columns))) == expected
+    for name in ("a.jsonl", "a.csv", "a.parquet"):
+        with pytest.raises(UnreadableFile, match="typo"):
+            list(read_documents([tmp_path / name], ReadOptions(Columns("N", "Body", "typo"))))
+
+
+def test_whatever_is_left_out_is_counted(tmp_path):
+    (tmp_path / "a.csv").write_text("id,text,patient\n1,Gout,p\n2, ,p\n3,Flu,\n")
+    (tmp_path / ".b.csv").write_text("")
+    (tmp_path / "more").symlink_to(tmp_path)
+    omissions = Omissions()
+    found = read_documents([tmp_path], ReadOptions(without_patient="skip"), omissions)
+    assert list(found) == [Document("1", "Gout", "p")]
+    assert omissions.counts == {
+        "hidden files and folders": 1,
+        "links to folders": 1,
+        "notes with no text": 1,
+        "notes with no patient": 1,
+    }

@@ -3,8 +3,9 @@
 import pytest
 
 from concordance.files.questions import read_candidates, read_questions
-from concordance.files.rows import UnreadableFile
+from concordance.files.streams import UnreadableFile
 from concordance.wire.api import LabelledQuestion
+from concordance.wire.catalogue import Catalogue, Condition
 
 EXPECTED = [
     LabelledQuestion("fever, rash", "measles", ["measles", "anémie, aplastic"], "child"),
@@ -32,6 +33,11 @@ SAVED = {
         '百日咳;"a ""whoop""";"croup\n百日咳"\n'
     ),
     "arrays.csv": HEADER + ROWS.replace("croup|百日咳", '"[ ""croup"", ""百日咳""]"'),
+    "numbered.csv": (
+        "question,answer,group,Candidate #1,candidate no. 2,Candidate (3)\n"
+        '"fever, rash",Measles,child,measles,,"anémie, aplastic"\n'
+        '"a ""whoop""",百日咳,,croup,百日咳\n'
+    ),
     "wide.tsv": (
         "question\tanswer\tgroup\tcandidate 1\tcandidate 2\tcandidate 3\n"
         "fever, rash\tmeasles\tchild\tmeasles\tanémie, aplastic\t\n"
@@ -62,6 +68,9 @@ def test_each_way_of_saving_gives_the_same_questions(tmp_path, name):
         ("a.csv", HEADER + ",a|b,a\n", "line 2: the question is empty"),
         ("a.csv", HEADER + "q,,a\n", "line 2: the question has no candidates"),
         ("a.csv", HEADER + "q" * 20_001 + ",a|b,a\n", "line 2: the question is over 20,000"),
+        ("a.csv", HEADER + "q,Anémie|anemie,anemie\n", "line 2: .*twice, once as 'anemie'"),
+        ("a.csv", "question,answer,candidate 1,2nd candidate\nq,a,a,b", "line 1: .*'2nd cand"),
+        ("a.csv", "question,answer,candidates,\nq,a,a,b", "line 2: 'b' is in a column with no"),
         ("a.csv", ROWS, "no header row"),
         ("a.csv", "x" * 200_000, "no header row"),
         ("a.csv", HEADER, "no questions"),
@@ -93,3 +102,13 @@ def test_rows_without_candidates_are_checked_against_the_default_list(tmp_path):
     assert read_questions(path, defaults).questions == [LabelledQuestion("q", "b, c")]
     with pytest.raises(UnreadableFile, match="not among the default candidates"):
         read_questions(path, ["a"])
+
+
+def test_with_a_catalogue_an_answer_is_an_id_or_a_text_and_needs_no_candidates(tmp_path):
+    catalogue = Catalogue([Condition("heart failure", "84114007"), Condition("gout")])
+    lines = '{"question": "q", "answer": 84114007}\n{"question": "q", "answer": "Heart failure"}\n'
+    found = read_questions(saved(tmp_path, "a.jsonl", lines), catalogue=catalogue)
+    assert (found.questions, found.repeats) == ([LabelledQuestion("q", "heart failure")], 1)
+    assert read_questions(tmp_path / "a.jsonl", None).questions[0].answer == "84114007"
+    with pytest.raises(UnreadableFile, match="line 2: the answer 'flu' is no id or text"):
+        read_questions(saved(tmp_path, "a.csv", "question,answer\nq,flu"), catalogue=catalogue)

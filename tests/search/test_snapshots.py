@@ -1,11 +1,15 @@
+import os
 import signal
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from concordance.errors import ConcordanceError
 from concordance.node import snapshots
+from concordance.node.scorer import open_configured
 from concordance.node.search.scorer import open_scorer
 from tests.clusters import concordance
 from tests.search.corpora import snapshot_of, supported
@@ -92,3 +96,78 @@ def test_node_index_leaves_out_the_excluded_and_says_what_it_did(tmp_path, make_
     assert "holds 1 documents" in done.stdout
     assert "1 name no patient" in done.stdout
     assert "1 ids to exclude matched nothing, such as '[bold]typo'" in done.stdout
+
+
+def notes_file(folder, count):
+    path = folder / "notes.csv"
+    path.write_text("id,text\n" + "".join(f"{n},fever flu\n" for n in range(count)))
+    return path
+
+
+@pytest.mark.parametrize("count", [0, 4])
+def test_a_collapsed_export_needs_the_operators_word(tmp_path, count):
+    good = snapshots.build(tmp_path, [notes_file(tmp_path, 10)])
+    with pytest.raises(ConcordanceError, match=f"only {count} documents, where .* has 10"):
+        snapshots.build(tmp_path, [notes_file(tmp_path, count)])
+    assert snapshots.listed(tmp_path) == [good]
+    assert snapshots.build(tmp_path, [notes_file(tmp_path, count)], allow_shrink=True) != good
+
+
+@pytest.mark.parametrize("as_snapshot", [False, True])
+def test_a_collapsed_corpus_leaves_the_old_snapshot_serving(tmp_path, caplog, as_snapshot):
+    snapshots.ensure(tmp_path, notes_file(tmp_path, 10))
+    empty = notes_file(tmp_path, 0)
+    snapshots.ensure(tmp_path, snapshots.build(tmp_path / "far", [empty]) if as_snapshot else empty)
+    assert served(tmp_path) == [{"flu"}]
+    assert "--allow-shrink" in caplog.text
+
+
+def test_writing_over_an_adopted_snapshots_original_does_not_reach_the_node(tmp_path):
+    original = snapshot_of(tmp_path, ["fever flu"])
+    snapshots.ensure(tmp_path, original)
+    for path in original.iterdir():
+        path.write_bytes(b"")
+    assert served(tmp_path) == [{"flu"}]
+
+
+def test_the_first_index_syncs_every_folder_that_leads_to_it(tmp_path, monkeypatch):
+    synced = set()
+    monkeypatch.setattr(os, "fsync", lambda descriptor: synced.add(os.fstat(descriptor).st_ino))
+    snapshot = snapshots.build(tmp_path / "new" / "data", [source(tmp_path, "flu")])
+    needed = [*snapshot.iterdir(), snapshot, *snapshot.parents[:4]]
+    assert {path.stat().st_ino for path in needed} <= synced
+
+
+def test_above_floor_1_notes_need_patients_or_the_operators_word(tmp_path, make_cluster):
+    cluster, notes = make_cluster(start=False), tmp_path / "notes.csv"
+    cluster.configure("hospital-00", min_patients=5, each_note_is_a_patient=False)
+    config = cluster.config("hospital-00")
+    notes.write_text("id,person_id,text\n" + "".join(f"{n},p1,fever flu\n" for n in range(6)))
+
+    def index(*options):
+        command = ["node", "index", cluster.config_path("hospital-00"), "-", *options]
+        with notes.open() as piped:
+            run = [sys.executable, "-m", "concordance", *command]
+            return subprocess.run(run, stdin=piped, capture_output=True, text=True)
+
+    refused = index()
+    assert refused.returncode == 1
+    assert "the note '0' has no patient" in refused.stderr
+    assert snapshots.listed(config.data_dir) == []
+    assert "holds 6 documents" in index("--patient-column", "person_id").stdout
+    opened = open_configured(config, snapshots.listed(config.data_dir)[0])
+    flu, gout = opened.scorer.score("fever", ["flu", "gout"])
+    assert flu == gout
+
+
+def test_above_floor_1_a_stored_snapshot_without_patients_does_not_serve(tmp_path, make_cluster):
+    sample = Path(__file__).parents[1] / "samples" / "snapshot-2"
+    vouched = replace(make_cluster(start=False).config("hospital-00"), min_patients=5)
+    assert open_configured(vouched, sample).fingerprint
+    with pytest.raises(ConcordanceError, match="notes with no patient"):
+        open_configured(replace(vouched, each_note_is_a_patient=False), sample)
+    good = snapshots.build(tmp_path, [source(tmp_path, "flu")])
+    for corpus in (sample, source(tmp_path, "gout")):
+        with pytest.raises(ConcordanceError, match="no patient"):
+            snapshots.ensure(tmp_path, corpus, needs_patients=True)
+    assert snapshots.listed(tmp_path) == [good]

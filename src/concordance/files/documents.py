@@ -1,15 +1,42 @@
-"""Reads a hospital's documents from JSON Lines, CSV or a folder of text files, as a stream."""
+"""Reads a hospital's documents as a stream, from any mix of the files and exports that it has."""
 
+import os
 import re
-from collections.abc import Collection, Iterable, Iterator
+import tempfile
+from collections.abc import Iterable, Iterator
+from contextlib import ExitStack
+from dataclasses import dataclass, field
+from functools import cached_property
+from itertools import chain
 from pathlib import Path
+from typing import IO, TYPE_CHECKING, Literal
 
 import msgspec
 
-from concordance.files.rows import CsvRows, UnreadableFile, error_at, json_rows, reading
+from concordance.files import plain
+from concordance.files.omissions import Omissions
+from concordance.files.parquet import ParquetRows
+from concordance.files.plain import MAX_DOCUMENT_CHARACTERS as MAX_DOCUMENT_CHARACTERS
+from concordance.files.plain import Columns, Note, Table
+from concordance.files.rows import CsvRows
+from concordance.files.streams import (
+    STANDARD_INPUT,
+    UnknownFile,
+    UnreadableFile,
+    format_suffix,
+    read_lines,
+    reading,
+)
 
-MAX_DOCUMENT_CHARACTERS = 1_000_000
-_PATIENT_LIKE = re.compile(r"(?i)\s*(mrn|subject.?id|patient.?(id|no|number)?)\s*")
+if TYPE_CHECKING:
+    from concordance.files.fhir import FhirExport
+    from concordance.files.omop import OmopExport
+
+_OMOP_NOTE = ("note_id", "note_text", "person_id")
+_OMOP_CONDITION = ("person_id", "condition_concept_id", "condition_start_date")
+_OMOP_CONCEPT = ("concept_id", "concept_name", "concept_code")
+_JSON_SUFFIXES = (".jsonl", ".ndjson")
+_QUOTING_ADVICE = "pass --no-quotes if quotes are ordinary text here, or --quotes if not"
 
 
 class Document(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
@@ -21,102 +48,208 @@ class Document(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     diagnoses: tuple[str, ...] = ()  # codes or names, as the hospital recorded them
 
 
-class _Line(msgspec.Struct, gc=False):
-    id: str | int
-    text: str
-    patient: str | int | None = None
-    diagnoses: tuple[str, ...] | None = None
+@dataclass(frozen=True)
+class ReadOptions:
+    """What the operator has said about the sources."""
+
+    columns: Columns = field(default_factory=Columns)
+    quoted: bool | None = None  # as in CsvRows
+    without_patient: Literal["keep", "skip", "refuse"] = "keep"
 
 
-def source_files(source: Path) -> list[Path]:
+def read_documents(
+    sources: Iterable[Path],
+    options: ReadOptions | None = None,
+    omissions: Omissions | None = None,
+    scratch: Path | None = None,
+) -> Iterator[Document]:
+    """Every document of every source. A missing source is found before any is read.
+
+    Plain notes come in their order. Those of exports follow, having waited in the folder `scratch`.
+    """
+    options, omissions = options or ReadOptions(), omissions or Omissions()
+    listed = [(source, source_files(source, omissions)) for source in sources]
+    with ExitStack() as spools:
+        for origin, notes in _Reader(options, omissions, scratch, spools).read(listed):
+            for note in notes:
+                id, text, patient, _ = note
+                if not text or text.isspace():
+                    omissions.add("notes with no text", id)
+                elif patient or options.without_patient == "keep":
+                    yield Document(*note)
+                elif options.without_patient == "skip":
+                    omissions.add("notes with no patient", id)
+                else:
+                    raise UnreadableFile(
+                        f"{origin}: the note {id!r} has no patient, and the privacy floor counts "
+                        "patients. Name their column with --patient-column, or pass "
+                        "--skip-without-patient. Only if every such note is about a different "
+                        "person, set `each_note_is_a_patient = true` in the node's configuration"
+                    )
+
+
+def source_files(source: Path, omissions: Omissions | None = None) -> list[Path]:
     """The files that make up a source, in an order that is the same on every machine."""
-    if source.is_file():
+    if source is STANDARD_INPUT or (source.exists() and not source.is_dir()):
         return [source]
     if not source.is_dir():
         raise UnreadableFile(f"{source}: no such file or folder")
-    visible = (path for path in source.rglob("*") if not _is_hidden(source, path))
-    files = [path for path in visible if not path.is_dir()]
+    files = list(_files_under(source, omissions or Omissions()))
     if not files:
         raise UnreadableFile(f"{source}: the folder holds no files")
     return sorted(files)
 
 
-def read_documents(sources: Iterable[Path]) -> Iterator[Document]:
-    """Every document of every source, in order. A missing source is found before any is read."""
-    for source, path in [(each, path) for each in sources for path in source_files(each)]:
-        with reading(path):
-            yield from _read_file(source, path)
+def _files_under(folder: Path, omissions: Omissions) -> Iterator[Path]:
+    with reading(folder), os.scandir(folder) as found:
+        entries = list(found)
+    for entry in entries:
+        if entry.name.startswith("."):
+            omissions.add("hidden files and folders", entry.path)
+        elif not entry.is_dir():
+            yield Path(entry.path)
+        elif entry.is_symlink():
+            omissions.add("links to folders", entry.path)
+        else:
+            yield from _files_under(Path(entry.path), omissions)
 
 
-def read_ids(path: Path) -> frozenset[str]:
-    """Ids, one on each line."""
-    with reading(path):
-        lines = path.read_text(encoding="utf-8-sig").splitlines()
-    return frozenset(line.strip() for line in lines) - {""}
+@dataclass(frozen=True)
+class _JsonLines:
+    lines: Iterator[str]
+    is_fhir: bool
+    has_notes: bool
 
 
-def _is_hidden(source: Path, path: Path) -> bool:
-    return any(part.startswith(".") for part in path.relative_to(source).parts)
+class _Reader:
+    """Tells each file's kind by its name and its first lines, and hands it to that kind's reader.
 
+    An export's folder also holds logs, licences and tables of no use here. Those are left out and
+    reported. Anywhere else, a file of no known kind is an error.
+    """
 
-def _check_patient_field(path: Path, line: int, names: Collection[str]) -> None:
-    """Ignoring `patient_id` would count one patient's many notes as many patients."""
-    for name in names:
-        if "patient" not in names and _PATIENT_LIKE.fullmatch(name):
-            raise error_at(path, line, f"rename {name!r} to 'patient'")
+    def __init__(
+        self, options: ReadOptions, omissions: Omissions, scratch: Path | None, spools: ExitStack
+    ) -> None:
+        self._options = options
+        self._omissions = omissions
+        self._scratch = scratch
+        self._spools = spools
+        self._exports: dict[str, FhirExport | OmopExport] = {}
 
+    def read(
+        self, listed: list[tuple[Path, list[Path]]]
+    ) -> Iterator[tuple[object, Iterator[Note]]]:
+        """Runs of notes, each with where it comes from."""
+        for source, files in listed:
+            is_folder = files != [source]
+            is_export = is_folder and any(map(self._belongs_to_export, files))
+            for path in files:
+                if format_suffix(path) == ".txt" and not is_export:
+                    yield path, plain.read_text_file(path, source if is_folder else path.parent)
+                    continue
+                try:
+                    opened = self._open(path)
+                except UnknownFile:
+                    if not is_export:
+                        raise
+                    opened = None
+                if opened is None or (is_export and _is_log(opened)):
+                    self._omissions.add("files that hold neither notes nor conditions", path)
+                else:
+                    yield path, self._take(path, opened)
+        for name, export in self._exports.items():
+            yield name, export.notes()
 
-def _read_file(source: Path, path: Path) -> Iterator[Document]:
-    match path.suffix.lower():
-        case ".jsonl" | ".ndjson":
-            return _read_json_lines(path)
-        case ".csv" | ".tsv":
-            return _read_csv(path)
-        case ".txt":
-            return iter([_read_text(path, source if source != path else path.parent)])
-    raise UnreadableFile(f"{path}: expected .jsonl, .csv, .tsv, .txt or a folder")
+    def _take(self, path: Path, opened: _JsonLines | Table) -> Iterator[Note]:
+        """A plain file's notes. An export's file gives none yet."""
+        columns = self._options.columns
+        if isinstance(opened, _JsonLines):
+            if not opened.is_fhir:
+                return plain.read_json_lines(path, opened.lines, columns)
+            self._fhir.add_file(path, opened.lines)
+        elif opened.layout == columns.layout:
+            return plain.read_table(opened, columns)
+        elif opened.layout == _OMOP_NOTE:
+            self._omop.add_notes(opened)
+        elif opened.layout == _OMOP_CONDITION:
+            self._omop.add_conditions(opened)
+        else:
+            self._omop.add_concepts(opened)
+        return iter(())
 
+    def _belongs_to_export(self, path: Path) -> bool:
+        try:
+            opened = None if format_suffix(path) == ".txt" else self._open(path)
+        except UnreadableFile:
+            return False
+        if isinstance(opened, _JsonLines):
+            return opened.is_fhir
+        return opened is not None and opened.layout != self._options.columns.layout
 
-def _document(
-    path: Path, line: int, id: str, text: str, patient: str, diagnoses: Iterable[str] = ()
-) -> Document:
-    if not id.strip():
-        raise error_at(path, line, "the id is empty")
-    if len(text) > MAX_DOCUMENT_CHARACTERS:
-        raise error_at(path, line, f"the text is over {MAX_DOCUMENT_CHARACTERS:,} characters")
-    return Document(
-        id.strip(), text, patient.strip(), tuple(filter(None, map(str.strip, diagnoses)))
-    )
-
-
-def _read_text(path: Path, folder: Path) -> Document:
-    """The id is the path without its suffix. A subfolder names the patient."""
-    relative = path.relative_to(folder).with_suffix("")
-    with path.open(encoding="utf-8-sig") as file:
-        text = file.read(MAX_DOCUMENT_CHARACTERS + 1)
-    patient = relative.parts[0] if len(relative.parts) > 1 else ""
-    return _document(path, 1, relative.as_posix(), text, patient)
-
-
-def _read_json_lines(path: Path) -> Iterator[Document]:
-    decode_fields = msgspec.json.Decoder(dict[str, msgspec.Raw]).decode
-    with path.open(encoding="utf-8-sig") as file:
-        for number, line, row in json_rows(path, file, msgspec.json.Decoder(_Line).decode):
-            if row.patient is None:
-                _check_patient_field(path, number, decode_fields(line))
-            patient = "" if row.patient is None else str(row.patient)
-            yield _document(path, number, str(row.id), row.text, patient, row.diagnoses or ())
-
-
-def _read_csv(path: Path) -> Iterator[Document]:
-    with path.open(encoding="utf-8-sig", newline="") as file:
-        rows = CsvRows(
-            path, file, ("id", "text"), ("patient", "diagnoses"), MAX_DOCUMENT_CHARACTERS + 1
+    def _open(self, path: Path) -> _JsonLines | Table:
+        suffix, is_pipe = format_suffix(path), path is STANDARD_INPUT or path.is_fifo()
+        layouts = [self._options.columns.layout, _OMOP_NOTE, _OMOP_CONDITION, _OMOP_CONCEPT]
+        if suffix == ".parquet":
+            return ParquetRows(path, layouts)
+        unknown = UnknownFile(
+            f"{path}: expected .jsonl, .ndjson, .csv, .tsv, .txt, .parquet, an export or a folder"
         )
-        _check_patient_field(path, rows.header_line, rows.names)
-        for line, pairs in rows:
-            cells = dict(pairs)
-            diagnoses = re.split("[\n|;]", cells.get("diagnoses", ""))
-            yield _document(
-                path, line, cells["id"], cells["text"], cells.get("patient", ""), diagnoses
-            )
+        is_known = is_pipe or suffix in (*_JSON_SUFFIXES, ".csv", ".tsv")
+        try:
+            first, lines = _peek(read_lines(path))
+        except UnreadableFile:
+            if is_known:
+                raise
+            raise unknown from None
+        keys = _keys_of(first)
+        has_notes = keys is None or self._options.columns.text in keys
+        # Some servers give their files no suffix. FHIR's own `text` is an object.
+        is_fhir = keys is not None and "resourceType" in keys and keys.get("text") != '"'
+        if is_fhir or suffix in _JSON_SUFFIXES or (is_pipe and re.match(r"\s*({|$)", first)):
+            return _JsonLines(lines, is_fhir, has_notes)
+        if not is_known:
+            raise unknown
+        try:
+            return CsvRows(path, lines, layouts, self._options.quoted, _QUOTING_ADVICE)
+        except UnknownFile as error:
+            raise UnknownFile(f"{error}; --id-column and --text-column name others") from None
+
+    # A node that only serves never loads these, or the NumPy that they need.
+    @cached_property
+    def _fhir(self) -> "FhirExport":
+        from concordance.files.fhir import FhirExport
+
+        export = self._exports["the FHIR export"] = FhirExport(self._spool(), self._omissions)
+        return export
+
+    @cached_property
+    def _omop(self) -> "OmopExport":
+        from concordance.files.omop import OmopExport
+
+        export = self._exports["the OMOP export"] = OmopExport(self._spool(), self._omissions)
+        return export
+
+    def _spool(self) -> IO[bytes]:
+        return self._spools.enter_context(tempfile.TemporaryFile(dir=self._scratch))
+
+
+def _is_log(opened: _JsonLines | Table) -> bool:
+    return isinstance(opened, _JsonLines) and not opened.is_fhir and not opened.has_notes
+
+
+def _peek(lines: Iterator[str]) -> tuple[str, Iterator[str]]:
+    """The first line that is not blank, and all of the lines."""
+    for blanks, line in enumerate(lines):
+        if not line.isspace():
+            return line, chain(("\n" for _ in range(blanks)), [line], lines)
+    return "", lines
+
+
+def _keys_of(line: str) -> dict[str, str] | None:
+    """If the line is a JSON object: its keys, each with the first character of its value."""
+    try:
+        fields = msgspec.json.decode(line, type=dict[str, msgspec.Raw])
+    except (msgspec.DecodeError, RecursionError):
+        return None
+    return {key: chr(memoryview(value)[0]) for key, value in fields.items()}

@@ -2,27 +2,33 @@
 
 import io
 import re
-from collections import Counter
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
+from functools import lru_cache
 from pathlib import Path
 
 import msgspec
 
-from concordance.files.rows import CsvRows, UnreadableFile, error_at, json_rows, reading
+from concordance.files.catalogue import read_conditions
+from concordance.files.rows import NULLS, CsvRows, decode_any_case, json_rows, split_cell
+from concordance.files.streams import UnreadableFile, error_at, format_suffix, read_text
 from concordance.wire.api import (
     MAX_CANDIDATE_CHARACTERS,
     MAX_CANDIDATES,
     MAX_QUESTION_CHARACTERS,
     LabelledQuestion,
 )
+from concordance.wire.catalogue import Catalogue, fold
 
-MAX_FILE_BYTES = 1 << 30
-_CANDIDATE_COLUMN = re.compile(r"candidate[ _-]?\d*")
+_CANDIDATE_COLUMN = re.compile(r"candidates?[\W_]*((no|nr|number)?[\W_]*\d+|[\W_][a-z])?\W*")
+
+_fold = lru_cache(1 << 16)(fold)  # the same candidates come in row after row
 
 
 @dataclass(frozen=True)
 class QuestionFile:
+    """The labelled questions of one file."""
+
     questions: list[LabelledQuestion]  # distinct, in the order of their first lines
     repeats: int
     rows: list[int]  # for each row of the file, repeats too: its index in `questions`
@@ -30,26 +36,32 @@ class QuestionFile:
 
 class _Row(msgspec.Struct):
     question: str
-    answer: str
+    answer: str | int
     candidates: list[str] | None = None
     group: str | int | None = None
 
 
-def read_questions(path: Path, default_candidates: Sequence[str] | None = ()) -> QuestionFile:
-    """Reads JSON Lines or CSV. A row with no candidates is checked against the default list.
+def read_questions(
+    path: Path, default_candidates: Sequence[str] | None = (), catalogue: Catalogue | None = None
+) -> QuestionFile:
+    """Reads JSON Lines or CSV. A row that repeats a question and its answer counts once.
 
-    None stands for a default list that is not known yet.
-    A row that repeats an earlier question and its answer counts once.
+    With a catalogue, an answer is one of its ids or texts, and comes back as the text. Otherwise
+    it is among the row's candidates or, if there are none, the default ones. None stands for a
+    default list or a catalogue that only the hub knows.
     """
-    text = _read_text(path)
-    is_json = path.suffix.lower() in (".jsonl", ".ndjson", ".json") or text.lstrip()[:1] == "{"
+    text = read_text(path)
+    is_json = format_suffix(path) in (".jsonl", ".ndjson", ".json") or re.match(r"\s*{", text)
+    defaults = (
+        None if default_candidates is None else {_fold(each): each for each in default_candidates}
+    )
     indices: dict[tuple[str, str], int] = {}
     questions: list[LabelledQuestion] = []
     groups: dict[str, str] = {}
     rows = []
     for line, row in _json_rows(path, text) if is_json else _csv_rows(path, text):
         try:
-            question = _checked(row, default_candidates)
+            question = _checked(row, defaults, catalogue)
         except ValueError as error:
             raise error_at(path, line, error) from None
         if question.group:  # "Rare" and "rare" are one group, spelt as it first was
@@ -63,90 +75,100 @@ def read_questions(path: Path, default_candidates: Sequence[str] | None = ()) ->
 
 
 def read_candidates(path: Path) -> list[str]:
-    """One candidate on each line."""
+    """One candidate on each line, or the texts of a catalogue."""
     try:
-        return _checked_candidates([line for line in _read_text(path).split("\n") if line.strip()])
+        return list(_by_folded([condition.text for condition in read_conditions(path)]).values())
     except ValueError as error:
         raise UnreadableFile(f"{path}: {error}") from None
 
 
-def _read_text(path: Path) -> str:
-    with reading(path):
-        if path.stat().st_size > MAX_FILE_BYTES:
-            raise UnreadableFile(f"{path}: the file is over {MAX_FILE_BYTES >> 20:,} MiB")
-        try:
-            return path.read_text(encoding="utf-8-sig")
-        except UnicodeDecodeError as error:  # it was decoded whole, so the line is known
-            line = error.object.count(b"\n", 0, error.start) + 1
-            raise error_at(path, line, "not UTF-8 text; save the file as UTF-8") from None
-
-
-def _checked(row: _Row, default_candidates: Sequence[str] | None) -> LabelledQuestion:
-    question, answer = row.question.strip(), row.answer.strip()
+def _checked(
+    row: _Row, defaults: dict[str, str] | None, catalogue: Catalogue | None
+) -> LabelledQuestion:
+    question, answer = row.question.strip(), str(row.answer).strip()
     if not question or not answer:
         raise ValueError(f"the {'answer' if question else 'question'} is empty")
     if len(question) > MAX_QUESTION_CHARACTERS:
         raise ValueError(f"the question is over {MAX_QUESTION_CHARACTERS:,} characters")
-    candidates = _checked_candidates(row.candidates) if row.candidates else None
-    listed = candidates or default_candidates
-    if listed is not None and not listed:
-        raise ValueError("the question has no candidates, and there is no default list")
-    if listed is not None and answer not in listed:
-        place = "its" if candidates else "the default"
-        raise ValueError(f"the answer {answer[:80]!r} is not among {place} candidates")
+    if len(answer) > MAX_CANDIDATE_CHARACTERS:
+        raise ValueError(f"the answer is over {MAX_CANDIDATE_CHARACTERS:,} characters")
+    own = _by_folded(row.candidates) if row.candidates else None
+    if catalogue is not None:
+        if (place := catalogue.place_of(answer)) is None:
+            raise ValueError(f"the answer {answer[:80]!r} is no id or text in the catalogue")
+        answer = catalogue.texts[place]
+    elif (listed := own or defaults) is not None:
+        if not listed:
+            raise ValueError("the question has no candidates, and there is no default list")
+        if _fold(answer) not in listed:
+            whose = "its" if own else "the default"
+            raise ValueError(f"the answer {answer[:80]!r} is not among {whose} candidates")
+        answer = listed[_fold(answer)]
     group = "" if row.group is None else str(row.group).strip()
-    return LabelledQuestion(question, answer, candidates, group or None)
+    candidates = list(own.values()) if own else None
+    return LabelledQuestion(question, answer, candidates, None if group in NULLS else group)
 
 
-def _checked_candidates(texts: list[str]) -> list[str]:
-    candidates = list(map(str.strip, texts))
-    if not 0 < len(candidates) <= MAX_CANDIDATES:
-        raise ValueError(f"{len(candidates):,} candidates; a list holds 1 to {MAX_CANDIDATES:,}")
-    if not all(candidates):
-        raise ValueError("a candidate is empty")
-    if max(map(len, candidates)) > MAX_CANDIDATE_CHARACTERS:
-        raise ValueError(f"a candidate is over {MAX_CANDIDATE_CHARACTERS:,} characters")
-    if len(set(candidates)) < len(candidates):
-        repeated, _ = Counter(candidates).most_common(1)[0]
-        raise ValueError(f"the candidate {repeated[:80]!r} is listed twice")
+def _by_folded(texts: list[str]) -> dict[str, str]:
+    """A checked list of candidates, each under its spelling without case or accents."""
+    if not 0 < len(texts) <= MAX_CANDIDATES:
+        raise ValueError(f"{len(texts):,} candidates; a list holds 1 to {MAX_CANDIDATES:,}")
+    candidates: dict[str, str] = {}
+    for text in map(str.strip, texts):
+        if not text:
+            raise ValueError("a candidate is empty")
+        if len(text) > MAX_CANDIDATE_CHARACTERS:
+            raise ValueError(f"a candidate is over {MAX_CANDIDATE_CHARACTERS:,} characters")
+        if first := candidates.get(folded := _fold(text)):
+            again = "" if first == text else f", once as {text[:80]!r}, which splits its support"
+            raise ValueError(f"the candidate {first[:80]!r} is listed twice{again}")
+        candidates[folded] = text
     return candidates
 
 
 def _json_rows(path: Path, text: str) -> Iterator[tuple[int, _Row]]:
-    return ((number, row) for number, _, row in json_rows(path, text.split("\n"), _json_row))
-
-
-def _json_row(line: str) -> _Row:
-    fields = msgspec.json.decode(line, type=dict[str, object])
-    return msgspec.convert({name.strip().casefold(): value for name, value in fields.items()}, _Row)
+    rows = json_rows(path, text.split("\n"), lambda line: decode_any_case(line, _Row))
+    return ((number, row) for number, _, row in rows)
 
 
 def _csv_rows(path: Path, text: str) -> Iterator[tuple[int, _Row]]:
-    required, optional = ("question", "answer"), ("candidates", "group")
-    for line, pairs in CsvRows(path, io.StringIO(text), required, optional, MAX_FILE_BYTES):
+    table = CsvRows(path, io.StringIO(text), [("question", "answer")])
+    table.check_distinct("question", "answer", "candidates", "group")
+    singles = _columns_of_one_candidate(table)
+    unnamed = [place for place, name in enumerate(table.names) if place and not name]
+    for line, cells in table:
+        named = dict(zip(table.names, cells, strict=True))
         try:
-            yield line, _csv_row(pairs)
+            if stray := [cells[place] for place in unnamed if cells[place].strip()]:
+                raise ValueError(f"{stray[0][:80]!r} is in a column with no name")
+            candidates = _split_candidates(named.get("candidates", ""), named["answer"])
         except ValueError as error:
             raise error_at(path, line, error) from None
+        candidates += [cells[place] for place in singles if cells[place].strip() not in NULLS]
+        yield line, _Row(named["question"], named["answer"], candidates, named.get("group"))
 
 
-def _csv_row(pairs: list[tuple[str, str]]) -> _Row:
-    named = dict(pairs)
-    candidates = _split_candidates(named.get("candidates", "").strip(), named["answer"].strip())
-    candidates += [
-        cell for name, cell in pairs if _CANDIDATE_COLUMN.fullmatch(name) and cell.strip()
-    ]
-    return _Row(named["question"], named["answer"], candidates, named.get("group"))
+def _columns_of_one_candidate(table: CsvRows) -> list[int]:
+    """Those such as `Candidate #4`. Beside them, a name that only resembles one is an error."""
+    alike = {
+        place: name
+        for place, name in enumerate(table.names)
+        if "candidat" in name and name != "candidates"
+    }
+    unclear = [name for name in alike.values() if not _CANDIDATE_COLUMN.fullmatch(name)]
+    if unclear and (len(unclear) < len(alike) or "candidates" not in table.names):
+        raise error_at(
+            table.path,
+            table.header_line,
+            f"does the column {unclear[0]!r} hold a candidate? Name it like 'candidate 4' if so, "
+            "and without the word 'candidate' if not",
+        )
+    return [place for place, name in alike.items() if name not in unclear]
 
 
 def _split_candidates(cell: str, answer: str) -> list[str]:
-    """A JSON array, or texts between line breaks, bars or semicolons: the first kind present."""
-    if re.match(r'\[\s*"', cell):
-        return msgspec.json.decode(cell, type=list[str])
-    for separator in "\n|;":
-        if separator in cell:
-            return [text for text in cell.split(separator) if text.strip()]
-    if "," in cell and cell != answer:
+    candidates = [] if cell.strip() in NULLS else split_cell(cell)
+    if candidates == [cell.strip()] and "," in cell and cell.strip() != answer.strip():
         # Diagnoses hold commas, so splitting on them could silently cut candidates in two.
         raise ValueError("separate the candidates with | and not with commas")
-    return [cell] if cell else []
+    return candidates

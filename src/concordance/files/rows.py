@@ -1,38 +1,28 @@
-"""What every reader of users' files shares: lines of JSON, rows of CSV, and errors with a place."""
+"""Lines of JSON and rows of CSV, as people and their programs save them."""
 
 import csv
-from collections.abc import Callable, Collection, Iterable, Iterator
-from contextlib import contextmanager
+import re
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from itertools import islice
+from operator import itemgetter
 from pathlib import Path
 from typing import Any, TypeVar
 
 import msgspec
 
-from concordance.errors import ConcordanceError
+from concordance.files.streams import BYTE_ORDER_MARK, UnknownFile, error_at
 
 Row = TypeVar("Row")
+Layout = tuple[str, ...]  # the columns that a kind of table must have; the first names a row
+
+# How R, pandas and databases write a missing value.
+NULLS = frozenset({"", "NULL", "null", "\\N", "NA", "N/A", "n/a", "#N/A", "NaN", "nan", "None"})
 
 _HEADER_ROWS = 20
+_LONGEST_NAME = 100
+_LONGEST_CELL = 1 << 25
 _DELIMITERS = ",;\t|"
-
-
-class UnreadableFile(ConcordanceError):
-    """The message names the file, the cause and, where there is one, the line."""
-
-
-def error_at(path: Path, line: int, cause: object) -> UnreadableFile:
-    return UnreadableFile(f"{path}, line {line}: {cause}")
-
-
-@contextmanager
-def reading(path: Path) -> Iterator[None]:
-    try:
-        yield
-    except UnicodeDecodeError:
-        raise UnreadableFile(f"{path}: not UTF-8 text; save it as UTF-8") from None
-    except OSError as error:
-        raise UnreadableFile(f"{path}: {error.strerror}") from None
+_DIGITS = re.compile(r"\d+")
 
 
 def json_rows(
@@ -40,6 +30,7 @@ def json_rows(
 ) -> Iterator[tuple[int, str, Row]]:
     """The number, the text and the meaning of each line that is not blank."""
     for number, line in enumerate(lines, 1):
+        line = line.removeprefix(BYTE_ORDER_MARK)  # files that were joined end to end repeat it
         if not line or line.isspace():
             continue
         try:
@@ -53,61 +44,162 @@ def json_rows(
         yield number, line, row
 
 
+def decode_any_case(line: str, kind: type[Row]) -> Row:
+    """A JSON object whose keys may be in any letter case."""
+    fields = msgspec.json.decode(line, type=dict[str, object])
+    return msgspec.convert({as_name(name): value for name, value in fields.items()}, kind)
+
+
+def as_name(cell: str) -> str:
+    """A header's cell as readers spell it. After a byte-order mark, a cell keeps its quotes."""
+    return cell.strip(BYTE_ORDER_MARK + '"').strip().casefold()
+
+
+def split_cell(cell: str) -> list[str]:
+    """A JSON array, or texts between line breaks, bars or semicolons: the first kind present."""
+    cell = cell.strip()
+    if re.match(r'\[\s*["\]]', cell):
+        return msgspec.json.decode(cell, type=list[str])
+    if re.fullmatch(r"(?s)\[\s*'.*['\"]\s*\]", cell):  # a list, as pandas saves one
+        return [one or other for one, other in re.findall(r"'([^']*)'|\"([^\"]*)\"", cell)]
+    for separator in "\n|;":
+        if separator in cell:
+            return [text for text in cell.split(separator) if text.strip()]
+    return [cell] if cell else []
+
+
 class CsvRows:
-    """The rows under the first line that names the `required` columns. Titles may precede it."""
+    """The rows under the first line that has all the columns of one of the `layouts`.
+
+    Titles may precede that line. Blank rows are passed over, and so are titles and headers that
+    come again, as they do in files that were joined end to end.
+
+    `quoted` says whether a double quote opens a cell that may span lines, or is ordinary text.
+    If nobody has said, it opens a cell, unless the lines that it spans could be rows themselves.
+    """
 
     def __init__(
         self,
         path: Path,
         lines: Iterator[str],
-        required: tuple[str, ...],
-        optional: Collection[str],
-        longest_cell: int,
+        layouts: Sequence[Layout],
+        quoted: bool | None = None,
+        quoting_advice: str = "put the whole cell in quotes, and double each quote inside it",
     ) -> None:
-        csv.field_size_limit(max(csv.field_size_limit(), longest_cell))
-        self._path = path
+        csv.field_size_limit(max(csv.field_size_limit(), _LONGEST_CELL))
+        self.path = path
         self._lines = lines
-        self.header_line, self._delimiter, self.names = self._find_header(required)
-        if any(self.names.count(column) > 1 for column in (*required, *optional)):
-            raise error_at(path, self.header_line, "a column is named twice")
-        self._fewest_cells = 1 + max(map(self.names.index, required))
+        self._quoted = quoted
+        self._quoting_advice = quoting_advice
+        titles, self.delimiter, self.names, self.layout = _find_header(path, lines, layouts)
+        self.header_line = len(titles) + 1
+        self._titles = [_names_in(title, self.delimiter) for title in titles]
 
-    def __iter__(self) -> Iterator[tuple[int, list[tuple[str, str]]]]:
-        """The line on which each row starts, and its cells, each after its column's name."""
-        names, reader = self.names, _reader(self._lines, self._delimiter, strict=True)
+    def select(self, *columns: str) -> Iterator[tuple[int, tuple[str, ...]]]:
+        """The line on which each row starts, and its cells in two or more columns.
+
+        A column that the file lacks is empty.
+        """
+        self.check_distinct(*columns)
+        places = [self.names.index(each) if each in self.names else -1 for each in columns]
+        pick = itemgetter(*places)
+        for line, cells in self:
+            cells.append("")
+            yield line, pick(cells)
+
+    def __iter__(self) -> Iterator[tuple[int, list[str]]]:
+        """The line on which each row starts, and one cell for each name."""
+        width, fewest = len(self.names), 1 + max(map(self.names.index, self.layout))
+        reader = self._reader()
         line = self.header_line + 1
         try:
             for cells in reader:
-                if any(map(str.strip, cells)) and not self._is_header(cells):
-                    if len(cells) < self._fewest_cells or any(cells[len(names) :]):
-                        raise csv.Error(f"{len(cells)} cells, but the header has {len(names)}")
-                    yield line, list(zip(names, cells, strict=False))
-                line = self.header_line + reader.line_num + 1
+                following = self.header_line + reader.line_num + 1
+                if following > line + 1 and self._quoted is None and self._may_be_rows(cells):
+                    raise csv.Error(
+                        f"a quote joins lines {line} to {following - 1} into one row, "
+                        f"though they look like separate rows; {self._quoting_advice}"
+                    )
+                if (cells and cells[0].isdigit()) or self._is_data(cells):
+                    if len(cells) != width:
+                        if len(cells) < fewest or any(cells[width:]):
+                            raise csv.Error(f"{len(cells)} cells, but the header has {width}")
+                        cells = (cells + [""] * width)[:width]
+                    yield line, cells
+                line = following
         except csv.Error as error:
-            raise error_at(self._path, line, error) from None
+            stray_quote = re.search("expected after|unexpected end", str(error))
+            advice = f"; a quote is out of place: {self._quoting_advice}" if stray_quote else ""
+            raise error_at(self.path, line, f"{error}{advice}") from None
 
-    def _find_header(self, required: tuple[str, ...]) -> tuple[int, str, list[str]]:
-        for number, line in enumerate(islice(self._lines, _HEADER_ROWS), 1):
-            for delimiter in _DELIMITERS:
-                try:
-                    names = list(map(_as_name, next(_reader([line], delimiter, strict=False))))
-                except csv.Error:
-                    continue  # too long for a header
-                if set(required) <= set(names):
-                    return number, delimiter, names
-        columns = " and ".join(required)
-        raise UnreadableFile(f"{self._path}: no header row with the columns {columns}")
+    def check_distinct(self, *columns: str) -> None:
+        if twice := [column for column in columns if self.names.count(column) > 1]:
+            raise error_at(self.path, self.header_line, f"the column {twice[0]!r} is named twice")
 
-    def _is_header(self, cells: list[str]) -> bool:
-        """Files that were joined end to end repeat it."""
-        return len(cells) == len(self.names) and all(
-            map(str.__eq__, map(_as_name, cells), self.names)
+    def treat_quotes_as_text(self) -> None:
+        self._quoted = False
+
+    def _reader(self) -> Any:
+        return csv.reader(
+            self._lines,
+            delimiter=self.delimiter,
+            quoting=csv.QUOTE_NONE if self._quoted is False else csv.QUOTE_MINIMAL,
+            skipinitialspace=True,
+            strict=True,
         )
 
+    def _is_data(self, cells: list[str]) -> bool:
+        if max(map(len, cells), default=0) > _LONGEST_NAME:
+            return any(map(str.strip, cells))
+        names = _trimmed(list(map(as_name, cells)))
+        if not names or names == _trimmed(self.names) or names in self._titles:
+            return False
+        if set(self.layout) <= set(names):
+            raise csv.Error("a second header, with other columns; give each part its own file")
+        return True
 
-def _reader(lines: Iterable[str], delimiter: str, *, strict: bool) -> Any:
-    return csv.reader(lines, delimiter=delimiter, skipinitialspace=True, strict=strict)
+    def _may_be_rows(self, cells: list[str]) -> bool:
+        """Could a row that spans lines be several rows, with a stray quote in the first and last?
+
+        Text seldom holds tabs, so with those it is enough that these two have a row's cells. Text
+        is full of commas, so with those every line must, with ids alike but for their digits.
+        """
+        lines = self.delimiter.join(cells).replace("\r", "\n").split("\n")
+        widths = (len(cells), len(self.names))
+        checked = (lines[0], lines[-1]) if self.delimiter == "\t" else list(filter(None, lines))
+        if not all(line.count(self.delimiter) + 1 in widths for line in checked):
+            return False
+        key = self.names.index(self.layout[0])
+        ids = {
+            _DIGITS.sub("0", "".join(line.split(self.delimiter)[key : key + 1])) for line in checked
+        }
+        return self.delimiter == "\t" or len(ids) == 1
 
 
-def _as_name(cell: str) -> str:
-    return cell.strip().casefold()
+def _find_header(
+    path: Path, lines: Iterator[str], layouts: Sequence[Layout]
+) -> tuple[list[str], str, list[str], Layout]:
+    """The lines above the header, then its delimiter, its names and the layout that it has."""
+    titles: list[str] = []
+    for line in islice(lines, _HEADER_ROWS):
+        for delimiter in _DELIMITERS:
+            names = _names_in(line, delimiter, trimmed=False)
+            for layout in layouts:
+                if set(layout) <= set(names):
+                    return titles, delimiter, names, layout
+        titles.append(line)
+    raise UnknownFile(f"{path}: no header row with the columns {' and '.join(layouts[0])}")
+
+
+def _names_in(line: str, delimiter: str, *, trimmed: bool = True) -> list[str]:
+    try:
+        cells = next(csv.reader([line], delimiter=delimiter, skipinitialspace=True))
+    except csv.Error:
+        return []  # too long for a header
+    names = list(map(as_name, cells))
+    return _trimmed(names) if trimmed else names
+
+
+def _trimmed(names: list[str]) -> list[str]:
+    """Without the empty cells that a spreadsheet adds at the end."""
+    return names[: max((place for place, name in enumerate(names, 1) if name), default=0)]

@@ -1,5 +1,6 @@
 """Reading a TOML configuration file into a typed structure."""
 
+import re
 from pathlib import Path
 from typing import TypeVar
 
@@ -9,12 +10,25 @@ from concordance.errors import ConcordanceError
 
 Settings = TypeVar("Settings")
 
+_MAX_CHARACTERS = 8 << 20
+# The parser's memory grows with the square of a dotted key's length.
+_DEEP_KEY = re.compile(
+    r"""(?m)^[ \t\[]*+(?:(?:[\w-]++|"(?:[^"\\\n]|\\.)*+"|'[^'\n]*+')[ \t]*+\.[ \t]*+){32}"""
+)
+
 
 def read_settings(path: Path, kind: type[Settings]) -> Settings:
     """A relative path in the file is relative to the file, so that a kit can be moved."""
     folder = path.resolve().parent
     try:
-        text = path.read_text(encoding="utf-8-sig")
+        with path.open(encoding="utf-8-sig") as file:
+            text = file.read(_MAX_CHARACTERS + 1)
+        if len(text) > _MAX_CHARACTERS:
+            raise ConcordanceError(f"{path}: the file is over {_MAX_CHARACTERS >> 20} MiB")
+        if _DEEP_KEY.search(text):
+            raise ConcordanceError(f"{path}: a key is nested too deeply")
         return msgspec.toml.decode(text, type=kind, dec_hook=lambda _, value: folder / value)
-    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+    except (msgspec.DecodeError, ValueError) as error:
         raise ConcordanceError(f"{path}: {error}") from error
+    except RecursionError:
+        raise ConcordanceError(f"{path}: its arrays or tables are nested too deeply") from None

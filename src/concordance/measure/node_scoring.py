@@ -21,7 +21,7 @@ def read_labelled(path: Path, default_candidates: Sequence[str] = ()) -> list[Ca
 def newest_scorer(config: NodeConfig) -> OpenScorer:
     """The scorer that this node would calibrate with. It is safe beside the running node."""
     if config.corpus is not None and not snapshots.listed(config.data_dir):
-        snapshots.ensure(config.data_dir, config.corpus)
+        snapshots.ensure(config.data_dir, config.corpus, needs_patients=config.needs_patients)
     return open_configured(config, max(snapshots.listed(config.data_dir), default=None))
 
 

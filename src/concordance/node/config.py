@@ -52,6 +52,11 @@ class NodeConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
         return floor
 
     @property
+    def needs_patients(self) -> bool:
+        """Whether a note with no patient could defeat the floor."""
+        return self.floor > 1 and not self.each_note_is_a_patient
+
+    @property
     def scoring(self) -> tuple[str, dict[str, Any], int]:
         """The settings on which scores depend: the factory, its options and the rounding step."""
         options = {"min_patients": self.min_patients, **self.scorer.options}

@@ -14,6 +14,7 @@ from concordance.errors import ConcordanceError
 from concordance.merge.scaling import pack
 from concordance.merge.sparse import MOST_NAMED, pack_sparse
 from concordance.node.config import NodeConfig, ScorerConfig
+from concordance.node.snapshots import check_patients
 from concordance.wire.catalogue import Catalogue
 
 Request = tuple[str, list[str]]  # a question and its candidates
@@ -125,6 +126,8 @@ def _ranks(scorer: Scorer) -> bool:
 
 
 def open_configured(config: NodeConfig, snapshot: Path | None) -> OpenScorer:
+    if snapshot and config.needs_patients:
+        check_patients(snapshot)
     factory, options, support_step = config.scoring
     try:
         scorer = resolve_name(factory)(

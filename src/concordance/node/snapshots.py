@@ -6,23 +6,28 @@ absent. One lock lets a single build run at a time, which may then sweep up inte
 
 import fcntl
 import hashlib
+import logging
 import os
 import shutil
-from collections.abc import Callable, Collection, Iterable, Iterator, Sequence, Set
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 
-from concordance.durable import sync_path, write_durably
+from concordance.durable import make_folder, sync_path, write_durably
 from concordance.errors import ConcordanceError
-from concordance.files.documents import Document, read_documents, source_files
-from concordance.node.search.manifest import (
-    FILE_NAME,
-    FORMAT,
-    read_manifest,
-    write_manifest,
-)
+from concordance.files.documents import Document, ReadOptions, read_documents, source_files
+from concordance.files.exclusions import Exclusions
+from concordance.files.omissions import Omissions
+from concordance.node.search.manifest import FILE_NAME, read_manifest, write_manifest
+
+log = logging.getLogger(__name__)
 
 _PROGRESS_STEP = 10_000
+_LEAST_SHARE = 0.5  # of the last snapshot's documents, that the next has unless the operator agrees
+
+
+class Collapse(ConcordanceError):
+    """The new snapshot would hold far fewer documents than it should."""
 
 
 def listed(data_dir: Path) -> list[Path]:
@@ -39,46 +44,71 @@ def retire(snapshot: Path) -> None:
 def build(
     data_dir: Path,
     sources: Sequence[Path],
-    exclude: Collection[str] = (),
+    exclusions: Exclusions | None = None,
     progress: Callable[[int], None] = lambda documents: None,
     *,
-    matched: Callable[[Set[str]], None] = lambda ids: None,
+    options: ReadOptions | None = None,
+    omissions: Omissions | None = None,
+    allow_shrink: bool = False,
 ) -> Path:
-    """Index the sources as the newest snapshot.
+    """Index the sources as the newest snapshot. `omissions` hears of all that is left out."""
+    exclusions, omissions = exclusions or Exclusions(), omissions or Omissions()
 
-    `exclude` holds the ids of documents and patients to leave out. `matched` hears of those found.
-    """
-    unwanted = frozenset(exclude)
-
-    def kept() -> Iterator[Document]:
-        for document in read_documents(sources):
-            if ids := unwanted & {document.id, document.patient}:
-                matched(ids)
-            else:
-                yield document
+    def kept(scratch: Path) -> Iterator[Document]:
+        count = 0
+        documents = read_documents(sources, options, omissions, scratch)
+        for document in exclusions.apply(documents, omissions):
+            count += 1
+            yield document
+        if not allow_shrink:
+            if not count and omissions.counts:
+                raise Collapse("no document is left to index; --allow-shrink accepts that")
+            _check_size(data_dir, count)
 
     with _new_snapshot(data_dir) as directory:
-        write_snapshot(directory, kept(), progress)
+        write_snapshot(directory, kept(directory), progress)
     return listed(data_dir)[-1]
 
 
-def ensure(data_dir: Path, corpus: Path) -> None:
+def ensure(data_dir: Path, corpus: Path, *, needs_patients: bool = False) -> None:
     """Serve this corpus alone, unless the snapshots here already descend from it.
 
-    The corpus is a source of documents, or a snapshot that was built elsewhere.
+    The corpus is a source of documents, or a snapshot that was built elsewhere. If it has
+    collapsed, the snapshots here stay.
     """
     marker, digest = data_dir / "snapshots" / "corpus.sha256", _corpus_digest(corpus)
     older = listed(data_dir)
     if older and marker.exists() and marker.read_text() == digest:
         return
+    omissions = Omissions()
+    try:
+        if _is_snapshot(corpus):
+            _adopt(data_dir, corpus, needs_patients)
+        else:
+            options = ReadOptions(without_patient="refuse" if needs_patients else "keep")
+            build(data_dir, [corpus], options=options, omissions=omissions)
+    except Collapse as error:
+        if not older:
+            raise
+        log.error("%s is not taken up, and the old snapshot goes on serving: %s", corpus, error)
+        return
+    finally:
+        for line in omissions.lines():
+            log.warning("%s: %s", corpus, line)
     marker.unlink(missing_ok=True)
-    if _is_snapshot(corpus):
-        _adopt(data_dir, corpus)
-    else:
-        build(data_dir, [corpus])
     for snapshot in older:
         retire(snapshot)
     write_durably(marker, digest.encode())
+
+
+def check_patients(snapshot: Path) -> None:
+    """Refuses a snapshot in which one person's notes could pass for several people's."""
+    if count := read_manifest(snapshot).without_patient:
+        raise ConcordanceError(
+            f"{snapshot} has notes with no patient ({count:,}), and the privacy floor counts "
+            "patients. Index again with their patients. Only if every such note is about a "
+            "different person, set `each_note_is_a_patient = true` in the node's configuration"
+        )
 
 
 def write_snapshot(
@@ -109,18 +139,38 @@ def _is_snapshot(corpus: Path) -> bool:
     return (corpus / FILE_NAME).is_file()
 
 
-def _adopt(data_dir: Path, snapshot: Path) -> None:
-    """Snapshots never change, so on one file system a copy can share the original's blocks."""
+def _check_size(data_dir: Path, documents: int) -> None:
+    """A failed export looks like a small one, and the next epoch would delete the good snapshot."""
+    for snapshot in reversed(listed(data_dir)):
+        try:
+            before = read_manifest(snapshot).documents
+        except ConcordanceError:
+            continue
+        if documents < _LEAST_SHARE * before:
+            raise Collapse(
+                f"there are only {documents:,} documents, where snapshot {snapshot.name} has "
+                f"{before:,}; if that is right, run `node index` with --allow-shrink"
+            )
+        return
+
+
+def _adopt(data_dir: Path, snapshot: Path, needs_patients: bool) -> None:
+    """It is copied, since a link would let a write to the original reach the mapped files."""
+    if needs_patients:
+        check_patients(snapshot)
     with _new_snapshot(data_dir) as directory:
-        same_disk = snapshot.stat().st_dev == directory.stat().st_dev
+        _check_size(data_dir, read_manifest(snapshot).documents)
         for path in snapshot.iterdir():
-            (os.link if same_disk else shutil.copyfile)(path, directory / path.name)
+            shutil.copyfile(path, directory / path.name)
+        read_manifest(directory)  # the original may have been changing
 
 
 def _corpus_digest(corpus: Path) -> str:
+    """It is the same in every version, or an upgrade would replace the snapshot in use."""
     if _is_snapshot(corpus):
-        return f"{FORMAT} {read_manifest(corpus).digest}"
-    digest = hashlib.sha256(f"format {FORMAT}".encode())
+        manifest = read_manifest(corpus)
+        return f"{manifest.format} {manifest.digest}"
+    digest = hashlib.sha256(b"format 2")
     for path in source_files(corpus):
         with path.open("rb") as file:
             digest.update(os.fsencode(path.relative_to(corpus)))
@@ -132,7 +182,7 @@ def _corpus_digest(corpus: Path) -> str:
 def _new_snapshot(data_dir: Path) -> Iterator[Path]:
     """An empty folder, which becomes the newest snapshot if the block ends without an error."""
     folder = data_dir / "snapshots"
-    folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+    make_folder(folder, 0o700)
     with (folder / "lock").open("w") as lock:
         try:
             fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)

@@ -4,6 +4,7 @@ from pathlib import Path
 from typing import Annotated
 
 import typer
+from typer import Option
 
 from concordance.cli.app import node_app
 from concordance.cli.terminal import say
@@ -13,33 +14,80 @@ from concordance.cli.terminal import say
 def index(
     config: Annotated[Path, typer.Argument(help="The node's configuration file.")],
     sources: Annotated[
-        list[Path], typer.Argument(help="JSON Lines or CSV files, or folders of .txt files.")
+        list[Path],
+        typer.Argument(
+            help="JSON Lines, CSV or Parquet files, FHIR or OMOP exports, folders of .txt files, "
+            "or - for standard input."
+        ),
     ],
-    exclude: Annotated[
-        Path | None,
-        typer.Option(help="A file of document or patient ids to leave out, one on each line."),
+    exclude_patients: Annotated[
+        list[Path] | None, Option(help="A file of patients to leave out, one id on each line.")
     ] = None,
+    exclude_notes: Annotated[
+        list[Path] | None, Option(help="A file of notes to leave out, one id on each line.")
+    ] = None,
+    exclude: Annotated[
+        list[Path] | None, Option(help="A file of both kinds of id. None may name one of each.")
+    ] = None,
+    id_column: Annotated[str, Option(help="The column or JSON key of a note's id.")] = "id",
+    text_column: Annotated[str, Option(help="That of its text.")] = "text",
+    patient_column: Annotated[
+        str | None, Option(help="That of its patient.", show_default="patient")
+    ] = None,
+    diagnoses_column: Annotated[
+        str | None, Option(help="That of its coded diagnoses.", show_default="diagnoses")
+    ] = None,
+    quotes: Annotated[
+        bool | None,
+        Option(help="Whether double quotes in CSV and TSV enclose cells, or are ordinary text."),
+    ] = None,
+    skip_without_patient: Annotated[
+        bool, Option("--skip-without-patient", help="Leave out notes that name no patient.")
+    ] = False,
+    allow_shrink: Annotated[
+        bool, Option("--allow-shrink", help="Accept under half of the last snapshot's documents.")
+    ] = False,
 ) -> None:
     """Index all of the hospital's documents as a new snapshot. The node may keep running."""
     from rich.console import Console
 
-    from concordance.files.documents import read_ids
+    from concordance.files.documents import ReadOptions
+    from concordance.files.exclusions import Exclusions, read_ids
+    from concordance.files.omissions import Omissions
+    from concordance.files.plain import Columns
     from concordance.files.settings import read_settings
+    from concordance.files.streams import STANDARD_INPUT
     from concordance.node import snapshots
     from concordance.node.config import NodeConfig
     from concordance.node.search.manifest import read_manifest
 
-    data_dir = read_settings(config, NodeConfig).data_dir
-    unwanted = read_ids(exclude) if exclude else frozenset[str]()
-    unmatched = set(unwanted)
-    with Console(stderr=True).status("Reading") as status:
-        snapshot = snapshots.build(
-            data_dir,
-            sources,
-            unwanted,
-            lambda count: status.update(f"{count:,} documents read"),
-            matched=unmatched.difference_update,
-        )
+    def ids(paths: list[Path] | None) -> set[str]:
+        return {id for path in paths or () for id in read_ids(path)}
+
+    settings = read_settings(config, NodeConfig)
+    options = ReadOptions(
+        Columns(id_column, text_column, patient_column, diagnoses_column),
+        quotes,
+        "skip" if skip_without_patient else "refuse" if settings.needs_patients else "keep",
+    )
+    exclusions = Exclusions(
+        patients=ids(exclude_patients), notes=ids(exclude_notes), either=ids(exclude)
+    )
+    omissions = Omissions()
+    try:
+        with Console(stderr=True).status("Reading") as status:
+            snapshot = snapshots.build(
+                settings.data_dir,
+                [STANDARD_INPUT if str(source) == "-" else source for source in sources],
+                exclusions,
+                lambda count: status.update(f"{count:,} documents read"),
+                options=options,
+                omissions=omissions,
+                allow_shrink=allow_shrink,
+            )
+    finally:  # what was left out often explains a failure
+        for line in omissions.lines():
+            say(line)
     manifest = read_manifest(snapshot)
     say(
         f"Snapshot {snapshot.name} holds {manifest.documents:,} documents. "
@@ -47,5 +95,5 @@ def index(
     )
     if manifest.without_patient:
         say(f"{manifest.without_patient:,} name no patient, so each counts as its own.")
-    if unmatched:
+    if unmatched := exclusions.unmatched:
         say(f"{len(unmatched):,} ids to exclude matched nothing, such as {min(unmatched)!r}.")

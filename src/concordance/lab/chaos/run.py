@@ -9,6 +9,7 @@ from pathlib import Path
 
 from concordance.errors import ConcordanceError
 from concordance.files.documents import read_documents
+from concordance.files.exclusions import Exclusions
 from concordance.files.questions import read_questions
 from concordance.lab.chaos.callers import calling
 from concordance.lab.chaos.history import Fault, History, Injection, save
@@ -133,7 +134,8 @@ class _Run:
             corpus = self._cluster.workload / f"{name}.jsonl"
             if corpus.exists():
                 left_out = {each.id for each in read_documents([corpus]) if draw.random() < 0.1}
-                snapshots.build(self._cluster.processes[name].data_dir, [corpus], left_out)
+                data_dir = self._cluster.processes[name].data_dir
+                snapshots.build(data_dir, [corpus], Exclusions(notes=left_out))
                 self._reindexed.add(name)
 
     def _repair(self, episode: Episode) -> bool:

@@ -130,6 +130,7 @@ def _add_node(authority: Authority, name: str, recipe: Recipe, corpus: Path) -> 
         data_dir=authority.directory / "data" / name,
         corpus=corpus,
         min_patients=recipe.min_patients,
+        each_note_is_a_patient=True,
         support_step=1,
     )
     if recipe.scorer:

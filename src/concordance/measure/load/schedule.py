@@ -11,7 +11,8 @@ from typing import Annotated
 import msgspec
 
 from concordance.errors import ConcordanceError
-from concordance.files.rows import error_at, json_rows, reading
+from concordance.files.rows import json_rows
+from concordance.files.streams import error_at, reading
 
 MAX_ARRIVALS = 10_000_000
 

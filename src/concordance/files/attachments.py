@@ -1,0 +1,90 @@
+"""The text of a note that FHIR carries as an attachment."""
+
+import binascii
+from email.message import Message
+from functools import lru_cache
+from html.parser import HTMLParser
+
+import msgspec
+
+_PLAIN_TYPES = frozenset({"text/plain", "text/markdown"})
+_HTML_TYPES = frozenset({"text/html", "application/xhtml+xml"})
+_BLOCKS = frozenset(
+    {"p", "div", "br", "hr", "li", "dt", "tr", "table", "section", "pre", "blockquote"}
+    | {f"h{level}" for level in range(1, 7)}
+)
+_CELLS = frozenset({"td", "th", "dd"})
+_UNSEEN = frozenset({"script", "style", "title"})
+
+
+class Attachment(msgspec.Struct, rename="camel", frozen=True, gc=False):
+    content_type: str = ""
+    data: str = ""  # base64
+    url: str = ""
+
+
+class NoText(Exception):
+    """Its message completes "Left out notes ..."."""
+
+
+def text_of(attachments: list[Attachment]) -> str:
+    """A note's attachments are one document in several forms, so only the plainest is read."""
+    held = [(each.data, *_media_type(each.content_type)) for each in attachments if each.data]
+    for wanted in (_PLAIN_TYPES, _HTML_TYPES):
+        for data, media_type, charset in held:
+            if media_type in wanted:
+                try:
+                    text = binascii.a2b_base64(data).decode(charset)
+                    text.encode()  # some character sets can spell half a character
+                except (ValueError, LookupError):
+                    raise NoText("whose base64 or character set is wrong") from None
+                return text if wanted is _PLAIN_TYPES else _without_markup(text)
+    if held:
+        raise NoText("that are neither plain text nor HTML, such as PDF and RTF")
+    if any(each.url for each in attachments):
+        raise NoText("whose text is at a URL and not in the export")
+    return ""
+
+
+@lru_cache(256)
+def _media_type(content_type: str) -> tuple[str, str]:
+    header = Message()
+    header["Content-Type"] = " ".join(content_type.split())
+    return header.get_content_type(), header.get_content_charset("utf-8")
+
+
+def _without_markup(html: str) -> str:
+    page = _Page()
+    try:
+        page.feed(html)
+        page.close()
+    except AssertionError:  # how the parser rejects a malformed declaration
+        raise NoText("whose HTML is malformed") from None
+    return "".join(page.pieces)
+
+
+class _Page(HTMLParser):
+    """Collects what a browser shows. Blocks end lines, so that a negation ends with its block."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.pieces: list[str] = []
+        self._shown = True
+        self._preformatted = False
+
+    def handle_starttag(self, tag: str, attrs: object) -> None:
+        self._pass(tag, opening=True)
+
+    def handle_endtag(self, tag: str) -> None:
+        self._pass(tag, opening=False)
+
+    def handle_data(self, data: str) -> None:
+        if self._shown:
+            self.pieces.append(data if self._preformatted else data.replace("\n", " "))
+
+    def _pass(self, tag: str, *, opening: bool) -> None:
+        if tag in _UNSEEN:
+            self._shown = not opening
+        elif tag == "pre":
+            self._preformatted = opening
+        self.pieces.append("\n" if tag in _BLOCKS else " " if tag in _CELLS else "")

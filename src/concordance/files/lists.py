@@ -1,0 +1,65 @@
+"""Files with one item on each line, as people type them and spreadsheets save them."""
+
+import re
+from pathlib import Path
+
+import msgspec
+
+from concordance.files.streams import BYTE_ORDER_MARK, UnreadableFile, error_at
+
+_NOUN = (
+    r"(candidate|condition|disease|answer|label|name|text|term|code|item|value|description|id"
+    r"|identifier|number|patient|pat|person|subject|note|document|case|mrn)s?|diagnos[ie]s|dx"
+)
+_HEADER = re.compile(rf"(?i)(list of )?(({_NOUN})[ _-]?){{1,3}}( ?list)?:?")
+_QUOTED = re.compile(r'"((?:[^"]|"")*)"')
+# Names hold commas, mostly with a space after them: "anaemia, aplastic", but also "47,XXY".
+_MAYBE_COLUMNS = re.compile(r"[,;|](?! )|^\d+[,;|]")
+_SURELY_COLUMNS = re.compile(
+    r'\t|^"[^"]*" *[,;|]|[,;|] *"[^"]*"$|^([A-Za-z]+:?\d\d|\d{3})[\w.]*[,;|]'
+)
+
+
+def list_items(path: Path, text: str, advice: str = "") -> list[tuple[int, str]]:
+    """Each item with its line. A header is dropped, and so are the quotes around an item.
+
+    A file with several columns is refused: read as one, it would match nothing.
+    """
+    if re.match(r'\s*\[\s*["\d]', text) and text.rstrip().endswith("]"):
+        try:
+            return [
+                (1, str(each).strip()) for each in msgspec.json.decode(text, type=list[str | int])
+            ]
+        except msgspec.DecodeError as error:
+            raise UnreadableFile(f"{path}: {error}") from None
+    lines = [
+        (number, trimmed)
+        for number, line in enumerate(text.split("\n"), 1)
+        if (trimmed := line.removeprefix(BYTE_ORDER_MARK).strip().strip(",;\t ").strip())
+    ]
+    _refuse_columns(
+        path, [each for each in lines if not _QUOTED.fullmatch(each[1])], len(lines), advice
+    )
+    items = [(number, item) for number, line in lines if (item := _unquoted(line))]
+    if len(items) > 1 and _HEADER.fullmatch(header := items[0][1]):
+        return [(number, item) for number, item in items if item != header]
+    return items
+
+
+def _unquoted(line: str) -> str:
+    return line[1:-1].replace('""', '"').strip() if _QUOTED.fullmatch(line) else line
+
+
+def _refuse_columns(path: Path, unquoted: list[tuple[int, str]], lines: int, advice: str) -> None:
+    suspects = [each for each in unquoted if _MAYBE_COLUMNS.search(each[1])]
+    if lines == 1:
+        suspects = [each for each in unquoted if re.search("[,;|]", each[1])]
+    if 2 * len(suspects) <= lines:
+        suspects = [each for each in unquoted if _SURELY_COLUMNS.search(each[1])]
+    for number, line in suspects:
+        raise error_at(
+            path,
+            number,
+            f"{line[:80]!r} looks like several columns; put one item on each line, "
+            f"in double quotes if it holds a comma{advice}",
+        )

@@ -1,0 +1,23 @@
+"""What indexing left out, and why."""
+
+from collections import Counter
+
+
+class Omissions:
+    """For each reason, a count and the first example. A reason completes "Left out ..."."""
+
+    def __init__(self) -> None:
+        self.counts: Counter[str] = Counter()
+        self._examples: dict[str, str] = {}
+
+    def add(self, reason: str, example: object = "", count: int = 1) -> None:
+        if count:
+            self.counts[reason] += count
+            self._examples.setdefault(reason, str(example))
+
+    def lines(self) -> list[str]:
+        return [
+            f"Left out {reason}: {count:,}"
+            + (f", such as {self._examples[reason]!r}." if self._examples[reason] else ".")
+            for reason, count in self.counts.items()
+        ]

@@ -1,0 +1,107 @@
+"""OMOP's NOTE and CONDITION_OCCURRENCE tables, and CONCEPT for the conditions' names."""
+
+import re
+from collections.abc import Iterator
+from functools import lru_cache
+from typing import IO
+
+from concordance.files.omissions import Omissions
+from concordance.files.plain import Note, Table
+from concordance.files.rows import NULLS, CsvRows
+from concordance.files.streams import error_at
+from concordance.files.visits import Visits
+
+# OMOP has no standard concept for these, so a status keeps the source system's own words.
+_NOT_A_DIAGNOSIS = re.compile(
+    r"(?i)\b(refuted|ruled?[ _-]?out|r/o|excluded|differential|in[ _-]error|erroneous"
+    r"|deleted|cancell?ed|withdrawn|retracted)\b"
+)
+_NO_CONCEPT = "0"
+
+_Diagnosis = tuple[str, str, str]  # the source's own code, its concept, and the standard concept
+
+
+class OmopExport:
+    """Takes an export's tables in any order, and then gives its notes."""
+
+    def __init__(self, spool: IO[bytes], omissions: Omissions) -> None:
+        self._omissions = omissions
+        self._visits: Visits[_Diagnosis] = Visits(spool, omissions)
+        self._vocabularies: list[Table] = []
+
+    def add_notes(self, table: Table) -> None:
+        rows = table.select("note_id", "note_text", "person_id", "visit_occurrence_id", "note_date")
+        for line, (id, text, person, visit, date) in rows:
+            if not (id := _identifier(id)):
+                raise error_at(table.path, line, "the note_id is empty")
+            text = "" if text in NULLS else text
+            self._visits.add_note(id, text, _identifier(person), _identifier(visit), _day(date))
+
+    def add_conditions(self, table: Table) -> None:
+        rows = table.select(
+            "condition_source_value",
+            "condition_source_concept_id",
+            "condition_concept_id",
+            "person_id",
+            "visit_occurrence_id",
+            "condition_start_date",
+            "condition_status_source_value",
+            "stop_reason",
+        )
+        for line, (code, source, standard, person, visit, date, status, stop_reason) in rows:
+            if _denies(status) or _denies(stop_reason):
+                self._omissions.add("conditions ruled out or withdrawn", f"{table.path}:{line}")
+            elif any(diagnosis := _diagnosis(code, source, standard)):
+                self._visits.add_condition(
+                    "", diagnosis, _identifier(person), _identifier(visit), _day(date)
+                )
+            else:
+                self._omissions.add("conditions with no code", f"{table.path}:{line}")
+
+    def add_concepts(self, table: Table) -> None:
+        """It has millions of rows, so it waits until the few that are needed are known."""
+        if isinstance(table, CsvRows) and table.delimiter == "\t":
+            table.treat_quotes_as_text()  # as OHDSI distributes it
+        self._vocabularies.append(table)
+
+    def notes(self) -> Iterator[Note]:
+        needed = {concept for _, *concepts in self._visits.diagnoses for concept in concepts}
+        meanings = {
+            id: (code.strip(), name.strip())
+            for table in self._vocabularies
+            for _, (id, code, name) in table.select("concept_id", "concept_code", "concept_name")
+            if id in needed
+        }
+
+        def spell(diagnosis: _Diagnosis) -> tuple[str, ...]:
+            code, source, standard = diagnosis
+            labels = (code, standard, *meanings.get(source, ()), *meanings.get(standard, ()))
+            return tuple(filter(None, labels))
+
+        return self._visits.join(spell)
+
+
+def _identifier(cell: str) -> str:
+    """pandas writes 7.0 for 7 in a column with gaps, and so in one table but not in the other."""
+    cell = cell.strip()
+    return "" if cell in NULLS else cell.removesuffix(".0")
+
+
+@lru_cache(1 << 16)
+def _diagnosis(code: str, source: str, standard: str) -> _Diagnosis:
+    source, standard = (
+        "" if concept == _NO_CONCEPT else concept
+        for concept in map(_identifier, (source, standard))
+    )
+    return "" if code.strip() in NULLS else code.strip(), source, standard
+
+
+@lru_cache(1 << 16)
+def _day(date: str) -> str:
+    """Without any time of day."""
+    return "" if date.strip() in NULLS else re.split(r"[ T]\d\d?:", date.strip())[0]
+
+
+@lru_cache(1 << 10)
+def _denies(status: str) -> bool:
+    return bool(_NOT_A_DIAGNOSIS.search(status.replace("_", " ")))

@@ -1,0 +1,63 @@
+"""Rows of a Parquet file, as text. It needs the `parquet` extra."""
+
+from collections.abc import Iterator, Sequence
+from itertools import repeat
+from pathlib import Path
+from typing import Any
+
+from concordance.files.rows import Layout, as_name
+from concordance.files.streams import UnknownFile, UnreadableFile
+
+_BATCH_ROWS = 2048
+
+
+class ParquetRows:
+    """A table that has all the columns of one of the `layouts`, read a batch at a time."""
+
+    def __init__(self, path: Path, layouts: Sequence[Layout]) -> None:
+        try:
+            import pyarrow.parquet
+        except ImportError:
+            raise UnreadableFile(
+                f"{path}: Parquet needs an extra; run `pip install 'concordance[parquet]'`"
+            ) from None
+        self.path = path
+        try:
+            self._file = pyarrow.parquet.ParquetFile(path, buffer_size=1 << 20, pre_buffer=False)
+        except (pyarrow.ArrowException, OSError) as error:
+            raise UnreadableFile(f"{path}: {error}") from None
+        self._spelt = {as_name(name): name for name in self._file.schema_arrow.names}
+        self.names = list(self._spelt)
+        fitting = [layout for layout in layouts if set(layout) <= set(self.names)]
+        if not fitting:
+            raise UnknownFile(f"{path}: it lacks the columns {' and '.join(layouts[0])}")
+        self.layout = fitting[0]
+
+    def select(self, *columns: str) -> Iterator[tuple[int, tuple[str, ...]]]:
+        """Each row's number, and its cells. A null, or a column that the file lacks, is empty."""
+        import pyarrow
+
+        stored = [self._spelt.get(column) for column in columns]
+        batches = self._file.iter_batches(
+            _BATCH_ROWS, columns=list(filter(None, dict.fromkeys(stored))), use_threads=False
+        )
+        first = 1
+        try:
+            for batch in batches:
+                cells = [_texts(batch[name]) if name else repeat("") for name in stored]
+                yield from enumerate(zip(*cells, strict=False), first)
+                first += len(batch)
+        except (pyarrow.ArrowException, OSError) as error:
+            raise UnreadableFile(f"{self.path}: {error}") from None
+
+
+def _texts(column: Any) -> list[str]:
+    """A list becomes one line for each item."""
+    import pyarrow
+
+    if pyarrow.types.is_list(column.type) or pyarrow.types.is_large_list(column.type):
+        lists = column.cast(pyarrow.large_list(pyarrow.large_string())).to_pylist()
+        return ["".join(f"{item}\n" for item in items or () if item) for items in lists]
+    if pyarrow.types.is_floating(column.type):  # pandas stores ids so, if any are missing
+        column = column.cast(pyarrow.int64())
+    return list(column.cast(pyarrow.large_string()).fill_null("").to_pylist())
