@@ -9,6 +9,7 @@ import pytest
 
 from concordance.node import snapshots
 from concordance.node.config import ScorerConfig
+from concordance.node.search.scorer import open_scorer
 from concordance.provision import certificates
 from concordance.provision.authority import Authority
 from concordance.provision.doctor.examination import examine
@@ -47,6 +48,30 @@ class Failing:
 class Hanging(Failing):
     def score(self, question, candidates):
         time.sleep(5)
+
+
+class Remote(Failing):
+    """Like a client of some service, it takes no notice of the snapshot."""
+
+    def score(self, question, candidates):
+        return [len(each) for each in candidates]
+
+
+class BatchDependent(Remote):
+    def score_batch(self, requests):
+        return [[len(requests), *[1] * (len(each) - 1)] for _, each in requests]
+
+
+def with_floor(name, options):
+    return open_scorer(name, options)
+
+
+def without_floor(name, options):
+    return open_scorer(name, {**options, "min_patients": 1})
+
+
+def with_low_floor(name, options):
+    return open_scorer(name, {**options, "min_patients": options["min_patients"] - 1})
 
 
 def test_a_hub_that_has_not_started_has_no_problem(cluster):
@@ -138,6 +163,40 @@ def test_the_scorer_and_the_privacy_floor(cluster, monkeypatch):
     assert "scored a trial question" in found(cluster, NODE, "scorer", "ok")
     cluster.configure(NODE, scorer=ScorerConfig(f"{__name__}:Failing"))
     assert "failed on a trial question" in found(cluster, NODE, "scorer")
-    monkeypatch.setattr("concordance.provision.doctor.local._SCORER_LIMIT_S", 0.1)
+    monkeypatch.setattr("concordance.provision.doctor.scoring._SCORER_LIMIT_S", 0.1)
     cluster.configure(NODE, scorer=ScorerConfig(f"{__name__}:Hanging"))
     assert "no scores within" in found(cluster, NODE, "scorer")
+
+
+@pytest.mark.parametrize(
+    ("factory", "level", "words"),
+    [
+        ("with_floor", "ok", "applied it"),
+        ("without_floor", "problem", "only 1 of the patients"),
+        ("with_low_floor", "problem", "only 4 of the patients"),
+        ("Remote", "warning", "can't be confirmed"),
+        ("Failing", "warning", "can't be confirmed"),
+    ],
+)
+def test_a_plug_ins_floor_is_tried_and_not_assumed(cluster, factory, level, words):
+    cluster.configure(NODE, min_patients=5, scorer=ScorerConfig(f"{__name__}:{factory}"))
+    [result] = [each for each in examine(cluster.config_path(NODE)) if each.subject == "privacy"]
+    assert result.level == level
+    assert words in result.text
+
+
+def test_a_scorer_whose_results_depend_on_its_batch(cluster):
+    factory = f"{__name__}:BatchDependent"
+    cluster.configure(NODE, corpus=None, scorer=ScorerConfig(factory))
+    assert "batch_size = 1" in found(cluster, NODE, "scorer")
+    cluster.configure(NODE, scorer=ScorerConfig(factory, batch_size=1))
+    assert not found(cluster, NODE, "scorer")
+
+
+def test_a_port_that_only_the_service_may_use_is_no_problem(cluster, monkeypatch):
+    def refuse(address):
+        raise PermissionError
+
+    monkeypatch.setattr("concordance.provision.doctor.network.listen_on", refuse)
+    assert "CAP_NET_BIND_SERVICE" in found(cluster, "hub-0", "ports", "warning")
+    assert not found(cluster, "hub-0", "ports")

@@ -78,13 +78,17 @@ def sizes(folder):
     names = sorted({name for row in rows for name in row["candidates"]})
     lists = np.array([[names.index(name) for name in row["candidates"]] for row in rows])
     questions = tuple(
-        CalibrationQuestion(r["question"], tuple(r["candidates"]), r["candidates"].index(r["answer"]))
+        CalibrationQuestion(
+            r["question"], tuple(r["candidates"]), r["candidates"].index(r["answer"])
+        )
         for r in rows
     )
     asked = np.array([embed(row["question"]) for row in rows])
     corpora = [lines(path) for path in sorted(folder.glob("hospital-*.jsonl"))]
     for design in DESIGNS:
-        every = [np.take_along_axis(cosines(*design, each, names, asked), lists, 1) for each in corpora]
+        every = [
+            np.take_along_axis(cosines(*design, each, names, asked), lists, 1) for each in corpora
+        ]
         for sharpness in (15, 30):
             table = SupportTable(questions, published(np.stack(every, 1), sharpness))
             rule = GroupRule(table.take(range(split)), range(0, 40, 5), 8)

@@ -9,7 +9,7 @@ from concordance.files.questions import read_questions
 from concordance.files.settings import read_settings
 from concordance.hub.config import HubConfig
 from concordance.node.config import NodeConfig
-from concordance.provision.doctor import local, network
+from concordance.provision.doctor import local, network, scoring
 from concordance.provision.doctor.results import CheckResult, Verdicts, run_check
 
 Checks = Iterator[tuple[str, Callable[[], Verdicts]]]
@@ -37,8 +37,8 @@ def _common_checks(config: HubConfig | NodeConfig, role: str) -> Checks:
 
 def _node_checks(config: NodeConfig) -> Checks:
     yield from _common_checks(config, "node")
-    yield "privacy", partial(local.privacy_floor, config)
-    yield "scorer", partial(local.scorer, config)
+    yield "privacy", partial(scoring.privacy_floor, config)
+    yield "scorer", partial(scoring.scorer, config)
 
 
 def _hub_checks(config: HubConfig) -> Checks:

@@ -1,13 +1,10 @@
-"""Checks that need no network: keys, certificates, the disk and the scorer."""
+"""Checks that need no network: keys, certificates and the disk."""
 
-import multiprocessing
 import shutil
 import ssl
 import stat
 import tempfile
-import time
 from datetime import UTC, datetime, timedelta
-from multiprocessing.pool import ThreadPool
 from pathlib import Path
 
 from cryptography import x509
@@ -15,17 +12,12 @@ from cryptography.exceptions import InvalidSignature
 
 from concordance.hub.config import HubConfig
 from concordance.hub.keys import read_secret, read_signing_key
-from concordance.node import snapshots
-from concordance.node.config import DEFAULT_MIN_PATIENTS, NodeConfig
-from concordance.node.scorer import open_configured
 from concordance.provision.certificates import name_and_role
 from concordance.provision.doctor.results import Verdicts
 from concordance.provision.storage import read_certificate, read_key
 from concordance.wire.tls import EXPIRY_WARNING_DAYS, NO_PASSWORD, TlsFiles
 
 _LOW_DISK_BYTES = 1 << 30
-_SCORER_LIMIT_S = 60.0  # the longest deadline
-_PROBE = ("fever and a cough for three days", ["influenza", "pneumonia"])
 
 
 def identity(files: TlsFiles, name: str, role: str) -> Verdicts:
@@ -89,41 +81,6 @@ def disk(folder: Path) -> Verdicts:
         return
     free = shutil.disk_usage(existing).free
     yield "ok" if free > _LOW_DISK_BYTES else "warning", f"{free / 2**30:,.1f} GiB free in {folder}"
-
-
-def privacy_floor(config: NodeConfig) -> Verdicts:
-    floor = config.scorer.options.get("min_patients", config.min_patients)
-    if isinstance(floor, int) and floor < DEFAULT_MIN_PATIENTS:
-        yield "warning", f"min_patients is {floor}: scores could reveal one patient's diagnosis"
-    else:
-        yield "ok", f"min_patients is {floor}"
-
-
-def scorer(config: NodeConfig) -> Verdicts:
-    found = snapshots.listed(config.data_dir)
-    if config.corpus and not config.corpus.exists():
-        yield "problem", f"the corpus {config.corpus} does not exist"
-    elif config.corpus and not found:
-        yield "warning", f"not tried: {config.corpus} is indexed when the node first starts"
-    else:
-        for older in found[:-1]:  # the node opens them all, and won't start if one is damaged
-            open_configured(config, older)
-        yield from _try_scorer(config, found[-1] if found else None)
-
-
-def _try_scorer(config: NodeConfig, snapshot: Path | None) -> Verdicts:
-    opened = open_configured(config, snapshot)
-    started_s = time.monotonic()
-    try:
-        with ThreadPool(1) as thread:  # a daemon, so a scorer that hangs can be left behind
-            weights = thread.apply_async(opened.scorer.score, _PROBE).get(_SCORER_LIMIT_S)
-        opened.support(weights, len(_PROBE[1]))
-    except multiprocessing.TimeoutError:
-        yield "problem", f"{config.scorer.factory} gave no scores within {_SCORER_LIMIT_S:g} s"
-    except Exception as error:  # a plug-in may raise anything
-        yield "problem", f"{config.scorer.factory} failed on a trial question: {error!r}"
-    else:
-        yield "ok", f"scored a trial question in {1000 * (time.monotonic() - started_s):,.0f} ms"
 
 
 def _signed_by(certificate: x509.Certificate, authority: x509.Certificate) -> bool:

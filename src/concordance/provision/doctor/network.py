@@ -15,7 +15,7 @@ from concordance.node.config import NodeConfig
 from concordance.provision.doctor.results import Level, Verdicts
 from concordance.version import __version__
 from concordance.wire.consortium import HubEntry, split_address
-from concordance.wire.dialling import open_socket
+from concordance.wire.dialling import open_socket, server_name
 from concordance.wire.frames import FrameReader, Violation
 from concordance.wire.messages import MAX_NODE_FRAME_BYTES, PROTOCOL, Hello
 from concordance.wire.tls import Credentials, identify
@@ -35,6 +35,9 @@ def ports(config: HubConfig) -> Verdicts:
         except (OSError, OverflowError) as error:
             if _is_running(config):
                 yield "ok", f"{setting} {address} is in use, and this hub is running"
+            elif isinstance(error, PermissionError):
+                advice = "the systemd unit grants it, and this shell lacks it"
+                yield "warning", f"{setting} {address} needs CAP_NET_BIND_SERVICE: {advice}"
             else:
                 yield "problem", f"can't listen on {setting} {address}: {error}"
         else:
@@ -102,7 +105,7 @@ def _shake_hands(config: HubConfig | NodeConfig, address: str) -> ssl.SSLSocket:
     proxy = config.proxy if isinstance(config, NodeConfig) else None
     with asyncio.run(open_socket(address, proxy)) as plain:
         plain.settimeout(_TIMEOUT_S)
-        return context.wrap_socket(plain)
+        return context.wrap_socket(plain, server_hostname=server_name(address))
 
 
 def _greeting(place: str, connection: ssl.SSLSocket) -> Verdicts:
