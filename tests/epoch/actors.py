@@ -1,16 +1,23 @@
-"""The hubs and nodes of the simulated world, around the real `Replication` and `Pin`."""
+"""The hubs and nodes of the simulated world, around the real `Epochs` and `Pin`."""
 
 import asyncio
 import shutil
+from types import SimpleNamespace
+
+from msgspec.structs import replace
 
 from concordance.epoch import fence
-from concordance.epoch.record import (
-    digest,
-)
+from concordance.epoch.record import digest
 from concordance.epoch.state import Entry, entry_of
 from concordance.epoch.store import Store, calibration_name, record_name, records_among
-from concordance.hub.consensus.driver import Replication
+from concordance.hub.consensus.archive import Epoch
+from concordance.hub.consensus.peers import Peers
+from concordance.hub.consensus.replication import Replication
+from concordance.hub.epochs.lifecycle import Epochs, successor_of
+from concordance.hub.orders.standing import StandingOrders
+from concordance.hub.waiting import Changes
 from concordance.node.pin import Pin
+from concordance.wire.messages import Consensus
 from tests.epoch.builders import make_calibration, make_draft
 
 DEADLINE_S = 0.4
@@ -26,7 +33,7 @@ class Node:
         self.up, self.life, self.pin = True, self.life + 1, Pin(len(self.world.hubs))
         for hub in self.world.hubs:
             hub.pins.pop(self, None)
-            hub.announce(self)
+            hub.announce_to(self)
 
     def take(self, hub, announcement):
         self.pin.take(hub.name, *announcement)
@@ -42,38 +49,81 @@ class Node:
             self.world.post(self, hub, lambda: replies.append(confirmed))
 
 
+class Channel:
+    """One end of a connection between two hubs. It ends with either hub's life."""
+
+    version, close_reason = "0.2.0", None
+
+    def __init__(self, hub, other):
+        self.hub, self.other, self.peers = hub, other, hub.peers
+        self.peer = SimpleNamespace(name=other.name)
+        self.far_end = None
+
+    @property
+    def responsive(self):
+        return self.hub.world.linked(self.hub, self.other)
+
+    def send(self, message):
+        world = self.hub.world
+        if type(message) is Consensus:
+            assert len(message.payload) <= 256 * 1024
+            world.bytes_sent += len(message.payload)
+            if self.hub.loses_messages:
+                return
+        world.post(self.hub, self.other, lambda: self.far_end.receive(message))
+
+    def receive(self, message):
+        self.peers.received(self, [message])
+
+    def close(self, reason):
+        self.close_reason = reason
+
+
 class Hub:
-    """A `Replication`, and the host that it runs in."""
+    """The real `Epochs` and all below it. The hub itself stands in for node links and tables."""
 
     def __init__(self, world, name, key, folder):
         self.world, self.name, self.key, self.folder = world, name, key, folder
         self.up, self.life, self.disk_fails, self.table_s = False, 0, False, 0.2
-        self.pins, self._tasks, self.lost_writes = {}, [], False
+        self.pins, self._tasks, self._lost_writes = {}, [], False
+        self.replication = None
+        self.loses_messages = False
         self.good_fsyncs = 0  # that still succeed once `disk_fails` is set
 
     @property
     def epoch(self):
-        return self.replication.active[0].number if self.replication.active else 0
+        return self.epochs.active.record.number if self.epochs.active else 0
+
+    @property
+    def lost_writes(self):
+        """Whether its disk lost something, and it has not recovered yet."""
+        return self._lost_writes and not self.replication._recovered
 
     @property
     def state(self):
-        return self.replication._replica.state
+        return self.replication.state
 
     @property
     def store(self):
         return Store(self.folder, self.world.consortium.id)
 
     def start(self):
+        self._lost_writes = self.lost_writes
         self.up, self.life, self.pins, self.disk_fails = True, self.life + 1, {}, False
-        self.replication = Replication(
-            self.name, self.world.consortium, self.key, self.folder, self
+        self.changes, self.announcement, consortium = (
+            Changes(),
+            (None, False),
+            self.world.consortium,
         )
+        self.peers = Peers(self.name, consortium, StandingOrders(self.folder))
+        self.replication = Replication(consortium, self.key, self.folder, self.peers)
+        self.epochs = Epochs(self.replication, links=self, tables=self)
         self.spawn(self._run())
         self.greet()
 
     async def _run(self):
         try:
-            await self.replication.run()
+            await self.epochs.run()
         except Exception as error:
             self.world.exceptions.append(error)
 
@@ -98,10 +148,10 @@ class Hub:
         await self.kill()
         if wipe or disk:
             shutil.rmtree(self.folder)
-            self.lost_writes = True
         if disk:
             shutil.copytree(disk, self.folder)
         self.start()
+        self._lost_writes |= bool(wipe or disk)
 
     def copy_disk(self):
         copy = self.folder.with_name(f"{self.name}-copy")
@@ -121,28 +171,38 @@ class Hub:
     def greet(self):
         for other in self.world.hubs:
             if other is not self and self.world.linked(self, other):
-                self.replication.connected(other.name)
-                other.replication.connected(self.name)
+                near, far = Channel(self, other), Channel(other, self)
+                near.far_end, far.far_end = far, near
+                self.peers.opened(near)
+                other.peers.opened(far)
         for node in self.world.nodes:
-            self.announce(node)
+            self.announce_to(node)
 
-    def announce(self, node):
+    def announce_to(self, node):
         if self.up:
-            announcement = self.replication.announcement
+            announcement = self.announcement
             self.world.post(self, node, lambda: node.take(self, announcement))
 
     def shown_by(self, node, activation):
         self.pins[node] = activation
-        if activation:
-            self.replication.hint(activation)
+        self.changes.notify()
 
     async def calibrate(self, label="question", **size):
         calibration = make_calibration(label, **size)
         draft = make_draft(calibration, self.world.members, self.world.budget)
-        return await self.save(draft, calibration, derived=False)
 
-    async def save(self, draft, calibration, derived):
-        saved = await self.replication.save(draft, calibration, derived=derived)
+        async def change(newest):
+            return Epoch(draft, calibration)
+
+        return await self.propose(change)
+
+    async def derive(self, parent, **settings):
+        """Propose a successor to one epoch, as the muting policy does."""
+        draft = Epoch(replace(parent.record, **settings), parent.calibration)
+        return await self.propose(successor_of(parent.record.number, draft))
+
+    async def propose(self, change):
+        saved = await self.epochs.propose(change)
         self.world.check_one_digest(Entry(saved.record.number, digest(saved.record)))
         if saved.acknowledged:
             self.world.check_durable(saved.record)
@@ -152,9 +212,9 @@ class Hub:
 
     async def ask(self):
         """Fan a question out. Returns the epoch of the answer, or None for a refusal."""
-        if not self.replication.active:
+        if not self.epochs.active:
             return None
-        record, seen_before, replies = self.replication.active[0], self.world.highest_seen, []
+        record, seen_before, replies = self.epochs.active.record, self.world.highest_seen, []
         entry, names = Entry(record.number, digest(record)), {m.name for m in record.members}
         for node in self.world.nodes:
             if node.name in names:
@@ -168,31 +228,26 @@ class Hub:
         self.world.answers += 1
         return record.number
 
-    # The host's side of `Replication`.
-
-    def _peer(self, name):
-        return next(hub for hub in self.world.hubs if hub.name == name)
-
-    def send(self, peer, payload):
-        assert len(payload) <= 256 * 1024
-        self.world.bytes_sent += len(payload)
-        other = self._peer(peer)
-        self.world.post(self, other, lambda: other.replication.received(self.name, payload))
-
-    def is_connected(self, peer):
-        return self.world.linked(self, self._peer(peer))
+    # What `Epochs` needs of `Tables`.
 
     async def prepare(self, record, calibration):
         await asyncio.sleep(self.table_s)
+        return Epoch(record, calibration)
 
-    def changed(self):
-        self.lost_writes &= not self.replication.voting
+    def keep_only(self, records):
+        self.checked = list(records)
+
+    # What it needs of `NodeLinks`.
+
+    def announce(self, activation, vouches, fingerprints):
+        self.announcement = activation, vouches
         for node in self.world.nodes:
-            self.announce(node)
+            self.announce_to(node)
 
     def pinned(self, number):
         linked = (node for node in self.world.nodes if self.world.linked(node, self))
         return {n.name for n in linked if n.lies or entry_of(self.pins.get(n)).number >= number}
 
+    @property
     def shown(self):
         return max(self.pins.values(), key=entry_of, default=None)

@@ -16,7 +16,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from concordance.epoch import fence
-from concordance.epoch.protocol import Ask, Replica, Votes
+from concordance.epoch.protocol import Replica, VoteRequest, Votes
 from concordance.epoch.state import Entry, State, activated, entry_of
 from concordance.node.pin import Pin
 from concordance.wire.activation import Activation
@@ -207,7 +207,7 @@ class Explorer:
         replica, message = self.replicas.copy(hub), self.messages.values[message]
         replica.receive(self.names[sender], message)
         hub = self._settle(index, replica)
-        if not isinstance(message, Ask):
+        if not isinstance(message, VoteRequest):
             return hub, None
         return hub, self.messages.add(replica.reply(message, has_record=True))
 

@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from concordance.epoch.protocol import Ask, Replica, Reply
+from concordance.epoch.protocol import Replica, VoteReply, VoteRequest
 from concordance.epoch.state import Promise, State, merge
 from concordance.node.pin import Pin
 from tests.epoch.explorer import LARGE, SMALL, Explorer, Scope
@@ -41,7 +41,7 @@ class SendsBeforeItsOwnFsync(Replica):
         self.name, self.unsynced = name, State()
 
     def ask(self):
-        return Ask(self.run, merge(self.state, self.unsynced))
+        return VoteRequest(self.run, merge(self.state, self.unsynced))
 
     def receive(self, sender, message):
         if sender != self.name or self.ask().state == self.state:
@@ -75,7 +75,7 @@ class RecoversFromAMajority(Replica):
 class RecoversFromOldReplies(Replica):
     def receive(self, sender, message):
         super().receive(sender, message)
-        if isinstance(message, Reply) and message.run != self.run:
+        if isinstance(message, VoteReply) and message.run != self.run:
             self.unheard -= {sender}
 
 

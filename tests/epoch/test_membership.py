@@ -31,7 +31,7 @@ async def test_p4_new_members_do_not_serve_while_the_old_ones_still_could(world)
     a, _, c = world.hubs
     saved, new_answer, old_answer = await split_brain(world)
     assert (saved.acknowledged, new_answer, old_answer) == (False, None, 1)
-    assert a.replication.problem == "too few of the previous members have pinned the newest epoch"
+    assert a.epochs.problem == "too few of the previous members have pinned the newest epoch"
     world.heal()
     await world.agreed()
     assert await c.ask() == 2

@@ -5,9 +5,9 @@ import shutil
 
 import pytest
 
-from concordance.epoch.store import DiskError
 from concordance.hub.consensus.backup import back_up, restore
-from concordance.hub.consensus.contract import NoMajority, UnknownEpoch
+from concordance.hub.consensus.peers import NoMajority
+from concordance.hub.refusal import HubRefusal
 from tests.epoch.builders import make_calibration
 from tests.epoch.world import simulate, story
 
@@ -105,7 +105,7 @@ def test_p3_a_wiped_replica_recovers_a_20000_question_record(tmp_path):
         await world.until(lambda: c.replication.voting)
         assert c.has(saved.record)
         await world.agreed()
-        assert c.replication.active == a.replication.active
+        assert c.epochs.active == a.epochs.active
 
     simulate(main, tmp_path)
 
@@ -119,11 +119,11 @@ async def test_a_copy_goes_on_after_lost_pieces(world):
     before = world.bytes_sent
     await world.until(lambda: world.bytes_sent - before > 2_000_000, poll_s=0.001)
     for hub in world.hubs[:2]:
-        hub.send = lambda peer, payload: None
+        hub.loses_messages = True
     await asyncio.sleep(1)
     assert not c.has(saved.record)
     for hub in world.hubs[:2]:
-        del hub.send
+        hub.loses_messages = False
     assert await world.agreed() == saved.record
     assert world.bytes_sent - before < 7_000_000  # one copy of 4.7 MB, not two
 
@@ -152,7 +152,7 @@ async def test_damage_under_a_running_replica_is_found_by_a_read_or_by_the_scrub
     await world.agreed()
     for hub in (a, b):
         damage(hub, "*-*")
-    assert await a.replication.load(1) == (first.record, make_calibration("first"))
+    assert await a.epochs.load(1) == (first.record, make_calibration("first"))
     await c.restart()
     await world.until(lambda: b.has(first.record), timeout_s=3700, poll_s=100)
 
@@ -167,8 +167,8 @@ async def test_a_lone_replica_says_which_epoch_it_lost_and_goes_on(world):
     hub.shown_by(world.nodes[0], world.nodes[0].pin.activation)
     await asyncio.sleep(5)
     assert hub.replication.problem == "this replica has no sound copy of epoch 1"
-    with pytest.raises(UnknownEpoch):
-        await hub.replication.load(1)
+    with pytest.raises(HubRefusal, match="no replica within reach has epoch 1"):
+        await hub.epochs.load(1)
     assert (await hub.calibrate("second")).record.number == 2
     assert await hub.ask() == 2
 
@@ -186,7 +186,7 @@ def test_p4_a_number_repeated_after_losing_every_disk_is_replaced_by_a_new_one(t
         assert await hub.ask() is None
         await world.until(lambda: hub.epoch == 2)
         assert await hub.ask() == 2
-        assert hub.replication.active[1] == make_calibration(labels[1])
+        assert hub.epochs.active[1] == make_calibration(labels[1])
 
     simulate(main, tmp_path, hubs=1)
 
@@ -199,7 +199,7 @@ async def test_p3_a_failing_disk_casts_no_vote(world):
     b.disk_fails = c.disk_fails = True
     with pytest.raises(NoMajority, match="cannot write"):
         await a.calibrate("second")
-    with pytest.raises(DiskError, match="Input/output error; nothing was saved"):
+    with pytest.raises(HubRefusal, match="Input/output error; nothing was saved"):
         await b.calibrate("second")
     assert not b.replication.voting
     assert "Input/output error" in b.replication.problem
@@ -224,7 +224,7 @@ def test_p3_no_single_failed_fsync_is_ever_counted_as_a_write(tmp_path):
         broken.disk_fails, broken.good_fsyncs = True, good
         try:
             saved = await a.calibrate()
-        except (DiskError, NoMajority):
+        except HubRefusal:
             outcomes.append("refused")
         else:
             outcomes.append("acknowledged" if saved.acknowledged else "saved")

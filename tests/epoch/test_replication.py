@@ -8,14 +8,10 @@ from msgspec.structs import replace
 
 from concordance.epoch.record import Calibration
 from concordance.epoch.state import entry_of
-from concordance.hub.consensus.contract import NoMajority, Superseded
+from concordance.hub.consensus.peers import NoMajority
+from concordance.hub.epochs.lifecycle import Superseded
 from tests.epoch.builders import make_calibration
 from tests.epoch.world import simulate, story
-
-
-async def derive(hub, **changes):
-    record, calibration = hub.replication.newest
-    return await hub.save(replace(record, parent=record.number, **changes), calibration, True)
 
 
 @pytest.mark.parametrize("hubs", [1, 3, 5])
@@ -34,7 +30,7 @@ def test_p3_an_acknowledged_epoch_comes_back_after_every_hub_is_killed(tmp_path,
             hub.start()
         assert await world.agreed() == saved.record
         for hub in world.hubs:
-            assert hub.replication.active[1] == make_calibration("second")
+            assert hub.epochs.active[1] == make_calibration("second")
             assert await hub.ask() == 2
 
     simulate(main, tmp_path, hubs=hubs)
@@ -114,7 +110,8 @@ def test_of_two_racing_mutes_only_one_takes_effect(tmp_path, seed):
         await a.calibrate()
         await world.agreed()
         outcomes = await asyncio.gather(
-            derive(a, power=2), derive(b, power=4), return_exceptions=True
+            *(hub.derive(hub.epochs.active, power=power) for hub, power in ((a, 2), (b, 4))),
+            return_exceptions=True,
         )
         winners = [each.record for each in outcomes if not isinstance(each, Superseded)]
         assert len(winners) <= 1
@@ -128,10 +125,11 @@ def test_of_two_racing_mutes_only_one_takes_effect(tmp_path, seed):
 @story()
 async def test_a_mute_never_undoes_a_newer_calibration(world):
     a, b, _ = world.hubs
-    first = await a.calibrate("first")
+    await a.calibrate("first")
+    first = a.epochs.active
     second = await b.calibrate("second")
     with pytest.raises(Superseded, match="epoch 1 is no longer the newest"):
-        await a.save(replace(first.record, parent=1), make_calibration("first"), derived=True)
+        await a.derive(first)
     assert await world.agreed() == second.record
 
 
@@ -188,7 +186,7 @@ async def test_a_record_that_was_outbid_by_a_hub_that_then_died_is_finished(worl
     world.heal()
     await world.until(lambda: a.epoch > 1)
     assert (await world.agreed()).number > 3
-    assert c.replication.active[1] == make_calibration("second")
+    assert c.epochs.active[1] == make_calibration("second")
 
 
 @story()
@@ -233,10 +231,10 @@ async def test_a_mute_shares_its_parents_calibration_and_sends_none_of_it(world)
     a, b, _ = world.hubs
     await a.calibrate(questions=2000, nodes=40)
     await world.agreed()
-    shared, before = b.replication.active[1], world.bytes_sent
-    await derive(a, power=2)
+    shared, before = b.epochs.active[1], world.bytes_sent
+    await a.derive(a.epochs.active, power=2)
     await world.agreed()
-    assert b.replication.active[1] is shared
+    assert b.epochs.active[1] is shared
     assert world.bytes_sent - before < before / 10
 
 
@@ -253,7 +251,7 @@ async def test_fifty_epochs_leave_one_calibration_in_each_hubs_memory(world):
     await asyncio.sleep(3)
     assert count() - before <= 3
     for number in (1, 25, 50):
-        _, calibration = await world.hubs[0].replication.load(number)
+        _, calibration = await world.hubs[0].epochs.load(number)
         assert calibration == make_calibration(f"round {number - 1}")
 
 
@@ -261,5 +259,43 @@ async def test_fifty_epochs_leave_one_calibration_in_each_hubs_memory(world):
 async def test_a_message_that_cannot_be_read_is_dropped(world):
     a = world.hubs[0]
     for payload in (b"", b"\xc1", b"\x81\xa4type\xa4pull"):
-        a.replication.received("hub-1", payload)
+        a.peers.epoch_messages.put_nowait(("hub-1", payload))
     assert (await a.calibrate()).acknowledged
+
+
+@story()
+async def test_an_epoch_that_is_being_prepared_keeps_its_drift_check_through_a_switch(world):
+    """Epoch 3 is being built when epoch 2 replaces 1. It may share epoch 1's calibration."""
+    a, b, c = world.hubs
+    await a.calibrate("old")
+    await world.agreed()
+    for hub in world.hubs:
+        hub.table_s = 1
+    a.spawn(a.calibrate("new"))
+    await world.until(lambda: 2 in {entry.number for entry in b.epochs._prepared}, poll_s=0.001)
+    c.spawn(c.calibrate("old"))
+    await world.until(lambda: b.epoch == 2 and b.state.written.number == 3)
+    await asyncio.sleep(0.1)
+    assert {record.number for record in b.checked} == {2, 3}
+    await world.until(lambda: b.epoch == 3)
+    assert {record.number for record in b.checked} == {3}
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_racing_changes_all_take_effect(tmp_path, seed):
+    def adding(step):
+        async def change(newest):
+            if newest.record.rank & step:
+                return newest
+            return newest._replace(record=replace(newest.record, rank=newest.record.rank | step))
+
+        return change
+
+    async def main(world):
+        await world.hubs[0].calibrate()
+        await world.agreed()
+        racers = (hub.propose(adding(2 << at)) for at, hub in enumerate(world.hubs * 2))
+        assert all(outcome.acknowledged for outcome in await asyncio.gather(*racers))
+        assert (await world.agreed()).rank == 0b1111111
+
+    simulate(main, tmp_path, seed)

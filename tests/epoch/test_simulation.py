@@ -11,7 +11,6 @@ from contextlib import suppress
 from pathlib import Path
 
 import pytest
-from msgspec.structs import replace
 
 from concordance.errors import ConcordanceError
 from concordance.node.pin import Pin
@@ -42,9 +41,8 @@ class Faults:
             await self.random.choice([self.calibrate, self.mute])(each)
 
     async def mute(self, hub):
-        if hub.up and hub.replication.newest:
-            record, calibration = hub.replication.newest
-            self.spawn(hub, hub.save(replace(record, parent=record.number), calibration, True))
+        if hub.up and (saved := hub.epochs._loaded.get(hub.replication.saved)):
+            self.spawn(hub, hub.derive(saved))
 
     async def change_members(self, hub):
         names = [node.name for node in self.world.nodes]
@@ -127,7 +125,7 @@ async def endure(world, faults=60):
     assert [await hub.ask() for hub in world.hubs] == [final.number] * len(world.hubs)
     assert final.number >= world.highest_seen
     for record in world.acknowledged:
-        assert (await world.hubs[0].replication.load(record.number))[0] == record
+        assert (await world.hubs[0].epochs.load(record.number))[0] == record
     assert (await world.hubs[-1].calibrate("last")).acknowledged
     return world.answers, len(world.acknowledged), world.bytes_sent
 

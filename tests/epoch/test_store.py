@@ -111,7 +111,7 @@ def test_format_1_is_still_served(tmp_path, source):
     async def main(world):
         assert (await world.agreed()).number == 2
         assert await world.hubs[0].ask() == 2
-        assert (await world.hubs[0].replication.load(1))[1] == make_calibration("first")
+        assert (await world.hubs[0].epochs.load(1))[1] == make_calibration("first")
 
     simulate(main, tmp_path, hubs=1)
 

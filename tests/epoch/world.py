@@ -1,4 +1,4 @@
-"""Real `Replication`s and `Pin`s on a simulated clock and network, with real files for disks.
+"""Real `Epochs` and `Pin`s on a simulated clock and network, with real files for disks.
 
 The world checks P3 and P4 by itself, at every announcement, answer and acknowledgement.
 """
@@ -135,7 +135,7 @@ class World:
             return not views and vouch and settled == written and epoch == settled.number > 0
 
         await self.until(is_agreed, timeout_s)
-        return live[0].replication.active[0]
+        return live[0].epochs.active.record
 
     def check_durable(self, record):
         keepers = sum(hub.lost_writes or hub.has(record) for hub in self.hubs)

@@ -1,18 +1,19 @@
 """The majority protocol of one replica, with no sockets, disks or clocks.
 
 It is single-register Paxos with the ballot as the epoch's number. There is one exchange: a replica
-sends its whole state in an `Ask`, to every replica and itself. The receiver merges it, and sends
-back a `Reply` with its own state and its votes on the asker's. A majority of votes shows, in turn:
+sends its whole state in a `VoteRequest`, to every replica and itself. The receiver merges it, and
+sends back a `VoteReply` with its own state and its votes on the asker's. A majority of votes shows,
+in turn:
 
     reserved   the asker alone may write under this number, and knows every record saved below it
     written    the record is saved
     stored     the activation is settled, so nodes may see it
 
-The caller has one duty: `state` must be on disk before an `Ask` or a `Reply` is sent. Since only
-votes on the asker's own state are counted, the asker's disk holds whatever was voted for. A voter
-that loses its disk therefore gets it back, because after any start it votes only once *all* the
-others have replied with the same state as its own. It isn't enough that each has replied once: a
-slow recovery could then hear from each holder of a record just when that one's disk was empty.
+The caller has one duty: `state` must be on disk before either message is sent. Since only votes
+on the asker's own state are counted, the asker's disk holds whatever was voted for. A voter that
+loses its disk therefore gets it back, because after any start it votes only once *all* the others
+have replied with the same state as its own. It isn't enough that each has replied once: a slow
+recovery could then hear from each holder of a record just when that one's disk was empty.
 """
 
 from collections.abc import Sequence
@@ -32,18 +33,24 @@ class Votes(msgspec.Struct, frozen=True, array_like=True):
     fenced: int = 0
 
 
-class Ask(msgspec.Struct, frozen=True, tag="ask"):
+class VoteRequest(msgspec.Struct, frozen=True, tag="ask"):
+    """A replica's whole state, sent for votes."""
+
     run: str
     state: State
 
 
-class Reply(msgspec.Struct, frozen=True, tag="reply"):
+class VoteReply(msgspec.Struct, frozen=True, tag="reply"):
+    """The voter's whole state, and its votes on the asker's."""
+
     run: str  # the asker's, so that a reply from before its restart counts for nothing
     state: State
     votes: Votes
 
 
 class Replica:
+    """One replica's state, and the votes that it has collected since it started."""
+
     def __init__(self, name: str, replicas: Sequence[str], run: str, state: State) -> None:
         """`run` must differ from that of every other start of every replica."""
         self.run = run
@@ -104,13 +111,13 @@ class Replica:
     def note_fenced(self, number: int) -> None:
         self._merge(State(fenced=number))
 
-    def ask(self) -> Ask:
-        return Ask(self.run, self.state)
+    def ask(self) -> VoteRequest:
+        return VoteRequest(self.run, self.state)
 
-    def reply(self, ask: Ask, has_record: bool) -> Reply:
-        """Answer an `Ask` that was received. `has_record`: its written epoch is on our disk."""
+    def reply(self, ask: VoteRequest, has_record: bool) -> VoteReply:
+        """Answer a request that was received. `has_record`: its written epoch is on our disk."""
         if not self.voting:
-            return Reply(ask.run, self.state, Votes())
+            return VoteReply(ask.run, self.state, Votes())
         ours, theirs = self.state, ask.state
         still_highest = ours.written == theirs.written and (
             ours.promise.number == theirs.written.number
@@ -121,11 +128,11 @@ class Replica:
             stored=entry_of(theirs.stored).number,
             fenced=theirs.fenced,
         )
-        return Reply(ask.run, ours, votes)
+        return VoteReply(ask.run, ours, votes)
 
-    def receive(self, sender: str, message: Ask | Reply) -> None:
+    def receive(self, sender: str, message: VoteRequest | VoteReply) -> None:
         self._merge(message.state)
-        if isinstance(message, Reply) and message.run == self.run:
+        if isinstance(message, VoteReply) and message.run == self.run:
             if merge(message.state, self.state) == message.state:
                 self.unheard -= {sender}
             self._count(sender, message.votes)

@@ -26,6 +26,8 @@ class Promise(msgspec.Struct, frozen=True, array_like=True):
 
 
 class State(msgspec.Struct, frozen=True):
+    """All that a replica has promised and learned. It is the content of the file `state`."""
+
     promise: Promise = Promise()
     written: Entry = Entry()  # the highest record proposed, whether or not it was saved
     stored: Activation | None = None  # the highest activation, perhaps on this replica alone
@@ -35,6 +37,11 @@ class State(msgspec.Struct, frozen=True):
 
 def entry_of(activation: Activation | None) -> Entry:
     return Entry(activation.number, activation.digest) if activation else Entry()
+
+
+def named_in(state: State) -> list[Entry]:
+    """The epochs that a state depends on, oldest first."""
+    return sorted({entry_of(state.settled), entry_of(state.stored), state.written} - {Entry()})
 
 
 def activated(activation: Activation) -> State:

@@ -16,12 +16,14 @@ from concordance.hub.answering.spot_checks import SpotChecks
 from concordance.hub.calibration.calibrator import Calibrator
 from concordance.hub.config import HubConfig
 from concordance.hub.consensus.peers import Peers
-from concordance.hub.epochs.active import Epochs
+from concordance.hub.consensus.replication import Replication
+from concordance.hub.epochs.lifecycle import Epochs
+from concordance.hub.epochs.tables import Tables
 from concordance.hub.http.routes import Routes
 from concordance.hub.http.server import Server, is_loopback
 from concordance.hub.http.services import Services
 from concordance.hub.http.tls import HttpsCertificate
-from concordance.hub.keys import read_secret
+from concordance.hub.keys import read_secret, read_signing_key
 from concordance.hub.listening import LinkListener
 from concordance.hub.muting.driver import Muting
 from concordance.hub.nodes.drift import DriftCheck
@@ -58,8 +60,10 @@ class Hub:
         links = NodeLinks(config.consortium, orders, flights)
         fanout = Fanout(links, flights)
         drift = DriftCheck(links, fanout)
-        peers = Peers(orders)
-        epochs = Epochs(config, links, peers, drift)
+        peers = Peers(config.name, config.consortium, orders)
+        signing_key = read_signing_key(config)
+        replication = Replication(config.consortium, signing_key, config.data_dir, peers)
+        epochs = Epochs(replication, links, Tables(drift))
         audit = Audit(config.audit, secret) if config.audit else None
         list_lengths = ListLengths()
         muting = Muting(epochs, orders, config.automatic_muting)

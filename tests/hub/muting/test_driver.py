@@ -7,6 +7,8 @@ import pytest
 from msgspec.structs import replace
 
 from concordance.epoch.record import Calibration
+from concordance.hub.consensus.archive import Epoch
+from concordance.hub.epochs.lifecycle import Outcome
 from concordance.hub.muting import driver
 from concordance.hub.muting.terms import Mutes
 from concordance.hub.nodes.tally import Panel, Tally
@@ -23,26 +25,23 @@ class Epochs:
         texts = [SimpleNamespace(question=each.asked.question) for each in real.cutoff]
         blind = Calibration(tuple(SimpleNamespace(asked=each) for each in texts), real.set_aside)
         self.epoch = SimpleNamespace(record=stage.record, calibration=blind)
-        self.replication = SimpleNamespace(newest=(stage.record, blind))
         self.active = None
         self.refusals = list(refusals)
 
     def current(self):
         return self.epoch
 
-    async def save(self, draft, calibration, *, derived):
-        assert derived
-        assert draft.parent == self.epoch.record.number
+    async def propose(self, change):
+        draft = await change(Epoch(self.epoch.record, self.epoch.calibration))
         if self.refusals:
             raise self.refusals.pop(0)
-        self.epoch.record = replace(draft, number=draft.parent + 1)
-        self.replication.newest = self.epoch.record, calibration
-        return self.epoch.record, True
+        self.epoch.record = replace(draft.record, number=self.epoch.record.number + 1)
+        return Outcome(self.epoch.record, acknowledged=True, is_new=True)
 
 
 @pytest.fixture(autouse=True)
 def quick(monkeypatch):
-    for pause in ("REVIEW_EVERY_S", "_AFTER_FAILURE_S", "_ORDER_RETRY_S"):
+    for pause in ("REVIEW_EVERY_S", "_AFTER_FAILURE_S"):
         monkeypatch.setattr(driver, pause, 0.01)
 
 
@@ -88,19 +87,12 @@ def test_a_muting_that_cannot_be_saved_is_reported_and_tried_again(tmp_path):
     assert "cannot change who is muted: no majority" in problems
 
 
-def test_an_operators_order_is_tried_again_if_another_hub_was_first(tmp_path):
-    epochs = Epochs(Stage(), [HubRefusal("conflict", "superseded")])
-    muting = driver.Muting(epochs, StandingOrders(tmp_path), on_by_default=True)
-    assert asyncio.run(muting.mute("hospital-03", "admin")) == "hospital-03 is muted from epoch 2"
-
-
 def test_muting_a_node_by_hand_is_no_way_to_unmute_one_that_was_never_calibrated(tmp_path):
     epochs = Epochs(Stage())
     record = epochs.epoch.record
     absent = replace(record.members[0], fingerprint="")
     record = Mutes().muting([absent.name], "down", "", 0).applied_to(record)
     epochs.epoch.record = replace(record, number=1, members=(absent, *record.members[1:]))
-    epochs.replication.newest = epochs.epoch.record, epochs.epoch.calibration
     muting = driver.Muting(epochs, StandingOrders(tmp_path), on_by_default=True)
     asyncio.run(muting.mute(absent.name, "admin"))
     with pytest.raises(HubRefusal, match="down at calibration"):

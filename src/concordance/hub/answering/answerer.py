@@ -9,7 +9,7 @@ from functools import partial
 from typing import cast
 
 from concordance.hub.answering.audit import Audit
-from concordance.hub.epochs.active import Epochs
+from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.epochs.prepared import PreparedEpoch
 from concordance.hub.nodes.fanout import Fanout
 from concordance.hub.nodes.inflight import InflightLimit

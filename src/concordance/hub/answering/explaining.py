@@ -2,7 +2,7 @@
 
 from array import array
 
-from concordance.hub.epochs.active import Epochs
+from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.epochs.prepared import PreparedEpoch
 from concordance.hub.refusal import HubRefusal
 from concordance.merge.errors import RuleError

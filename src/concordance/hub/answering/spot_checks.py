@@ -8,7 +8,7 @@ from concordance.files.questions import read_questions
 from concordance.hub.answering.answerer import Answerer
 from concordance.hub.answering.coverage_alarm import CoverageAlarm
 from concordance.hub.config import SpotCheckConfig
-from concordance.hub.epochs.active import Epochs
+from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.epochs.prepared import PreparedEpoch
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import AskRequest, LabelledQuestion

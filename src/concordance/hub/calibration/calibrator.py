@@ -18,7 +18,8 @@ from concordance.hub.calibration.questions import distinct, set_aside
 from concordance.hub.calibration.report import report_on
 from concordance.hub.calibration.scoring import Scoring, down_seats, too_many_down
 from concordance.hub.config import HubConfig
-from concordance.hub.epochs.active import Epochs
+from concordance.hub.consensus.archive import Epoch
+from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.muting.tuning import choose
 from concordance.hub.nodes.fanout import Fanout
 from concordance.hub.nodes.links import NodeLinks
@@ -78,9 +79,9 @@ class Calibrator:
     async def _calibrate(
         self, request: CalibrationRequest, progress: Progress, abandoned: Callable[[], bool]
     ) -> CalibrationReport:
-        previous, stored = self._epochs.replication.newest or (None, None)
+        previous, stored = await self._epochs.newest() or (None, None)
         if not request.trial:
-            self._check_replicas()
+            self._epochs.require_majority()
         default = sorted(
             request.default_candidates or (stored.default_candidates if stored else ())
         )
@@ -118,19 +119,15 @@ class Calibrator:
                 raise HubRefusal("calibration_failed", f"{_ZERO_CUTOFF}; --force saves it anyway")
             report.notes.append(_ZERO_CUTOFF)
         if not request.trial:
-            record, acknowledged = await self._epochs.save(draft, calibration, derived=False)
+
+            async def change(newest: Epoch | None) -> Epoch:
+                return Epoch(draft, calibration)
+
+            record, acknowledged, _ = await self._epochs.propose(change)
             report.epoch = record.number
             report.outcome = "acknowledged" if acknowledged else "saved"
             log.info("epoch %d is %s", record.number, report.outcome)
         return report
-
-    def _check_replicas(self) -> None:
-        """Fail before the scoring, and not after it, if nothing could be saved."""
-        hubs = [hub.name for hub in self._config.consortium.hubs]
-        away = [n for n in hubs if n != self._config.name and not self._epochs.is_connected(n)]
-        if 2 * len(away) >= len(hubs):
-            detail = f"no majority of hub replicas: cannot reach {', '.join(away)}"
-            raise HubRefusal("not_saved", detail)
 
     def _panel(
         self, request: CalibrationRequest, previous: EpochRecord | None, questions: int
@@ -163,7 +160,7 @@ class Calibrator:
         cutoff_rank: int,
         strict: bool,
     ) -> tuple[EpochRecord, list[str]]:
-        previous, _ = self._epochs.replication.newest or (None, None)
+        previous, _ = await self._epochs.newest() or (None, None)
         alpha = self._config.alpha
         down = down_seats(scored, panel)
         evidence = calibration.set_aside, panel.names, panel.budget, alpha, down, previous

@@ -1,1 +1,1 @@
-"""Runs the majority protocol of `epoch/` on a real disk, network and clock."""
+"""What hub replicas agree on, and the links between them. It knows nothing of nodes or tables."""

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Iterable, Sequence
+from typing import NamedTuple
 
 import msgspec
 
@@ -10,12 +11,22 @@ from concordance.epoch.record import FORMAT_VERSION, Calibration, EpochRecord, d
 from concordance.epoch.state import Entry
 from concordance.epoch.store import DiskError, calibration_name, record_name, records_among
 from concordance.hub.consensus.blobs import Blobs
-from concordance.hub.consensus.contract import Epoch
+from concordance.hub.consensus.peers import Peers
+
+
+class Epoch(NamedTuple):
+    """A record, and the calibration that it names."""
+
+    record: EpochRecord
+    calibration: Calibration
 
 
 class Archive:
-    def __init__(self, blobs: Blobs) -> None:
+    """Reads and writes epochs. What this disk lacks is read from any linked replica."""
+
+    def __init__(self, blobs: Blobs, peers: Peers) -> None:
         self._blobs = blobs
+        self._peers = peers
         self._calibrations: dict[Entry, str] = {}  # the blob that each record read so far names
 
     def holds(self, entry: Entry) -> bool:
@@ -24,6 +35,11 @@ class Archive:
 
     def entries(self) -> list[Entry]:
         return records_among(self._blobs.held)
+
+    def back_from(self, entry: Entry) -> list[Entry]:
+        """An epoch, and then the older ones that this disk has records of, newest first."""
+        older = [each for each in reversed(self.entries()) if each < entry]
+        return [entry, *older] if entry.number else []
 
     async def write(self, record: EpochRecord, calibration: Calibration) -> Entry:
         """Put an epoch on disk. Parts that are already there cost nothing."""
@@ -34,7 +50,31 @@ class Archive:
         self._calibrations[entry] = name
         return entry
 
-    async def record(self, entry: Entry, peers: Sequence[str]) -> EpochRecord | None:
+    async def record(self, entry: Entry) -> EpochRecord | None:
+        return await self._record(entry, self._peers.linked())
+
+    async def load(self, entry: Entry, known: Iterable[Epoch]) -> Epoch | None:
+        """An epoch, sharing its calibration with one of the `known` epochs if it can."""
+        if (record := await self.record(entry)) is None:
+            return None
+        for other, calibration in known:
+            if other.calibration_digest == record.calibration_digest:
+                return Epoch(record, calibration)
+        data = await self._blobs.read(self._calibrations[entry], self._peers.linked())
+        if data is None:
+            return None
+        return Epoch(record, await asyncio.to_thread(decode_calibration, data))
+
+    async def fetch(self, entry: Entry, peer: str) -> None:
+        if not self.holds(entry) and await self._record(entry, [peer]):
+            await self._blobs.fetch(self._calibrations[entry], [peer])
+
+    async def check(self, entry: Entry) -> None:
+        """Find out whether this disk has a sound copy of the epoch."""
+        if await self._record(entry, ()):
+            await self._blobs.check(self._calibrations[entry])
+
+    async def _record(self, entry: Entry, peers: Sequence[str]) -> EpochRecord | None:
         if (data := await self._blobs.read(record_name(entry), peers)) is None:
             return None
         record = msgspec.msgpack.decode(data, type=EpochRecord)
@@ -42,27 +82,3 @@ class Archive:
             raise DiskError(f"epoch {entry.number} has the unknown format {record.format_version}")
         self._calibrations[entry] = calibration_name(record.calibration_digest)
         return record
-
-    async def load(
-        self, entry: Entry, peers: Sequence[str], known: Iterable[Epoch]
-    ) -> Epoch | None:
-        """An epoch, sharing its calibration with one of the `known` epochs if it can."""
-        if (record := await self.record(entry, peers)) is None:
-            return None
-        for other, calibration in known:
-            if other.calibration_digest == record.calibration_digest:
-                return record, calibration
-        data = await self._blobs.read(self._calibrations[entry], peers)
-        if data is None:
-            return None
-        return record, await asyncio.to_thread(decode_calibration, data)
-
-    async def fetch(self, entry: Entry, peers: Sequence[str]) -> bool:
-        if not self.holds(entry) and await self.record(entry, peers):
-            await self._blobs.fetch(self._calibrations[entry], peers)
-        return self.holds(entry)
-
-    async def check(self, entry: Entry) -> None:
-        """Find out whether this disk has a sound copy of the epoch."""
-        if await self.record(entry, ()):
-            await self._blobs.check(self._calibrations[entry])

@@ -5,40 +5,66 @@ import hashlib
 import logging
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
+from typing import Annotated
 
 import msgspec
 
 from concordance.epoch.store import BLOB_NAME, Damaged, DiskError, Store
-from concordance.hub.consensus import waiting
-from concordance.hub.consensus.contract import Host
-from concordance.hub.consensus.messages import LISTING, Piece, Pull
-from concordance.hub.consensus.waiting import Signal
+from concordance.hub.consensus.peers import Peers
+from concordance.hub.waiting import Changes
 
 PIECE_BYTES = 128 * 1024
 WINDOW_BYTES = 8 * PIECE_BYTES  # in flight for one blob, so that votes never queue for long
 MAX_BLOB_BYTES = 4 * 1024**3
+RETRY_S = 2.0  # after a copy, a repair or a table has failed
+_PIECE_S = 2.0  # for the next piece of a blob, before asking again
+_SCRUB_S = 3600.0  # between checks of every stored blob
+_LISTING = "names"  # pulled like a blob: the names of all the sender's blobs, one on a line
 _MAX_STALLS = 3
 _MAX_QUEUED_PULLS = 64
 
 log = logging.getLogger(__name__)
 
+BlobName = Annotated[str, msgspec.Meta(pattern=rf"\A({BLOB_NAME.pattern}|{_LISTING})\Z")]
+Size = Annotated[int, msgspec.Meta(ge=0)]
+
+
+class Pull(msgspec.Struct, tag="pull"):
+    """Asks a replica for one window of a blob."""
+
+    name: BlobName
+    offset: Size
+
+
+class Piece(msgspec.Struct, tag="piece"):
+    """Part of the window that was pulled."""
+
+    name: BlobName
+    offset: Size
+    total: Size  # 0: the sender has no sound copy
+    data: bytes
+
 
 @dataclass
 class _Download:
+    """The pieces of a blob that have arrived so far."""
+
     pieces: list[bytes] = field(default_factory=list)
     size: int = 0
     total: int | None = None
 
 
 class Blobs:
-    def __init__(self, store: Store, host: Host, signal: Signal) -> None:
+    """Knows which blobs this disk holds, supplies them to other replicas, and fetches theirs."""
+
+    def __init__(self, store: Store, peers: Peers, changes: Changes) -> None:
         self.held = store.names()  # durable here, and not known to be damaged
         self.disk_error: DiskError | None = None
         self.losses = 0
         self._inventory: bytes | None = None
         self._store = store
-        self._host = host
-        self._signal = signal
+        self._peers = peers
+        self._changes = changes
         self._fetching: set[str] = set()
         self._downloads: dict[tuple[str, str], _Download] = {}
         self._pulls: asyncio.Queue[tuple[str, Pull]] = asyncio.Queue(_MAX_QUEUED_PULLS)
@@ -50,7 +76,7 @@ class Blobs:
         return self._inventory
 
     async def names_at(self, peer: str) -> set[str] | None:
-        if (pieces := await self._download(LISTING, peer)) is None:
+        if (pieces := await self._download(_LISTING, peer)) is None:
             return None
         # A long listing that changes between two pulls may have a torn line. The next one won't.
         return set(filter(BLOB_NAME.fullmatch, b"".join(pieces).decode().split()))
@@ -66,7 +92,7 @@ class Blobs:
         self.disk_error = None
         self.held.add(name)
         self._inventory = None
-        self._signal.notify()
+        self._changes.notify()
 
     async def read(self, name: str, peers: Sequence[str] = ()) -> bytes | None:
         """A sound copy from this disk, which is first repaired from `peers` if need be."""
@@ -87,7 +113,7 @@ class Blobs:
         if name in self.held or not peers:
             return name in self.held
         while name in self._fetching:
-            await self._signal.until(lambda: name not in self._fetching)
+            await self._changes.until(lambda: name not in self._fetching)
         self._fetching.add(name)
         try:
             for peer in peers:
@@ -98,7 +124,7 @@ class Blobs:
                         log.warning("%s sent a bad copy: %s", peer, error)
         finally:
             self._fetching.remove(name)
-            self._signal.notify()
+            self._changes.notify()
         return name in self.held
 
     def received(self, peer: str, message: Pull | Piece) -> None:
@@ -111,7 +137,7 @@ class Blobs:
             download.pieces.append(message.data)
             download.size += len(message.data)
             download.total = message.total
-            self._signal.notify()
+            self._changes.notify()
 
     async def supply(self) -> None:
         """Answer other replicas' pulls, until cancelled."""
@@ -121,20 +147,20 @@ class Blobs:
             for start in range(0, max(len(data), 1), PIECE_BYTES):
                 piece = data[start : start + PIECE_BYTES]
                 message = Piece(pull.name, pull.offset + start, total, piece)
-                self._host.send(peer, msgspec.msgpack.encode(message))
+                self._peers.send(peer, msgspec.msgpack.encode(message))
 
     async def scrub(self) -> None:
         """Look for damage now and then, until cancelled, so that it doesn't pile up unseen."""
         while True:
             for name in sorted(self.held):
                 await self.check(name)
-            await asyncio.sleep(waiting.SCRUB_S)
+            await asyncio.sleep(_SCRUB_S)
 
     def _listing(self) -> bytes:
         return "\n".join(sorted(self.held)).encode() + b"\n"
 
     async def _window(self, pull: Pull) -> tuple[bytes, int] | None:
-        if pull.name == LISTING:
+        if pull.name == _LISTING:
             listing = self._listing()
             return listing[pull.offset : pull.offset + WINDOW_BYTES], len(listing)
         if pull.offset == 0:
@@ -148,10 +174,10 @@ class Blobs:
         stalls = 0
         try:
             while download.total is None or download.size < download.total:
-                if stalls == _MAX_STALLS or not self._host.is_connected(peer):
+                if stalls == _MAX_STALLS or not self._peers.is_connected(peer):
                     return None
                 before = download.size
-                self._host.send(peer, msgspec.msgpack.encode(Pull(name, before)))
+                self._peers.send(peer, msgspec.msgpack.encode(Pull(name, before)))
                 await self._take_window(download)
                 stalls = stalls + 1 if download.size == before else 0
         finally:
@@ -161,7 +187,7 @@ class Blobs:
     async def _take_window(self, download: _Download) -> None:
         end = download.size + WINDOW_BYTES
         while download.total is None or download.size < min(end, download.total):
-            if not await self._signal.until(_grows(download.pieces), waiting.PIECE_S):
+            if not await self._changes.until(_grows(download.pieces), _PIECE_S):
                 return
 
     def _disown(self, name: str) -> None:
@@ -169,7 +195,7 @@ class Blobs:
         self.held.discard(name)
         self._inventory = None
         self.losses += 1
-        self._signal.notify()
+        self._changes.notify()
 
 
 def _grows(pieces: list[bytes]) -> Callable[[], bool]:

@@ -9,43 +9,44 @@ import logging
 from collections.abc import Iterable
 
 from concordance.epoch.store import DiskError
-from concordance.hub.consensus import waiting
-from concordance.hub.consensus.blobs import Blobs
-from concordance.hub.consensus.waiting import Signal
+from concordance.hub.consensus.blobs import RETRY_S, Blobs
+from concordance.hub.waiting import Changes
 
 log = logging.getLogger(__name__)
 
 
 class Mirror:
-    def __init__(self, peers: Iterable[str], blobs: Blobs, signal: Signal) -> None:
-        self.inventories: dict[str, bytes | None] = dict.fromkeys(peers)
-        self._blobs = blobs
-        self._signal = signal
+    """Remembers each other replica's inventory, and copies from those that differ."""
 
-    @property
-    def inventory(self) -> bytes:
-        return self._blobs.inventory
+    def __init__(self, peers: Iterable[str], blobs: Blobs, changes: Changes) -> None:
+        self._inventories: dict[str, bytes | None] = dict.fromkeys(peers)
+        self._blobs = blobs
+        self._changes = changes
+
+    def note_inventory(self, peer: str, inventory: bytes) -> None:
+        self._inventories[peer] = inventory
 
     def differing(self) -> list[str]:
         """The replicas whose disks, when last heard of, held other blobs than this one."""
-        return [peer for peer, theirs in self.inventories.items() if theirs != self.inventory]
+        ours = self._blobs.inventory
+        return [peer for peer, theirs in self._inventories.items() if theirs != ours]
 
     async def follow(self, peer: str) -> None:
         """Copy from one replica, until cancelled."""
         copied: tuple[bytes | None, int] | None = None
 
         def task() -> tuple[bytes | None, int] | None:
-            theirs = self.inventories[peer]
+            theirs = self._inventories[peer]
             now = theirs, self._blobs.losses
-            return None if theirs in (None, self.inventory) or now == copied else now
+            return None if theirs in (None, self._blobs.inventory) or now == copied else now
 
         while True:
-            await self._signal.until(task)
+            await self._changes.until(task)
             attempted = task()
             if await self._copy(peer):
                 copied = attempted
             else:
-                await asyncio.sleep(waiting.RETRY_S)
+                await asyncio.sleep(RETRY_S)
 
     async def _copy(self, peer: str) -> bool:
         if (names := await self._blobs.names_at(peer)) is None:

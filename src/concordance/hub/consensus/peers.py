@@ -1,29 +1,49 @@
 """Links between hub replicas. They carry the majority protocol and the standing orders."""
 
+import asyncio
 import logging
-from collections.abc import Callable
 
 from concordance.hub.orders.standing import StandingOrders
+from concordance.hub.refusal import HubRefusal
 from concordance.wire.channel import BETWEEN_HUBS, Channel
+from concordance.wire.consortium import Consortium
 from concordance.wire.messages import BetweenHubs, Consensus, Orders
 
 log = logging.getLogger(__name__)
 
+MAJORITY_S = 10.0  # the wait for a majority that is out of reach, or does not vote
+
 
 class Peers:
-    terms = BETWEEN_HUBS
-    on_linked: Callable[[str], None]
-    on_consensus: Callable[[str, bytes], None]
+    """The other replicas, and the link to each. What they send is queued for its one reader."""
 
-    def __init__(self, orders: StandingOrders) -> None:
-        self._orders = orders
+    terms = BETWEEN_HUBS
+
+    def __init__(self, own_name: str, consortium: Consortium, orders: StandingOrders) -> None:
+        self.own_name = own_name
+        self.names = sorted(hub.name for hub in consortium.hubs if hub.name != own_name)
+        self.majority = len(consortium.hubs) // 2 + 1
         self.channels: dict[str, Channel] = {}
+        # Each sender with its message, or with None when its link has just opened.
+        self.epoch_messages: asyncio.Queue[tuple[str, bytes | None]] = asyncio.Queue()
+        self._orders = orders
         orders.listeners.append(self._share_orders)
 
     def is_connected(self, peer: str) -> bool:
         return peer in self.channels and self.channels[peer].responsive
 
+    def linked(self) -> list[str]:
+        return [peer for peer in self.names if self.is_connected(peer)]
+
+    def away(self) -> list[str]:
+        return [peer for peer in self.names if not self.is_connected(peer)]
+
+    @property
+    def reach_majority(self) -> bool:
+        return 1 + len(self.linked()) >= self.majority
+
     def send(self, peer: str, payload: bytes) -> None:
+        """Send at most 256 KiB of the epoch protocol. It may be lost."""
         if peer in self.channels:
             self.channels[peer].send(Consensus(payload))
 
@@ -35,12 +55,12 @@ class Peers:
         self.channels[name] = channel
         # First, so that a replica with an empty disk has the orders by the time that it votes.
         channel.send(Orders(self._orders.entries))
-        self.on_linked(name)
+        self.epoch_messages.put_nowait((name, None))
 
     def received(self, channel: Channel, batch: list[BetweenHubs]) -> None:
         for message in batch:
             if type(message) is Consensus:
-                self.on_consensus(channel.peer.name, message.payload)
+                self.epoch_messages.put_nowait((channel.peer.name, message.payload))
             elif type(message) is Orders:
                 self._orders.merge(message.entries)
 
@@ -52,3 +72,15 @@ class Peers:
     def _share_orders(self) -> None:
         for channel in self.channels.values():
             channel.send(Orders(self._orders.entries))
+
+
+class NoMajority(HubRefusal):
+    """Too few replicas voted. The message gives the likely cause, and then the `outcome`."""
+
+    def __init__(self, peers: Peers, outcome: str) -> None:
+        if away := peers.away():
+            cause = f"cannot reach {', '.join(away)}, and a restarted replica votes only after "
+            cause += "hearing from all the others"
+        else:
+            cause = "the others are linked, but are recovering, paused or cannot write"
+        super().__init__("not_saved", f"no majority of hub replicas voted ({cause}); {outcome}")

@@ -9,7 +9,7 @@ from concordance.hub.answering.spot_checks import SpotChecks
 from concordance.hub.calibration.calibrator import Calibrator
 from concordance.hub.config import HubConfig
 from concordance.hub.consensus.peers import Peers
-from concordance.hub.epochs.active import Epochs
+from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.http.tls import HttpsCertificate
 from concordance.hub.muting.driver import Muting
 from concordance.hub.nodes.links import NodeLinks

@@ -12,8 +12,9 @@ from collections.abc import Callable
 from contextlib import aclosing
 from typing import NamedTuple
 
-from concordance.epoch.record import Calibration, EpochRecord, Member
-from concordance.hub.epochs.active import Epochs
+from concordance.epoch.record import EpochRecord, Member
+from concordance.hub.consensus.archive import Epoch
+from concordance.hub.epochs.lifecycle import Epochs, successor_of
 from concordance.hub.epochs.prepared import PreparedEpoch
 from concordance.hub.muting.policy import REVIEW_EVERY_S, Policy, Proposal
 from concordance.hub.muting.terms import Mutes
@@ -27,8 +28,6 @@ log = logging.getLogger(__name__)
 
 _SWITCH = "automatic-muting"
 _AFTER_FAILURE_S = 10.0
-_ORDER_PATIENCE_S = 60.0  # an order that meets another hub's epoch waits for that one's table
-_ORDER_RETRY_S = 0.5
 
 
 class _Closed(NamedTuple):
@@ -119,9 +118,10 @@ class Muting:
         # A hub that is switching epochs holds its peace: its draft would be out of date.
         elif (epoch := self._epochs.current()) and epoch.calibration.set_aside:
             proposal = await self._consult(epoch, closed)
-            if proposal and self.automatic and self._is_newest(epoch):
+            if proposal and self.automatic:
+                draft = Epoch(proposal.draft, epoch.calibration)
                 log.warning("%s", proposal.reason)
-                await self._epochs.save(proposal.draft, epoch.calibration, derived=True)
+                await self._epochs.propose(successor_of(epoch.record.number, draft))
 
     async def _consult(self, epoch: PreparedEpoch, closed: list[_Closed]) -> Proposal | None:
         record, lineage = epoch.record, _lineage(epoch.record)
@@ -136,34 +136,24 @@ class Muting:
         ]
         return await self._worker.ask(Policy.review, record, batch, time.time())
 
-    def _is_newest(self, epoch: PreparedEpoch) -> bool:
-        newest = self._epochs.replication.newest
-        return newest is not None and newest[0].number == epoch.record.number
-
     async def _order(self, name: str, change: Callable[[EpochRecord], Mutes]) -> str:
         """Returns where the change now holds."""
-        give_up_s = time.monotonic() + _ORDER_PATIENCE_S
-        while True:
-            record, calibration = self._epochs.replication.newest or await self._active()
+
+        async def apply(newest: Epoch | None) -> Epoch:
+            if newest is None:
+                raise HubRefusal("not_calibrated", "there is no epoch; run `concordance calibrate`")
+            record = newest.record
             if all(member.name != name for member in record.members):
                 raise HubRefusal("not_found", f"{name} is not a member of epoch {record.number}")
-            mutes = change(record)
-            if mutes == Mutes.of(record):
-                return f"in epoch {record.number}, so nothing changed"
-            try:
-                saved = await self._epochs.save(mutes.applied_to(record), calibration, derived=True)
-            except HubRefusal as refusal:
-                if refusal.problem.code != "conflict" or time.monotonic() > give_up_s:
-                    raise
-                await asyncio.sleep(_ORDER_RETRY_S)
-            else:
-                record, acknowledged = saved
-                pending = "" if acknowledged else ", which is saved but not yet served everywhere"
-                return f"from epoch {record.number}{pending}"
+            if (mutes := change(record)) == Mutes.of(record):
+                return newest
+            return Epoch(mutes.applied_to(record), newest.calibration)
 
-    async def _active(self) -> tuple[EpochRecord, Calibration]:
-        epoch = await self._epochs.wait_for()
-        return epoch.record, epoch.calibration
+        record, acknowledged, is_new = await self._epochs.propose(apply)
+        if not is_new:
+            return f"in epoch {record.number}, so nothing changed"
+        pending = "" if acknowledged else ", which is saved but not yet served everywhere"
+        return f"from epoch {record.number}{pending}"
 
 
 def _lineage(record: EpochRecord) -> object:

@@ -1,0 +1,344 @@
+"""Runs the majority protocol of epoch/protocol.py against a real disk and network.
+
+It says two things about an epoch: that its record is *saved* on a majority of disks, and that its
+activation is *settled* on a majority. hub/epochs.active.py decides when to ask for each.
+
+One rule keeps the votes sound: fsync first, then send.
+"""
+
+import asyncio
+import logging
+import os
+import random
+import secrets
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager
+from pathlib import Path
+
+import msgspec
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from concordance.epoch.protocol import Replica, VoteReply, VoteRequest, Votes
+from concordance.epoch.state import Entry, State, entry_of, named_in
+from concordance.epoch.store import DiskError, Store
+from concordance.hub.consensus.archive import Archive
+from concordance.hub.consensus.blobs import RETRY_S, Blobs, Piece, Pull
+from concordance.hub.consensus.mirror import Mirror
+from concordance.hub.consensus.peers import MAJORITY_S, NoMajority, Peers
+from concordance.hub.refusal import HubRefusal
+from concordance.hub.waiting import Changes
+from concordance.wire.activation import Activation, sign
+from concordance.wire.consortium import Consortium
+
+log = logging.getLogger(__name__)
+
+# These bound how long things take. No promise depends on them.
+_RESEND_S = 0.5
+_SAVE_S = 120.0  # for a reachable majority to copy a calibration
+
+
+class Gossip(msgspec.Struct, tag="gossip"):
+    """A message of the protocol, with what the sender's disk and memory hold."""
+
+    message: VoteRequest | VoteReply
+    holds: tuple[Entry, ...]  # the epochs that `message` names and that the sender can supply
+    inventory: bytes  # a checksum of the names of all its blobs
+    prepared: int  # the sender's highest epoch with a table
+
+
+_DECODER = msgspec.msgpack.Decoder(Gossip | Pull | Piece)
+
+
+class Replication:
+    """One replica's part in the protocol. Inside `open_disk`, call `run` and read `rounds`."""
+
+    def __init__(
+        self, consortium: Consortium, signing_key: Ed25519PrivateKey, data_dir: Path, peers: Peers
+    ) -> None:
+        self.voting = False  # recovered, and all that it recovered is on disk
+        self.changes = Changes()  # notified at least every `_RESEND_S`
+        self._consortium_id = consortium.id
+        self._signing_key = signing_key
+        self._peers = peers
+        self._store = Store(data_dir, consortium.id)
+        self._lock = self._store.lock()
+        self._on_disk = self._store.read_state()
+        replicas = [hub.name for hub in consortium.hubs]
+        self._replica = Replica(peers.own_name, replicas, secrets.token_hex(16), self._on_disk)
+        self._random = random.Random(self._replica.run)
+        self._blobs = Blobs(self._store, peers, self.changes)
+        self.archive = Archive(self._blobs, peers)
+        self._mirror = Mirror(peers.names, self._blobs, self.changes)
+        self._recovered = False
+        self._disk_error: DiskError | None = None
+        self._tables = dict.fromkeys(replicas, 0)  # each replica's highest epoch with a table
+        self._unanswered: dict[str, VoteRequest] = {}
+        self._held_back: dict[str, dict[type, Gossip]] = {peer: {} for peer in peers.names}
+        self._ask_at_s = 0.0
+
+    @property
+    def state(self) -> State:
+        return self._replica.state
+
+    @property
+    def saved(self) -> Entry:
+        """The highest record known to be on a majority of disks."""
+        return self._replica.saved
+
+    @property
+    def settled(self) -> Entry:
+        """The highest epoch whose activation is known to be on a majority of disks."""
+        return entry_of(self.state.settled)
+
+    @property
+    def announcement(self) -> tuple[Activation | None, bool]:
+        """What nodes may see, and whether this replica vouches that it holds nothing higher."""
+        return self._replica.announcement
+
+    @property
+    def fence_is_durable(self) -> bool:
+        return self._replica.fence_is_durable
+
+    @property
+    def problem(self) -> str | None:
+        """Why this replica does not vote or lags behind, in plain words."""
+        if error := self._disk_error or self._blobs.disk_error:
+            return str(error)
+        if unheard := self._replica.unheard:
+            return f"recovering: waiting to hear from {', '.join(sorted(unheard))}"
+        if not self.voting and (differing := self._mirror.differing()):
+            return f"recovering: exchanging past epochs with {', '.join(differing)}"
+        if self.settled.number and not self.archive.holds(self.settled):
+            return f"this replica has no sound copy of epoch {self.settled.number}"
+        return None
+
+    def peers_have_table(self, number: int) -> bool:
+        return all(self._tables[peer] >= number for peer in self._peers.linked())
+
+    def jitter(self, wait_s: float) -> float:
+        """A wait that differs between replicas, so that they don't act at the same moment."""
+        return wait_s * self._random.uniform(1, 2)
+
+    def require_majority(self) -> None:
+        if not self._peers.reach_majority:
+            away = ", ".join(self._peers.away())
+            raise HubRefusal("not_saved", f"no majority of hub replicas: cannot reach {away}")
+
+    async def reserve(self) -> int:
+        """A number that only this replica may use, or 0 if another outbid it.
+
+        With a number in hand, `state.written` is at least every record that was ever saved.
+        """
+        replica = self._replica
+        replica.reserve()
+        self.changes.notify()
+        if not await self.wait(lambda: replica.reserved or not replica.reserving, MAJORITY_S):
+            raise self._failure("nothing was saved")
+        return replica.reserved
+
+    def offer(self, entry: Entry) -> bool:
+        """Ask for votes on a record that the archive holds, unless its number was outbid."""
+        if self._replica.reserved != entry.number:
+            return False
+        self._replica.write(entry)
+        self.changes.notify()
+        return True
+
+    async def wait_until_saved(self, entry: Entry) -> bool:
+        """False if a higher number came first."""
+        if not await self.wait(
+            lambda: self.saved >= entry or self.state.promise.number > entry.number, _SAVE_S
+        ):
+            raise self._failure(f"epoch {entry.number} is not saved, but may still take effect")
+        return self.saved == entry
+
+    async def wait(self, condition: Callable[[], object], timeout_s: float) -> bool:
+        """Wait for what needs a majority, but not for long if the disk or the links rule it out."""
+        deadline_s = asyncio.get_running_loop().time() + timeout_s
+        while not await self.changes.until(
+            lambda: condition() or self._disk_error, min(timeout_s, MAJORITY_S)
+        ):
+            if asyncio.get_running_loop().time() >= deadline_s or not self._peers.reach_majority:
+                break
+        return bool(condition())
+
+    def report_table(self, number: int) -> None:
+        name = self._peers.own_name
+        self._tables[name] = max(self._tables[name], number)
+        self._ask_soon()
+
+    def activate(self) -> None:
+        """Sign the saved record's activation, and ask for votes on it."""
+        saved, name = self.saved, self._peers.own_name
+        self._replica.activate(
+            sign(self._consortium_id, saved.number, saved.digest, name, self._signing_key)
+        )
+        self.changes.notify()
+
+    def hint(self, activation: Activation) -> None:
+        """Take an activation that a node showed."""
+        if activation.number > self.settled.number:
+            self._replica.hint(activation)
+            self.changes.notify()
+
+    def note_fenced(self, number: int) -> None:
+        self._replica.note_fenced(number)
+        self.changes.notify()
+
+    async def history_arrives(self, found: Callable[[], object]) -> None:
+        """Wait briefly for a past epoch, while a linked replica has files that this one lacks."""
+        await self.changes.until(
+            lambda: found() or not any(map(self._peers.is_connected, self._mirror.differing())),
+            RETRY_S,
+        )
+
+    @asynccontextmanager
+    async def open_disk(self) -> AsyncIterator[None]:
+        """Find out which of the current epochs this disk holds, and unlock it at the end."""
+        try:
+            for entry in named_in(self.state):
+                await self.archive.check(entry)
+            yield
+        finally:
+            os.close(self._lock)
+
+    async def run(self) -> None:
+        """Take the other replicas' messages and exchange files with them, until cancelled."""
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._receive())
+            tasks.create_task(self._blobs.supply())
+            tasks.create_task(self._blobs.scrub())
+            for peer in self._peers.names:
+                tasks.create_task(self._catch_up(peer))
+                tasks.create_task(self._mirror.follow(peer))
+
+    async def rounds(self) -> AsyncIterator[None]:
+        """Keep the state on disk and vote, yielding before each round of votes leaves.
+
+        The reader must then pass on `announcement`. So this replica has stopped vouching for an
+        activation by the time that it votes for a higher one.
+        """
+        clock = asyncio.get_running_loop().time
+        while True:
+            if self.state != self._on_disk:
+                await self._flush()
+                if self._disk_error:
+                    yield
+                    self.changes.notify()
+                    await asyncio.sleep(_RESEND_S)
+                continue
+            if self._has_just_recovered():
+                log.info("recovered: this replica holds what every other holds, and votes")
+                self._recovered, self._ask_at_s = True, 0.0
+            self.voting, flushed = self._recovered, self.state
+            yield
+            if self.state != flushed:
+                continue
+            if clock() >= self._ask_at_s:
+                self._ask_at_s = clock() + _RESEND_S
+                self._ask()
+            self._answer()
+            self.changes.notify()
+            await self.changes.until(self._has_work, self._ask_at_s - clock())
+
+    async def _receive(self) -> None:
+        while True:
+            peer, payload = await self._peers.epoch_messages.get()
+            if payload is None:
+                self._ask_soon()
+                continue
+            try:
+                message = _DECODER.decode(payload)
+            except msgspec.DecodeError as error:
+                log.error("%s sent a message that this version cannot read: %s", peer, error)
+                continue
+            if isinstance(message, Gossip):
+                self._take_gossip(peer, message)
+            else:
+                self._blobs.received(peer, message)
+
+    def _take_gossip(self, peer: str, gossip: Gossip) -> None:
+        self._tables[peer] = gossip.prepared
+        self._mirror.note_inventory(peer, gossip.inventory)
+        if self._lacking(gossip):
+            # A state is merged only with the records that it names. Otherwise a replica could
+            # count as recovered, or build on an epoch, while the only copy is on another disk.
+            self._held_back[peer][type(gossip.message)] = gossip
+        else:
+            self._merge(peer, gossip.message)
+        self.changes.notify()
+
+    async def _catch_up(self, peer: str) -> None:
+        """Copy the epochs that `peer`'s messages wait for."""
+        held_back = self._held_back[peer]
+        while True:
+            await self.changes.until(lambda: held_back)
+            gossip = held_back.pop(next(iter(held_back)))
+            try:
+                for entry in self._lacking(gossip):
+                    await self.archive.fetch(entry, peer)
+            except DiskError as error:
+                log.error("cannot copy an epoch from %s: %s", peer, error)
+                await asyncio.sleep(RETRY_S)
+            if not self._lacking(gossip):
+                self._merge(peer, gossip.message)
+                self.changes.notify()
+
+    async def _flush(self) -> None:
+        state = self.state
+        try:
+            await asyncio.to_thread(self._store.write_state, state)
+        except DiskError as error:
+            if not self._disk_error:
+                log.error("this replica stops voting until its disk works: %s", error)
+            self._disk_error, self.voting = error, False
+        else:
+            self._disk_error, self._on_disk, self._ask_at_s = None, state, 0.0
+
+    def _has_just_recovered(self) -> bool:
+        # Past epochs count too. Were they copied later, disks lost in turn could take them all.
+        return not self._recovered and self._replica.voting and not self._mirror.differing()
+
+    def _has_work(self) -> bool:
+        news = self.state != self._on_disk or self._has_just_recovered()
+        return news or bool(self._unanswered) or not self._ask_at_s
+
+    def _lacking(self, gossip: Gossip) -> list[Entry]:
+        return [e for e in gossip.holds if e >= self.settled and not self.archive.holds(e)]
+
+    def _merge(self, sender: str, message: VoteRequest | VoteReply) -> None:
+        self._replica.receive(sender, message)
+        if isinstance(message, VoteRequest):
+            self._unanswered[sender] = message
+
+    def _ask_soon(self) -> None:
+        self._ask_at_s = 0.0
+        self.changes.notify()
+
+    def _ask(self) -> None:
+        request = self._unanswered[self._peers.own_name] = self._replica.ask()
+        for peer in self._peers.names:
+            self._send(peer, request)
+
+    def _answer(self) -> None:
+        requests, self._unanswered = self._unanswered, {}
+        replies = {asker: self._reply(request) for asker, request in requests.items()}
+        for asker, reply in replies.items():
+            if asker == self._peers.own_name:
+                self._replica.receive(asker, reply)
+            else:
+                self._send(asker, reply)
+
+    def _reply(self, request: VoteRequest) -> VoteReply:
+        reply = self._replica.reply(request, self.archive.holds(request.state.written))
+        return reply if self.voting else msgspec.structs.replace(reply, votes=Votes())
+
+    def _send(self, peer: str, message: VoteRequest | VoteReply) -> None:
+        holds = tuple(filter(self.archive.holds, named_in(message.state)))
+        gossip = Gossip(message, holds, self._blobs.inventory, self._tables[self._peers.own_name])
+        self._peers.send(peer, msgspec.msgpack.encode(gossip))
+
+    def _failure(self, outcome: str) -> Exception:
+        if self._disk_error:
+            return DiskError(f"{self._disk_error}; {outcome}")
+        return NoMajority(self._peers, outcome)

@@ -1,0 +1,403 @@
+"""An epoch's life, from draft to acknowledged.
+
+Theory of operation
+-------------------
+An epoch is everything that decides a set: members, settings, who is muted, and a calibration. It
+never changes. To change anything, a hub proposes a new one, which goes through these stages:
+
+    draft         `change` has made it from the newest record. It has no number.
+    written       A majority reserved a number for this hub, and the newest record is still the one
+                  that `change` saw. The numbered record is on this disk.
+    saved         It is on a majority of disks (P3).
+    prepared      This hub has built its table, and checked the nodes against its calibration.
+    stored        A hub that has prepared it has signed its activation.
+    settled       The activation is on a majority of disks. Hubs announce it, and nodes pin it.
+    fenced        If the members or the budget changed, enough of the earlier members have pinned
+                  it that they can serve no older epoch (P4).
+    active        It is prepared, settled and fenced, so this hub answers in it.
+    acknowledged  K - A of its members have pinned it, so no hub can answer in an older one.
+
+`propose` is the only way to make an epoch. It takes a draft as far as saved, and then only watches.
+If another record comes first, it calls `change` again on that one, so no change is ever lost.
+
+Every replica runs the later stages, whoever proposed. So a proposer may die at any step, and the
+others finish. If its number was outbid meanwhile, they propose the same record again.
+"""
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from concordance.epoch import fence
+from concordance.epoch.record import Calibration, EpochRecord, Membership
+from concordance.epoch.state import Entry, entry_of, named_in
+from concordance.epoch.store import DiskError
+from concordance.errors import ConcordanceError
+from concordance.hub.consensus.archive import Epoch
+from concordance.hub.consensus.blobs import RETRY_S
+from concordance.hub.consensus.replication import Replication
+from concordance.hub.epochs.prepared import PreparedEpoch
+from concordance.hub.epochs.tables import Tables
+from concordance.hub.nodes.links import NodeLinks
+from concordance.hub.refusal import HubRefusal
+from concordance.merge.rule import Rule
+from concordance.wire.activation import Activation
+
+log = logging.getLogger(__name__)
+
+# These bound how long things take. No promise depends on any of them.
+_MAX_ATTEMPTS = 20
+_FIRST_BACKOFF_S = 0.05
+_MAX_BACKOFF_S = 2.0
+_OWN_TABLE_S = 300.0
+_OTHER_TABLES_S = 15.0
+_PINS_S = 10.0
+_TAKEOVER_S = 3.0  # for another hub's proposal to move, before finishing it here
+_SWITCH_WAIT_S = 0.5
+_NO_TABLE_WAIT_S = 0.03
+
+# Maps the newest epoch, or None before the first, to a draft. It may be called more than once.
+# It returns the epoch that it was given to change nothing, and raises to give up.
+Change = Callable[[Epoch | None], Awaitable[Epoch]]
+
+
+class Outcome(NamedTuple):
+    """The saved epoch in which a change holds."""
+
+    record: EpochRecord
+    acknowledged: bool
+    is_new: bool  # False: the change already held
+
+
+class Superseded(HubRefusal):
+    """A change that suits only one epoch met a newer one."""
+
+    def __init__(self, number: int) -> None:
+        super().__init__("conflict", f"epoch {number} is no longer the newest")
+
+
+def successor_of(number: int, draft: Epoch) -> Change:
+    """The change that gives `draft` if epoch `number` is the newest, and otherwise gives up."""
+
+    async def change(newest: Epoch | None) -> Epoch:
+        if newest is None or newest.record.number != number:
+            raise Superseded(number)
+        return draft
+
+    return change
+
+
+class Epochs:
+    """The epochs that this hub serves or is about to, and the only writer of new ones."""
+
+    def __init__(self, replication: Replication, links: NodeLinks, tables: Tables) -> None:
+        self.active: PreparedEpoch | None = None
+        self._tables = tables
+        self._replication = replication
+        self._archive = replication.archive
+        self._changes = replication.changes
+        self._links = links
+        self._loaded: dict[Entry, Epoch] = {}  # only those that may yet become active
+        self._prepared: dict[Entry, PreparedEpoch] = {}  # those of `_loaded` that have a table
+        self._announced: object = None
+        self._saving = asyncio.Lock()
+
+    async def run(self) -> None:
+        """Take part in the protocol, and move every epoch through its stages, until cancelled."""
+        async with self._replication.open_disk(), asyncio.TaskGroup() as tasks:
+            for duty in (
+                self._replication.run,
+                self._vote,
+                self._prepare,
+                self._activate,
+                self._follow_pins,
+                self._take_over,
+                self._repair,
+            ):
+                tasks.create_task(duty())
+
+    # Reading.
+
+    @property
+    def voting(self) -> bool:
+        return self._replication.voting
+
+    @property
+    def problem(self) -> str | None:
+        """Why this hub does not vote or lags behind, in plain words."""
+        unfenced = "too few of the previous members have pinned the newest epoch"
+        return self._replication.problem or (unfenced if self._unfenced() else None)
+
+    @property
+    def newest_known(self) -> int:
+        """The number of the highest activation that this hub or its nodes have seen."""
+        settled, shown = self._replication.state.settled, self._links.shown
+        return max(settled.number if settled else 0, shown.number if shown else 0)
+
+    def current(self, at_least: int = 0) -> PreparedEpoch | None:
+        """The active epoch, unless it is known to be outdated."""
+        active = self.active
+        if active is not None and active.record.number >= max(at_least, self.newest_known):
+            return active
+        return None
+
+    async def wait_for(self, at_least: int = 0) -> PreparedEpoch:
+        """The current epoch, after a short wait if this hub is still switching to it."""
+        if self.voting and not (self.newest_known or self._replication.saved.number or at_least):
+            raise HubRefusal("not_calibrated", "no epoch exists yet; run `concordance calibrate`")
+        # Without a table the wait would be seconds, and the caller does better at another hub.
+        has_table = any(epoch is not self.active for epoch in self._prepared.values())
+        wait_s = _SWITCH_WAIT_S if has_table else _NO_TABLE_WAIT_S
+        await self._changes.until(lambda: self.current(at_least), wait_s)
+        if current := self.current(at_least):
+            return current
+        wanted = max(at_least, self.newest_known)
+        detail = f"this hub cannot serve epoch {wanted} yet" if wanted else "this hub has no epoch"
+        raise HubRefusal("epoch_not_ready", f"{detail}: {self.problem}" if self.problem else detail)
+
+    async def newest(self) -> Epoch | None:
+        """The highest epoch that was written, which may not be saved yet."""
+        written = self._replication.state.written
+        return await self._read(written) if written.number else None
+
+    async def load(self, number: int) -> Epoch:
+        """Any saved epoch, copied from another replica if this disk lacks it."""
+
+        def found() -> list[Entry]:
+            return [entry for entry in self._archive.entries() if entry.number == number]
+
+        for epoch in self._in_memory():
+            if epoch.record.number == number:
+                return epoch
+        if number <= self._replication.saved.number:
+            await self._replication.history_arrives(found)
+            for entry in found():
+                if stored := await self._read(entry):
+                    return stored
+        raise HubRefusal("not_found", f"no replica within reach has epoch {number}")
+
+    async def rule(self, record: EpochRecord, calibration: Calibration) -> Rule:
+        """The rule of any epoch or draft."""
+        return await self._tables.rule(record, calibration)
+
+    # Draft, written and saved.
+
+    def require_majority(self) -> None:
+        """Fail before long work on a draft that could not be saved."""
+        self._replication.require_majority()
+
+    async def propose(self, change: Change) -> Outcome:
+        """Save `change` of the newest epoch, and wait for it to be acknowledged."""
+        try:
+            record, is_new = await self._save(change)
+        except DiskError as error:
+            raise HubRefusal("not_saved", str(error)) from error
+        return Outcome(record, await self._acknowledgement(record), is_new)
+
+    async def _save(self, change: Change) -> tuple[EpochRecord, bool]:
+        own: Epoch | None = None  # the last attempt, if it was written and then outbid
+        for attempt in range(_MAX_ATTEMPTS):
+            written, newest = self._replication.state.written, await self.newest()
+            repeats_own = own and newest and newest.record == own.record
+            draft = own if own and repeats_own else await change(newest)
+            if draft is newest and not repeats_own:
+                if await self._replication.wait_until_saved(written):
+                    return draft.record, False
+            else:
+                async with self._saving:
+                    if written != self._replication.state.written:
+                        continue
+                    if attempted := await self._write(draft, written):
+                        entry, own = attempted
+                        if await self._replication.wait_until_saved(entry):
+                            return own.record, True
+            backoff_s = min(_FIRST_BACKOFF_S * 2**attempt, _MAX_BACKOFF_S)
+            await asyncio.sleep(self._replication.jitter(backoff_s))
+        raise HubRefusal("not_saved", f"other epochs came first {_MAX_ATTEMPTS} times; try again")
+
+    async def _write(self, draft: Epoch, parent: Entry) -> tuple[Entry, Epoch] | None:
+        """One try under one number. None if another hub's number or record came first."""
+        number = await self._replication.reserve()
+        if not number or self._replication.state.written != parent:
+            return None
+        record = await self._number(draft.record, number, parent)
+        entry = await self._archive.write(record, draft.calibration)
+        if not self._replication.offer(entry):
+            return None
+        self._loaded[entry] = epoch = Epoch(record, draft.calibration)
+        return entry, epoch
+
+    async def _number(self, draft: EpochRecord, number: int, parent: Entry) -> EpochRecord:
+        """Give a draft its number, and the earlier memberships that must pin it."""
+        record = replace(draft, number=number, parent=parent.number, earlier=())
+        for entry in self._archive.back_from(parent):
+            if previous := await self._archive.record(entry):
+                fenced = self._replication.state.fenced
+                return replace(record, earlier=fence.inherited(record, previous, fenced))
+            log.error("epoch %d is lost, so its members can't be made to pin this", entry.number)
+        return record
+
+    async def _take_over(self) -> None:
+        """Propose a stranded record again, once nobody else seems to be at work."""
+        while True:
+            await self._changes.until(self._is_stranded)
+            state = self._replication.state
+            await asyncio.sleep(self._replication.jitter(_TAKEOVER_S))
+            if self._replication.state == state and self._is_stranded():
+                (record, calibration), number = self._loaded[state.written], state.written.number
+                draft = Epoch(replace(record, number=0), calibration)
+                log.warning("epoch %d cannot take effect; giving it a new number", number)
+                try:
+                    await self._save(successor_of(number, draft))
+                except ConcordanceError as error:
+                    log.warning("could not finish epoch %d: %s", number, error)
+
+    def _is_stranded(self) -> bool:
+        """Whether the newest record can only take effect under a new number."""
+        state, shown = self._replication.state, entry_of(self._links.shown)
+        written = state.written
+        outbid = self._replication.saved < written and state.promise.number > written.number
+        # Only after a majority of disks were lost. Nodes take no second digest for a number.
+        repeated = shown.number == written.number and shown != written
+        return (outbid or repeated) and written in self._loaded and not self._saving.locked()
+
+    # Prepared.
+
+    async def _prepare(self) -> None:
+        """Build the tables of the settled epoch and the next."""
+        failed: set[tuple[Entry, bool]] = set()  # tried again later, or as soon as it is on disk
+
+        def pending() -> list[Entry]:
+            wanted = {self._replication.settled, self._replication.state.written} - {Entry()}
+            unprepared = wanted - self._prepared.keys()
+            return sorted(e for e in unprepared if (e, self._archive.holds(e)) not in failed)
+
+        while True:
+            if not await self._changes.until(pending, RETRY_S if failed else None):
+                failed.clear()
+                continue
+            entry = pending()[0]
+            try:
+                await self._prepare_one(entry)
+            except Exception as error:  # one bad epoch must not stop the hub from serving the last
+                log.error("cannot prepare epoch %d: %r", entry.number, error)
+            if entry not in self._prepared:
+                failed.add((entry, self._archive.holds(entry)))
+
+    async def _prepare_one(self, entry: Entry) -> None:
+        if (epoch := await self._read(entry)) is None:
+            return
+        self._loaded[entry] = epoch
+        prepared = await self._tables.prepare(*epoch)
+        if entry in self._loaded:
+            self._prepared[entry] = prepared
+            self._replication.report_table(entry.number)
+        self._switch()
+        self._end_other_checks()
+
+    # Stored and settled.
+
+    async def _activate(self) -> None:
+        """Sign a saved epoch's activation. Waiting for the others' tables spares them a pause."""
+        replication = self._replication
+
+        def is_due() -> bool:
+            saved = replication.saved
+            return saved in self._prepared and saved > entry_of(replication.state.stored)
+
+        while True:
+            await self._changes.until(is_due)
+            await self._changes.until(
+                lambda: not is_due() or replication.peers_have_table(replication.saved.number),
+                _OTHER_TABLES_S,
+            )
+            if is_due():
+                replication.activate()
+
+    async def _vote(self) -> None:
+        async for _ in self._replication.rounds():
+            self._switch()
+
+    # Fenced, active and acknowledged.
+
+    async def _follow_pins(self) -> None:
+        """Learn from the nodes of an activation that this hub missed, or of a fence that closed."""
+        while True:
+            if self._links.shown is not None:
+                self._replication.hint(self._links.shown)
+            self._switch()
+            await self._links.changes.next()
+
+    def _unfenced(self) -> tuple[Membership, ...]:
+        """The earlier memberships that keep the settled epoch from being served."""
+        epoch = self._loaded.get(self._replication.settled)
+        return fence.still_open(epoch.record, self._replication.state.fenced) if epoch else ()
+
+    def _switch(self) -> None:
+        """Serve the settled epoch if it is ready, drop older ones, and tell the nodes."""
+        replication, settled = self._replication, self._replication.settled
+        if earlier := self._unfenced():
+            pinned = self._links.pinned(settled.number)
+            if all(fence.closed(members, pinned) for members in earlier):
+                replication.note_fenced(settled.number)
+        ready = self._prepared.get(settled)
+        if ready is not None and ready is not self.active and not self._unfenced():
+            self.active = ready
+            muted = ", ".join(mute.name for mute in ready.record.muted) or "none"
+            log.info("serving epoch %d; muted: %s", settled.number, muted)
+        for entry in self._loaded.keys() - {replication.saved, *named_in(replication.state)}:
+            del self._loaded[entry]
+            self._prepared.pop(entry, None)
+        self._announce(*replication.announcement, is_active=ready is self.active)
+        self._changes.notify()
+
+    def _announce(self, activation: Activation | None, vouches: bool, *, is_active: bool) -> None:
+        if self._announced != (activation, vouches, is_active):
+            self._announced = activation, vouches, is_active
+            members = self.active.record.members if self.active and is_active else ()
+            self._links.announce(activation, vouches, {m.name: m.fingerprint for m in members})
+            self._end_other_checks()
+
+    def _end_other_checks(self) -> None:
+        self._tables.keep_only(epoch.record for epoch in self._in_memory())
+
+    async def _acknowledgement(self, record: EpochRecord) -> bool:
+        replication = self._replication
+
+        def is_acknowledged() -> bool:
+            served = self.active is not None and self.active.record.number >= record.number
+            durable = not record.earlier or replication.fence_is_durable
+            pinned = fence.closed(fence.membership(record), self._links.pinned(record.number))
+            return served and durable and pinned
+
+        settled = await replication.wait(
+            lambda: replication.settled.number >= record.number, _OWN_TABLE_S + _OTHER_TABLES_S
+        )
+        return settled and await self._changes.until(is_acknowledged, _PINS_S)
+
+    # The disk.
+
+    async def _read(self, entry: Entry) -> Epoch | None:
+        return self._loaded.get(entry) or await self._archive.load(entry, self._in_memory())
+
+    def _in_memory(self) -> list[Epoch]:
+        active = [Epoch(self.active.record, self.active.calibration)] if self.active else []
+        return [*active, *self._loaded.values()]
+
+    async def _repair(self) -> None:
+        """Rewrite from memory any current epoch whose files were damaged."""
+
+        def damaged() -> list[Epoch]:
+            return [epoch for e, epoch in self._loaded.items() if not self._archive.holds(e)]
+
+        while True:
+            await self._changes.until(damaged)
+            try:
+                for record, calibration in damaged():
+                    await self._archive.write(record, calibration)
+            except DiskError as error:
+                log.error("cannot repair this replica's epochs: %s", error)
+                await asyncio.sleep(RETRY_S)

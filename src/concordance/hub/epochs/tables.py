@@ -1,0 +1,51 @@
+"""Makes an epoch ready to answer, and is the hub's only cache of cutoff tables."""
+
+import asyncio
+import logging
+import time
+from collections.abc import Iterable
+from weakref import WeakValueDictionary
+
+from concordance.epoch.record import Calibration, EpochRecord
+from concordance.epoch.rule import rule_for
+from concordance.hub.epochs.prepared import PreparedEpoch
+from concordance.hub.nodes.drift import DriftCheck
+from concordance.merge.rule import Rule
+
+log = logging.getLogger(__name__)
+
+
+class Tables:
+    """Builds one table at a time. Each stays while an epoch uses it, and so does the last built."""
+
+    def __init__(self, drift: DriftCheck) -> None:
+        self._drift = drift
+        self._rules: WeakValueDictionary[tuple[object, ...], Rule] = WeakValueDictionary()
+        self._last_built: Rule | None = None  # a calibration's, which its epoch will soon want
+        self._building = asyncio.Lock()
+
+    async def rule(self, record: EpochRecord, calibration: Calibration) -> Rule:
+        key = _rule_key(record)
+        async with self._building:
+            if (rule := self._rules.get(key)) is None:
+                self._last_built, started_s = None, time.monotonic()
+                rule = await asyncio.to_thread(rule_for, record, calibration)
+                self._rules[key] = self._last_built = rule
+                log.info("built a cutoff table in %.1f s", time.monotonic() - started_s)
+            return rule
+
+    async def prepare(self, record: EpochRecord, calibration: Calibration) -> PreparedEpoch:
+        # Nodes are checked before the switch, so that none is missing because of it.
+        rule, _ = await asyncio.gather(
+            self.rule(record, calibration), self._drift.include(record, calibration)
+        )
+        return PreparedEpoch(record, calibration, rule)
+
+    def keep_only(self, records: Iterable[EpochRecord]) -> None:
+        """Stop checking nodes against any other epoch."""
+        self._drift.keep_only(records)
+
+
+def _rule_key(record: EpochRecord) -> tuple[object, ...]:
+    muted = frozenset(mute.name for mute in record.muted)
+    return record.calibration_digest, record.budget, record.rank, record.power, record.strict, muted
