@@ -1,6 +1,7 @@
 """The procedures of docs/recovery.md, on real processes."""
 
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 from itertools import cycle
 
 import pytest
@@ -73,3 +74,24 @@ def test_p3_a_wiped_replica_recovers_20000_questions_over_its_real_links(make_cl
     assert epoch_served(cluster, "hub-2") == 1
     assert cluster.status("hub-2").epoch == before
     assert cluster.status("hub-2").table_checksum == cluster.status("hub-0").table_checksum
+
+
+@pytest.mark.parametrize("lift", [False, True])
+def test_a_calibration_under_way_does_not_undo_an_operators_mute_or_unmute(make_cluster, lift):
+    cluster = make_cluster()
+    node = cluster.nodes[0]
+    calibrate(cluster)
+
+    def is_scored():
+        progress = [cluster.status(hub).calibrating for hub in cluster.hubs]
+        return any(each and 0 < each.total == each.done for each in progress)
+
+    with Client.from_profile(cluster.profile) as client, ThreadPoolExecutor() as threads:
+        if lift:
+            client.mute(node)
+        calibrating = threads.submit(calibrate, cluster, 600)
+        eventually(is_scored)  # it now works on a draft, from the epoch that it has just read
+        client.mute(node, lift=lift)
+        assert calibrating.result().outcome == "acknowledged"
+        question = labelled(cluster)[0]
+        assert (node in client.ask(question.question, question.candidates).muted) != lift

@@ -109,25 +109,33 @@ class Calibrator:
             tuple(each for each in scored if each.asked.question in aside),
             tuple(default),
         )
-        draft, notes = await self._draft(panel, scored, calibration, cutoff_rank, strict)
-        rule = await self._epochs.rule(draft, calibration)
-        report = await asyncio.to_thread(report_on, draft, calibration, rule)
-        report.repeats = len(request.questions or questions) - len(questions)
-        report.notes = notes
-        if rule.smallest_cutoff == 0:
-            if not (request.force or request.trial):
-                raise HubRefusal("calibration_failed", f"{_ZERO_CUTOFF}; --force saves it anyway")
-            report.notes.append(_ZERO_CUTOFF)
-        if not request.trial:
+        reports: list[CalibrationReport] = []
 
-            async def change(newest: Epoch | None) -> Epoch:
-                return Epoch(draft, calibration)
+        async def change(newest: Epoch | None) -> Epoch:
+            """Operators' mutings carry over from `newest`, so all that follows depends on it."""
+            previous = newest.record if newest else None
+            draft, notes = await self._draft(
+                panel, scored, calibration, cutoff_rank, strict, previous
+            )
+            rule = await self._epochs.rule(draft, calibration)
+            if rule.smallest_cutoff == 0:
+                if not (request.force or request.trial):
+                    detail = f"{_ZERO_CUTOFF}; --force saves it anyway"
+                    raise HubRefusal("calibration_failed", detail)
+                notes.append(_ZERO_CUTOFF)
+            reports.append(await asyncio.to_thread(report_on, draft, calibration, rule))
+            reports[-1].notes = notes
+            return Epoch(draft, calibration)
 
+        if request.trial:
+            await change(await self._epochs.newest())
+        else:
             record, acknowledged, _ = await self._epochs.propose(change)
-            report.epoch = record.number
-            report.outcome = "acknowledged" if acknowledged else "saved"
-            log.info("epoch %d is %s", record.number, report.outcome)
-        return report
+            reports[-1].epoch = record.number
+            reports[-1].outcome = "acknowledged" if acknowledged else "saved"
+            log.info("epoch %d is %s", record.number, reports[-1].outcome)
+        reports[-1].repeats = len(request.questions or questions) - len(questions)
+        return reports[-1]
 
     def _panel(
         self, request: CalibrationRequest, previous: EpochRecord | None, questions: int
@@ -159,8 +167,8 @@ class Calibrator:
         calibration: Calibration,
         cutoff_rank: int,
         strict: bool,
+        previous: EpochRecord | None,
     ) -> tuple[EpochRecord, list[str]]:
-        previous, _ = await self._epochs.newest() or (None, None)
         alpha = self._config.alpha
         down = down_seats(scored, panel)
         evidence = calibration.set_aside, panel.names, panel.budget, alpha, down, previous
