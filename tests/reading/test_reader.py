@@ -11,6 +11,7 @@ from concordance.lab.synth.world import FINDINGS
 from concordance.node.reading import RULES, UNKNOWN, Context, Names, Reader, contexts, terms_of
 from concordance.node.reading.cues import cues
 from concordance.node.reading.everyday import EVERYDAY_WORDS
+from concordance.node.reading.words import is_word_and_stop, tokens
 
 PIECES = [
     *["no", "family history", "ruled out", "negative", "mother", "non", "gout", "ALL", "a", "E."],
@@ -56,6 +57,19 @@ def test_a_text_is_read_the_same_whatever_is_read_with_it(batch: list[str]) -> N
         alone = reader.read([text])
         assert alone.terms.tolist() == together.terms[start:end].tolist()
         assert alone.marks.tolist() == together.marks[start:end].tolist()
+
+
+@given(st.lists(texts, max_size=4))
+def test_a_text_is_read_the_same_whatever_the_cache_holds(batch: list[str]) -> None:
+    reader, numbers = new_reader()
+    roomy, cramped = reader.read(batch), Reader(numbers.__getitem__, cached=1).read(batch)
+    assert [each.tolist() for each in roomy] == [each.tolist() for each in cramped]
+
+
+@given(st.from_regex(r"(Dr|vs|no|B|[a-zA-Z0-9é-]{1,4})[,.;:]", fullmatch=True))
+def test_the_short_cut_for_a_word_and_a_stop_changes_no_token(chunk: str) -> None:
+    if is_word_and_stop(chunk):
+        assert list(tokens(chunk)) == [*tokens(chunk[:-1]), *tokens(chunk[-1])]
 
 
 @given(texts)

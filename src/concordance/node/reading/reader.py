@@ -16,13 +16,13 @@ from concordance.node.reading.cues import cues
 from concordance.node.reading.marks import BREAK, CAPITALS
 from concordance.node.reading.phrases import Step, packed
 from concordance.node.reading.spellings import needs_capitals, spellings
-from concordance.node.reading.words import Shape, chunks, spelled_out, tokens
+from concordance.node.reading.words import Shape, chunks, is_word_and_stop, spelled_out, tokens
 
 # Part of every fingerprint. Change the number with any change that could alter a reading.
 RULES = f"reading-1 {stems.VERSION}"
 UNKNOWN = 2**32 - 1
 
-_CACHED = 100_000
+_CACHED_TERMS = 20_000
 _LONGEST_CACHED = 40
 _TOKEN = struct.Struct("=IHH")  # `Token` in scopes.h
 _CUE = struct.Struct("=BBBBI")  # `Cue` in scopes.h
@@ -39,12 +39,13 @@ class Reading(NamedTuple):
 class Reader:
     """Reads notes, questions and names alike.
 
-    `number` gives each term's number, or `UNKNOWN`. Its answers are cached.
+    `number` gives each term's number, or `UNKNOWN`. Its answers are cached, for up to `cached`
+    words of about 130 bytes each. A word that is not cached takes 40 times as long to read.
     """
 
-    def __init__(self, number: Callable[[str], int]) -> None:
+    def __init__(self, number: Callable[[str], int], cached: int = 100_000) -> None:
         self._cues = _compiled_cues()
-        self._tokens = _PackedTokens(number, self._cues.keys)
+        self._tokens = _PackedTokens(number, self._cues.keys, cached)
 
     def read(self, texts: Iterable[str]) -> Reading:
         """Reads whole texts, in time proportional to their length."""
@@ -99,9 +100,10 @@ class Reader:
 class _PackedTokens(dict[str, bytes]):
     """The tokens of the chunks met lately. Nearly every chunk of a note is found here."""
 
-    def __init__(self, number: Callable[[str], int], keys: dict[str, int]) -> None:
-        self._term = lru_cache(_CACHED)(lambda word: number(stems.stem(spelled_out(word))))
+    def __init__(self, number: Callable[[str], int], keys: dict[str, int], room: int) -> None:
+        self._term = lru_cache(_CACHED_TERMS)(lambda word: number(stems.stem(spelled_out(word))))
         self._keys = keys
+        self._room = room
 
     def pack(self, chunk: str, most_tokens: int | None = None) -> bytes:
         return b"".join(
@@ -112,9 +114,9 @@ class _PackedTokens(dict[str, bytes]):
         )
 
     def __missing__(self, chunk: str) -> bytes:
-        found = self.pack(chunk)
+        found = self[chunk[:-1]] + self[chunk[-1]] if is_word_and_stop(chunk) else self.pack(chunk)
         if len(chunk) <= _LONGEST_CACHED:
-            if len(self) >= _CACHED:
+            if len(self) >= self._room:
                 self.clear()
             self[chunk] = found
         return found

@@ -31,7 +31,10 @@ class Token(NamedTuple):
     shape: int
 
 
-_ABBREVIATIONS = "approx|dr|drs|etc|hx|incl|mr|mrs|neg|poss|prob|pt|sp|spp|st|susp|vs"
+_ABBREVIATIONS = {
+    *("approx", "dr", "drs", "etc", "hx", "incl", "mr", "mrs", "neg"),
+    *("poss", "prob", "pt", "sp", "spp", "st", "susp", "vs"),
+}
 # These make a different condition of the word after them, with or without a hyphen.
 _PREFIXES = "anti|hemi|hyper|hypo|para|peri|post|pre|pseudo|sub"
 _LETTER = rf"[^\0\x20-\x2f\x3a-\x40\x5b-\x60\x7b-\x7f{UNSPACED}]"  # or digit, after `_SPACING`
@@ -49,7 +52,7 @@ _TOKEN = re.compile(
        | (?P<punctuation>[\0.,;()/?!]|(?<!\d):|:(?!\w))  # not the colon of 2:1""",
     re.VERBOSE,
 )
-_ABBREVIATED = re.compile(rf"(?<![^\W_])(?:[a-z]|{_ABBREVIATIONS})\.$", re.IGNORECASE)
+_ABBREVIATED = re.compile(rf"(?<![^\W_])(?:[a-z]|{'|'.join(_ABBREVIATIONS)})\.$", re.IGNORECASE)
 _SIGNS = {"+": "positive", "-": "negative"}
 _SPECIAL_SHAPES = dict.fromkeys(EVERYDAY_WORDS, Shape.EVERYDAY) | {"a": Shape.ARTICLE}
 _SAME_AS = {
@@ -97,6 +100,13 @@ def tokens(chunk: str) -> Iterator[Token]:
         else:
             initial = _ABBREVIATED.search(chunk, max(0, found.end() - 8), found.end())
             yield Token(found[0], Shape.INITIAL_DOT if initial else 0)
+
+
+def is_word_and_stop(chunk: str) -> bool:
+    """Whether a chunk has the same tokens as it would with a space before its last character."""
+    word = chunk[:-1]
+    simple = chunk[-1] in ",.;:" and word.isascii() and word.isalnum()
+    return simple and len(word) > 1 and word.lower() not in _ABBREVIATIONS
 
 
 def spelled_out(word: str) -> str:
