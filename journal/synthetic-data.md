@@ -33,8 +33,21 @@ corpus. The clues were made rarer before any benchmark ran, and a test now pins 
 - **Notes are drawn in blocks of 20,000, each with its own seed**, by NumPy. One hospital's stream needs
   no other's, so hospitals can be indexed in parallel with no corpus file.
 
+## Harder notes
+
+Each plain note names its diagnosis exactly as the candidates do, and names nothing else. A scorer that
+ignores negation loses nothing on them. The default notes now name look-alikes that were ruled out, past
+conditions and relatives' conditions, and use synonyms and codes. On coded notes, the mentions that are read as
+present or possible all agree with the code. With contexts ignored, under half of mentions do.
+
+- **The world is the same**, so the two kinds share a catalogue and differ only in how notes are written.
+- **Denied findings are informative**: they come from the disease's usual findings and its look-alikes' clues. Random
+  ones would be noise that any scorer could ignore.
+- **Hospitals code to different degrees**, and a third not at all, so that neither codes nor mentions are enough.
+- **The fault tests and the published figures stay on plain notes.** Their limits were set on those bytes.
+
 ## What it doesn't show
 
-The notes are short, share a template and have a few thousand distinct words. Each names its diagnosis
-exactly as the candidates do, with no synonyms or negation. Real notes will index more slowly and give
+The notes are short, share a few templates and have a few thousand distinct words. The reading rules and the
+templates have one author, so the rules read them perfectly. Real notes will index more slowly and give
 larger sets. The data tests the rule and the system, and says nothing about clinical accuracy.

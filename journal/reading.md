@@ -1,0 +1,115 @@
+# Reading clinical text
+
+## The problem
+
+A mention was a candidate's exact words in a row. So "no evidence of pneumonia" and "family history of
+breast cancer" supported those conditions, "gallstones" did not support gallstone, and "all results" supported
+ALL. Three facts limited the fix. A hospital indexes 2 million notes in 90 s, of which 38 were spent. The
+candidates are not known when it indexes. And a question may cost no more than it did.
+
+## One byte for each word, and names later
+
+Each word is stored as a term with one byte of marks, and names are matched against those later.
+
+My first design gave each word one context. That fails on names with a cue inside: in "triple negative
+breast cancer", "negative" reaches back to "triple", and in "migraine without aura", "without" reaches
+on to "aura". So a word has two contexts, one from earlier words and one from later words. A name takes the
+first from its first word and the second from its last. Cues within a name then can't touch it, with no
+list of exceptions. On Banking77, CLINC150 and Phenopackets, whose labels include "card not working" and
+"with or without", all 31,470 notes mention their own label with full weight, and no other.
+
+## Speed
+
+`experiments/reading/ways_to_read.py`, in CPU microseconds for a synthetic note, on a shared machine:
+
+| Way | Time | For 2 million notes |
+|---|---|---|
+| The old splitting and numbering, with no stems or cues | 5.6 | 11 s |
+| A regular expression for the tokens of each note, with stems cached | 45 | 90 s |
+| That, and another for the cues of one or two words, with no scopes yet | 185 | 370 s |
+| **`str.split`, a cache from each chunk to its packed tokens, and the cues in C** | 6.9 | 14 s |
+
+All the rules about characters stay in Python, since they run once for each distinct chunk. The price is
+that a chunk's tokens can't depend on its neighbours. "B 12" is therefore handled on the name's side, as
+another spelling, and "non" is split off every word so that it needs no joining.
+
+The cache is the weak point. A miss costs 5 microseconds, against 0.12 for a hit. On 9 million words drawn from a
+Zipf vocabulary of a million, a cache of 100,000 chunks gave 1.9 microseconds a word, and one of 2 million gave 0.83,
+where the old splitting took 0.28. So indexing uses the large cache. A tokeniser in C would close the gap,
+and was not built.
+
+## Stems
+
+Snowball alone was worse than the old stemmer in one way: it takes "-itis" for a suffix, so that a hepatic
+cyst mentions hepatitis. The same script tries 10 pairs that should match and 9 that should not. I chose them
+to show the faults, so they are no fair sample.
+
+| Stemmer | Wrongly apart | Wrongly joined |
+|---|---|---|
+| The old one | 8 | 1 |
+| Snowball | 4 | 9 |
+| **Snowball, but "-itis", "-ism" and short words stay whole; British spellings and Latin plurals first** | 0 | 2 |
+
+"Depressed" and "depression" are still joined. PyStemmer is held to one minor version, its version is in
+every fingerprint, and a test fails if a reading changes while the rules keep their number.
+
+## Acronyms
+
+Requiring capitals for every acronym loses "gerd" and "copd" in hurried notes, and loses every name in a
+catalogue that is written in capitals. Both matched before. A test of whether the letters can be pronounced would
+still lose "gerd" and "gout". So there is a list of about 400 everyday words, and any two letters count as one. An
+acronym that spells a word outside the list matches that word, as it did before.
+
+## Negation
+
+The NegEx kit was split by a hash of the sentence before anything but its first line was read. The held-out
+half was run after the cues were fixed, and no error in it was looked at.
+
+| Cues | Tuning half, F1 | Held-out half, F1 |
+|---|---|---|
+| As first written (e002714), before seeing the kit | 0.961 | 1.000 |
+| After tuning, and after 145 sentences written to break them (b1e319d) | 0.981 | 0.995 |
+
+So tuning gained nothing that the held-out half can show. The figures flatter: the kit is famous, the cues were
+written by a model that has surely met its vocabulary, and it has few ways of saying no.
+
+The sentences written to break the rules were far more useful. The rules disagreed with 56 of them at a point
+when the tuning half scored 0.981, and with 7 afterwards. Two faults were of a whole kind. Those
+sentences found the first, and the tuning half found the second:
+
+- A word that ends a negation also ended the one that governed it: "never been *diagnosed* with", "no *concern
+  for*", "not *currently*". Now nothing closes a scope until that scope has met a word that is no cue.
+- The longest cue wins, but the earliest start wins first. "Is negative", which acts backwards, swallowed half
+  of "negative for", and so "the film was negative for pneumonia" was affirmed. I made that mistake a second time
+  with "work-up was negative", and the harder synthetic notes caught it. Any new cue that ends with another's first
+  word needs the combined phrase too.
+
+Phenopackets lists each case's present and absent findings, which gave a third check. Of 126,149 absent findings,
+120 were not read as negated, and of 89,903 present ones, 506 had a word in some other context, most of them fairly
+("feeding difficulties in infancy"). Letting "absent" and "lack of" negate what follows tripled the second count: "absent speech" is a
+finding, and "no absent speech" would have looked the same. So "absent" acts only backwards, and "lack of" ends at a comma.
+
+NegEx limits a scope to a few words. That would have lost most of Phenopackets' lists, which run to 100 items, so
+scopes here have no length. Weak cues ("not", "without") end at a comma, unless the list goes on to an "or".
+
+The weights of 0.5 for a possible condition and 0.25 for a past one are guesses. No data here could set them.
+
+## Bounding the work
+
+Python sorts a run of combining marks by insertion, so one question cost 2 s. Capping runs in the input is not
+enough: we drop joiners between decomposing and composing, and that makes new runs (117 ms). Both steps now take a
+long run in pieces of 32. The old and new `words` agreed on 1.16 million texts: three public sets, every code point
+and random strings from each block.
+
+CPU ms on a snapshot of format 2, from `benchmarks/costly_text.py`, one run each on a shared machine:
+
+| Text | Question, before | After | 50 long candidates, before | After |
+|---|---|---|---|---|
+| Combining marks | 2,042 | 5 | 6 | 0.2 |
+| Marks between joiners | 117 | 3 | 0.6 | 0.1 |
+| U+FDFA, which decomposes to four words | 37 | 13 | 73 | 9 |
+| Unseen words | 10 | 7 | 17 | 0.5 |
+| Chinese characters | 33 | 12 | 46 | 4 |
+
+"After" for candidates is the worst of 1,000, 300 and 60 characters. A costly question is still 30 times an ordinary one, so
+a token's rate limit still matters. I bounded distinct words and not length, so that prose is read to its end.
