@@ -111,7 +111,8 @@ def node_with(scorer):
     versions = SimpleNamespace(
         find={FINGERPRINT: opened(scorer)}.get, fingerprints=(FINGERPRINT,), mark_in_use=str
     )
-    return HubLinks(SimpleNamespace(hubs=[0, 1, 2]), versions, Workers(ScorerConfig()).submit)
+    workers = Workers(ScorerConfig())
+    return HubLinks(SimpleNamespace(hubs=[0, 1, 2]), versions, workers.consider, workers.submit)
 
 
 def in_loop(test):

@@ -1,7 +1,7 @@
 """One question that a node owes a hub."""
 
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from concordance.node.scorer import OpenScorer
 from concordance.wire.catalogue import Catalogue
@@ -21,6 +21,8 @@ class Job:
     question: str
     candidates: list[str]
     expires_s: float
+    # It came so late that the hub has probably answered without it.
+    is_backlog: bool = field(default=False, kw_only=True)
 
     @property
     def hub(self) -> str:

@@ -19,13 +19,17 @@ from concordance.wire.frames import Violation
 from concordance.wire.messages import (
     CALIBRATION,
     Announcement,
+    Capacity,
     CataloguePiece,
     CataloguesWanted,
     Decline,
     DeclineReason,
+    Intake,
     Preparation,
+    Probe,
     Question,
     Questions,
+    Receipt,
     Standing,
     ToNode,
 )
@@ -33,6 +37,10 @@ from concordance.wire.messages import (
 log = logging.getLogger(__name__)
 
 _CLOCK_WINDOW_MS = 2_000
+_BACKLOG_SHARE = 1 / 8  # of the deadline, spent on the way here
+
+# (scorer, deadline_s, left_s): whether to take a batch, decided without reading it
+Consider = Callable[[OpenScorer, float, float], tuple[Intake, Capacity | None]]
 
 _decode_questions = msgspec.msgpack.Decoder(list[Question]).decode
 
@@ -68,10 +76,15 @@ class HubLinks:
     terms = WITH_HUB
 
     def __init__(
-        self, consortium: Consortium, versions: ScorerVersions, handle: Callable[[Job], None]
+        self,
+        consortium: Consortium,
+        versions: ScorerVersions,
+        consider: Consider,
+        handle: Callable[[Job], None],
     ) -> None:
         self._consortium = consortium
         self._versions = versions
+        self._consider = consider
         self._handle = handle
         self._catalogues = Catalogues(versions.find, self._tell_standing)
         self._pin = Pin(len(consortium.hubs))
@@ -86,6 +99,8 @@ class HubLinks:
         for message in batch:
             if type(message) is Questions:
                 self._take_questions(channel, message)
+            elif type(message) is Probe:
+                channel.send(Receipt(message.number))
             elif type(message) is Announcement:
                 self._take_announcement(channel, message)
             elif type(message) is CataloguesWanted:
@@ -107,8 +122,8 @@ class HubLinks:
             channel.close(reason)
 
     def _standing(self) -> Standing:
-        pin, prepared = self._pin, self._catalogues.prepared
-        return Standing(pin.activation, pin.confirmed, self._versions.fingerprints, prepared)
+        pin, held = self._pin, (self._versions.fingerprints, self._catalogues.prepared)
+        return Standing(pin.activation, pin.confirmed, *held, sends_receipts=True)
 
     def _tell_standing(self) -> None:
         for channel in self._links:
@@ -141,33 +156,30 @@ class HubLinks:
         return self._catalogues.scorer_for(preparation) if preparation else scorer
 
     def _take_questions(self, channel: Channel, batch: Questions) -> None:
+        """The receipt leaves first, so that neither it nor its timing depends on the questions."""
         now_s = time.monotonic()
-        left_ms = batch.deadline_ms - self._links[channel].clock.queued_ms(
-            batch.sent_ms, now_s * 1000
-        )
-        if left_ms <= 0:
+        queued_ms = self._links[channel].clock.queued_ms(batch.sent_ms, now_s * 1000)
+        left_s, is_live = (batch.deadline_ms - queued_ms) / 1000, batch.epoch > CALIBRATION
+        scorer = self._scorer_for(batch)
+        fenced = is_live and not (batch.epoch == self._pin.number and self._agrees(channel))
+        intake: Intake = "declined"
+        capacity = None
+        if scorer is not None and not fenced and left_s > 0:
+            intake, capacity = self._consider(scorer, batch.deadline_ms / 1000, left_s)
+            # Calibration has no use for absence, and its questions show that a scorer is back.
+            intake = intake if is_live else "taken"
+        if batch.receipt:
+            channel.send_now(Receipt(batch.receipt, intake, capacity))
+        if left_s <= 0:
             return
         questions = _decode_questions(batch.questions)
-        scorer = self._scorer_for(batch)
-        fenced = batch.epoch > CALIBRATION and not (
-            batch.epoch == self._pin.number and self._agrees(channel)
-        )
-        if fenced or scorer is None:
-            reason: DeclineReason = "other_epoch" if fenced else "changed"
+        if scorer is None or intake != "taken":
+            reason: DeclineReason = "other_epoch" if fenced else "failed" if scorer else "changed"
             for question in questions:
                 channel.send(Decline(question.id, reason))
             return
-        confirmed, expires_s = self._pin.confirmed, now_s + left_ms / 1000
+        terms = batch.epoch, self._pin.confirmed, scorer
+        is_backlog = is_live and queued_ms > _BACKLOG_SHARE * batch.deadline_ms
         for each in questions:
-            self._handle(
-                Job(
-                    channel,
-                    each.id,
-                    batch.epoch,
-                    confirmed,
-                    scorer,
-                    each.text,
-                    each.candidates,
-                    expires_s,
-                )
-            )
+            asked = each.text, each.candidates, now_s + left_s
+            self._handle(Job(channel, each.id, *terms, *asked, is_backlog=is_backlog))

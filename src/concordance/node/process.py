@@ -1,16 +1,20 @@
 """A hospital's node: its scorers, and an outbound link to every hub."""
 
 import asyncio
+import sys
 
 from concordance.node.config import NodeConfig
 from concordance.node.job import Job
 from concordance.node.links import HubLinks
+from concordance.node.scorer import OpenScorer
 from concordance.node.versions import ScorerVersions
 from concordance.node.workers import Workers
 from concordance.wire.dialling import keep_linked
+from concordance.wire.messages import Capacity, Intake
 from concordance.wire.tls import Credentials
 
 _LOOK_AT_CERTIFICATE_S = 0.5
+_SWITCH_INTERVAL_S = 0.0005  # a receipt waits a few of these for a scorer that holds the GIL
 
 
 class Node:
@@ -28,16 +32,21 @@ class Node:
         """Score one question, and reply now or later."""
         if self._draining:
             job.fail()
-            return
-        config = job.scorer.config
-        kind = config.factory, config.concurrency, config.batch_size
-        if kind not in self._workers:
-            self._workers[kind] = Workers(config)
-        self._workers[kind].submit(job)
+        else:
+            self._workers_for(job.scorer).submit(job)
+
+    def consider(
+        self, scorer: OpenScorer, deadline_s: float, left_s: float
+    ) -> tuple[Intake, Capacity | None]:
+        """Whether to take a batch that has not been read yet."""
+        if self._draining:
+            return "declined", None
+        return self._workers_for(scorer).consider(scorer, deadline_s, left_s)
 
     async def run(self, stopping: asyncio.Event) -> None:
+        sys.setswitchinterval(_SWITCH_INTERVAL_S)
         config = self._config
-        links = HubLinks(config.consortium, self._versions, self.handle)
+        links = HubLinks(config.consortium, self._versions, self.consider, self.handle)
         duties = [
             self._versions.run(links.versions_changed),
             self._follow_certificate(links),
@@ -54,6 +63,13 @@ class Node:
                 await workers.drain()
             for task in tasks:
                 task.cancel()
+
+    def _workers_for(self, scorer: OpenScorer) -> Workers:
+        config = scorer.config
+        kind = config.factory, config.concurrency, config.batch_size
+        if kind not in self._workers:
+            self._workers[kind] = Workers(config)
+        return self._workers[kind]
 
     async def _follow_certificate(self, links: HubLinks) -> None:
         while True:

@@ -7,6 +7,7 @@ scorer can't bear does not fail the others.
 
 import asyncio
 import logging
+import statistics
 import threading
 import time
 import traceback
@@ -20,12 +21,17 @@ from typing import NamedTuple, TypeVar
 from concordance.merge.errors import RuleError
 from concordance.node.config import ScorerConfig
 from concordance.node.job import Job
-from concordance.node.scorer import BadWeights
+from concordance.node.outage import Check, Outages
+from concordance.node.scorer import BadWeights, OpenScorer
 from concordance.wire.bucket import Bucket
+from concordance.wire.messages import Capacity, Intake
 
 log = logging.getLogger(__name__)
 
 _MAX_QUEUED = 4_096
+_INLINE_TURN_S = 0.003  # the longest that receipts wait behind an inline scorer
+_CALLS_TIMED = 15
+_QUEUEING_SHARE = 0.5  # of the time that a call leaves before the deadline
 _LAST_REPLIES_S = 0.02  # lets them leave before the links are cut
 _RETRIES = 7  # of one question on its own
 # Repeated calls are earned mostly by successes, so a scorer that is down is not asked the more.
@@ -58,27 +64,50 @@ class Workers:
         self._config = config
         self._queue: deque[Job] = deque()
         self._repeats: deque[_Call] = deque()  # these go first
-        self._threads = 0
+        self._backlog: deque[Job] = deque()  # and these last
+        self._running: dict[_Inbox, tuple[_Call, float]] = {}  # with when each call began
         self._idle: list[_Inbox] = []
+        self._call_times_s: deque[float] = deque(maxlen=_CALLS_TIMED)
+        self._outages = Outages(self.submit)
+        self._dispatch_is_due = False
         self._all_done = asyncio.Event()
         self._all_done.set()
         self._last_expiry_s = 0.0
         self._retry_budget = Bucket(_RETRIES_PER_S, _RETRY_BURST)
         self._complaints = Bucket(rate_per_s=0.1, burst=3)
 
+    def consider(
+        self, scorer: OpenScorer, deadline_s: float, left_s: float
+    ) -> tuple[Intake, Capacity | None]:
+        """Whether to take a batch, and how much room there is. It never sees the questions."""
+        if self._outages.is_down(scorer) or self._is_stuck(deadline_s):
+            return "declined", None
+        if scorer.inline or not self._call_times_s:
+            return "taken", None
+        call_s = statistics.median_high(self._call_times_s)
+        at_once = self._config.concurrency * (
+            self._config.batch_size if scorer.takes_batches else 1
+        )
+        each_s = max(call_s / at_once, 1e-6)
+
+        def room_within(wait_s: float) -> int:
+            return min(at_once + int(max(wait_s, 0) / each_s), _MAX_QUEUED)
+
+        held = len(self._queue) + sum(len(call.jobs) for call, _ in self._running.values())
+        idle_room = room_within(_QUEUEING_SHARE * (deadline_s - call_s))
+        capacity = Capacity(idle_room - held, idle_room, int(min(each_s, deadline_s) * 1e6) or 1)
+        return "taken" if held < room_within(left_s - call_s) else "busy", capacity
+
     def submit(self, job: Job) -> None:
-        # A scorer that some thread is in may not be safe to call from the loop as well.
-        if job.scorer.inline and self._all_done.is_set():
-            self._score_here(_Call([job]))
-        elif len(self._queue) >= _MAX_QUEUED:
+        queue = self._backlog if job.is_backlog else self._queue
+        if len(queue) >= _MAX_QUEUED:
             job.fail()
-        else:
+            return
+        if type(job) is not Check:
             self._last_expiry_s = max(self._last_expiry_s, job.expires_s)
-            if not self._queue:
-                # Once the rest of its batch is in.
-                asyncio.get_running_loop().call_soon(self._dispatch)
-            self._all_done.clear()
-            self._queue.append(job)
+        queue.append(job)
+        self._all_done.clear()
+        self._dispatch_soon()  # once the rest of its batch is in, and every receipt has left
 
     async def drain(self) -> None:
         """Wait until every job is finished or has expired."""
@@ -87,18 +116,32 @@ class Workers:
                 await self._all_done.wait()
         await asyncio.sleep(_LAST_REPLIES_S)
 
-    def _score_here(self, call: _Call) -> None:
-        if call.jobs[0].time_left_s() > 0:
-            for repeat in self._conclude(call, self._score(call.jobs)):
-                self._score_here(repeat)
+    def _is_stuck(self, deadline_s: float) -> bool:
+        if len(self._running) < self._config.concurrency:
+            return False
+        return max(since_s for _, since_s in self._running.values()) < time.monotonic() - deadline_s
+
+    def _dispatch_soon(self) -> None:
+        if not self._dispatch_is_due:
+            self._dispatch_is_due = True
+            asyncio.get_running_loop().call_soon(self._dispatch)
 
     def _dispatch(self) -> None:
-        while self._idle or self._threads < self._config.concurrency:
-            if (call := self._next_call()) is None:
-                break
-            # The thread that worked last, since its memory is still in the processor's cache.
-            (self._idle.pop() if self._idle else self._start_thread()).put(call)
-        if len(self._idle) == self._threads:
+        self._dispatch_is_due = False
+        until_s = time.monotonic() + _INLINE_TURN_S
+        while len(self._running) < self._config.concurrency and (call := self._next_call()):
+            # A scorer that some thread is in may not be safe to call from the loop as well.
+            if call.jobs[0].scorer.inline and not self._running:
+                self._repeats += self._conclude(call, self._score(call.jobs))
+                if time.monotonic() > until_s:
+                    self._dispatch_soon()
+                    return
+            else:
+                # The thread that worked last, since its memory is still in the processor's cache.
+                inbox = self._idle.pop() if self._idle else self._start_thread()
+                self._running[inbox] = call, time.monotonic()
+                inbox.put(call)
+        if not self._running:
             self._all_done.set()
 
     def _next_call(self) -> _Call | None:
@@ -108,19 +151,16 @@ class Workers:
             if unexpired := [job for job in repeat.jobs if job.time_left_s() > 0]:
                 return _Call(unexpired, repeat.retries)
         jobs: list[Job] = []
-        while self._queue and len(jobs) < self._config.batch_size:
-            if jobs and not (
-                jobs[0].scorer.takes_batches and jobs[0].scorer is self._queue[0].scorer
-            ):
+        while (queue := self._queue or self._backlog) and len(jobs) < self._config.batch_size:
+            if jobs and not _may_share_call(jobs[0].scorer, queue[0].scorer):
                 break
-            job = self._queue.popleft()
+            job = queue.popleft()
             if job.time_left_s() > 0:
                 jobs.append(job)
         return _Call(jobs) if jobs else None
 
     def _start_thread(self) -> _Inbox:
         inbox: _Inbox = SimpleQueue()
-        self._threads += 1
         # A daemon, so that a scorer that hangs cannot keep the process from ending.
         loop = asyncio.get_running_loop()
         threading.Thread(target=self._work, args=(loop, inbox), daemon=True).start()
@@ -136,6 +176,9 @@ class Workers:
 
     def _finish(self, inbox: _Inbox, call: _Call, outcome: _Outcome) -> None:
         self._repeats += self._conclude(call, outcome)
+        if outcome.replies is not None:
+            self._call_times_s.append(outcome.took_s)
+        del self._running[inbox]
         self._idle.append(inbox)
         self._dispatch()
 
@@ -144,6 +187,7 @@ class Workers:
         if outcome.replies is not None:
             for job, reply in zip(call.jobs, outcome.replies, strict=True):
                 job.reply(reply)
+            self._outages.succeeded(call.jobs[-1])
             self._retry_budget.add(_RETRIES_PER_SUCCESS * len(call.jobs))
             return []
         failed = []
@@ -151,7 +195,7 @@ class Workers:
             if call.retries and job.time_left_s() > outcome.took_s:
                 failed.append(job)
             else:
-                job.fail()
+                self._give_up(job)
         if half := len(failed) // 2:
             repeats = [_Call(failed[:half]), _Call(failed[half:])]
         else:
@@ -159,8 +203,12 @@ class Workers:
         if self._retry_budget.take(time.monotonic(), len(repeats)):
             return repeats
         for job in failed:
-            job.fail()
+            self._give_up(job)
         return []
+
+    def _give_up(self, job: Job) -> None:
+        job.fail()
+        self._outages.failed(job)
 
     def _score(self, jobs: list[Job]) -> _Outcome:
         started_s, replies = time.monotonic(), None
@@ -179,6 +227,10 @@ class Workers:
             place = traceback.extract_tb(error.__traceback__)[-1]
             kind = type(error).__name__
             log.error("the scorer raised %s at %s:%s", kind, place.filename, place.lineno)
+
+
+def _may_share_call(first: OpenScorer, other: OpenScorer) -> bool:
+    return first is other and first.takes_batches and not first.inline
 
 
 async def in_thread(work: Callable[[], Result]) -> Result:

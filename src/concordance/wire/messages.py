@@ -62,6 +62,7 @@ class Questions(Message, tag=2):
     # In an open epoch, the catalogue's digest. The questions then have no candidates, and each
     # reply is sparse: see merge/sparse.py.
     catalogue: bytes = b""
+    receipt: int = 0  # the number for a `Receipt` to carry, or 0 for none
 
 
 class Preparation(Struct, frozen=True, array_like=True):
@@ -80,6 +81,7 @@ class Standing(Message, tag=3):
     fingerprints: Annotated[tuple[Fingerprint, ...], Meta(max_length=MAX_FINGERPRINTS)]
     # The catalogues that it is ready to score. None: it is too old to score any.
     prepared: Annotated[tuple[Preparation, ...], Meta(max_length=MAX_PREPARATIONS)] | None = None
+    sends_receipts: bool = False
 
 
 class Reply(Message, tag=4):
@@ -137,6 +139,32 @@ class CataloguePiece(Message, tag=10):
     data: bytes
 
 
-ToNode = Heartbeat | Announcement | Questions | CataloguesWanted | CataloguePiece
-FromNode = Heartbeat | Standing | Reply | Decline | CataloguePull
+class Capacity(Struct, frozen=True, array_like=True, gc=False):
+    """How many more questions a node's scorer could finish well within their deadline."""
+
+    room: Annotated[int, Meta(ge=-(1 << 20), le=1 << 20)]  # just before the receipt's batch
+    idle_room: Annotated[int, Meta(ge=1, le=1 << 20)]
+    each_us: Annotated[int, Meta(ge=1, le=1 << 30)]  # the time in which it gains room for one
+
+
+# Taken: it will now read the batch. Otherwise it never will, and if busy, only for lack of time.
+Intake = Literal["taken", "declined", "busy"]
+
+
+class Receipt(Message, tag=16):
+    """Node to hub, before it reads a batch of `Questions`, and in reply to a `Probe`."""
+
+    number: int
+    intake: Intake = "taken"
+    capacity: Capacity | None = None  # None: its scorer is too quick to queue, or yet to be timed
+
+
+class Probe(Message, tag=17):
+    """Hub to a node that `sends_receipts` and owes scores: show that you are still running."""
+
+    number: int
+
+
+ToNode = Heartbeat | Announcement | Questions | CataloguesWanted | CataloguePiece | Probe
+FromNode = Heartbeat | Standing | Reply | Decline | CataloguePull | Receipt
 BetweenHubs = Heartbeat | Consensus | Orders

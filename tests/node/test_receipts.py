@@ -1,0 +1,152 @@
+"""What a node tells a hub before it reads a batch, and the order in which it then scores."""
+
+import asyncio
+import threading
+import time
+from types import SimpleNamespace
+
+import msgspec
+import pytest
+
+from concordance.node.config import ScorerConfig
+from concordance.node.links import HubLinks
+from concordance.node.scorer import OpenScorer
+from concordance.node.workers import Workers
+from concordance.wire.messages import Decline, Probe, Question, Questions, Receipt, Reply
+
+EPOCH = 1
+
+
+class Hub:
+    """The far end of one link, to a node that has pinned the epoch."""
+
+    def __init__(self, score, inline=False):
+        config = ScorerConfig()
+        self.scorer = OpenScorer(SimpleNamespace(score=score, inline=inline), None, "f", 1, config)
+        versions = SimpleNamespace(find=lambda _: self.scorer, fingerprints=())
+        workers = Workers(config)
+        self.node = HubLinks(SimpleNamespace(hubs=[0]), versions, workers.consider, workers.submit)
+        self.peer, self.version = SimpleNamespace(name="hub"), ""
+        self.queued, self.heard, self.news, self.asked = [], [], asyncio.Event(), 0
+        self.node.opened(self)
+        self.node._pin.take("hub", SimpleNamespace(number=EPOCH, digest=None), True)
+        self.queued.clear()
+
+    def send(self, message):
+        self.queued.append(message)
+        asyncio.get_running_loop().call_soon(self.flush)
+
+    def send_now(self, message):
+        self.queued.append(message)
+        self.flush()
+
+    def flush(self):
+        self.heard += self.queued
+        self.queued.clear()
+        self.news.set()
+
+    def ask(self, text="why", *, deadline_ms=60_000, late_ms=0, epoch=EPOCH, receipt=True):
+        self.asked += 1
+        asked = msgspec.Raw(msgspec.msgpack.encode([Question(self.asked, text, ["a", "b"])]))
+        sent_ms = int(time.monotonic() * 1000) - late_ms
+        batch = Questions(epoch, "", sent_ms, deadline_ms, asked, receipt=self.asked * receipt)
+        self.node.received(self, [batch])
+        return self.heard[-1] if receipt else None
+
+    def responses(self):
+        return [each for each in self.heard if type(each) in (Reply, Decline)]
+
+    async def until_all_answered(self):
+        while len(self.responses()) < self.asked:
+            self.news.clear()
+            await self.news.wait()
+
+
+@pytest.mark.parametrize("inline", [True, False])
+def test_p6_every_receipt_has_left_before_a_question_is_scored_and_the_backlog_goes_last(inline):
+    async def run():
+        scored = []
+        hub = Hub(lambda text, _: scored.append((text, len(hub.heard))) or [1, 1], inline)
+        hub.ask("first", deadline_ms=800_000)
+        hub.ask("old", deadline_ms=800, late_ms=200)
+        hub.ask("new")
+        assert hub.heard == [Receipt(1), Receipt(2), Receipt(3)]
+        await hub.until_all_answered()
+        assert [text for text, _ in scored] == ["first", "new", "old"]
+        assert scored[0][1] == 3
+
+    asyncio.run(run())
+
+
+def test_a_hub_that_asks_for_no_receipt_gets_none_and_a_probe_gets_one():
+    async def run():
+        hub = Hub(lambda *_: [1, 1])
+        hub.ask(receipt=False)
+        await hub.until_all_answered()
+        hub.node.received(hub, [Probe(9)])
+        assert [type(each) for each in hub.heard] == [Reply, Receipt]
+        assert hub.ask(epoch=EPOCH + 1) == Decline(2, "other_epoch")
+        assert hub.heard[-2] == Receipt(2, "declined")
+
+    asyncio.run(run())
+
+
+def test_p6_failing_on_some_questions_never_makes_a_node_decline_others_unread():
+    async def run():
+        hub = Hub(lambda text, _: {"why": [1, 1]}[text])
+        for text in ["why", *["unbearable"] * 20, "why"]:
+            assert hub.ask(text).intake == "taken"
+            await hub.until_all_answered()
+
+    asyncio.run(run())
+
+
+def test_a_scorer_whose_service_is_down_declines_unread_until_it_is_back():
+    async def run():
+        service, seen = {"up": [1, 1]}, []
+        hub = Hub(lambda text, _: seen.append(text) or service["up"])
+
+        async def until(intake):
+            async with asyncio.timeout(20):
+                while True:
+                    hub.ask()
+                    await hub.until_all_answered()
+                    if [each for each in hub.heard if type(each) is Receipt][-1].intake == intake:
+                        return
+                    await asyncio.sleep(0.01)
+
+        await until("taken")
+        service.clear()
+        await until("declined")
+        assert hub.ask("unread") == Decline(hub.asked, "failed")
+        service["up"] = [1, 1]
+        await until("taken")
+        assert type(hub.responses()[-1]) is Reply
+        assert "unread" not in seen
+
+    asyncio.run(run())
+
+
+def test_a_slow_scorer_reports_its_room_and_declines_unread_what_it_could_not_finish():
+    async def run():
+        release = threading.Event()
+        hub = Hub(
+            lambda text, _: (release.wait() if text == "held" else time.sleep(0.05), [1, 1])[1]
+        )
+        hub.ask()
+        await hub.until_all_answered()
+        for _ in range(60):
+            hub.ask("held", deadline_ms=2_000)
+        release.set()
+        receipts = [each for each in hub.heard if type(each) is Receipt][1:]
+        idle_room, taken = (
+            receipts[0].capacity.idle_room,
+            [r.intake for r in receipts].count("taken"),
+        )
+        assert 1 <= idle_room <= taken <= 40
+        assert [each.capacity.room for each in receipts[:taken]] == [
+            idle_room - held for held in range(taken)
+        ]
+        assert {each.intake for each in receipts[taken:]} == {"busy"}
+
+    asyncio.run(run())
