@@ -240,6 +240,16 @@ def test_omop_notes_get_the_conditions_of_their_visit_or_else_their_day(tmp_path
     )
 
 
+def test_an_omop_date_that_could_be_either_of_two_days_links_nothing(tmp_path):
+    (tmp_path / "a.csv").write_text("note_id,person_id,note_date,note_text\n1,7,01/02/2030,Gout")
+    (tmp_path / "b.csv").write_text(
+        "person_id,condition_concept_id,condition_start_date\n7,440674,01/02/2030"
+    )
+    found, left_out = read(tmp_path)
+    assert found == [Document("1", "Gout", "7")]
+    assert left_out["dates that don't begin with the year, as a link to diagnoses"] == 2
+
+
 def test_a_large_export_keeps_its_order_and_its_labels(read_fhir):
     numbers = range(5000)  # more than one batch
     conditions = (condition("", visit=f"v{n}", code={"text": f"d{n}"}) for n in numbers)

@@ -45,9 +45,12 @@ def test_each_way_of_saving_gives_the_same_candidates(saved, content):
         ("code,description\n1,flu\n2,gout\n", "line 1: .*several columns"),
         ("flu\tJ11\n", "line 1: .*several columns"),
         ("flu, gout, croup\n", "line 1: .*several columns"),
-        ("flu\ngout\n".encode("utf-16-le"), "line 1: not UTF-8"),
+        ("flu\ngout\n".encode("utf-16-le"), "line 1: a NUL .*UTF-16"),
         ("flu\ngout\n".encode("utf-16"), "line 1: not UTF-8"),
         ("Ménière disease\nmeniere disease\n", "listed twice"),
+        ("Our list\n\nCandidate\nflu\ngout\n", "line 3: 'Candidate' is no item"),
+        ('flu\n"heart\nfailure"\ngout\n', "line 2: .* is no item"),
+        ("candidates\n", "0 candidates"),
         ("", "0 candidates"),
     ],
 )
@@ -61,6 +64,8 @@ def test_a_list_that_would_be_misread_is_refused(saved, content, cause):
     [
         '{"id": "I50", "text": "heart failure", "synonyms": ["CHF", "HF"]}\n'
         '{"ID": 7, "text": "Fabry ", "stratum": "rare", "ward": "B"}\n',
+        '[{"id": "I50", "text": "heart failure", "synonym": "CHF; HF"},\n'
+        ' {"id": "7", "text": "Fabry", "strata": "rare"}]',
         "id,text,synonyms,stratum\nI50,heart failure,CHF|HF,\n7,Fabry,,rare\n",
         "Ours\n\nText;ID;Synonym 1;Synonym 2;Stratum\nheart failure;I50;CHF;HF;NA\nFabry;7;;;rare",
         "id,text,synonyms,stratum\nI50,heart failure,\"['CHF', 'HF']\",\n7,Fabry,[],rare\n",
@@ -81,6 +86,7 @@ def test_a_plain_list_is_a_catalogue(saved):
         ("id,text\n1,gout\n1,flu\n", "two conditions have the id '1'"),
         ("gout\nGout\n", "would split their support"),
         ('{"id": "1"}', "line 1: .*`text`"),
+        ('[\n{"text": "é"},\n{"text": "é"},\n\n{"id": "1"}]', "line 5: .*`text`"),
         ("x" * 1001, "line 1: .*1000"),
     ],
     ids=lambda value: value[:20],

@@ -8,11 +8,11 @@ from pathlib import Path
 import msgspec
 
 from concordance.files.lists import list_items
-from concordance.files.rows import NULLS, CsvRows, decode_any_case, json_rows, split_cell
+from concordance.files.rows import NULLS, CsvRows, is_json, json_objects, split_cell
 from concordance.files.streams import UnknownFile, UnreadableFile, error_at, read_text
-from concordance.wire.catalogue import BadCatalogue, Catalogue, Condition
+from concordance.wire.catalogue import BadCatalogue, Catalogue, Condition, fold
 
-_LAYOUTS = [("id", "text"), ("text", "synonyms"), ("text", "stratum")]
+_LAYOUTS = [("id", "text"), ("text", "synonyms"), ("text", "stratum"), ("text", "strata")]
 _SYNONYM_COLUMN = re.compile(r"synonyms?[\W_]*\d*")
 
 
@@ -21,6 +21,8 @@ class _Row(msgspec.Struct):
     id: str | int | None = None
     synonyms: list[str] | str | None = None
     stratum: str | None = None
+    synonym: list[str] | str | None = None  # these two are the same fields, misnamed
+    strata: str | None = None
 
 
 def read_catalogue(path: Path) -> list[Condition]:
@@ -46,9 +48,8 @@ def read_conditions(path: Path) -> list[Condition]:
 
 
 def _rows(path: Path, text: str) -> Iterator[tuple[int, _Row]]:
-    if re.match(r"\s*(\[\s*)?{", text):
-        rows = json_rows(path, text.split("\n"), lambda line: decode_any_case(line, _Row))
-        return ((number, row) for number, _, row in rows)
+    if is_json(path, text):
+        return json_objects(path, text, _Row)
     try:
         return _csv_rows(CsvRows(path, io.StringIO(text), _LAYOUTS))
     except UnknownFile:
@@ -69,20 +70,26 @@ def _csv_rows(table: CsvRows) -> Iterator[tuple[int, _Row]]:
             ]
         except ValueError as error:
             raise error_at(table.path, line, error) from None
-        yield line, _Row(named["text"], named.get("id"), synonyms, named.get("stratum"))
+        yield (
+            line,
+            _Row(
+                named["text"], named.get("id"), synonyms, named.get("stratum", named.get("strata"))
+            ),
+        )
 
 
 def _condition(row: _Row, strata: dict[str, str]) -> Condition:
     """`strata` spells each stratum as it first was, so that "Rare" and "rare" are one."""
     if not row.text.strip():
         raise ValueError("the text is empty")
-    synonyms = split_cell(row.synonyms) if isinstance(row.synonyms, str) else row.synonyms or []
-    stratum = _optional(row.stratum)
+    given = row.synonyms or row.synonym or []
+    synonyms = split_cell(given) if isinstance(given, str) else given
+    stratum = _optional(row.stratum or row.strata)
     fields = {
         "text": row.text.strip(),
         "id": _optional(row.id),
         "synonyms": list(dict.fromkeys(filter(None, map(_optional, synonyms)))),
-        "stratum": stratum and strata.setdefault(stratum.casefold(), stratum),
+        "stratum": stratum and strata.setdefault(fold(stratum), stratum),
     }
     return msgspec.convert(fields, Condition)
 

@@ -18,7 +18,7 @@ from concordance.files.omissions import Omissions
 from concordance.files.parquet import ParquetRows
 from concordance.files.plain import MAX_DOCUMENT_CHARACTERS as MAX_DOCUMENT_CHARACTERS
 from concordance.files.plain import Columns, Note, Table
-from concordance.files.rows import CsvRows
+from concordance.files.rows import JSON_LINES_SUFFIXES, CsvRows
 from concordance.files.streams import (
     STANDARD_INPUT,
     UnknownFile,
@@ -35,7 +35,6 @@ if TYPE_CHECKING:
 _OMOP_NOTE = ("note_id", "note_text", "person_id")
 _OMOP_CONDITION = ("person_id", "condition_concept_id", "condition_start_date")
 _OMOP_CONCEPT = ("concept_id", "concept_name", "concept_code")
-_JSON_SUFFIXES = (".jsonl", ".ndjson")
 _QUOTING_ADVICE = "pass --no-quotes if quotes are ordinary text here, or --quotes if not"
 
 
@@ -195,7 +194,7 @@ class _Reader:
         unknown = UnknownFile(
             f"{path}: expected .jsonl, .ndjson, .csv, .tsv, .txt, .parquet, an export or a folder"
         )
-        is_known = is_pipe or suffix in (*_JSON_SUFFIXES, ".csv", ".tsv")
+        is_known = is_pipe or suffix in (*JSON_LINES_SUFFIXES, ".csv", ".tsv")
         try:
             first, lines = _peek(read_lines(path))
         except UnreadableFile:
@@ -206,7 +205,7 @@ class _Reader:
         has_notes = keys is None or self._options.columns.text in keys
         # Some servers give their files no suffix. FHIR's own `text` is an object.
         is_fhir = keys is not None and "resourceType" in keys and keys.get("text") != '"'
-        if is_fhir or suffix in _JSON_SUFFIXES or (is_pipe and re.match(r"\s*({|$)", first)):
+        if is_fhir or suffix in JSON_LINES_SUFFIXES or (is_pipe and re.match(r"\s*({|$)", first)):
             return _JsonLines(lines, is_fhir, has_notes)
         if not is_known:
             raise unknown

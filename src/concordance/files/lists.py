@@ -12,6 +12,8 @@ _NOUN = (
     r"|identifier|number|patient|pat|person|subject|note|document|case|mrn)s?|diagnos[ie]s|dx"
 )
 _HEADER = re.compile(rf"(?i)(list of )?(({_NOUN})[ _-]?){{1,3}}( ?list)?:?")
+# A header further down, a code fence, Excel's `sep=`, or half of a quoted cell.
+_NO_ITEM = re.compile(r'(?i)(candidate|condition|patient|id)s?|diagnos[ie]s|```.*|sep=.?|"[^"]*')
 _QUOTED = re.compile(r'"((?:[^"]|"")*)"')
 # Names hold commas, mostly with a space after them: "anaemia, aplastic", but also "47,XXY".
 _MAYBE_COLUMNS = re.compile(r"[,;|](?! )|^\d+[,;|]")
@@ -41,8 +43,12 @@ def list_items(path: Path, text: str, advice: str = "") -> list[tuple[int, str]]
         path, [each for each in lines if not _QUOTED.fullmatch(each[1])], len(lines), advice
     )
     items = [(number, item) for number, line in lines if (item := _unquoted(line))]
-    if len(items) > 1 and _HEADER.fullmatch(header := items[0][1]):
-        return [(number, item) for number, item in items if item != header]
+    if items and _HEADER.fullmatch(header := items[0][1]):
+        items = [(number, item) for number, item in items if item != header]
+    for number, item in items:
+        if _NO_ITEM.fullmatch(item):
+            cause = "is no item; delete it, and any titles above the list"
+            raise error_at(path, number, f"{item[:80]!r} {cause}")
     return items
 
 

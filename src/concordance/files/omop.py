@@ -7,7 +7,7 @@ from typing import IO
 
 from concordance.files.omissions import Omissions
 from concordance.files.plain import Note, Table
-from concordance.files.rows import NULLS, CsvRows
+from concordance.files.rows import NULLS, CsvRows, as_id
 from concordance.files.streams import error_at
 from concordance.files.visits import Visits
 
@@ -32,10 +32,10 @@ class OmopExport:
     def add_notes(self, table: Table) -> None:
         rows = table.select("note_id", "note_text", "person_id", "visit_occurrence_id", "note_date")
         for line, (id, text, person, visit, date) in rows:
-            if not (id := _identifier(id)):
+            if not (id := as_id(id)):
                 raise error_at(table.path, line, "the note_id is empty")
             text = "" if text in NULLS else text
-            self._visits.add_note(id, text, _identifier(person), _identifier(visit), _day(date))
+            self._visits.add_note(id, text, as_id(person), as_id(visit), self._day(date))
 
     def add_conditions(self, table: Table) -> None:
         rows = table.select(
@@ -53,7 +53,7 @@ class OmopExport:
                 self._omissions.add("conditions ruled out or withdrawn", f"{table.path}:{line}")
             elif any(diagnosis := _diagnosis(code, source, standard)):
                 self._visits.add_condition(
-                    "", diagnosis, _identifier(person), _identifier(visit), _day(date)
+                    "", diagnosis, as_id(person), as_id(visit), self._day(date)
                 )
             else:
                 self._omissions.add("conditions with no code", f"{table.path}:{line}")
@@ -80,26 +80,26 @@ class OmopExport:
 
         return self._visits.join(spell)
 
-
-def _identifier(cell: str) -> str:
-    """pandas writes 7.0 for 7 in a column with gaps, and so in one table but not in the other."""
-    cell = cell.strip()
-    return "" if cell in NULLS else cell.removesuffix(".0")
+    def _day(self, date: str) -> str:
+        if (day := _iso_day(date)) is None:
+            self._omissions.add("dates that don't begin with the year, as a link to diagnoses")
+        return day or ""
 
 
 @lru_cache(1 << 16)
 def _diagnosis(code: str, source: str, standard: str) -> _Diagnosis:
     source, standard = (
-        "" if concept == _NO_CONCEPT else concept
-        for concept in map(_identifier, (source, standard))
+        "" if concept == _NO_CONCEPT else concept for concept in map(as_id, (source, standard))
     )
     return "" if code.strip() in NULLS else code.strip(), source, standard
 
 
 @lru_cache(1 << 16)
-def _day(date: str) -> str:
-    """Without any time of day."""
-    return "" if date.strip() in NULLS else re.split(r"[ T]\d\d?:", date.strip())[0]
+def _iso_day(date: str) -> str | None:
+    """None for a date in another form, such as 01/02/2030, which could be either of two days."""
+    if found := re.match(r"\s*(\d{4})[-/]?(\d\d)[-/]?(\d\d)", date):
+        return "-".join(found.groups())
+    return "" if date.strip() in NULLS else None
 
 
 @lru_cache(1 << 10)

@@ -9,7 +9,7 @@ from typing import Any
 import msgspec
 
 from concordance.files.parquet import ParquetRows
-from concordance.files.rows import NULLS, CsvRows, Layout, as_name, json_rows, split_cell
+from concordance.files.rows import NULLS, CsvRows, Layout, as_id, as_name, json_rows, split_cell
 from concordance.files.streams import UnreadableFile, error_at, open_text
 
 MAX_DOCUMENT_CHARACTERS = 1_000_000
@@ -104,12 +104,12 @@ def _check_patient_column(names: Collection[str]) -> None:
 def _note(
     id: str, text: str, patient: str, diagnoses: list[str | int] | str | int | None = None
 ) -> Note:
-    id, patient = id.strip(), patient.strip()
+    id, patient = id.strip(), as_id(patient)
     if not id:
         raise ValueError("the id is empty")
     if len(text) > MAX_DOCUMENT_CHARACTERS:
         raise ValueError(f"the text is over {MAX_DOCUMENT_CHARACTERS:,} characters")
-    return id, text, "" if patient in NULLS else patient, _labels(diagnoses) if diagnoses else ()
+    return id, text, patient, _labels(diagnoses) if diagnoses else ()
 
 
 def _labels(diagnoses: list[str | int] | str | int) -> tuple[str, ...]:

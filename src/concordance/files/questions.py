@@ -10,8 +10,8 @@ from pathlib import Path
 import msgspec
 
 from concordance.files.catalogue import read_conditions
-from concordance.files.rows import NULLS, CsvRows, decode_any_case, json_rows, split_cell
-from concordance.files.streams import UnreadableFile, error_at, format_suffix, read_text
+from concordance.files.rows import NULLS, CsvRows, is_json, json_objects, split_cell
+from concordance.files.streams import UnreadableFile, error_at, read_text
 from concordance.wire.api import (
     MAX_CANDIDATE_CHARACTERS,
     MAX_CANDIDATES,
@@ -51,7 +51,6 @@ def read_questions(
     default list or a catalogue that only the hub knows.
     """
     text = read_text(path)
-    is_json = format_suffix(path) in (".jsonl", ".ndjson", ".json") or re.match(r"\s*{", text)
     defaults = (
         None if default_candidates is None else {_fold(each): each for each in default_candidates}
     )
@@ -59,13 +58,15 @@ def read_questions(
     questions: list[LabelledQuestion] = []
     groups: dict[str, str] = {}
     rows = []
-    for line, row in _json_rows(path, text) if is_json else _csv_rows(path, text):
+    for line, row in (
+        json_objects(path, text, _Row) if is_json(path, text) else _csv_rows(path, text)
+    ):
         try:
             question = _checked(row, defaults, catalogue)
         except ValueError as error:
             raise error_at(path, line, error) from None
         if question.group:  # "Rare" and "rare" are one group, spelt as it first was
-            question.group = groups.setdefault(question.group.casefold(), question.group)
+            question.group = groups.setdefault(fold(question.group), question.group)
         rows.append(indices.setdefault((question.question, question.answer), len(indices)))
         if len(indices) > len(questions):
             questions.append(question)
@@ -124,11 +125,6 @@ def _by_folded(texts: list[str]) -> dict[str, str]:
             raise ValueError(f"the candidate {first[:80]!r} is listed twice{again}")
         candidates[folded] = text
     return candidates
-
-
-def _json_rows(path: Path, text: str) -> Iterator[tuple[int, _Row]]:
-    rows = json_rows(path, text.split("\n"), lambda line: decode_any_case(line, _Row))
-    return ((number, row) for number, _, row in rows)
 
 
 def _csv_rows(path: Path, text: str) -> Iterator[tuple[int, _Row]]:

@@ -10,13 +10,15 @@ from typing import Any, TypeVar
 
 import msgspec
 
-from concordance.files.streams import BYTE_ORDER_MARK, UnknownFile, error_at
+from concordance.files.streams import BYTE_ORDER_MARK, UnknownFile, error_at, format_suffix
 
 Row = TypeVar("Row")
 Layout = tuple[str, ...]  # the columns that a kind of table must have; the first names a row
 
 # How R, pandas and databases write a missing value.
 NULLS = frozenset({"", "NULL", "null", "\\N", "NA", "N/A", "n/a", "#N/A", "NaN", "nan", "None"})
+
+JSON_LINES_SUFFIXES = (".jsonl", ".ndjson")
 
 _HEADER_ROWS = 20
 _LONGEST_NAME = 100
@@ -36,7 +38,8 @@ def json_rows(
         try:
             row = decode(line)
         except msgspec.ValidationError as error:
-            raise error_at(path, number, error) from None
+            advice = "" if line.lstrip()[0] == "{" else "; put one JSON object on each line"
+            raise error_at(path, number, f"{error}{advice}") from None
         except (msgspec.DecodeError, RecursionError) as error:
             raise error_at(
                 path, number, f"expected one JSON object on each line ({error})"
@@ -44,10 +47,37 @@ def json_rows(
         yield number, line, row
 
 
-def decode_any_case(line: str, kind: type[Row]) -> Row:
-    """A JSON object whose keys may be in any letter case."""
-    fields = msgspec.json.decode(line, type=dict[str, object])
-    return msgspec.convert({as_name(name): value for name, value in fields.items()}, kind)
+def is_json(path: Path, text: str) -> bool:
+    return format_suffix(path) in JSON_LINES_SUFFIXES or bool(re.match(r"\s*(\[\s*)?{", text))
+
+
+def json_objects(path: Path, text: str, kind: type[Row]) -> Iterator[tuple[int, Row]]:
+    """Objects on lines of their own, or in one array. Their keys may be in any letter case."""
+
+    def decode(line: str) -> Row:
+        fields = msgspec.json.decode(line, type=dict[str, object])
+        return msgspec.convert({as_name(name): value for name, value in fields.items()}, kind)
+
+    if not re.match(r"\s*\[", text):
+        yield from ((line, row) for line, _, row in json_rows(path, text.split("\n"), decode))
+        return
+    line, start = 1, 0
+    try:
+        for raw in msgspec.json.decode(text, type=list[msgspec.Raw]):
+            item = bytes(raw).decode()
+            before, start = start, text.index(item, start + 1)
+            line += text.count("\n", before, start)
+            yield line, decode(item)
+    except (msgspec.DecodeError, RecursionError) as error:
+        raise error_at(path, line, error) from None
+
+
+def as_id(cell: str) -> str:
+    """pandas writes 7.0 for 7 in a column with gaps, and so in one file but not in the next."""
+    cell = cell.strip()
+    if cell.endswith(".0") and cell[:-2].isdigit():
+        return cell[:-2]
+    return "" if cell in NULLS else cell
 
 
 def as_name(cell: str) -> str:

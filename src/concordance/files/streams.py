@@ -80,7 +80,8 @@ def read_text(path: Path) -> str:
     except UnicodeDecodeError as error:
         raise error_at(path, error.object.count(b"\n", 0, error.start) + 1, _NOT_UTF8) from None
     if "\0" in text:
-        raise error_at(path, text.count("\n", 0, text.index("\0")) + 1, _NOT_UTF8)
+        line = text.count("\n", 0, text.index("\0")) + 1
+        raise error_at(path, line, "a NUL character, as in UTF-16; save it as UTF-8 with none")
     return text.replace("\r\n", "\n").replace("\r", "\n")
 
 

@@ -62,7 +62,10 @@ def index(
     from concordance.node.search.manifest import read_manifest
 
     def ids(paths: list[Path] | None) -> set[str]:
-        return {id for path in paths or () for id in read_ids(path)}
+        lists = {path: read_ids(path) for path in paths or ()}
+        for path in (path for path, listed in lists.items() if not listed):
+            say(f"{path} lists no ids to exclude.")
+        return set().union(*lists.values())
 
     settings = read_settings(config, NodeConfig)
     options = ReadOptions(
