@@ -94,6 +94,8 @@ def test_node_index_leaves_out_the_excluded_and_says_what_it_did(tmp_path, make_
     done = concordance("node", "index", cluster.config_path("hospital-00"), notes, "--exclude", ids)
     assert served(cluster.config("hospital-00").data_dir) == [{"flu"}]
     assert "holds 1 documents" in done.stdout
+    assert "Left out notes of excluded patients: 1." in done.stdout
+    assert "with coded diagnoses: 0." in done.stdout
     assert "1 name no patient" in done.stdout
     assert "1 ids to exclude matched nothing, such as '[bold]typo'" in done.stdout
 

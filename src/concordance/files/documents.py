@@ -32,8 +32,12 @@ if TYPE_CHECKING:
     from concordance.files.fhir import FhirExport
     from concordance.files.omop import OmopExport
 
-_OMOP_NOTE = ("note_id", "note_text", "person_id")
-_OMOP_CONDITION = ("person_id", "condition_concept_id", "condition_start_date")
+_OMOP_NOTE = ("note_id", "note_text")
+_OMOP_CONDITIONS = [  # CONDITION_ERA has a concept too, but neither of these occasions
+    ("person_id", diagnosis, occasion)
+    for diagnosis in ("condition_concept_id", "condition_source_value")
+    for occasion in ("visit_occurrence_id", "condition_start_date")
+]
 _OMOP_CONCEPT = ("concept_id", "concept_name", "concept_code")
 _QUOTING_ADVICE = "pass --no-quotes if quotes are ordinary text here, or --quotes if not"
 
@@ -171,7 +175,7 @@ class _Reader:
             return plain.read_table(opened, columns)
         elif opened.layout == _OMOP_NOTE:
             self._omop.add_notes(opened)
-        elif opened.layout == _OMOP_CONDITION:
+        elif opened.layout in _OMOP_CONDITIONS:
             self._omop.add_conditions(opened)
         else:
             self._omop.add_concepts(opened)
@@ -188,7 +192,7 @@ class _Reader:
 
     def _open(self, path: Path) -> _JsonLines | Table:
         suffix, is_pipe = format_suffix(path), path is STANDARD_INPUT or path.is_fifo()
-        layouts = [self._options.columns.layout, _OMOP_NOTE, _OMOP_CONDITION, _OMOP_CONCEPT]
+        layouts = [self._options.columns.layout, _OMOP_NOTE, *_OMOP_CONDITIONS, _OMOP_CONCEPT]
         if suffix == ".parquet":
             return ParquetRows(path, layouts)
         unknown = UnknownFile(

@@ -49,17 +49,23 @@ def build(
     *,
     options: ReadOptions | None = None,
     omissions: Omissions | None = None,
+    labelled: Callable[[int], None] = lambda documents: None,
     allow_shrink: bool = False,
 ) -> Path:
-    """Index the sources as the newest snapshot. `omissions` hears of all that is left out."""
+    """Index the sources as the newest snapshot.
+
+    `omissions` hears of all that is left out, and `labelled` of how many documents have diagnoses.
+    """
     exclusions, omissions = exclusions or Exclusions(), omissions or Omissions()
 
     def kept(scratch: Path) -> Iterator[Document]:
-        count = 0
+        count = with_diagnoses = 0
         documents = read_documents(sources, options, omissions, scratch)
         for document in exclusions.apply(documents, omissions):
             count += 1
+            with_diagnoses += bool(document.diagnoses)
             yield document
+        labelled(with_diagnoses)
         if not allow_shrink:
             if not count and omissions.counts:
                 raise Collapse("no document is left to index; --allow-shrink accepts that")

@@ -86,6 +86,7 @@ def index(
                 lambda count: status.update(f"{count:,} documents read"),
                 options=options,
                 omissions=omissions,
+                labelled=lambda count: say(f"Documents with coded diagnoses: {count:,}."),
                 allow_shrink=allow_shrink,
             )
     finally:  # what was left out often explains a failure
