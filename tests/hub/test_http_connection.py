@@ -15,7 +15,7 @@ from concordance.hub.http import connection as connection_module
 from concordance.hub.http import server as server_module
 from concordance.hub.http.bodies import Response
 from concordance.hub.http.parsing import MAX_HEAD_BYTES, BodyParser, HeadParser
-from concordance.hub.http.sharing import AnonymousQueue
+from concordance.hub.http.sharing import WorkQueue
 from concordance.hub.http.tls import HttpsCertificate
 from concordance.hub.listening import Acceptor
 from concordance.wire.api import MAX_REQUEST_BYTES
@@ -269,7 +269,7 @@ def test_stalled_bodies_push_out_only_their_own_token(monkeypatch, serve):
 
 def test_anonymous_work_goes_by_address_and_lets_the_loop_turn():
     async def run():
-        queue, done, finished = AnonymousQueue(), [], asyncio.Event()
+        queue, done, finished = WorkQueue(), [], asyncio.Event()
 
         def step(name):
             time.sleep(0.002)

@@ -14,7 +14,6 @@ from concordance.wire.tls import Credentials, Identity
 log = logging.getLogger(__name__)
 
 _BACKLOG = 4_096
-_MOST_IN_A_TURN = 256
 _REST_S = 0.5
 _HANDSHAKE_TIMEOUT_S = 10.0
 # A handshake costs the hub about a millisecond before it knows who is there, so these limits
@@ -39,7 +38,8 @@ class Acceptor:
     more connections, and those would then wait for seconds without even a refusal.
     """
 
-    def __init__(self, address: str) -> None:
+    def __init__(self, address: str, most_in_a_turn: int = 256) -> None:
+        self._most_in_a_turn = most_in_a_turn
         self.socket = listen_on(address)
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)  # connections inherit it
         self.socket.setblocking(False)
@@ -61,7 +61,7 @@ class Acceptor:
 
     async def _accept_all(self, take: Take, tasks: asyncio.TaskGroup) -> None:
         try:
-            for _ in range(_MOST_IN_A_TURN):
+            for _ in range(self._most_in_a_turn):
                 connection, (host, *_) = self.socket.accept()
                 connection.setblocking(False)
                 tasks.create_task(_take_alone(take, connection, host))

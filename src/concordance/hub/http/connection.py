@@ -5,8 +5,8 @@ checks the token and only then asks for the body. The next head is not parsed un
 been written and the caller is reading it, so pipelined requests wait in the caller's own socket.
 
 Whenever the hub waits for the caller, a deadline runs. Until the connection has shown a token,
-all its work, the TLS handshake too, waits for its turn in the anonymous queue. What it holds
-counts against a budget, which may close it. sharing.py has both.
+all its work, the TLS handshake too, waits its turn in a queue. So does reading a large body. What
+a connection holds counts against a budget, which may close it. sharing.py has both.
 """
 
 import asyncio
@@ -14,6 +14,7 @@ import math
 import ssl
 import time
 from collections.abc import Awaitable, Callable
+from contextlib import closing
 from dataclasses import dataclass, field
 from email.utils import formatdate
 from functools import lru_cache
@@ -22,7 +23,7 @@ from typing import cast
 
 from concordance.hub.http.bodies import Caller, Response, as_problem
 from concordance.hub.http.parsing import BodyParser, Head, HeadParser
-from concordance.hub.http.sharing import AnonymousQueue, ConnectionBudget
+from concordance.hub.http.sharing import ConnectionBudget, WorkQueue
 from concordance.hub.http.tls import TlsSession
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import MAX_REQUEST_BYTES, PREFER_PROCESSING
@@ -33,6 +34,7 @@ SLOWEST_BODY_BYTES_PER_S = 16 << 10
 PROCESSING_EVERY_S = 1.0
 
 _READ_AHEAD_BYTES = 16 << 10
+_LARGE_BODY_BYTES = 64 << 10
 _TLS_SESSION_BYTES = 48 << 10
 # Enough for a handshake and a request. Those steps go ahead of connections that have not begun,
 # or an overloaded hub would begin every handshake and finish none.
@@ -40,8 +42,7 @@ _OPENING_STEPS = 4
 _STATUS_LINES = {each.value: f"HTTP/1.1 {each.value} {each.phrase}\r\n" for each in HTTPStatus}
 
 # One buffer serves every read, as each is copied out of it at once.
-_READ_BUFFER = memoryview(bytearray(64 << 10))
-_ANONYMOUS_READ_BUFFER = _READ_BUFFER[:_READ_AHEAD_BYTES]
+_READ_BUFFER = memoryview(bytearray(256 << 10))
 
 Application = Callable[[Head, Caller], Awaitable[Response]]  # it raises nothing
 
@@ -53,7 +54,7 @@ class Shared:
     application: Application
     with_token: ConnectionBudget
     anonymous: ConnectionBudget
-    queue: AnonymousQueue = field(default_factory=AnonymousQueue)
+    queue: WorkQueue = field(default_factory=WorkQueue)
     replies: set[asyncio.Task[None]] = field(default_factory=set)  # in progress
 
 
@@ -72,7 +73,7 @@ class Connection(asyncio.BufferedProtocol):
         self._buffer = bytearray()  # decrypted, and not yet parsed
         self._head_parser: HeadParser | None = None
         self._head: Head | None = None  # of the request that is being served
-        self._body: tuple[BodyParser, asyncio.Future[bytearray]] | None = None
+        self._body: tuple[BodyParser, asyncio.Future[None]] | None = None
         self._unread: int | None = 0  # bytes of a body that nobody has asked for; None: chunks
         self._is_reading = True
         self._is_backed_up = False  # the caller is behind with reading replies
@@ -106,12 +107,11 @@ class Connection(asyncio.BufferedProtocol):
 
     async def read_body(self, limit_bytes: int) -> bytearray:
         assert self._head is not None
-        parser = BodyParser(self._head.length, limit_bytes)
-        self._unread = None
-        if parser.feed(self._buffer):
+        with closing(BodyParser(self._head.length, limit_bytes)) as parser:
+            self._unread = None
+            if not parser.feed(self._buffer):
+                await self._read_rest_of_body(parser, self._head)
             content = parser.content
-        else:
-            content = await self._rest_of_body(parser, self._head)
         self._unread = 0
         if not self._is_reading:
             self._step_soon()
@@ -125,7 +125,7 @@ class Connection(asyncio.BufferedProtocol):
         self._account()
 
     def get_buffer(self, sizehint: int) -> memoryview:
-        return _READ_BUFFER if self._token_name else _ANONYMOUS_READ_BUFFER
+        return _READ_BUFFER if self._has_large_body() else _READ_BUFFER[:_READ_AHEAD_BYTES]
 
     def buffer_updated(self, nbytes: int) -> None:
         self._received += _READ_BUFFER[:nbytes]
@@ -143,6 +143,8 @@ class Connection(asyncio.BufferedProtocol):
         self._timer.cancel()
         self._release()
         self._fail_body(_left())
+        self._received, self._buffer, self._tls = b"", bytearray(), None
+        self._drop_head_parser()
         self.closed.set_result(None)
 
     # Reading.
@@ -150,12 +152,15 @@ class Connection(asyncio.BufferedProtocol):
     def _step_soon(self) -> None:
         if self._transport.is_closing():
             return
-        if self._token_name:
+        if self._token_name and not (self._has_large_body() or self._is_ending):
             self._step()
         else:
             self._set_reading(False)
             is_opening = 0 < self._steps < _OPENING_STEPS
-            self._shared.queue.add(self._address, self._step, first=is_opening)
+            self._shared.queue.add(self._owner, self._step, first=is_opening)
+
+    def _has_large_body(self) -> bool:
+        return self._body is not None and self._body[0].size > _LARGE_BODY_BYTES
 
     def _step(self) -> None:
         """Do all that the bytes at hand allow."""
@@ -196,31 +201,32 @@ class Connection(asyncio.BufferedProtocol):
             self._head_parser = HeadParser()
             self._deadline_s = time.monotonic() + PATIENCE_S
         if head := self._head_parser.feed(self._buffer):
-            self._head_parser, self._head, self._unread = None, head, head.length
+            self._drop_head_parser()
+            self._head, self._unread = head, head.length
             self._deadline_s = math.inf
             reply = self._loop.create_task(self._reply(head))
             self._shared.replies.add(reply)
             reply.add_done_callback(self._shared.replies.discard)
 
-    async def _rest_of_body(self, parser: BodyParser, head: Head) -> bytearray:
+    async def _read_rest_of_body(self, parser: BodyParser, head: Head) -> None:
         if self._is_ending:
             raise _left()
         if head.is_http_1_1 and head.headers.get("expect", "").lower() == "100-continue":
             self._write(b"HTTP/1.1 100 Continue\r\n\r\n")
-        whole: asyncio.Future[bytearray] = self._loop.create_future()
+        whole: asyncio.Future[None] = self._loop.create_future()
         self._body = parser, whole
         self._deadline_s = time.monotonic() + PATIENCE_S
         self._step_soon()
         try:
-            return await whole
+            await whole
         finally:
             self._body, self._deadline_s = None, math.inf
 
-    def _feed_body(self, parser: BodyParser, whole: asyncio.Future[bytearray], size: int) -> None:
+    def _feed_body(self, parser: BodyParser, whole: asyncio.Future[None], size: int) -> None:
         earned_s = self._deadline_s + size / SLOWEST_BODY_BYTES_PER_S
         self._deadline_s = min(earned_s, time.monotonic() + PATIENCE_S)
         if not whole.done() and parser.feed(self._buffer):
-            whole.set_result(parser.content)
+            whole.set_result(None)
 
     def _fail_body(self, refusal: HubRefusal) -> None:
         if self._body and not self._body[1].done():
@@ -286,7 +292,8 @@ class Connection(asyncio.BufferedProtocol):
         if self._tls:
             self._tls.end()
             self._write_raw(self._tls.unsent())
-        self._is_ending, self._head_parser = True, None
+        self._is_ending = True
+        self._drop_head_parser()
         self._buffer.clear()
         self._deadline_s = time.monotonic() + PATIENCE_S
         if self._is_last_request:
@@ -313,22 +320,29 @@ class Connection(asyncio.BufferedProtocol):
     def _account(self) -> None:
         if self.closed.done():
             return
-        size = len(self._buffer) + self._transport.get_write_buffer_size()
+        size = len(self._received) + len(self._buffer) + self._transport.get_write_buffer_size()
         size += self._head_parser.size if self._head_parser else 0
-        size += len(self._body[0].content) if self._body else 0
+        size += self._body[0].size if self._body else 0
         # Only an operator's calibration or backup is larger, and must not be closed for that.
         size = min(size, MAX_REQUEST_BYTES) + (_TLS_SESSION_BYTES if self._tls else 0)
-        if self._token_name:
-            self._shared.with_token.hold(self._token_name, self.abort, size)
-        else:
-            self._shared.anonymous.hold(self._address, self.abort, size)
+        self._budget.hold(self._owner, self.abort, size)
 
     def _release(self) -> None:
-        if self._token_name:
-            self._shared.with_token.release(self._token_name, self.abort)
-        else:
-            self._shared.anonymous.release(self._address, self.abort)
-            self._shared.queue.discard(self._address, self._step)
+        self._budget.release(self._owner, self.abort)
+        self._shared.queue.discard(self._owner, self._step)
+
+    def _drop_head_parser(self) -> None:
+        if self._head_parser:
+            self._head_parser.close()
+            self._head_parser = None
+
+    @property
+    def _owner(self) -> str:
+        return self._token_name or self._address
+
+    @property
+    def _budget(self) -> ConnectionBudget:
+        return self._shared.with_token if self._token_name else self._shared.anonymous
 
 
 def _left() -> HubRefusal:

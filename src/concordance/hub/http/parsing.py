@@ -56,9 +56,11 @@ class HeadParser:
             _parse(self._parser, piece)
             if len(self._fields) > MAX_HEADERS:
                 raise HubRefusal("headers_too_large", f"there are over {MAX_HEADERS} headers")
-        head = self._head()
-        del self._parser  # it refers back to this object, and only the collector would free them
-        return head
+        return self._head()
+
+    def close(self) -> None:
+        """The parser refers back to this object, so only the collector would free them."""
+        del self._parser
 
     def on_url(self, piece: bytes) -> None:
         self._target += piece
@@ -97,7 +99,8 @@ class BodyParser:
     def __init__(self, length: int | None, limit_bytes: int) -> None:
         self._length = length
         self._limit_bytes = limit_bytes
-        self._taken = 0
+        self.size = 0  # taken so far, with the chunks' own lines
+        self._chunks: httptools.HttpRequestParser | None = None
         self._is_complete = False
         self.content = bytearray()
         if length is None:
@@ -112,17 +115,22 @@ class BodyParser:
             wanted = self._length - len(self.content)
             self.content += buffer[:wanted]
             del buffer[:wanted]
-            return len(self.content) == self._length
+            self.size = len(self.content)
+            return self.size == self._length
+        assert self._chunks is not None
         while not self._is_complete:
             piece = _take_to_blank_line(buffer)
             if not piece:
                 return False
-            self._taken += len(piece)
+            self.size += len(piece)
             _parse(self._chunks, piece)
             # Chunks' own lines and trailers add nothing to the content, and must end too.
-            self._check_size(max(len(self.content), self._taken // 2))
-        del self._chunks
+            self._check_size(max(len(self.content), self.size // 2))
         return True
+
+    def close(self) -> None:
+        """Let go of the content, which a traceback or the parser would otherwise keep."""
+        self.content, self._chunks = bytearray(), None
 
     def on_body(self, piece: bytes) -> None:
         self.content += piece

@@ -19,6 +19,7 @@ WITH_TOKEN_BYTES = 256 << 20
 WITH_TOKEN_CONNECTIONS = 16_384
 
 _DRAIN_S = 10
+_ACCEPTED_IN_A_TURN = 64  # about 5 ms of work
 _UNSENT_IN_KERNEL_BYTES = 64 << 10
 
 
@@ -31,7 +32,7 @@ class Server:
     def __init__(
         self, address: str, certificate: HttpsCertificate | None, application: Application
     ) -> None:
-        self._acceptor = Acceptor(address)
+        self._acceptor = Acceptor(address, _ACCEPTED_IN_A_TURN)
         listening = self._acceptor.socket  # connections inherit its options
         keep_alive(listening)
         # Or the kernel would hold megabytes for each caller that reads no replies.

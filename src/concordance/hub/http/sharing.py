@@ -56,8 +56,8 @@ class ConnectionBudget:
                 del self._connections[owner], self._held[owner]
 
 
-class AnonymousQueue:
-    """Runs the work of connections that have shown no token, one step for each address in turn.
+class WorkQueue:
+    """Runs the work that must not delay questions, one step for each owner in turn.
 
     It gets a slice of each turn of the event loop: a third as long as the rest of the turn, within
     limits. So a flood takes a quarter of a busy hub, and delays each turn of an idle one by 1 ms.
@@ -68,19 +68,19 @@ class AnonymousQueue:
         self._is_scheduled = False
         self._ran_s = 0.0
 
-    def add(self, address: str, step: Action, *, first: bool) -> None:
-        """With `first`, the step goes ahead of that address's others."""
-        steps = self._waiting.setdefault(address, OrderedDict())
+    def add(self, owner: str, step: Action, *, first: bool) -> None:
+        """With `first`, the step goes ahead of that owner's others."""
+        steps = self._waiting.setdefault(owner, OrderedDict())
         steps[step] = None
         if first:
             steps.move_to_end(step, last=False)
         self._schedule()
 
-    def discard(self, address: str, step: Action) -> None:
-        if steps := self._waiting.get(address):
+    def discard(self, owner: str, step: Action) -> None:
+        if steps := self._waiting.get(owner):
             steps.pop(step, None)
             if not steps:
-                del self._waiting[address]
+                del self._waiting[owner]
 
     def _schedule(self) -> None:
         if self._waiting and not self._is_scheduled:
@@ -92,10 +92,10 @@ class AnonymousQueue:
         left_s = min(max(earned_s, _SHORTEST_SLICE_S), _LONGEST_SLICE_S)
         try:
             while self._waiting and left_s > 0:
-                address, steps = self._waiting.popitem(last=False)
+                owner, steps = self._waiting.popitem(last=False)
                 step, _ = steps.popitem(last=False)
                 if steps:
-                    self._waiting[address] = steps
+                    self._waiting[owner] = steps
                 started_s = time.monotonic()
                 step()
                 left_s -= max(time.monotonic() - started_s, _LEAST_STEP_S)
