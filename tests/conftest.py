@@ -2,12 +2,17 @@
 
 from contextlib import ExitStack
 
+import hypothesis
 import pytest
 
 from concordance.lab.cluster.cluster import Cluster
 from concordance.lab.cluster.layout import Recipe
 from concordance.lab.synth.workload import write_workload
 from tests.clusters import PATIENT_DEADLINE_MS, calibrate
+
+# A busy machine is no failure, and speed is for the benchmarks.
+hypothesis.settings.register_profile("untimed", deadline=None)
+hypothesis.settings.load_profile("untimed")
 
 SMALL = {"budget": 2, "deadline_ms": PATIENT_DEADLINE_MS}
 

@@ -2,18 +2,18 @@
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
+from concordance.epoch.codec import calibration_digest
 from concordance.epoch.record import (
     Calibration,
     CalibrationQuestion,
     EpochRecord,
     Member,
     ScoredQuestion,
-    digest,
 )
 from concordance.wire.consortium import Consortium, HubEntry
 
 
-def make_calibration(label, questions=3, nodes=4, candidates=2):
+def make_calibration(label, questions=3, nodes=4, candidates=2, format_version=2):
     texts = tuple(f"candidate {index}" for index in range(candidates))
     scored = (
         ScoredQuestion(
@@ -24,7 +24,7 @@ def make_calibration(label, questions=3, nodes=4, candidates=2):
         )
         for index in range(questions)
     )
-    return Calibration(tuple(scored), ())
+    return Calibration(tuple(scored), (), format_version=format_version)
 
 
 def make_draft(calibration, members, budget):
@@ -39,7 +39,7 @@ def make_draft(calibration, members, budget):
         power=1,
         strict=False,
         muted=(),
-        calibration_digest=digest(calibration),
+        calibration_digest=calibration_digest(calibration),
     )
 
 

@@ -113,7 +113,7 @@ def test_p3_a_wiped_replica_recovers_a_20000_question_record(tmp_path):
 @story()
 async def test_a_copy_goes_on_after_lost_pieces(world):
     a, _, c = world.hubs
-    saved = await a.calibrate(questions=1000, nodes=40, candidates=50)
+    saved = await a.calibrate(questions=1000, nodes=40, candidates=50, format_version=1)
     await world.agreed()
     await c.restart(wipe=True)
     before = world.bytes_sent

@@ -20,8 +20,12 @@ def make_epoch(number=1, deadline_ms=20_000):
         panel=Panel(number, NAMES, ["fingerprint"] * 4, 1, deadline_ms),
         record=SimpleNamespace(number=number, alpha=0.05),
         summary=SimpleNamespace(longest_list=50, muted=[]),
-        rule=SimpleNamespace(exact=True, decide=lambda replies, candidates: []),
-        describe=lambda kept, candidates: [],
+        calibration=SimpleNamespace(catalogue=None),
+        rule=SimpleNamespace(
+            is_exact=lambda candidates: True,
+            decide=lambda replies, candidates: [],
+            not_excluded=lambda replies, kept: [],
+        ),
         missing=lambda replies: [n for n, each in zip(NAMES, replies, strict=True) if not each],
     )
 
@@ -132,7 +136,7 @@ async def test_a_hub_is_not_ready_while_too_few_nodes_are_confirmed(bench):
     for name in NAMES:
         bench.connect(name)
     bench.links.by_name["a"].confirmed = False
-    assert (await asking.ready(None)).status_code == 200
+    assert (await asking.ready(None)).status == 200
     bench.links.by_name["b"].confirmed = False
     with pytest.raises(HubRefusal, match="majority of hubs"):
         await asking.ready(None)

@@ -1,11 +1,9 @@
 import asyncio
 from pathlib import Path
-from types import SimpleNamespace
 
 from concordance.hub.answering.audit import Audit, find_entry
 from concordance.hub.config import AuditConfig
-
-EPOCH = SimpleNamespace(record=SimpleNamespace(number=3), summary=SimpleNamespace(digest="ab"))
+from concordance.wire.api import AuditEntry
 
 
 def answer_id(number):
@@ -15,9 +13,18 @@ def answer_id(number):
 def record(audit, *numbers):
     for number in numbers:
         replies = [b"\0\4\0\0", None]
-        audit.add(
-            answer_id(number), 1000 + number, "ward", EPOCH, "why", ["a", "b"], replies, [(0, 9)]
+        entry = AuditEntry(
+            answer_id(number),
+            1000 + number,
+            "ward",
+            3,
+            "ab",
+            audit.hash_question("why"),
+            ["a", "b"],
+            replies,
+            [0],
         )
+        audit.add(entry)
     asyncio.run(audit.flush())
 
 

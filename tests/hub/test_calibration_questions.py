@@ -36,11 +36,11 @@ def test_a_bad_question_is_named(candidates, cause):
 
 def test_p1_the_set_aside_fifth_is_secret_and_stays_put_as_questions_are_added():
     fewer, more = numbered(2000), numbered(3000)
-    aside = set_aside(fewer, b"secret")
+    aside = set_aside(fewer, b"secret", 0.05)
     assert 340 < len(aside) < 460
-    assert aside == set_aside(more, b"secret") & {each.question for each in fewer}
-    assert len(aside & set_aside(fewer, b"another")) < 130
+    assert aside == set_aside(more, b"secret", 0.05) & {each.question for each in fewer}
+    assert len(aside & set_aside(fewer, b"another", 0.05)) < 130
 
 
 def test_few_questions_all_go_to_the_cutoffs():
-    assert not set_aside(numbered(499), b"secret")
+    assert not set_aside(numbered(499), b"secret", 0.05)

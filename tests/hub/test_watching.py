@@ -25,14 +25,15 @@ def test_p1_spot_checks_notice_more_liars_than_the_budget(make_cluster, small_wo
 
 def test_p1_lists_that_run_longer_than_at_calibration_raise_an_alert(make_cluster):
     cluster = make_cluster(hubs=1)
-    first, *rest = labelled(cluster, "calibration")[:150]
+    cases = labelled(cluster, "calibration")
+    long, rest = cases[:150], cases[150:450]
     short = [msgspec.structs.replace(each, candidates=[each.answer, "other"]) for each in rest]
     with Client.from_profile(cluster.profile) as client:
-        client.calibrate(CalibrationRequest(questions=[first, *short], force=True))
+        client.calibrate(CalibrationRequest(questions=[*long, *short], force=True))
         for each in short[:40]:
             client.ask(each.question, each.candidates)
         assert "lists_longer" not in alerts(cluster)
-        for each in rest[:40]:
+        for each in rest[:120]:
             client.ask(each.question, each.candidates)
     assert "lists_longer" in alerts(cluster)
 

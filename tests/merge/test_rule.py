@@ -12,7 +12,7 @@ from concordance.epoch.record import (
     Mute,
     ScoredQuestion,
 )
-from concordance.epoch.rule import rule_for
+from concordance.epoch.rule import EpochRule
 from concordance.merge.errors import OverBudget
 from concordance.merge.rule import Rule, answer_support
 from concordance.merge.sharpening import sharpen
@@ -57,7 +57,7 @@ def epoch_of(calibration, muted, power, strict):
 def test_p5_an_epochs_rule_equals_brute_force_on_the_unmuted_nodes(muted, power, strict):
     dice = np.random.default_rng([len(muted), power])
     calibration = scores(dice, 100)
-    rule = rule_for(*epoch_of(calibration, muted, power, strict))
+    rule = EpochRule(*epoch_of(calibration, muted, power, strict))
     unmuted = [node for node in range(NODES) if node not in muted]
     answers = sharpen(calibration, power)[:, unmuted, 0].T
     for support in scores(dice, 20):

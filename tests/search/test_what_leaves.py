@@ -53,8 +53,8 @@ def test_only_rounded_scores_and_a_fingerprint_leave_a_node(tmp_path, make_clust
             cluster.stop(NODE)
             assert list(sent) == []
     assert hello == {"protocol": PROTOCOL, "version": __version__}
-    fingerprint = standing[-1][0]
-    assert standing == [STANDING, None, False, [fingerprint]]
+    fingerprint = standing[3][0]
+    assert standing == [STANDING, None, False, [fingerprint], [], True]
     assert re.fullmatch("[0-9a-f]{32}", fingerprint)
     assert reply == [REPLY, 7, False, struct.pack("<3H", 624, 392, 0)]
     assert not re.search("(?i)quill|fever", cluster.processes[NODE].log.read_text())

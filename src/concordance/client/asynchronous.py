@@ -20,6 +20,7 @@ from concordance.client.racing import Failure
 from concordance.client.transport import Dropped, Request
 from concordance.errors import ConcordanceError
 from concordance.wire import api
+from concordance.wire.catalogue import Condition
 
 Body = TypeVar("Body")
 Candidates = Iterable[str | api.Candidate | Mapping[str, str]]
@@ -62,8 +63,10 @@ class AsyncClient:
         min_epoch: int = 0,
         trace: bool = False,
     ) -> api.Answer:
-        """The set for one question. With no candidates, the epoch's default list is used.
+        """The set for one question.
 
+        In an open epoch, `candidates` only filters the set. Otherwise it is the list to choose
+        from, and the epoch's default list stands in for it.
         `trace` adds every node's reply, and needs the admin token.
         """
         if isinstance(candidates, str):
@@ -112,6 +115,10 @@ class AsyncClient:
         """The list that the active epoch uses when a question comes with none."""
         epoch = (await self.status()).epoch
         return epoch.default_candidates if epoch else []
+
+    async def catalogue(self) -> list[Condition]:
+        """The current epoch's conditions, in the order of their texts. Empty unless it is open."""
+        return await self._read("/v1/catalogue", self._any_token, list[Condition])
 
     async def epoch(self, number: int) -> api.EpochDetail:
         return await self._read(f"/v1/epochs/{number}", self._admin_token, api.EpochDetail)

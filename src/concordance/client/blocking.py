@@ -124,6 +124,7 @@ class Client:
     status = _blocking(AsyncClient.status)
     statuses = _blocking(AsyncClient.statuses)
     default_candidates = _blocking(AsyncClient.default_candidates)
+    catalogue = _blocking(AsyncClient.catalogue)
     epoch = _blocking(AsyncClient.epoch)
     calibrate = _blocking(AsyncClient.calibrate)
     quarantine = _blocking(AsyncClient.quarantine)

@@ -2,33 +2,65 @@
 
 One call of the codec holds the interpreter's lock throughout, even in a thread. On a large
 calibration that would stall every answer, so the work is cut into calls of a few microseconds.
-The bytes are exactly those of `msgspec.msgpack.encode(calibration)`.
+
+The bytes are one MessagePack map. Format 1 holds the questions as they are in memory. Format 2
+holds each candidate's text once, and every reply in sparse form.
 """
 
 import hashlib
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator, Sequence
+from typing import Any, Literal
 
 import msgspec
 
-from concordance.epoch.record import Calibration, ScoredQuestion
+from concordance.epoch.record import Calibration, CalibrationQuestion, ScoredQuestion
+from concordance.merge.sparse import compact, expand
+from concordance.wire.catalogue import Catalogue, Condition
 
-_QUESTIONS_PER_PIECE = 64
+_ITEMS_PER_PIECE = 64
+
+_encode = msgspec.msgpack.encode
+
+
+class _StoredQuestion(msgspec.Struct, array_like=True):
+    question: str
+    candidates: list[int]  # indices into the calibration's `texts`
+    answer: int
+    replies: list[bytes | None]  # sparse
 
 
 class _Outline(msgspec.Struct):
     cutoff: list[msgspec.Raw]
     set_aside: list[msgspec.Raw]
     default_candidates: tuple[str, ...]
+    format_version: Literal[1, 2] = 1
+    extra: list[msgspec.Raw] = []
+    texts: list[str] = []
+    catalogue: list[Condition] = []
 
 
 def encode_calibration(calibration: Calibration) -> Iterator[bytes]:
-    encode = msgspec.msgpack.encode
-    fields = msgspec.structs.asdict(calibration)
-    yield _header(encode(dict.fromkeys(range(len(fields)))), 2 * len(fields))
-    for name, values in fields.items():
-        yield encode(name) + _header(encode([None] * len(values)), len(values))
-        for start in range(0, len(values), _QUESTIONS_PER_PIECE):
-            yield b"".join(map(encode, values[start : start + _QUESTIONS_PER_PIECE]))
+    if calibration.format_version == 1:
+        yield _map_header(3)
+        for name in ("cutoff", "set_aside", "default_candidates"):
+            yield from _list_field(name, getattr(calibration, name))
+        return
+    texts: dict[str, int] = {}
+
+    def stored(scored: ScoredQuestion) -> _StoredQuestion:
+        asked, replies = scored.asked, list(scored.replies)
+        if asked.candidates:
+            replies = [reply and compact(reply) for reply in replies]
+        indices = [texts.setdefault(text, len(texts)) for text in asked.candidates]
+        return _StoredQuestion(asked.question, indices, asked.answer, replies)
+
+    yield _map_header(7) + _encode("format_version") + _encode(calibration.format_version)
+    for name in ("cutoff", "set_aside", "extra"):
+        yield from _list_field(name, getattr(calibration, name), stored)
+    yield from _list_field("texts", list(texts))
+    yield from _list_field("default_candidates", calibration.default_candidates)
+    catalogue = calibration.catalogue
+    yield from _list_field("catalogue", catalogue.conditions if catalogue else ())
 
 
 def calibration_digest(calibration: Calibration) -> bytes:
@@ -40,13 +72,36 @@ def calibration_digest(calibration: Calibration) -> bytes:
 
 def decode_calibration(data: bytes) -> Calibration:
     outline = msgspec.msgpack.decode(data, type=_Outline)
-    decoder = msgspec.msgpack.Decoder(ScoredQuestion)
+    decode_stored = msgspec.msgpack.Decoder(_StoredQuestion).decode
+
+    def restored(raw: msgspec.Raw) -> ScoredQuestion:
+        stored = decode_stored(raw)
+        candidates, replies = tuple(outline.texts[at] for at in stored.candidates), stored.replies
+        if candidates:
+            replies = [None if each is None else expand(each, len(candidates)) for each in replies]
+        asked = CalibrationQuestion(stored.question, candidates, stored.answer)
+        return ScoredQuestion(asked, tuple(replies))
+
+    as_in_memory = msgspec.msgpack.Decoder(ScoredQuestion).decode
+    decode = as_in_memory if outline.format_version == 1 else restored
     return Calibration(
-        tuple(decoder.decode(raw) for raw in outline.cutoff),
-        tuple(decoder.decode(raw) for raw in outline.set_aside),
+        tuple(decode(raw) for raw in outline.cutoff),
+        tuple(decode(raw) for raw in outline.set_aside),
         outline.default_candidates,
+        Catalogue(outline.catalogue) if outline.catalogue else None,
+        tuple(decode(raw) for raw in outline.extra),
+        outline.format_version,
     )
 
 
-def _header(container: bytes, one_byte_items: int) -> bytes:
-    return container[: len(container) - one_byte_items]
+def _list_field(
+    name: str, items: Sequence[Any], convert: Callable[[Any], object] = lambda item: item
+) -> Iterator[bytes]:
+    nils = _encode([None] * len(items))  # the list's header, and then a byte for each item
+    yield _encode(name) + nils[: len(nils) - len(items)]
+    for start in range(0, len(items), _ITEMS_PER_PIECE):
+        yield b"".join(_encode(convert(item)) for item in items[start : start + _ITEMS_PER_PIECE])
+
+
+def _map_header(fields: int) -> bytes:
+    return bytes([0x80 + fields])

@@ -9,7 +9,11 @@ from typing import Literal
 
 import msgspec
 
-FORMAT_VERSION = 1
+from concordance.wire.catalogue import Catalogue
+
+FORMAT_VERSION = 2
+READABLE_FORMATS = (1, 2)
+_FIELDS_IN_FORMAT_1 = 14
 
 
 class Member(msgspec.Struct, frozen=True):
@@ -19,15 +23,17 @@ class Member(msgspec.Struct, frozen=True):
 
 class CalibrationQuestion(msgspec.Struct, frozen=True, array_like=True):
     question: str
-    candidates: tuple[str, ...]  # sorted, so that a position says nothing about the answer
-    answer: int  # an index into `candidates`
+    # Sorted, so that a position says nothing about the answer. Empty in an open epoch.
+    candidates: tuple[str, ...]
+    answer: int  # an index into `candidates`, or into the catalogue
 
 
 class ScoredQuestion(msgspec.Struct, frozen=True, array_like=True):
     """A calibration question with each member's whole reply, or None where it gave none."""
 
     asked: CalibrationQuestion
-    replies: tuple[bytes | None, ...]  # little-endian uint16 support, one for each candidate
+    # Little-endian uint16 support, one for each candidate. In an open epoch, see merge/sparse.py.
+    replies: tuple[bytes | None, ...]
 
 
 class Calibration(msgspec.Struct, frozen=True):
@@ -38,6 +44,25 @@ class Calibration(msgspec.Struct, frozen=True):
     # The questions that such choices may read. Empty if there were too few to spare.
     set_aside: tuple[ScoredQuestion, ...]
     default_candidates: tuple[str, ...] = ()
+    catalogue: Catalogue | None = None  # with one, the epoch is open
+    extra: tuple[ScoredQuestion, ...] = ()  # further cases for the floors of the catalogue's strata
+    format_version: int = FORMAT_VERSION  # of its stored bytes, which its digest names
+
+    def choices(self, asked: CalibrationQuestion) -> int:
+        """How many candidates the question has."""
+        return len(self.catalogue or asked.candidates)
+
+    def answer_text(self, asked: CalibrationQuestion) -> str:
+        return (self.catalogue.texts if self.catalogue else asked.candidates)[asked.answer]
+
+
+class LengthBand(msgspec.Struct, frozen=True):
+    """Lists of about one length. epoch/lengths.py says why."""
+
+    shortest: int
+    longest: int
+    questions: int  # the cutoff questions whose lists have at least `shortest` candidates
+    own_floors: bool  # whether those set floors of their own, beside the epoch's table
 
 
 class Mute(msgspec.Struct, frozen=True):
@@ -60,6 +85,8 @@ class Membership(msgspec.Struct, frozen=True):
 
 
 class EpochRecord(msgspec.Struct, frozen=True, kw_only=True):
+    """The members and settings of one epoch. One that only changes a muting keeps its format."""
+
     format_version: int = FORMAT_VERSION
     number: int  # 0 in a draft: the majority protocol gives the number
     parent: int  # 0 for the first epoch
@@ -75,7 +102,16 @@ class EpochRecord(msgspec.Struct, frozen=True, kw_only=True):
     muted: tuple[Mute, ...]
     released: tuple[Mute, ...] = ()
     calibration_digest: bytes
+    # From format 2.
+    bands: tuple[LengthBand, ...] = ()  # shortest first; none in an open epoch
 
 
-def digest(value: EpochRecord | Calibration) -> bytes:
-    return hashlib.sha256(msgspec.msgpack.encode(value)).digest()
+def encode_record(record: EpochRecord) -> bytes:
+    """The bytes that are stored, and that the digest names."""
+    fields = list(msgspec.structs.asdict(record).items())
+    known = _FIELDS_IN_FORMAT_1 if record.format_version == 1 else len(fields)
+    return msgspec.msgpack.encode(dict(fields[:known]))
+
+
+def digest(record: EpochRecord) -> bytes:
+    return hashlib.sha256(encode_record(record)).digest()

@@ -1,24 +1,156 @@
-"""Builds the rule that an epoch's record describes."""
+"""The rule that an epoch's record describes: its table, and floors for strata and long lists."""
 
-from concordance.epoch.record import Calibration, EpochRecord
+from collections.abc import Sequence
+from operator import itemgetter
+
+import numpy as np
+from numpy.typing import NDArray
+
+from concordance.epoch.record import Calibration, CalibrationQuestion, EpochRecord, ScoredQuestion
 from concordance.merge.cutoffs import DEFAULT_THREADS
+from concordance.merge.rank import fewest_questions, rank
 from concordance.merge.rule import Rule, answer_support
+from concordance.merge.scaling import UNIT
+from concordance.merge.sparse import gather
+
+Replies = Sequence[bytes | None]  # by member: dense over a list, or sparse over a catalogue
+Kept = list[tuple[int, int]]  # each candidate's index and assured support, best first
+
+_BACKING = UNIT // 2
 
 
-def rule_for(record: EpochRecord, calibration: Calibration, threads: int = DEFAULT_THREADS) -> Rule:
-    """Takes seconds at full size, nearly all of them without the GIL: call it in a thread."""
-    muted = {mute.name for mute in record.muted}
-    support = answer_support(
-        [scored.replies for scored in calibration.cutoff],
-        [scored.asked.answer for scored in calibration.cutoff],
-        record.power,
+def support_for_answers(questions: Sequence[ScoredQuestion], power: int) -> NDArray[np.uint16]:
+    """Each member's sharpened support for each answer, as (members, questions)."""
+    listed = [as_listed(each) for each in questions]
+    return answer_support(
+        [each.replies for each in listed], [each.asked.answer for each in listed], power
     )
-    return Rule(
-        support,
-        budget=record.budget,
-        rank=record.rank,
-        power=record.power,
-        muted=[node for node, member in enumerate(record.members) if member.name in muted],
-        strict=record.strict,
-        threads=threads,
+
+
+def as_listed(scored: ScoredQuestion) -> ScoredQuestion:
+    """An open question as if its list had been the answer and what the members named.
+
+    The candidates' texts are their places in the catalogue. A question with a list stays as it is.
+    """
+    asked = scored.asked
+    if asked.candidates:
+        return scored
+    places, replies = gather(scored.replies, [asked.answer])
+    listed = CalibrationQuestion(
+        asked.question, tuple(map(str, places)), places.index(asked.answer)
     )
+    return ScoredQuestion(listed, tuple(replies))
+
+
+class EpochRule:
+    """Decides the sets of one epoch.
+
+    Building takes seconds at full size, nearly all of them without the GIL: do it in a thread.
+    """
+
+    def __init__(
+        self, record: EpochRecord, calibration: Calibration, threads: int = DEFAULT_THREADS
+    ) -> None:
+        self._record = record
+        self._threads = threads
+        self._catalogue = calibration.catalogue
+        muted = {mute.name for mute in record.muted}
+        self._muted = [seat for seat, member in enumerate(record.members) if member.name in muted]
+        cutoff = calibration.cutoff
+        support = support_for_answers(cutoff + calibration.extra, record.power)
+        self._table = self._rule(support[:, : len(cutoff)], record.rank, table=True)
+        self.smallest_cutoff = self._table.smallest_cutoff
+        self.exact = self._table.exact
+        self.checksum = self._table.checksum
+
+        lengths = np.array([len(each.asked.candidates) for each in cutoff])
+        self._band_floors = [
+            (
+                band.longest,
+                self._floors(support[:, lengths >= band.shortest]) if band.own_floors else None,
+            )
+            for band in record.bands
+        ]
+        answers = [each.asked.answer for each in cutoff + calibration.extra]
+        strata = self._catalogue.strata if self._catalogue else {}
+        self._stratum_floors = {
+            stratum: (places, self._floors(support[:, np.isin(answers, places)]))
+            for stratum, places in strata.items()
+        }
+
+    def can_exclude(self, stratum: str) -> bool:
+        """Whether any condition of the stratum can ever be ruled out."""
+        _, floors = self._stratum_floors[stratum]
+        return floors is not None and floors.smallest_cutoff > 0
+
+    def is_exact(self, candidates: int) -> bool:
+        """Whether the set for a list of this length is the table's, and the table is exact."""
+        return self.exact and self._floors_for_length(candidates) is None
+
+    def decide(self, replies: Replies, candidates: int) -> Kept:
+        """The set. In an open epoch, `candidates` is the size of the catalogue."""
+        if self._catalogue is not None:
+            return self._decide_open(self._table, replies, range(candidates))
+        kept = self._table.decide(replies, candidates)
+        if floors := self._floors_for_length(candidates):
+            kept = sorted({*kept, *floors.decide(replies, candidates)})
+            kept.sort(key=itemgetter(1), reverse=True)
+        return kept
+
+    def not_excluded(self, replies: Replies, kept: Kept) -> list[tuple[int, bool]]:
+        """The strata's conditions that are not `kept`, but that their own floors can't rule out.
+
+        Each comes with whether it is backed, and the backed ones come first.
+        """
+        places: set[int] = set()
+        for stratum, floors in self._stratum_floors.values():
+            if floors is None:
+                places.update(stratum)
+            else:
+                decided = self._decide_open(floors, replies, stratum)
+                places.update(set(stratum).intersection(place for place, _ in decided))
+        places.difference_update(place for place, _ in kept)
+        backed = places & self._backed(replies) if places else set()
+        return [(at, True) for at in sorted(backed)] + [
+            (at, False) for at in sorted(places - backed)
+        ]
+
+    def _decide_open(self, rule: Rule, replies: Replies, wanted: Sequence[int]) -> Kept:
+        """All that nobody named have the same support, so one column of zeros decides for them."""
+        assert self._catalogue is not None
+        unnamed = len(self._catalogue)
+        places, dense = gather(replies, [unnamed])
+        kept = [(places[at], assured) for at, assured in rule.decide(dense, len(places))]
+        if kept and kept[-1][0] == unnamed:
+            named = set(places)
+            kept = sorted(kept[:-1] + [(place, 0) for place in wanted if place not in named])
+            kept.sort(key=itemgetter(1), reverse=True)
+        return kept
+
+    def _backed(self, replies: Replies) -> set[int]:
+        counted = [each for seat, each in enumerate(replies) if each and seat not in self._muted]
+        named = np.frombuffer(b"".join(counted), "<u2").reshape(-1, 2)
+        return set(named[named[:, 1] >= _BACKING, 0].tolist())
+
+    def _floors_for_length(self, candidates: int) -> Rule | None:
+        return next((floors for most, floors in self._band_floors if candidates <= most), None)
+
+    def _floors(self, support: NDArray[np.uint16]) -> Rule | None:
+        """Certified floors from these questions alone, or None if they are too few."""
+        questions, alpha = support.shape[1], self._record.alpha
+        if questions < fewest_questions(alpha):
+            return None
+        return self._rule(support, rank(questions, alpha), table=False)
+
+    def _rule(self, support: NDArray[np.uint16], cutoff_rank: int, *, table: bool) -> Rule:
+        record = self._record
+        return Rule(
+            support,
+            budget=record.budget,
+            rank=cutoff_rank,
+            power=record.power,
+            muted=self._muted,
+            strict=record.strict,
+            table=table,
+            threads=self._threads,
+        )

@@ -11,7 +11,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from concordance.epoch.record import Calibration, EpochRecord, Member
-from concordance.epoch.rule import rule_for
+from concordance.epoch.rule import EpochRule
 from concordance.hub.muting.policy import REVIEW_EVERY_S, Policy, Proposal
 from concordance.hub.muting.terms import Mutes
 from concordance.hub.muting.tuning import choose
@@ -19,7 +19,6 @@ from concordance.hub.muting.watch import Observation, Sampler
 from concordance.lab.liars.band import Band, Replies
 from concordance.measure.support_table import Integers, SupportTable
 from concordance.merge.rank import rank
-from concordance.merge.rule import Rule
 
 ALPHA = 0.05
 DEADLINE_MS = 400
@@ -70,7 +69,7 @@ class SimulatedConsortium:
             muted=choice.muted,
             calibration_digest=b"",
         )
-        self._rules: dict[frozenset[int], Rule] = {}
+        self._rules: dict[frozenset[int], EpochRule] = {}
 
     def muted_in(self, record: EpochRecord) -> frozenset[int]:
         return frozenset(self.names.index(mute.name) for mute in record.muted)
@@ -81,12 +80,14 @@ class SimulatedConsortium:
         replies = Replies.honest(asked).on_the_wire()
         return float(np.mean([len(rule.decide(each, width)) for each in replies]))
 
-    def rule(self, muted: frozenset[int]) -> Rule:
+    def rule(self, muted: frozenset[int]) -> EpochRule:
         if muted not in self._rules:
             if len(self._rules) >= _RULES_KEPT:
                 del self._rules[next(iter(self._rules))]
             mutes = Mutes().muting([self.names[node] for node in muted], "operator", "", 0)
-            self._rules[muted] = rule_for(mutes.applied_to(self.first), self.calibration, threads=1)
+            self._rules[muted] = EpochRule(
+                mutes.applied_to(self.first), self.calibration, threads=1
+            )
         return self._rules[muted]
 
 

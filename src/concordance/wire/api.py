@@ -293,9 +293,12 @@ class AuditEntry(Struct):
     epoch: int
     epoch_digest: str
     question_hash: str
-    candidates: list[str]
-    replies: list[bytes | None]  # by member: little-endian uint16 support
-    kept: list[int]  # indices into `candidates`, in the order served
+    candidates: list[str]  # empty in an open epoch
+    # By member: little-endian uint16 support. In an open epoch, pairs of an index and its support.
+    replies: list[bytes | None]
+    kept: list[int]  # indices into `candidates` or the catalogue, in the order served
+    listed: list[int] | None = None  # in an open epoch, the indices that the caller's list let by
+    not_excluded: int = 0  # how many there were, before that filter
 
 
 class Explanation(Struct):
@@ -305,3 +308,4 @@ class Explanation(Struct):
     supporters: dict[str, dict[str, int]]  # candidate, then node: its support, if not zero
     missing: list[str]
     muted: list[str]
+    not_excluded: list[NotExcluded] = []

@@ -3,7 +3,7 @@
 import hashlib
 import unicodedata
 from collections.abc import Iterable
-from functools import lru_cache
+from functools import cached_property, lru_cache
 from typing import Annotated
 
 import msgspec
@@ -38,6 +38,11 @@ def fold(name: str) -> str:
     return " ".join(plain.split())
 
 
+def without_respellings(names: Iterable[str]) -> list[str]:
+    """The names in order, with only the first of any that fold alike and would split support."""
+    return sorted({fold(name): name for name in sorted(names, reverse=True)}.values())
+
+
 @lru_cache(maxsize=1 << 14)
 def _fold_character(character: str) -> str:
     # One at a time, since normalising a long run of marks is quadratic. Marks outside this range
@@ -58,8 +63,10 @@ class Catalogue:
         self.strata: dict[str, list[int]] = {}
         self._by_id: dict[str, int] = {}
         self._by_text: dict[str, int] = {}
+        self._by_name: dict[str, list[int]] = {}
         for place, condition in enumerate(self.conditions):
             self._enter(place, condition)
+        self.names = list(self._by_name)  # every id, text and synonym, folded
         if len(self.strata) > MAX_STRATA:
             raise BadCatalogue(f"{len(self.strata)} strata are over the limit of {MAX_STRATA}")
         self.encoded = msgspec.msgpack.encode(self.conditions)
@@ -74,8 +81,22 @@ class Catalogue:
         """The catalogue whose `encoded` this is."""
         return Catalogue(msgspec.msgpack.decode(encoded, type=list[Condition]))
 
+    @cached_property
+    def as_json(self) -> bytes:
+        return msgspec.json.encode(self.conditions)
+
     def __len__(self) -> int:
         return len(self.conditions)
+
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, Catalogue) and other.digest == self.digest
+
+    def __hash__(self) -> int:
+        return hash(self.digest)
+
+    def find(self, name: str) -> list[int]:
+        """Every condition with this id, text or synonym. Several may share an abbreviation."""
+        return self._by_name.get(fold(name), [])
 
     def place_of(self, name: str) -> int | None:
         """The one condition with this id or text."""
@@ -92,5 +113,8 @@ class Catalogue:
             )
         if condition.id is not None and self._by_id.setdefault(condition.id, place) != place:
             raise BadCatalogue(f"two conditions have the id {condition.id!r}")
+        for name in dict.fromkeys([text, *map(fold, (condition.id or "", *condition.synonyms))]):
+            if name:
+                self._by_name.setdefault(name, []).append(place)
         if condition.stratum is not None:
             self.strata.setdefault(condition.stratum, []).append(place)

@@ -54,7 +54,7 @@ def flood(stage, epochs, muting):
         tally.ask(members)
         for name, reply in zip(members, replies, strict=True):
             tally.take(name, reply, True, 3.0)
-        muting.observe(epochs.epoch, question.question, [], tally)
+        muting.observe(epochs.epoch, question.question, tally)
 
 
 def run_until(muting, condition):

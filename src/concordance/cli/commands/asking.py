@@ -1,13 +1,16 @@
 """`concordance ask` and `concordance explain`."""
 
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
 from concordance.cli.app import JsonOption, ProfileOption, app
 from concordance.cli.terminal import say, say_json, say_table
 from concordance.errors import ConcordanceError
+
+if TYPE_CHECKING:
+    from concordance.wire.api import NotExcluded
 
 _SUPPORTERS_SHOWN = 6
 
@@ -17,7 +20,7 @@ def ask(
     question: str,
     candidate: Annotated[
         list[str] | None,
-        typer.Option("--candidate", "-c", help="Repeat it. Default: the epoch's default list."),
+        typer.Option("--candidate", "-c", help="Repeat it. In an open epoch it only filters."),
     ] = None,
     candidates: Annotated[
         Path | None, typer.Option(metavar="FILE", help="More candidates, one on each line.")
@@ -39,9 +42,10 @@ def ask(
         say_table([("Assured support", "Candidate"), *rows])
     else:
         say("The set is empty: no candidate has enough support. This is not a refusal.")
+    _say_not_excluded(answer.not_excluded)
     say()
     say(f"Sets hold the right answer on at least {answer.coverage * 100:g}% of questions,")
-    say("if it is among the candidates. The order carries no guarantee.")
+    say("if it is among the candidates or in the catalogue. The order carries no guarantee.")
     say(f"Epoch {answer.epoch}, answer {answer.answer_id}")
     _say_absent(answer.missing, answer.muted)
     return None
@@ -79,8 +83,17 @@ def explain(
             for text in [*assured, *dropped]
         ]
         say_table([("Candidate", "Assured", "Support, of 1024 a node"), *rows])
+        _say_not_excluded(explanation.not_excluded)
     if not explanation.matches:
         raise ConcordanceError(f"the recomputed set of {answer_id} differs from the recorded one")
+
+
+def _say_not_excluded(conditions: "list[NotExcluded]") -> None:
+    backed = [each.text for each in conditions if each.backed]
+    if backed:
+        say(f"Not ruled out, and some hospital supports them: {'; '.join(backed)}")
+    if rest := len(conditions) - len(backed):
+        say(f"Not ruled out, though without real support: {rest:,} conditions; --json lists them.")
 
 
 def _strongest(support: dict[str, int]) -> str:

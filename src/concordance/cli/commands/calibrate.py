@@ -10,7 +10,8 @@ from concordance.cli.terminal import progress, say, say_json, say_table
 from concordance.errors import ConcordanceError
 
 if TYPE_CHECKING:
-    from concordance.wire.api import CalibrationReport
+    from concordance.client.blocking import Client
+    from concordance.wire.api import CalibrationReport, CalibrationRequest
 
 _HEADLINES = {
     "acknowledged": "Epoch {} is saved and active.",
@@ -41,6 +42,17 @@ def calibrate(
     candidates: Annotated[
         Path | None, typer.Option(metavar="FILE", help="A default list, one on each line.")
     ] = None,
+    catalogue: Annotated[
+        Path | None,
+        typer.Option(metavar="FILE", help="All the conditions. Questions then need no list."),
+    ] = None,
+    own_lists: Annotated[
+        bool, typer.Option("--own-lists", help="Drop the stored catalogue or default list.")
+    ] = False,
+    extra: Annotated[
+        Path | None,
+        typer.Option(metavar="FILE", help="More cases, which count only for the strata."),
+    ] = None,
     rate: Annotated[float | None, typer.Option(help="The most questions a second.")] = None,
     as_json: JsonOption = False,
     profile: ProfileOption = None,
@@ -50,11 +62,15 @@ def calibrate(
     A setting that is left out stays as in the newest epoch.
     """
     from concordance.client.blocking import Client
+    from concordance.files.catalogue import read_catalogue
     from concordance.files.questions import read_candidates, read_questions
     from concordance.wire.api import CalibrationRequest
 
     request = CalibrationRequest(
         default_candidates=read_candidates(candidates) if candidates else None,
+        catalogue=read_catalogue(catalogue) if catalogue else None,
+        own_lists=own_lists,
+        extra_questions=read_questions(extra, None).questions if extra else None,
         budget=budget,
         deadline_ms=deadline_ms,
         strict=strict,
@@ -66,9 +82,7 @@ def calibrate(
     repeats = 0
     with Client.from_profile(profile) as client:
         if file:
-            labelled = read_questions(
-                file, request.default_candidates or client.default_candidates()
-            )
+            labelled = read_questions(file, _default_list(request, client))
             request.questions, repeats = labelled.questions, labelled.repeats
         with progress("Calibrating") as show:
             report = client.calibrate(request, lambda now: show(now.done, now.total))
@@ -81,6 +95,18 @@ def calibrate(
         raise ConcordanceError(
             f"epoch {report.epoch} is saved, but too few nodes have pinned it yet; see `status`"
         )
+
+
+def _default_list(request: "CalibrationRequest", client: "Client") -> list[str] | None:
+    """What a case with no candidates must find its answer in. None: the hub checks a catalogue."""
+    if request.default_candidates or request.own_lists:
+        return request.default_candidates or []
+    if request.catalogue is not None:
+        return None
+    epoch = client.status().epoch
+    if epoch is None:
+        return []
+    return None if epoch.conditions else epoch.default_candidates
 
 
 def _say_report(report: "CalibrationReport") -> None:

@@ -55,6 +55,8 @@ def _say_epoch(view: "Status") -> None:
         f"Epoch {epoch.number}: {len(epoch.members)} members, {len(epoch.muted)} muted, "
         f"coverage {(1 - epoch.alpha) * 100:g}%, deadline {epoch.deadline_ms} ms, {rule} rule"
     )
+    if epoch.conditions:
+        say(f"Open, with a catalogue of {epoch.conditions:,} conditions: questions need no list")
     over = ": questions are refused" if view.budget_in_use > epoch.budget else ""
     say(f"Budget in use: {view.budget_in_use} of {epoch.budget}{over}")
     say(f"Automatic muting is {'on' if view.automatic_muting else 'off'}")

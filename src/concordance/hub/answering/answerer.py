@@ -6,9 +6,16 @@ from array import array
 from collections import Counter
 from collections.abc import Callable, Sequence, Set
 from functools import partial
-from typing import cast
 
 from concordance.hub.answering.audit import Audit
+from concordance.hub.answering.candidates import (
+    Choices,
+    Suggestions,
+    UnknownCondition,
+    choices_in,
+    describe_kept,
+    describe_not_excluded,
+)
 from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.epochs.prepared import PreparedEpoch
 from concordance.hub.nodes.fanout import Fanout
@@ -16,12 +23,13 @@ from concordance.hub.nodes.inflight import InflightLimit
 from concordance.hub.nodes.links import NodeLinks
 from concordance.hub.nodes.tally import Tally
 from concordance.hub.refusal import HubRefusal
-from concordance.wire.api import Answer, AskRequest, Candidate, Trace
+from concordance.merge.sparse import gather
+from concordance.wire.api import Answer, AskRequest, AuditEntry, Trace
 
 _MAX_ATTEMPTS = 3
 _MAX_IN_PROGRESS = 20_000
 
-Observer = Callable[[PreparedEpoch, str, list[str], Tally], None]
+Observer = Callable[[PreparedEpoch, str, Tally], None]
 
 
 class Answerer:
@@ -43,6 +51,7 @@ class Answerer:
         self._audit = audit
         self._limit = InflightLimit(smallest=8, first=1_024, largest=4_096, queueing_share=0.3)
         self._in_progress = 0
+        self._suggestions = Suggestions()
         self._late_when_calm: Set[str] = frozenset()
         self._observers = observers  # each gets every live question's closed tally
         self.unanswered: Counter[str] = Counter()  # by node: questions without a valid reply
@@ -57,22 +66,23 @@ class Answerer:
     async def answer(self, request: AskRequest, caller: str) -> Answer:
         if request.question.isspace():
             raise HubRefusal("invalid_request", "the question is blank")
-        texts, ids = _read_candidates(request.candidates or [])
         self._in_progress += 1
         try:
             attempts = 0
             while True:
                 epoch = await self._epoch(request.min_epoch or 0)
-                candidates = _candidates_in(epoch, texts)
+                choices = choices_in(epoch, request.candidates)
                 self.admit()
-                observe = partial(self._observe, epoch, request.question, candidates)
+                observe = partial(self._observe, epoch, request.question)
                 tally = await self._fanout.ask(
-                    epoch.panel, request.question, candidates, self._limit, observe
+                    epoch.panel, request.question, choices.asked, self._limit, observe
                 )
                 if not (objection := self._objection(epoch, tally)):
-                    return self._decide(epoch, request, caller, candidates, ids, tally)
+                    return self._decide(epoch, request, caller, choices, tally)
                 if (attempts := attempts + 1) == _MAX_ATTEMPTS:
                     raise objection
+        except UnknownCondition as unknown:
+            raise await self._suggestions.refusal(unknown) from None
         finally:
             self._in_progress -= 1
 
@@ -81,13 +91,11 @@ class Answerer:
         await self._links.wait_for_returning(epoch.panel)
         return epoch
 
-    def _observe(
-        self, epoch: PreparedEpoch, question: str, candidates: list[str], tally: Tally
-    ) -> None:
+    def _observe(self, epoch: PreparedEpoch, question: str, tally: Tally) -> None:
         if tally.has_gaps:
             self.unanswered.update(tally.without_reply())
         for observer in self._observers:
-            observer(epoch, question, candidates, tally)
+            observer(epoch, question, tally)
 
     def _objection(self, epoch: PreparedEpoch, tally: Tally) -> HubRefusal | None:
         """The hub's own doing must not spend the budget on honest nodes.
@@ -107,68 +115,41 @@ class Answerer:
         return None
 
     def _decide(
-        self,
-        epoch: PreparedEpoch,
-        request: AskRequest,
-        caller: str,
-        candidates: list[str],
-        ids: dict[str, str | None],
-        tally: Tally,
+        self, epoch: PreparedEpoch, request: AskRequest, caller: str, choices: Choices, tally: Tally
     ) -> Answer:
         if not tally.answerable:
             raise _refusal(tally)
-        kept = epoch.rule.decide(tally.replies, len(candidates))
-        answers = epoch.describe(kept, candidates)
-        for each in answers:
-            each.id = ids.get(each.text)
+        kept = epoch.rule.decide(tally.replies, tally.candidates)
+        not_excluded = epoch.rule.not_excluded(tally.replies, kept)
         time_ms = time.time_ns() // 1_000_000
         answer_id = f"{self._name}-{time_ms:x}-{random.getrandbits(40):010x}"
         if self._audit is not None:
             self._audit.add(
-                answer_id, time_ms, caller, epoch, request.question, candidates, tally.replies, kept
+                AuditEntry(
+                    answer_id,
+                    time_ms,
+                    caller,
+                    epoch.record.number,
+                    epoch.summary.digest,
+                    self._audit.hash_question(request.question),
+                    choices.asked,
+                    tally.replies.copy(),  # a muted node's may still come in
+                    [index for index, _ in kept],
+                    None if choices.asked or choices.named is None else sorted(choices.named),
+                    len(not_excluded),
+                )
             )
         return Answer(
             answer_id,
             epoch.record.number,
             round(1 - epoch.record.alpha, 12),
-            epoch.rule.exact,
-            answers,
+            epoch.rule.is_exact(tally.candidates),
+            describe_kept(epoch, choices, kept),
             epoch.missing(tally.replies) if tally.has_gaps else [],
             epoch.summary.muted,
-            _trace(candidates, tally) if request.trace else None,
+            _trace(choices, tally) if request.trace else None,
+            describe_not_excluded(epoch, choices, not_excluded),
         )
-
-
-def _read_candidates(given: list[str | Candidate]) -> tuple[list[str], dict[str, str | None]]:
-    """The candidates' texts, sorted, and the ids that any of them carry.
-
-    Sorted, so that nodes learn nothing from the order, and ties come out by text.
-    """
-    ids = {}
-    if Candidate in map(type, given):
-        ids = {each.text: each.id for each in given if isinstance(each, Candidate)}
-        given = [each.text if isinstance(each, Candidate) else each for each in given]
-    texts = sorted(cast(list[str], given))
-    if len(set(texts)) < len(texts):
-        [(text, _)] = Counter(texts).most_common(1)
-        raise HubRefusal("invalid_request", f"duplicate candidates: {text!r} is listed twice")
-    if any(map(str.isspace, texts)):
-        raise HubRefusal("invalid_request", "a candidate is blank")
-    return texts, ids
-
-
-def _candidates_in(epoch: PreparedEpoch, texts: list[str]) -> list[str]:
-    if not texts:
-        if not epoch.summary.default_candidates:
-            raise HubRefusal("invalid_request", "no candidates, and this epoch has no default list")
-        return epoch.summary.default_candidates
-    if len(texts) > epoch.summary.longest_list:
-        raise HubRefusal(
-            "invalid_request",
-            f"too many candidates: {len(texts)}, but the guarantee holds only up to the longest "
-            f"calibration list, which had {epoch.summary.longest_list}",
-        )
-    return texts
 
 
 def _refusal(tally: Tally) -> HubRefusal:
@@ -184,9 +165,13 @@ def _refusal(tally: Tally) -> HubRefusal:
     return HubRefusal("too_many_missing", detail, epoch=panel.epoch, missing=missing)
 
 
-def _trace(candidates: list[str], tally: Tally) -> Trace:
+def _trace(choices: Choices, tally: Tally) -> Trace:
+    candidates, replies = choices.asked, tally.replies
+    if (catalogue := tally.panel.catalogue) is not None:
+        places, replies = gather(replies, [])
+        candidates = [catalogue.texts[place] for place in places]
     trace = Trace(candidates, {}, {})
-    for name, reply, wait_ms in zip(tally.panel.names, tally.replies, tally.waits_ms, strict=True):
+    for name, reply, wait_ms in zip(tally.panel.names, replies, tally.waits_ms, strict=True):
         if reply is not None and wait_ms is not None:
             trace.support[name] = array("H", reply).tolist()
             trace.waits_ms[name] = round(wait_ms, 2)

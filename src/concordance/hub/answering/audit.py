@@ -18,12 +18,12 @@ import msgspec
 
 from concordance.durable import make_folder, sync_path
 from concordance.hub.config import AuditConfig
-from concordance.hub.epochs.prepared import PreparedEpoch
 from concordance.wire.api import AuditEntry
 
 log = logging.getLogger(__name__)
 
-FORMAT = b"concordance audit 1\n"
+FORMAT = b"concordance audit 2\n"
+_READABLE = (b"concordance audit 1\n", FORMAT)  # format 2 only adds fields, for open epochs
 _HEADER = struct.Struct("<IQQ")
 _FLUSH_S = 0.1
 _ENTRIES_PER_BLOCK = 1_000
@@ -41,33 +41,14 @@ class Audit:
         self.dropped = 0
         make_folder(config.folder, 0o700)
 
-    def add(
-        self,
-        answer_id: str,
-        time_ms: int,
-        caller: str,
-        epoch: PreparedEpoch,
-        question: str,
-        candidates: list[str],
-        replies: list[bytes | None],
-        kept: list[tuple[int, int]],
-    ) -> None:
+    def hash_question(self, question: str) -> str:
+        return hmac.digest(self._key, question.encode(), "sha256").hex()
+
+    def add(self, entry: AuditEntry) -> None:
         if len(self._unwritten) >= _MAX_UNWRITTEN:
             self.dropped += 1
-            return
-        self._unwritten.append(
-            AuditEntry(
-                answer_id,
-                time_ms,
-                caller,
-                epoch.record.number,
-                epoch.summary.digest,
-                hmac.digest(self._key, question.encode(), "sha256").hex(),
-                candidates,
-                replies.copy(),  # a muted node's may still come in
-                [index for index, _ in kept],
-            )
-        )
+        else:
+            self._unwritten.append(entry)
 
     async def run(self) -> None:
         while True:
@@ -142,7 +123,7 @@ def _files(folder: Path) -> list[Path]:
 
 def _blocks(path: Path, time_ms: int) -> Iterator[bytes]:
     with path.open("rb") as file:
-        if file.read(len(FORMAT)) != FORMAT:
+        if file.read(len(FORMAT)) not in _READABLE:
             return
         while len(header := file.read(_HEADER.size)) == _HEADER.size:
             length, earliest_ms, latest_ms = _HEADER.unpack(header)

@@ -1,13 +1,14 @@
 """Computes an audited answer again, in its own epoch, and shows who supported what."""
 
-from array import array
-
+from concordance.hub.answering.candidates import Choices, describe_kept, describe_not_excluded
 from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.epochs.prepared import PreparedEpoch
+from concordance.hub.nodes.tally import Tally
 from concordance.hub.refusal import HubRefusal
 from concordance.merge.errors import RuleError
-from concordance.merge.scaling import fits
-from concordance.wire.api import AuditEntry, Explanation
+from concordance.merge.sparse import compact, pairs
+from concordance.wire.api import AuditEntry, Candidate, Explanation
+from concordance.wire.catalogue import MAX_CONDITIONS
 
 
 async def explain(epochs: Epochs, entry: AuditEntry) -> Explanation:
@@ -15,23 +16,45 @@ async def explain(epochs: Epochs, entry: AuditEntry) -> Explanation:
     epoch = PreparedEpoch(record, calibration, await epochs.rule(record, calibration))
     if epoch.summary.digest != entry.epoch_digest:
         raise HubRefusal("conflict", f"this replica's epoch {entry.epoch} has another digest")
-    count = len(entry.candidates)
-    if not count or not all(reply is None or fits(reply, count) for reply in entry.replies):
-        raise HubRefusal("invalid_request", "the entry holds a reply that no hub would have taken")
+    tally = _replayed(epoch, entry)
     try:
-        kept = epoch.rule.decide(entry.replies, count)
+        kept = epoch.rule.decide(entry.replies, tally.candidates)
     except RuleError as error:
         raise HubRefusal("invalid_request", str(error)) from error
+    not_excluded = epoch.rule.not_excluded(entry.replies, kept)
+    choices, texts = Choices(entry.candidates), entry.candidates
+    if (catalogue := epoch.calibration.catalogue) is not None:
+        texts = catalogue.texts
+        if entry.listed is not None:
+            listed = set(entry.listed)
+            named = {
+                place: [Candidate(condition.text, condition.id)]
+                for place, condition in enumerate(catalogue.conditions)
+                if place in listed
+            }
+            choices = Choices([], named)
     supporters: dict[str, dict[str, int]] = {}
     for name, reply in zip(epoch.panel.names, entry.replies, strict=True):
-        for text, support in zip(entry.candidates, array("H", reply or b""), strict=False):
-            if support:
-                supporters.setdefault(text, {})[name] = support
+        for index, support in pairs((reply or b"") if catalogue else compact(reply or b"")):
+            supporters.setdefault(texts[index], {})[name] = support
     return Explanation(
         entry,
-        matches=[index for index, _ in kept] == entry.kept,
-        answers=epoch.describe(kept, entry.candidates),
+        matches=([index for index, _ in kept], len(not_excluded))
+        == (entry.kept, entry.not_excluded),
+        answers=describe_kept(epoch, choices, kept),
         supporters=supporters,
         missing=epoch.missing(entry.replies),
         muted=epoch.summary.muted,
+        not_excluded=describe_not_excluded(epoch, choices, not_excluded),
     )
+
+
+def _replayed(epoch: PreparedEpoch, entry: AuditEntry) -> Tally:
+    """The entry's replies, put through the checks that live ones pass."""
+    tally = Tally(epoch.panel, len(entry.candidates))
+    tally.ask(epoch.panel.names)
+    for name, reply in zip(epoch.panel.names, entry.replies, strict=False):
+        tally.take(name, reply, confirmed=True, wait_ms=0)
+    if not 0 < tally.candidates <= MAX_CONDITIONS or tally.replies != entry.replies:
+        raise HubRefusal("invalid_request", "the entry holds a reply that no hub would have taken")
+    return tally

@@ -13,17 +13,18 @@ _MARGIN = 1.05
 
 
 class ListLengths:
+    """The lengths of the latest lists."""
+
     def __init__(self) -> None:
         self._recent: deque[int] = deque(maxlen=_RECENT)
 
-    def observe(
-        self, epoch: PreparedEpoch, question: str, candidates: list[str], tally: Tally
-    ) -> None:
-        self._recent.append(len(candidates))
+    def observe(self, epoch: PreparedEpoch, question: str, tally: Tally) -> None:
+        if tally.panel.catalogue is None:
+            self._recent.append(tally.candidates)
 
     def excess(self, epoch: PreparedEpoch) -> str | None:
         """A description of the excess, if recent lists are clearly longer than at calibration."""
-        if len(self._recent) < _FEWEST:
+        if len(self._recent) < _FEWEST or epoch.panel.catalogue:
             return None
         mean, then = fmean(self._recent), epoch.mean_list_length
         error = pstdev(self._recent) / len(self._recent) ** 0.5

@@ -4,6 +4,7 @@ import asyncio
 import logging
 import random
 
+from concordance.epoch.record import Calibration
 from concordance.files.questions import read_questions
 from concordance.hub.answering.answerer import Answerer
 from concordance.hub.answering.coverage_alarm import CoverageAlarm
@@ -17,6 +18,8 @@ log = logging.getLogger(__name__)
 
 
 class SpotChecks:
+    """Asks one of its questions now and then, and keeps the count of misses."""
+
     def __init__(self, config: SpotCheckConfig, epochs: Epochs, answerer: Answerer) -> None:
         self._interval_s = config.interval_s
         self._epochs = epochs
@@ -51,13 +54,12 @@ class SpotChecks:
         if epoch.record.calibration_digest != self._calibration:
             self._calibration = epoch.record.calibration_digest
             calibration = epoch.calibration
-            seen = {each.asked.question for each in calibration.cutoff + calibration.set_aside}
-            self._pool = [
-                each
-                for each in self._questions
-                if each.question not in seen
-                and each.answer in (each.candidates or calibration.default_candidates)
-            ]
+            seen = {
+                each.asked.question
+                for each in calibration.cutoff + calibration.set_aside + calibration.extra
+            }
+            unseen = (each for each in self._questions if each.question not in seen)
+            self._pool = [each for each in (_askable(each, calibration) for each in unseen) if each]
             self._alarm = CoverageAlarm(epoch.record.alpha, len(self._pool)) if self._pool else None
 
     async def _check(self, known: LabelledQuestion, alarm: CoverageAlarm) -> None:
@@ -73,3 +75,13 @@ class SpotChecks:
         alarm.observe(covered)
         if alarm.rejected and not was_low:
             log.error("spot checks show that coverage has fallen below its promise")
+
+
+def _askable(known: LabelledQuestion, calibration: Calibration) -> LabelledQuestion | None:
+    """The question as this calibration's epochs take it, if its answer is among their choices."""
+    if (catalogue := calibration.catalogue) is None:
+        return (
+            known if known.answer in (known.candidates or calibration.default_candidates) else None
+        )
+    place = catalogue.place_of(known.answer)
+    return None if place is None else LabelledQuestion(known.question, catalogue.texts[place])

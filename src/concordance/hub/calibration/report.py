@@ -1,26 +1,29 @@
 """What a calibration tells the operator. Nothing here steers the epoch."""
 
+from collections import Counter
+from collections.abc import Iterator
 from statistics import fmean
 
 from concordance.epoch.record import Calibration, EpochRecord
+from concordance.epoch.rule import EpochRule, support_for_answers
 from concordance.hub.calibration.scoring import answered_shares
 from concordance.merge.errors import OverBudget
-from concordance.merge.rule import Rule, answer_support
+from concordance.merge.rank import fewest_questions
 from concordance.merge.scaling import UNIT
 from concordance.wire.api import CalibrationReport, NodeCalibration
 
 _SAMPLE = 500
 
 
-def report_on(draft: EpochRecord, calibration: Calibration, rule: Rule) -> CalibrationReport:
+def report_on(draft: EpochRecord, calibration: Calibration, rule: EpochRule) -> CalibrationReport:
     scored = calibration.set_aside + calibration.cutoff
     sample = scored[:_SAMPLE]
-    support = answer_support([s.replies for s in sample], [s.asked.answer for s in sample], 1)
+    support = support_for_answers(sample, 1)
     reasons = {mute.name: mute.detail for mute in draft.muted}
     sizes = []
     for each in sample:
         try:
-            sizes.append(len(rule.decide(each.replies, len(each.asked.candidates))))
+            sizes.append(len(rule.decide(each.replies, calibration.choices(each.asked))))
         except OverBudget:
             continue  # a live hub would have refused it
     return CalibrationReport(
@@ -45,4 +48,40 @@ def report_on(draft: EpochRecord, calibration: Calibration, rule: Rule) -> Calib
                 draft.members, answered_shares(scored), support, strict=True
             )
         ],
+        notes=[*_notes_on_lengths(draft, calibration), *_notes_on_strata(draft, calibration, rule)],
     )
+
+
+def _notes_on_lengths(draft: EpochRecord, calibration: Calibration) -> Iterator[str]:
+    if not draft.bands:
+        return
+    longest = draft.bands[-1].longest
+    scored = calibration.cutoff + calibration.set_aside
+    if longer := sum(len(each.asked.candidates) > longest for each in scored):
+        yield (
+            f"lists of more than {longest} candidates will be refused: {longer} of these questions "
+            f"have one, and a length needs {fewest_questions(draft.alpha)} about as long or longer"
+        )
+
+
+def _notes_on_strata(
+    draft: EpochRecord, calibration: Calibration, rule: EpochRule
+) -> Iterator[str]:
+    if (catalogue := calibration.catalogue) is None:
+        return
+    fewest = fewest_questions(draft.alpha)
+    scored = calibration.cutoff + calibration.extra
+    cases = Counter(catalogue.conditions[each.asked.answer].stratum for each in scored)
+    for stratum, places in catalogue.strata.items():
+        whole = f"so all {len(places):,} of its conditions are listed as not excluded"
+        if cases[stratum] < fewest:
+            yield (
+                f"the stratum {stratum!r} has {cases[stratum]} cases and needs {fewest}, {whole}; "
+                "add cases with --extra"
+            )
+        elif not rule.can_exclude(stratum):
+            yield f"too few hospitals support the answers of the stratum {stratum!r}, {whole}"
+    if outside := sum(
+        catalogue.conditions[e.asked.answer].stratum is None for e in calibration.extra
+    ):
+        yield f"{outside} extra cases have an answer in no stratum, and count for nothing"

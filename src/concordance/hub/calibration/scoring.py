@@ -8,8 +8,10 @@ import asyncio
 import random
 import time
 from collections.abc import Callable, Sequence
+from functools import partial
 
 from concordance.epoch.record import CalibrationQuestion, ScoredQuestion
+from concordance.hub.calibration.pace import Pace
 from concordance.hub.nodes.fanout import Fanout
 from concordance.hub.nodes.inflight import InflightLimit
 from concordance.hub.nodes.tally import Panel, Tally
@@ -21,20 +23,26 @@ _MAX_CATCH_UP_S = 0.01
 
 
 class Scoring:
+    """One pass over the questions, at a pace that the nodes can keep."""
+
     def __init__(
-        self, fanout: Fanout, panel: Panel, progress: Progress, abandoned: Callable[[], bool]
+        self,
+        fanout: Fanout,
+        panel: Panel,
+        highest_per_s: float,
+        progress: Progress,
+        abandoned: Callable[[], bool],
     ) -> None:
         self._fanout = fanout
         self._panel = panel
         self._progress = progress
         self._abandoned = abandoned
         self._limit = InflightLimit(smallest=2, first=4, largest=512, queueing_share=0.1)
+        self._pace = Pace(len(panel.names), panel.deadline_ms, highest_per_s)
         self._refused_in_a_row = 0
         self._last_missing: list[str] = []
 
-    async def run(
-        self, questions: Sequence[CalibrationQuestion], rate_per_s: float
-    ) -> list[ScoredQuestion]:
+    async def run(self, questions: Sequence[CalibrationQuestion]) -> list[ScoredQuestion]:
         """The questions in their given order, though they are asked in a random one."""
         results: dict[int, asyncio.Future[Tally]] = {}
         due_s = time.monotonic()
@@ -42,17 +50,27 @@ class Scoring:
             await self._limit.room.until(lambda: not self._limit.full)
             await asyncio.sleep(due_s - time.monotonic())
             self._check_progress()
-            due_s = max(due_s, time.monotonic() - _MAX_CATCH_UP_S) + 1 / rate_per_s
-            asked = questions[index]
+            due_s = max(due_s, time.monotonic() - _MAX_CATCH_UP_S) + 1 / self._pace.rate_per_s
+            asked, count = questions[index], partial(self._count, time.monotonic())
             results[index] = self._fanout.ask(
-                self._panel, asked.question, list(asked.candidates), self._limit, self._count
+                self._panel, asked.question, list(asked.candidates), self._limit, count
             )
         return [
             ScoredQuestion(asked, tuple((await results.pop(index)).replies))
             for index, asked in enumerate(questions)
         ]
 
-    def _count(self, tally: Tally) -> None:
+    @property
+    def notes(self) -> list[str]:
+        if (seat := self._pace.slowest_seat) is None:
+            return []
+        return [
+            f"the calibration slowed to {self._pace.rate_per_s:.0f} questions a second, since "
+            f"{self._panel.names[seat]} fell behind; more live questions than that may make it late"
+        ]
+
+    def _count(self, sent_s: float, tally: Tally) -> None:
+        self._pace.observe(sent_s, tally.waits_ms)
         self._progress.done += 1
         if tally.has_quorum:
             self._refused_in_a_row = 0
@@ -80,10 +98,10 @@ def answered_shares(scored: Sequence[ScoredQuestion]) -> list[float]:
     return [1 - replies.count(None) / len(scored) for replies in by_node]
 
 
-def too_many_down(names: list[str], panel: Panel) -> HubRefusal:
+def too_many_down(names: list[str], panel: Panel, cause: str = "") -> HubRefusal:
     return HubRefusal(
         "too_many_missing",
         f"calibration failed: {len(names)} of {len(panel.names)} nodes are down, late or failing, "
-        f"and the budget is {panel.budget}: {', '.join(names)}",
+        f"and the budget is {panel.budget}: {', '.join(names)}{cause}",
         missing=names,
     )

@@ -7,7 +7,13 @@ from typing import NamedTuple
 import msgspec
 
 from concordance.epoch.codec import decode_calibration, encode_calibration
-from concordance.epoch.record import FORMAT_VERSION, Calibration, EpochRecord, digest
+from concordance.epoch.record import (
+    READABLE_FORMATS,
+    Calibration,
+    EpochRecord,
+    digest,
+    encode_record,
+)
 from concordance.epoch.state import Entry
 from concordance.epoch.store import DiskError, calibration_name, record_name, records_among
 from concordance.hub.consensus.blobs import Blobs
@@ -46,7 +52,7 @@ class Archive:
         entry = Entry(record.number, digest(record))
         name = calibration_name(record.calibration_digest)
         await self._blobs.write(name, encode_calibration(calibration))
-        await self._blobs.write(record_name(entry), [msgspec.msgpack.encode(record)])
+        await self._blobs.write(record_name(entry), [encode_record(record)])
         self._calibrations[entry] = name
         return entry
 
@@ -78,7 +84,7 @@ class Archive:
         if (data := await self._blobs.read(record_name(entry), peers)) is None:
             return None
         record = msgspec.msgpack.decode(data, type=EpochRecord)
-        if record.format_version != FORMAT_VERSION:
+        if record.format_version not in READABLE_FORMATS:
             raise DiskError(f"epoch {entry.number} has the unknown format {record.format_version}")
         self._calibrations[entry] = calibration_name(record.calibration_digest)
         return record

@@ -33,6 +33,7 @@ from msgspec.structs import replace
 
 from concordance.epoch import fence
 from concordance.epoch.record import Calibration, EpochRecord, Membership
+from concordance.epoch.rule import EpochRule
 from concordance.epoch.state import Entry, entry_of, named_in
 from concordance.epoch.store import DiskError
 from concordance.errors import ConcordanceError
@@ -43,7 +44,6 @@ from concordance.hub.epochs.prepared import PreparedEpoch
 from concordance.hub.epochs.tables import Tables
 from concordance.hub.nodes.links import NodeLinks
 from concordance.hub.refusal import HubRefusal
-from concordance.merge.rule import Rule
 from concordance.wire.activation import Activation
 
 log = logging.getLogger(__name__)
@@ -179,7 +179,7 @@ class Epochs:
                     return stored
         raise HubRefusal("not_found", f"no replica within reach has epoch {number}")
 
-    async def rule(self, record: EpochRecord, calibration: Calibration) -> Rule:
+    async def rule(self, record: EpochRecord, calibration: Calibration) -> EpochRule:
         """The rule of any epoch or draft."""
         return await self._tables.rule(record, calibration)
 

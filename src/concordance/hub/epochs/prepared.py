@@ -3,16 +3,18 @@
 from collections.abc import Sequence
 from statistics import fmean
 
+from concordance.epoch.lengths import length_bands
 from concordance.epoch.record import Calibration, EpochRecord, digest
+from concordance.epoch.rule import EpochRule
 from concordance.hub.nodes.drift import replay_key
 from concordance.hub.nodes.tally import Panel
-from concordance.merge.rule import Rule
+from concordance.merge.rank import fewest_questions
 from concordance.merge.scaling import UNIT
-from concordance.wire.api import EpochSummary, KeptCandidate
+from concordance.wire.api import MAX_CANDIDATES, EpochSummary
 
 
 class PreparedEpoch:
-    def __init__(self, record: EpochRecord, calibration: Calibration, rule: Rule) -> None:
+    def __init__(self, record: EpochRecord, calibration: Calibration, rule: EpochRule) -> None:
         self.record = record
         self.calibration = calibration
         self.rule = rule
@@ -26,18 +28,14 @@ class PreparedEpoch:
             record.deadline_ms,
             frozenset(self.summary.muted),
             replay_key(record),
+            calibration.catalogue,
         )
         # The fewest honest nodes whose support can count, times the support that each has.
         self._assured_unit = UNIT * (len(record.members) - len(record.muted) - record.budget)
 
-    def describe(
-        self, kept: Sequence[tuple[int, int]], candidates: Sequence[str]
-    ) -> list[KeptCandidate]:
-        """Turn what the rule decided into what a caller sees."""
-        unit = self._assured_unit
-        return [
-            KeptCandidate(candidates[at], assured * 10_000 // unit / 10_000) for at, assured in kept
-        ]
+    def assured_share(self, assured: int) -> float:
+        """Assured support as a caller sees it: from 0 to 1, rounded down."""
+        return assured * 10_000 // self._assured_unit / 10_000
 
     def missing(self, replies: Sequence[bytes | None]) -> list[str]:
         pairs = zip(self.panel.names, replies, strict=True)
@@ -45,6 +43,10 @@ class PreparedEpoch:
 
 
 def summarise(record: EpochRecord, calibration: Calibration) -> EpochSummary:
+    catalogue = calibration.catalogue
+    lengths = (len(each.asked.candidates) for each in calibration.cutoff)
+    # A record of format 1 has no bands, though the same lengths are beyond its calibration.
+    bands = record.bands or length_bands(lengths, fewest_questions(record.alpha))
     return EpochSummary(
         number=record.number,
         parent=record.parent,
@@ -58,6 +60,8 @@ def summarise(record: EpochRecord, calibration: Calibration) -> EpochSummary:
         power=record.power,
         strict=record.strict,
         questions=len(calibration.cutoff),
-        longest_list=max(len(each.asked.candidates) for each in calibration.cutoff),
+        longest_list=MAX_CANDIDATES if catalogue else bands[-1].longest,
         default_candidates=list(calibration.default_candidates),
+        conditions=len(catalogue or ()),
+        catalogue_digest=catalogue.digest.hex() if catalogue else None,
     )

@@ -7,10 +7,9 @@ from collections.abc import Iterable
 from weakref import WeakValueDictionary
 
 from concordance.epoch.record import Calibration, EpochRecord
-from concordance.epoch.rule import rule_for
+from concordance.epoch.rule import EpochRule
 from concordance.hub.epochs.prepared import PreparedEpoch
 from concordance.hub.nodes.drift import DriftCheck
-from concordance.merge.rule import Rule
 
 log = logging.getLogger(__name__)
 
@@ -20,16 +19,16 @@ class Tables:
 
     def __init__(self, drift: DriftCheck) -> None:
         self._drift = drift
-        self._rules: WeakValueDictionary[tuple[object, ...], Rule] = WeakValueDictionary()
-        self._last_built: Rule | None = None  # a calibration's, which its epoch will soon want
+        self._rules: WeakValueDictionary[tuple[object, ...], EpochRule] = WeakValueDictionary()
+        self._last_built: EpochRule | None = None  # a calibration's, which its epoch will soon want
         self._building = asyncio.Lock()
 
-    async def rule(self, record: EpochRecord, calibration: Calibration) -> Rule:
+    async def rule(self, record: EpochRecord, calibration: Calibration) -> EpochRule:
         key = _rule_key(record)
         async with self._building:
             if (rule := self._rules.get(key)) is None:
                 self._last_built, started_s = None, time.monotonic()
-                rule = await asyncio.to_thread(rule_for, record, calibration)
+                rule = await asyncio.to_thread(EpochRule, record, calibration)
                 self._rules[key] = self._last_built = rule
                 log.info("built a cutoff table in %.1f s", time.monotonic() - started_s)
             return rule
@@ -48,4 +47,12 @@ class Tables:
 
 def _rule_key(record: EpochRecord) -> tuple[object, ...]:
     muted = frozenset(mute.name for mute in record.muted)
-    return record.calibration_digest, record.budget, record.rank, record.power, record.strict, muted
+    return (
+        record.calibration_digest,
+        record.budget,
+        record.rank,
+        record.power,
+        record.strict,
+        record.bands,
+        muted,
+    )

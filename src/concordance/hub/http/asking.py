@@ -36,6 +36,10 @@ class Asking:
     async def status(self, request: Request, caller: TokenEntry) -> Response:
         return as_json(status_of(self._hub))
 
+    async def catalogue(self, request: Request, caller: TokenEntry) -> Response:
+        catalogue = (await self._hub.epochs.wait_for()).calibration.catalogue
+        return Response(catalogue.as_json if catalogue else b"[]", "application/json")
+
     async def metrics(self, request: Request, caller: TokenEntry) -> Response:
         return Response(generate_latest(self._metrics.registry), media_type=CONTENT_TYPE_LATEST)
 

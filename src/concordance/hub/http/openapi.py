@@ -9,6 +9,7 @@ import msgspec
 
 from concordance.version import __version__
 from concordance.wire import api
+from concordance.wire.catalogue import Condition
 
 _JSON = "application/json"
 _PROBLEM = "application/problem+json"
@@ -43,6 +44,9 @@ _OPERATIONS = {
         "post", "/v1/answers", "Get the set for one question", api.Answer, api.AskRequest,
         _UNANSWERED, role="ask"),
     "status": _Operation("get", "/v1/status", "This hub's view", api.Status, role="ask"),
+    "catalogue": _Operation(
+        "get", "/v1/catalogue", "The conditions of an open epoch, or none", list[Condition],
+        codes=("epoch_not_ready", "not_calibrated"), role="ask"),
     "calibrate": _Operation(
         "post", "/v1/calibrations", "Calibrate, and return when that ends", api.CalibrationReport,
         api.CalibrationRequest, ("calibration_failed", *_NEW_EPOCH)),

@@ -4,9 +4,9 @@ import asyncio
 import logging
 import re
 
-import msgspec
-
-from concordance.epoch.record import Calibration, EpochRecord
+from concordance.epoch.codec import encode_calibration
+from concordance.epoch.record import Calibration, EpochRecord, encode_record
+from concordance.epoch.rule import support_for_answers
 from concordance.hub.answering.explaining import explain
 from concordance.hub.config import TokenEntry
 from concordance.hub.epochs.prepared import summarise
@@ -14,12 +14,12 @@ from concordance.hub.http.bodies import Request, Response, as_json, read_body
 from concordance.hub.http.services import Services
 from concordance.hub.http.status import status_of
 from concordance.hub.refusal import HubRefusal
-from concordance.merge.rule import answer_support
 from concordance.wire import api
 
 log = logging.getLogger(__name__)
 
 _MAX_ENTRY_BYTES = 8 << 20
+_MSGPACK = "application/vnd.msgpack"
 
 
 class Operating:
@@ -34,16 +34,16 @@ class Operating:
 
     async def epoch(self, request: Request, caller: TokenEntry) -> Response:
         record, calibration = await self._epoch(request)
-        replies = [each.replies for each in calibration.cutoff]
-        answers = [each.asked.answer for each in calibration.cutoff]
-        support = await asyncio.to_thread(answer_support, replies, answers, record.power)
+        support = await asyncio.to_thread(support_for_answers, calibration.cutoff, record.power)
         return as_json(api.EpochDetail(summarise(record, calibration), support.tolist()))
 
     async def record(self, request: Request, caller: TokenEntry) -> Response:
-        return _as_msgpack((await self._epoch(request))[0])
+        return Response(encode_record((await self._epoch(request))[0]), _MSGPACK)
 
     async def calibration(self, request: Request, caller: TokenEntry) -> Response:
-        return _as_msgpack((await self._epoch(request))[1])
+        _, calibration = await self._epoch(request)
+        encoded = await asyncio.to_thread(b"".join, encode_calibration(calibration))
+        return Response(encoded, _MSGPACK)
 
     async def audit_entry(self, request: Request, caller: TokenEntry) -> Response:
         if self._hub.audit is None:
@@ -133,7 +133,3 @@ def _name(request: Request) -> str:
 def _done(caller: TokenEntry, message: str) -> Response:
     log.info("%s: %s", caller.name, message)
     return as_json(api.Done(message))
-
-
-def _as_msgpack(value: object) -> Response:
-    return Response(msgspec.msgpack.encode(value), media_type="application/vnd.msgpack")

@@ -48,6 +48,7 @@ class Routes:
             _route("GET", "/health/live", asking.live),
             _route("GET", "/health/ready", asking.ready),
             route("GET", "/v1/status", "ask", asking.status),
+            route("GET", "/v1/catalogue", "ask", asking.catalogue),
             route("GET", "/metrics", "ask", asking.metrics),
             route("GET", "/openapi.json", "ask", _openapi),
             *(_route("GET", path, page_file) for path in PAGE_FILES),

@@ -23,6 +23,7 @@ from concordance.hub.nodes.tally import Tally
 from concordance.hub.orders.standing import StandingOrders
 from concordance.hub.refusal import HubRefusal
 from concordance.hub.worker import Worker
+from concordance.merge.sparse import gather
 
 log = logging.getLogger(__name__)
 
@@ -50,7 +51,7 @@ class Muting:
     def automatic(self) -> bool:
         return self._orders.of("switch").get(_SWITCH, self._default) == "on"
 
-    def observe(self, epoch: PreparedEpoch, question: str, _: list[str], tally: Tally) -> None:
+    def observe(self, epoch: PreparedEpoch, question: str, tally: Tally) -> None:
         """The hot path: it only keeps a reference, and only for a sample."""
         self._sampler.offer(_Closed(epoch.record.number, hash(question), tally))
 
@@ -173,4 +174,7 @@ def _observation(closed: _Closed) -> Observation:
         (math.inf if name in tally.pending else math.nan) if wait_ms is None else wait_ms
         for name, wait_ms in zip(tally.panel.names, tally.waits_ms, strict=True)
     ]
-    return Observation(closed.key, tally.candidates, tally.replies, waits_ms)
+    if tally.panel.catalogue is None:
+        return Observation(closed.key, tally.candidates, tally.replies, waits_ms)
+    places, replies = gather(tally.replies, [0])  # so that there is always a candidate
+    return Observation(closed.key, len(places), replies, waits_ms)

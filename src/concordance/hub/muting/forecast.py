@@ -17,6 +17,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from concordance.epoch.record import ScoredQuestion
+from concordance.epoch.rule import as_listed
 from concordance.merge.sharpening import sharpen
 
 Floats = NDArray[np.floating]
@@ -121,7 +122,7 @@ class Forecast:
     ) -> None:
         readings: list[Reading] = []
         answers, cells = [], 0
-        for scored in set_aside:
+        for scored in map(as_listed, set_aside):
             # At calibration silence is zero support, and uses none of the budget.
             candidates = len(scored.asked.candidates)
             replies = [reply or bytes(2 * candidates) for reply in scored.replies]

@@ -19,6 +19,8 @@ from concordance.epoch.record import Calibration, EpochRecord, ScoredQuestion
 from concordance.hub.nodes.fanout import Fanout
 from concordance.hub.nodes.links import Link, NodeLinks
 from concordance.hub.nodes.tally import Panel
+from concordance.merge.sparse import gather
+from concordance.wire.catalogue import Catalogue
 
 log = logging.getLogger(__name__)
 
@@ -46,6 +48,7 @@ class _Subject:
 
     record: EpochRecord
     questions: tuple[ScoredQuestion, ...]
+    catalogue: Catalogue | None
     due_s: dict[Link, float] = field(default_factory=dict)
     # A node must pass the question that it failed, and not just a luckier draw.
     failed: dict[str, ScoredQuestion] = field(default_factory=dict)
@@ -69,8 +72,13 @@ class DriftCheck:
         key = replay_key(record)
         if key in self._subjects:
             return
-        subject = _Subject(record, calibration.set_aside or calibration.cutoff)
+        subject = _Subject(
+            record, calibration.set_aside or calibration.cutoff, calibration.catalogue
+        )
         self._subjects[key] = subject
+        if subject.catalogue:  # a node can't be checked, or asked, before it has prepared that
+            fingerprints = {member.name: member.fingerprint for member in record.members}
+            self._links.want_catalogue(key, subject.catalogue, fingerprints)
         self._links.changes.notify()
         await self._links.changes.until(
             lambda: all(key in link.verdicts for _, link in self._reachable(subject)),
@@ -81,6 +89,7 @@ class DriftCheck:
         for key in self._subjects.keys() - set(map(replay_key, records)):
             del self._subjects[key]
             self._links.forget_verdicts(key)
+            self._links.forget_catalogue(key)
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as checks:
@@ -91,10 +100,11 @@ class DriftCheck:
                 await self._links.changes.next(_TICK_S)
 
     def _reachable(self, subject: _Subject) -> list[tuple[int, Link]]:
+        catalogue = subject.catalogue.digest if subject.catalogue else b""
         return [
             (seat, self._links.by_name[member.name])
             for seat, member in enumerate(subject.record.members)
-            if self._links.absence(member.name, member.fingerprint, None) is None
+            if self._links.absence(member.name, member.fingerprint, None, catalogue) is None
         ]
 
     def _due(self, subject: _Subject) -> list[tuple[int, Link]]:
@@ -122,17 +132,23 @@ class DriftCheck:
         member = subject.record.members[seat]
         probes = self._probes(subject, seat)
         panel = Panel(
-            -subject.record.number, [member.name], [member.fingerprint], 0, subject.deadline_ms
+            -subject.record.number,
+            [member.name],
+            [member.fingerprint],
+            0,
+            subject.deadline_ms,
+            catalogue=subject.catalogue,
         )
         tallies = await asyncio.gather(
             *(self._fanout.ask(panel, p.asked.question, list(p.asked.candidates)) for p in probes)
         )
         replies = [tally.replies[0] for tally in tallies]
         for probe, reply in zip(probes, replies, strict=True):
-            if reply is not None and _differs(reply, probe.replies[seat] or b""):
+            if reply is not None and _differs(reply, probe.replies[seat] or b"", probe):
                 subject.failed[member.name] = probe
                 return DRIFTED
-        if probes and not any(replies[:1] if member.name in subject.failed else replies):
+        telling = replies[:1] if member.name in subject.failed else replies
+        if probes and all(reply is None for reply in telling):
             return SILENT
         subject.failed.pop(member.name, None)
         return None
@@ -146,6 +162,7 @@ class DriftCheck:
         return [failed, *answered[: _PROBES - 1]] if failed else answered[:_PROBES]
 
 
-def _differs(reply: bytes, recorded: bytes) -> bool:
-    gaps = np.frombuffer(reply, "<u2").astype(int) - np.frombuffer(recorded, "<u2")
-    return bool(np.abs(gaps).max() > _TOLERANCE)
+def _differs(reply: bytes, recorded: bytes, probe: ScoredQuestion) -> bool:
+    both = [reply, recorded] if probe.asked.candidates else gather([reply, recorded], [0])[1]
+    now, then = (np.frombuffer(each or b"", "<u2").astype(int) for each in both)
+    return bool(np.abs(now - then).max() > _TOLERANCE)

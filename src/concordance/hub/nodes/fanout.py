@@ -88,12 +88,19 @@ class Fanout:
                 self._flights.close(flight)
             return
         questions = msgspec.Raw(_encode([flight.encoded for flight in batch]))
-        support_bytes = 2 * sum(flight.tally.candidates for flight in batch)
+        support_bytes = sum(flight.tally.largest_reply_bytes for flight in batch)
         sent_ms = int(now_s * 1000)
         for name, link in present.items():
             fingerprint = panel.fingerprints[panel.seats[name]]
             link.channel.allow(len(batch), support_bytes)
             link.channel.send_now(
-                Questions(panel.epoch, fingerprint, sent_ms, panel.deadline_ms, questions)
+                Questions(
+                    panel.epoch,
+                    fingerprint,
+                    sent_ms,
+                    panel.deadline_ms,
+                    questions,
+                    panel.catalogue_digest,
+                )
             )
         self._flights.start_deadline(batch)

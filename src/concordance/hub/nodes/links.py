@@ -5,21 +5,31 @@ import time
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 
+from concordance.hub.nodes.catalogues import CatalogueSupply
 from concordance.hub.nodes.flights import Flights
 from concordance.hub.nodes.tally import Panel
 from concordance.hub.orders.standing import StandingOrders
 from concordance.hub.waiting import Changes
 from concordance.wire.activation import Activation, verify
 from concordance.wire.bucket import Bucket
+from concordance.wire.catalogue import Catalogue
 from concordance.wire.channel import WITH_NODE, Channel
 from concordance.wire.consortium import Consortium
 from concordance.wire.frames import Violation
-from concordance.wire.messages import Announcement, FromNode, Standing
+from concordance.wire.messages import (
+    Announcement,
+    CataloguePull,
+    CataloguesWanted,
+    FromNode,
+    Preparation,
+    Standing,
+)
 from concordance.wire.tls import Identity
 
 log = logging.getLogger(__name__)
 
 UNCHECKED = "its replay check has not finished"
+UNPREPARED = "it is still preparing the catalogue"
 _REVOKED = "showed a revoked certificate"
 _RETURN_S = 0.7  # a little longer than a node waits between attempts to dial
 
@@ -32,6 +42,9 @@ class Link:
     activation: Activation | None = None  # verified
     confirmed: bool = False
     fingerprints: tuple[str, ...] = ()
+    # Each fingerprint and catalogue digest that it is ready for. None: it can't score catalogues.
+    prepared: frozenset[tuple[str, bytes]] | None = None
+    wanted: tuple[Preparation, ...] | None = None  # as it was last told
     # By replay key: why the node failed the replay check, or None if it passed.
     verdicts: dict[bytes, str | None] = field(default_factory=dict)
 
@@ -53,6 +66,7 @@ class NodeLinks:
         self._log_limit = Bucket(rate_per_s=2, burst=500)
         self._announced: tuple[Activation | None, bool] = None, False
         self._named_fingerprints: Mapping[str, str] = {}
+        self._catalogues = CatalogueSupply()
         self._last_opened_s = 0.0
         self._fewest = 0  # the fewest links since the last `wait_for_returning`
         self.by_name: dict[str, Link] = {}
@@ -66,7 +80,7 @@ class NodeLinks:
         return {
             name: self.by_name[name]
             for name, fingerprint in zip(panel.names, panel.fingerprints, strict=True)
-            if self.absence(name, fingerprint, panel.replay_key) is None
+            if self.absence(name, fingerprint, panel.replay_key, panel.catalogue_digest) is None
         }
 
     def pinned(self, number: int) -> set[str]:
@@ -84,7 +98,9 @@ class NodeLinks:
             await self.changes.until(lambda: len(self.present(panel)) == len(panel.names), left_s)
             self._fewest = len(self.by_name)
 
-    def absence(self, name: str, fingerprint: str, replay_key: bytes | None) -> str | None:
+    def absence(
+        self, name: str, fingerprint: str, replay_key: bytes | None, catalogue: bytes = b""
+    ) -> str | None:
         """Why the node can't be asked now, or None. `replay_key` names a check it must pass."""
         link = self.by_name.get(name)
         if name in self.quarantined:
@@ -95,11 +111,15 @@ class NodeLinks:
         if not link.channel.responsive:
             return "its heartbeats have stopped"
         if not link.fingerprints:
-            return UNCHECKED
+            return "it offers no snapshot"
         if fingerprint and fingerprint not in link.fingerprints:
             return (
                 "its fingerprint has changed since calibration: another corpus, scorer or setting"
             )
+        if catalogue and link.prepared is None:
+            return "its version can't score a catalogue, and must be upgraded"
+        if catalogue and (fingerprint, catalogue) not in (link.prepared or ()):
+            return UNPREPARED
         return None if replay_key is None else link.verdicts.get(replay_key, UNCHECKED)
 
     def check_revocation(self, peer: Identity) -> None:
@@ -114,6 +134,19 @@ class NodeLinks:
         self._announced, self._named_fingerprints = (activation, vouches), fingerprints
         for link in self.by_name.values():
             self._announce_to(link.channel)
+
+    def want_catalogue(
+        self, key: object, catalogue: Catalogue, fingerprints: Mapping[str, str]
+    ) -> None:
+        """Have each named node prepare the catalogue, until `forget_catalogue` gets the key."""
+        self._catalogues.want(key, catalogue, fingerprints)
+        for link in self.by_name.values():
+            self._tell_wanted(link)
+
+    def forget_catalogue(self, key: object) -> None:
+        self._catalogues.forget(key)
+        for link in self.by_name.values():
+            self._tell_wanted(link)
 
     def record_verdict(self, link: Link, replay_key: bytes, verdict: str | None) -> None:
         link.verdicts[replay_key] = verdict
@@ -140,6 +173,8 @@ class NodeLinks:
         for message in batch:
             if type(message) is Standing:
                 self._take_standing(self.by_name[name], message)
+            elif type(message) is CataloguePull:
+                channel.send_now(self._catalogues.piece(name, message, time.monotonic()))
         if name not in self.quarantined:
             self._flights.take_replies(name, batch)
 
@@ -151,6 +186,12 @@ class NodeLinks:
             del self.by_name[name]
             self._fewest = min(self._fewest, len(self.by_name))
             self.changes.notify()
+
+    def _tell_wanted(self, link: Link) -> None:
+        wanted = self._catalogues.wanted_of(link.channel.peer.name)
+        if link.prepared is not None and wanted != link.wanted:
+            link.wanted = wanted
+            link.channel.send(CataloguesWanted(wanted))
 
     def _announce_to(self, channel: Channel) -> None:
         fingerprint = self._named_fingerprints.get(channel.peer.name, "")
@@ -167,6 +208,11 @@ class NodeLinks:
             if self.shown is None or activation.number > self.shown.number:
                 self.shown = activation
         link.confirmed, link.fingerprints = standing.confirmed, standing.fingerprints
+        if standing.prepared is not None:
+            link.prepared = frozenset(
+                (each.fingerprint, each.catalogue) for each in standing.prepared
+            )
+        self._tell_wanted(link)
         self.changes.notify()
 
     def _obey_orders(self) -> None:

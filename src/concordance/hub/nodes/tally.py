@@ -11,6 +11,8 @@ from dataclasses import dataclass, field
 
 from concordance.epoch.fence import enough
 from concordance.merge.scaling import fits
+from concordance.merge.sparse import MOST_NAMED, PAIR_BYTES, fits_sparse
+from concordance.wire.catalogue import Catalogue
 
 
 @dataclass(eq=False)
@@ -24,10 +26,12 @@ class Panel:
     deadline_ms: int
     muted: frozenset[str] = frozenset()
     replay_key: bytes | None = None  # names the replay check that a node must pass to be asked
+    catalogue: Catalogue | None = None  # with one, questions have no list and replies are sparse
     seats: dict[str, int] = field(init=False)
 
     def __post_init__(self) -> None:
         self.seats = {name: seat for seat, name in enumerate(self.names)}
+        self.catalogue_digest = self.catalogue.digest if self.catalogue else b""
         self.quorum = len(self.names) - self.budget
 
 
@@ -36,7 +40,8 @@ class Tally:
 
     def __init__(self, panel: Panel, candidates: int) -> None:
         self.panel = panel
-        self.candidates = candidates
+        self.candidates = len(panel.catalogue) if panel.catalogue else candidates
+        self._fits = _fits_open if panel.catalogue else fits
         # By seat. A wait without a reply means that the node declined or sent a malformed one.
         self.replies: list[bytes | None] = [None] * len(panel.names)
         self.waits_ms: list[float | None] = [None] * len(panel.names)
@@ -60,7 +65,7 @@ class Tally:
         pending.remove(name)
         seat = panel.seats[name]
         self.waits_ms[seat] = wait_ms
-        if support is None or not fits(support, self.candidates):
+        if support is None or not self._fits(support, self.candidates):
             return True
         self.replies[seat] = support
         self.replied += 1
@@ -69,6 +74,10 @@ class Tally:
 
     def expire(self, hub_stalled: bool) -> None:
         self.expired, self.hub_stalled = True, hub_stalled
+
+    @property
+    def largest_reply_bytes(self) -> int:
+        return MOST_NAMED * PAIR_BYTES if self.panel.catalogue else 2 * self.candidates
 
     @property
     def has_gaps(self) -> bool:
@@ -108,3 +117,7 @@ class Tally:
     def without_reply(self) -> list[str]:
         pairs = zip(self.panel.names, self.replies, strict=True)
         return [name for name, reply in pairs if reply is None]
+
+
+def _fits_open(support: bytes, conditions: int) -> bool:
+    return fits_sparse(support, conditions, MOST_NAMED)

@@ -8,6 +8,7 @@ from typing import Protocol
 
 import numpy as np
 
+from concordance.epoch.rule import EpochRule
 from concordance.hub.calibration.questions import FEWEST_TO_SET_ASIDE
 from concordance.lab.compare import rivals
 from concordance.lab.liars.band import Band, Replies
@@ -36,7 +37,7 @@ class GroupRule(GroupTarget):
         budget: int,
         power: int = 1,
         muted: Collection[int] = (),
-        built: Rule | None = None,
+        built: EpochRule | None = None,
     ) -> None:
         answers = calibration.of_answer(sharpen(calibration.support, power))
         nth = rank(len(calibration))

@@ -9,6 +9,7 @@ from http.client import HTTPException
 import msgspec
 
 from concordance.client.profile import Profile
+from concordance.epoch.codec import decode_calibration
 from concordance.epoch.record import Calibration, EpochRecord
 from concordance.wire.api import Status
 
@@ -67,7 +68,7 @@ class EpochReader:
         for epoch in known:
             if epoch.record.calibration_digest == record.calibration_digest:
                 return SeenEpoch(record, epoch.calibration, epoch.said)
-        calibration = msgspec.msgpack.decode(self._get(f"{address}/calibration"), type=Calibration)
+        calibration = decode_calibration(self._get(f"{address}/calibration"))
         said = {
             (each.asked.question, each.asked.candidates): each.replies[index]
             for index, member in enumerate(record.members)

@@ -1,0 +1,143 @@
+"""What a request's candidates mean: a list to choose from, or a filter on an open epoch's set."""
+
+import asyncio
+import time
+from collections import Counter
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from rapidfuzz import fuzz, process
+
+from concordance.epoch.rule import Kept
+from concordance.hub.epochs.prepared import PreparedEpoch
+from concordance.hub.refusal import HubRefusal
+from concordance.wire.api import Candidate, KeptCandidate, NotExcluded
+from concordance.wire.bucket import Bucket
+from concordance.wire.catalogue import Catalogue, Condition, fold, without_respellings
+
+_NEAREST = 3
+_SHOWN_CHARACTERS = 100  # also of a name that is compared, since that is quadratic
+
+Given = Sequence[str | Candidate]
+
+
+class Choices(NamedTuple):
+    """One request's candidates, as an epoch takes them."""
+
+    asked: list[str]  # what the nodes score: sorted, or empty in an open epoch
+    # For each index that may be returned, what the caller calls it. None: the epoch's own names.
+    named: dict[int, list[Candidate]] | None = None
+
+
+class UnknownCondition(Exception):
+    """A filter names something that the catalogue lacks."""
+
+    def __init__(self, name: str, catalogue: Catalogue) -> None:
+        self.name = name
+        self.catalogue = catalogue
+
+
+def choices_in(epoch: PreparedEpoch, given: Given | None) -> Choices:
+    if (catalogue := epoch.calibration.catalogue) is not None:
+        return Choices([], _filter(catalogue, given) if given else None)
+    if not given:
+        if not epoch.summary.default_candidates:
+            raise HubRefusal("invalid_request", "no candidates, and this epoch has no default list")
+        return Choices(epoch.summary.default_candidates)
+    choices = _list(given)
+    if len(choices.asked) > epoch.summary.longest_list:
+        raise HubRefusal(
+            "invalid_request",
+            f"too many candidates: {len(choices.asked)}, but the calibration had too few lists "
+            f"longer than {epoch.summary.longest_list} for the guarantee to hold beyond that",
+        )
+    return choices
+
+
+def describe_kept(epoch: PreparedEpoch, choices: Choices, kept: Kept) -> list[KeptCandidate]:
+    """Turn what the rule decided into what the caller sees."""
+    return [
+        KeptCandidate(each.text, epoch.assured_share(assured), each.id)
+        for index, assured in kept
+        for each in _names(epoch, choices, index)
+    ]
+
+
+def describe_not_excluded(
+    epoch: PreparedEpoch, choices: Choices, not_excluded: Sequence[tuple[int, bool]]
+) -> list[NotExcluded]:
+    return [
+        NotExcluded(each.text, each.id, backed)
+        for index, backed in not_excluded
+        for each in _names(epoch, choices, index)
+    ]
+
+
+def _names(epoch: PreparedEpoch, choices: Choices, index: int) -> Sequence[Candidate | Condition]:
+    """What the caller calls a candidate: nothing, if their filter leaves it out."""
+    if choices.named is not None:
+        return choices.named.get(index, ())
+    if (catalogue := epoch.calibration.catalogue) is not None:
+        return (catalogue.conditions[index],)
+    return (Candidate(choices.asked[index]),)
+
+
+def _list(given: Given) -> Choices:
+    """Sorted, so that nodes learn nothing from the order, and ties come out by text."""
+    texts = [each if isinstance(each, str) else each.text for each in given]
+    asked = without_respellings(texts)
+    if any(map(str.isspace, asked)):
+        raise HubRefusal("invalid_request", "a candidate is blank")
+    if len(asked) == len(texts) and Candidate not in map(type, given):
+        return Choices(asked)
+    [(text, count)] = Counter(texts).most_common(1)
+    if count > 1:
+        raise HubRefusal("invalid_request", f"duplicate candidates: {text!r} is listed twice")
+    # Spellings of one name are scored once, and kept or dropped together.
+    indices = {fold(text): index for index, text in enumerate(asked)}
+    named: dict[int, list[Candidate]] = {}
+    for each in sorted(map(_as_candidate, given), key=lambda each: each.text):
+        named.setdefault(indices[fold(each.text)], []).append(each)
+    return Choices(asked, named)
+
+
+def _filter(catalogue: Catalogue, given: Given) -> dict[int, list[Candidate]]:
+    named = {}
+    for each in map(_as_candidate, given):
+        places = (catalogue.find(each.id) if each.id else []) + catalogue.find(each.text)
+        if not places:
+            raise UnknownCondition(each.text, catalogue)
+        for place in places:
+            condition = catalogue.conditions[place]
+            own_id = each.id if each.id and not catalogue.find(each.id) else None
+            named[place] = [Candidate(condition.text, own_id or condition.id)]
+    return named
+
+
+def _as_candidate(given: str | Candidate) -> Candidate:
+    return Candidate(given) if isinstance(given, str) else given
+
+
+class Suggestions:
+    """Names the conditions nearest to an unknown one. That reads every name, so it is rationed."""
+
+    def __init__(self) -> None:
+        self._searches = Bucket(rate_per_s=10, burst=50)
+
+    async def refusal(self, unknown: UnknownCondition) -> HubRefusal:
+        name = unknown.name[:_SHOWN_CHARACTERS]
+        detail = f"{name!r} is not in the catalogue, by id, text or synonym"
+        if self._searches.take(time.monotonic()):
+            nearest = await asyncio.to_thread(_nearest, unknown.catalogue, name)
+            detail += f"; the nearest are {', '.join(map(repr, nearest))}"
+        return HubRefusal("invalid_request", detail)
+
+
+def _nearest(catalogue: Catalogue, name: str) -> list[str]:
+    names = catalogue.names
+    [likeness] = process.cdist([fold(name)], names, scorer=fuzz.WRatio)
+    best = (-likeness).argsort(kind="stable")[: 10 * _NEAREST]
+    texts = dict.fromkeys(
+        catalogue.texts[place] for at in best for place in catalogue.find(names[at])
+    )
+    return list(texts)[:_NEAREST]

@@ -1,0 +1,50 @@
+"""How fast a calibration asks, so that it never makes a healthy node late. It knows no clock.
+
+The rate climbs with each question that closes. A node that can't keep up shows it by a run of
+replies that all waited in its queue, and how fast they came is its capacity. The rate then drops
+below that. A node that stalls and catches up replies in a burst, which shows no lack of capacity,
+and a silent one shows nothing. Liars can feign a queue, but only down to the lowest rate.
+"""
+
+import math
+from collections import deque
+from collections.abc import Sequence
+
+_LOWEST_PER_S = 25.0
+_FIRST_PER_S = 100.0
+# Added for each closed question. At first the rate doubles in half a second, and later in ten.
+_FIRST_RISE_PER_S = 1.5
+_LATER_RISE_PER_S = 0.07
+_QUEUEING_SHARE = 0.25  # of the deadline
+_RUN = 12
+_SHARE_OF_CAPACITY = 0.8
+
+
+class Pace:
+    """The rate, from the waits of the questions that have closed."""
+
+    def __init__(self, nodes: int, deadline_ms: int, highest_per_s: float) -> None:
+        self._highest_per_s = highest_per_s
+        self._queueing_ms = _QUEUEING_SHARE * deadline_ms
+        self._least_waits_ms = [math.inf] * nodes
+        self._queued_replies_s = [deque[float](maxlen=_RUN) for _ in range(nodes)]
+        self.rate_per_s = min(_FIRST_PER_S, highest_per_s)
+        self.slowest_seat: int | None = None  # the last node that lowered the rate
+
+    def observe(self, sent_s: float, waits_ms: Sequence[float | None]) -> None:
+        """Take a closed question's waits, by seat. None is a node that gave no response."""
+        rise_per_s = _FIRST_RISE_PER_S if self.slowest_seat is None else _LATER_RISE_PER_S
+        self.rate_per_s = min(self.rate_per_s + rise_per_s, self._highest_per_s)
+        for seat, wait_ms in enumerate(waits_ms):
+            if wait_ms is None:
+                continue
+            self._least_waits_ms[seat] = min(self._least_waits_ms[seat], wait_ms)
+            run = self._queued_replies_s[seat]
+            if wait_ms - self._least_waits_ms[seat] <= self._queueing_ms:
+                run.clear()
+                continue
+            run.append(sent_s + wait_ms / 1000)
+            if len(run) == _RUN and (took_s := max(run) - min(run)):
+                sustained_per_s = max(_SHARE_OF_CAPACITY * (_RUN - 1) / took_s, _LOWEST_PER_S)
+                if sustained_per_s < self.rate_per_s:
+                    self.rate_per_s, self.slowest_seat = sustained_per_s, seat

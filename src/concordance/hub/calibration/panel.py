@@ -1,0 +1,81 @@
+"""Whom a calibration asks: each member of the roster, at its newest snapshot."""
+
+import time
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+
+from concordance.epoch.record import EpochRecord, Member
+from concordance.hub.calibration.scoring import too_many_down
+from concordance.hub.nodes.links import UNPREPARED, NodeLinks
+from concordance.hub.nodes.tally import Panel
+from concordance.wire.catalogue import Catalogue
+from concordance.wire.messages import CALIBRATION
+
+# Matches no node, so one that connects halfway through is not asked with an unknown snapshot.
+_NEVER_REACHED = "never reached"
+_QUORUM_PREPARES_S = 600.0
+_LAST_PREPARE_S = 15.0  # beyond as long again as the quorum took. A liar may never be ready.
+
+
+def panel_of(
+    links: NodeLinks, names: list[str], budget: int, deadline_ms: int, catalogue: Catalogue | None
+) -> Panel:
+    away = [name for name in names if links.absence(name, "", None)]
+    fingerprints = [
+        _NEVER_REACHED if name in away else links.by_name[name].fingerprints[-1] for name in names
+    ]
+    panel = Panel(CALIBRATION, names, fingerprints, budget, deadline_ms, catalogue=catalogue)
+    if len(away) > budget:
+        raise too_many_down(away, panel)
+    return panel
+
+
+def members_of(panel: Panel) -> tuple[Member, ...]:
+    return tuple(
+        Member(name, "" if fingerprint == _NEVER_REACHED else fingerprint)
+        for name, fingerprint in zip(panel.names, panel.fingerprints, strict=True)
+    )
+
+
+def differs_from(panel: Panel, previous: EpochRecord) -> bool:
+    """A node that is away now is no change. One that was down and is back is."""
+    down = {mute.name for mute in previous.muted if mute.cause == "down"}
+    before = {m.name: "" if m.name in down else m.fingerprint for m in previous.members}
+    return (
+        (panel.budget, panel.deadline_ms) != (previous.budget, previous.deadline_ms)
+        or panel.names != list(before)
+        or any(member.fingerprint not in ("", before[member.name]) for member in members_of(panel))
+    )
+
+
+@asynccontextmanager
+async def catalogue_prepared(links: NodeLinks, panel: Panel) -> AsyncIterator[None]:
+    """Have the nodes ready for the panel's catalogue, if it has one, for the length of a block."""
+    if panel.catalogue is None:
+        yield
+        return
+    members = members_of(panel)
+
+    def absences() -> dict[str, str]:
+        reasons = {
+            each.name: links.absence(each.name, fingerprint, None, panel.catalogue_digest)
+            for each, fingerprint in zip(members, panel.fingerprints, strict=True)
+        }
+        return {name: reason for name, reason in reasons.items() if reason}
+
+    def none_is_preparing() -> bool:
+        return UNPREPARED not in absences().values()
+
+    links.want_catalogue(panel, panel.catalogue, {each.name: each.fingerprint for each in members})
+    try:
+        started_s = time.monotonic()
+        await links.changes.until(
+            lambda: len(absences()) <= panel.budget or none_is_preparing(), _QUORUM_PREPARES_S
+        )
+        if len(absent := absences()) > panel.budget:
+            name, reason = next(iter(absent.items()))
+            raise too_many_down(list(absent), panel, f". As for {name}, {reason}")
+        await links.changes.until(none_is_preparing, time.monotonic() - started_s + _LAST_PREPARE_S)
+        yield
+    finally:
+        links.forget_catalogue(panel)

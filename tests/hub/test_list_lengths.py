@@ -1,0 +1,77 @@
+"""A list's length gets a set that is valid for it, or a refusal."""
+
+import numpy as np
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+from msgspec.structs import replace
+
+from concordance.epoch.lengths import length_bands
+from concordance.epoch.record import Calibration
+from concordance.epoch.rule import EpochRule
+from concordance.hub.answering.candidates import choices_in
+from concordance.hub.calibration.questions import questions_for
+from concordance.hub.calibration.report import report_on
+from concordance.hub.epochs.prepared import PreparedEpoch
+from concordance.hub.refusal import HubRefusal
+from concordance.wire.api import CalibrationRequest, LabelledQuestion
+from tests.hub.made_up_epochs import holds, listed, record_for
+
+
+def calibration_with(dice, counts):
+    lengths = [length for length, count in counts.items() for _ in range(count)]
+    return Calibration(tuple(listed(dice, length) for length in lengths), ())
+
+
+@pytest.mark.parametrize("format_version", [1, 2])
+def test_p1_a_few_long_lists_do_not_license_long_lists(format_version):
+    calibration = calibration_with(np.random.default_rng(0), {50: 1000, 800: 20})
+    record = record_for(calibration)
+    rule = EpochRule(record, calibration)
+    assert (
+        "more than 50 candidates will be refused" in report_on(record, calibration, rule).notes[0]
+    )
+    if format_version == 1:
+        record = replace(record, format_version=1, bands=())
+    epoch = PreparedEpoch(record, calibration, rule)
+    assert len(choices_in(epoch, [f"name {n}" for n in range(50)]).asked) == 50
+    with pytest.raises(HubRefusal, match="too few lists longer than 50"):
+        choices_in(epoch, [f"name {n}" for n in range(51)])
+
+
+def test_p1_a_length_with_135_lists_is_covered_by_itself():
+    dice = np.random.default_rng(1)
+    calibration = calibration_with(dice, {20: 2000, 400: 135})
+    record = record_for(calibration)
+    live = [listed(dice, 400) for _ in range(400)]
+
+    def coverage(rule):
+        return np.mean([holds(rule.decide(each.replies, 400), 0) for each in live])
+
+    banded = EpochRule(record, calibration)
+    assert coverage(EpochRule(replace(record, bands=()), calibration)) < 0.9
+    assert coverage(banded) >= 0.95
+    assert (banded.is_exact(20), banded.is_exact(21)) == (True, False)
+
+
+def test_all_135_lists_of_a_length_go_to_its_cutoffs():
+    names = [f"name {n}" for n in range(200)]
+    labelled = [
+        LabelledQuestion(f"case {n}", names[0], names[: 200 if n < 135 else 20])
+        for n in range(1135)
+    ]
+    questions = questions_for(CalibrationRequest(questions=labelled), None, b"secret", 0.05)
+    assert sum(len(each.candidates) == 200 for each in questions.cutoff) == 135
+    assert len(questions.set_aside) > 150
+
+
+@given(st.dictionaries(st.integers(1, 1000), st.integers(1, 300), min_size=1, max_size=12))
+def test_every_length_up_to_the_last_band_has_enough_lists_about_as_long(counts):
+    lengths = [length for length, count in counts.items() for _ in range(count)] + [1] * 135
+    bands = length_bands(lengths, 135)
+    assert not bands[0].own_floors
+    for length in range(1, bands[-1].longest + 1):
+        band = next(band for band in bands if length <= band.longest)
+        assert length <= 1.25 * band.shortest
+        assert band.questions == sum(each >= band.shortest for each in lengths) >= 135
+    assert all(length <= bands[-1].longest for length, count in counts.items() if count >= 135)

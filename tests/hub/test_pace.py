@@ -1,0 +1,65 @@
+"""A calibration's pace, against simulated nodes."""
+
+import heapq
+
+import pytest
+
+from concordance.hub.calibration.pace import Pace
+
+DEADLINE_S = 0.4
+
+
+class Queueing:
+    """Scores one question at a time, and skips those that have expired."""
+
+    def __init__(self, per_s, stalls=()):
+        self.each_s, self.stalls, self.free_s = 1 / per_s, stalls, 0.0
+
+    def __call__(self, sent_s):
+        start_s = max(sent_s, self.free_s)
+        start_s = next((end for begin, end in self.stalls if begin <= start_s < end), start_s)
+        if start_s - sent_s > DEADLINE_S:
+            return None
+        self.free_s = start_s + self.each_s
+        return self.free_s - sent_s
+
+
+def calibrate(nodes, questions=2500):
+    """Each node's share of timely replies, and the time taken."""
+    pace, now_s, closings, timely = Pace(len(nodes), 400, 500), 0.0, [], [0] * len(nodes)
+    for _ in range(questions):
+        while closings and closings[0][0] <= now_s:
+            pace.observe(*heapq.heappop(closings)[1:])
+        waits_s = [node(now_s) for node in nodes]
+        waits_ms = [1000 * each if each and each <= DEADLINE_S else None for each in waits_s]
+        timely = [count + (each is not None) for count, each in zip(timely, waits_ms, strict=True)]
+        closes_s = now_s + max(each / 1000 if each else DEADLINE_S for each in waits_ms)
+        heapq.heappush(closings, (closes_s, now_s, waits_ms))
+        now_s += 1 / pace.rate_per_s
+    return [count / questions for count in timely], now_s
+
+
+@pytest.mark.parametrize("per_s", [350, 200, 85, 40])
+@pytest.mark.parametrize("beside_a_silent_node", [False, True])
+def test_a_healthy_node_of_any_capacity_answers_in_time(per_s, beside_a_silent_node):
+    others = [lambda sent_s: None] * beside_a_silent_node
+    shares, took_s = calibrate([Queueing(per_s), Queueing(5000), *others])
+    assert shares[0] > 0.97
+    assert took_s < 2 * 2500 / per_s
+
+
+@pytest.mark.parametrize(
+    "node",
+    [
+        lambda sent_s: None,
+        lambda sent_s: 0.39,
+        Queueing(5000, stalls=[(second, second + 0.3) for second in range(1, 100)]),
+    ],
+    ids=["silent", "far away", "stalling"],
+)
+def test_a_node_that_is_late_for_another_reason_slows_nothing(node):
+    assert calibrate([Queueing(5000), node])[1] < 1.3 * 2500 / 500
+
+
+def test_a_liar_that_feigns_a_queue_cannot_go_below_the_lowest_rate():
+    assert calibrate([lambda sent_s: 0.39 if sent_s else 0.001])[1] < 2500 / 25 + 1
