@@ -13,7 +13,12 @@ from concordance.epoch.record import EpochRecord, Membership
 
 def enough(replies: int, confirmed: int, members: int, budget: int) -> bool:
     """Whether `replies` in an epoch, `confirmed` of them from confirmed nodes, allow an answer."""
-    return replies >= members - budget and confirmed >= 2 * budget + 1
+    return replies >= members - budget and proves_current(confirmed, budget)
+
+
+def proves_current(confirmed: int, budget: int) -> bool:
+    """Whether so many confirmed nodes include an honest one of any K - A."""
+    return confirmed >= 2 * budget + 1
 
 
 def membership(record: EpochRecord) -> Membership:

@@ -25,6 +25,7 @@ from concordance.wire.messages import (
     Decline,
     DeclineReason,
     Intake,
+    OrdersPin,
     Preparation,
     Probe,
     Question,
@@ -67,6 +68,8 @@ class _Link:
     """What one hub has said on one connection."""
 
     digest: bytes | None = None  # of the activation that the hub last announced
+    orders_probe: int = 0  # from that announcement
+    orders_shown: OrdersPin | None = None  # the last that this node sent
     clock: HubClock = field(default_factory=HubClock)
 
 
@@ -96,6 +99,7 @@ class HubLinks:
         channel.send(self._standing())
 
     def received(self, channel: Channel, batch: list[ToNode]) -> None:
+        self._show_orders(channel)
         for message in batch:
             if type(message) is Questions:
                 self._take_questions(channel, message)
@@ -103,6 +107,7 @@ class HubLinks:
                 channel.send(Receipt(message.number))
             elif type(message) is Announcement:
                 self._take_announcement(channel, message)
+                self._show_orders(channel)
             elif type(message) is CataloguesWanted:
                 self._catalogues.want(channel, message.preparations)
             elif type(message) is CataloguePiece:
@@ -129,12 +134,24 @@ class HubLinks:
         for channel in self._links:
             channel.send(self._standing())
 
+    def _show_orders(self, channel: Channel) -> None:
+        """A hub that has missed a standing order learns so before it gets any reply."""
+        link = self._links[channel]
+        if link.orders_probe:
+            pin = self._pin.show_orders(link.orders_probe)
+            if pin != link.orders_shown:
+                link.orders_shown = pin
+                channel.send(pin)
+
     def _take_announcement(self, channel: Channel, announcement: Announcement) -> None:
         activation = announcement.activation
         if activation is not None and not verify(activation, self._consortium):
             raise Violation("announced an activation that this consortium did not sign")
         before = self._standing()
-        self._pin.take(channel.peer.name, activation, announcement.vouches)
+        self._pin.take(
+            channel.peer.name, activation, announcement.vouches, announcement.orders_mark
+        )
+        self._links[channel].orders_probe = announcement.orders_probe
         self._links[channel].digest = activation.digest if activation else None
         if announcement.fingerprint and self._agrees(channel):
             self._versions.mark_in_use(announcement.fingerprint)

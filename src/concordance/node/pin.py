@@ -1,28 +1,36 @@
-"""The highest activation that a node has seen since it started.
+"""The highest activation, and the highest mark of standing orders, that a node has seen.
 
-It lives in memory, because a node's disk may be old. A restarted node has therefore forgotten what
-it pinned. Every activation is on a majority of replicas before any node sees it, so once a majority
-have vouched for their highest, the node is again at least where it was: it is confirmed.
+The pin lives in memory, because a node's disk may be old. A restarted node has therefore forgotten
+what it pinned. Whatever hubs rely on it to remember is on a majority of replicas first, so once a
+majority have vouched for their highest, the node is again at least where it was: it is confirmed.
 """
 
 from concordance.wire.activation import Activation
+from concordance.wire.messages import OrdersPin
 
 
 class Pin:
-    """The pinned activation, and the hubs that have vouched since the start."""
+    """What is pinned, and the hubs that have vouched since the start."""
 
     def __init__(self, hubs: int) -> None:
         self.activation: Activation | None = None
+        self._orders_mark = b""
         self._majority = hubs // 2 + 1
         self._vouchers: frozenset[str] = frozenset()
 
-    def take(self, hub: str, activation: Activation | None, vouches: bool) -> None:
+    def take(
+        self, hub: str, activation: Activation | None, vouches: bool, orders_mark: bytes = b""
+    ) -> None:
         """Take a hub's announcement, whose signature the caller has verified."""
         # Strictly higher, so that one number never gets a second digest.
         if activation is not None and activation.number > self.number:
             self.activation = activation
+        self._orders_mark = max(self._orders_mark, orders_mark)
         if vouches:
             self._vouchers |= {hub}
+
+    def show_orders(self, probe: int) -> OrdersPin:
+        return OrdersPin(self._orders_mark, probe, self.number, self.confirmed)
 
     @property
     def number(self) -> int:

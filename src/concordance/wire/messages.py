@@ -43,6 +43,8 @@ class Announcement(Message, tag=1):
     activation: Activation | None
     vouches: bool  # whether this counts towards the node's confirmation
     fingerprint: str  # the one that this activation's epoch names for the node, if known
+    orders_mark: bytes = b""  # names the standing orders that it knows to be saved
+    orders_probe: int = 0  # for an `OrdersPin` to echo. 0: the hub is too old to take one.
 
 
 class Question(Struct, array_like=True, gc=False):
@@ -111,10 +113,33 @@ class Order(Struct, frozen=True, array_like=True):
     value: str | None  # None: withdrawn
 
 
+class OrdersReport(Struct, frozen=True, array_like=True):
+    """Where a replica stands with its orders. See hub/consensus/orders.py."""
+
+    round: int  # the sender's latest
+    heard: int  # the receiver's latest round that the sender has seen
+    pages: int  # sent on this link so far
+    pages_heard: int
+    complete: bool  # whether the pages so far hold every order that the sender has
+    voting: bool
+    summary: bytes  # of the orders on the sender's disk
+    mark: bytes  # on its disk
+
+
 class Orders(Message, tag=7):
-    """Hub to hub: all the operator's standing orders that the sender knows."""
+    """Hub to hub: a page of standing orders. Version 0.1.0 sends them all, and no report."""
 
     entries: dict[str, Order]
+    report: OrdersReport | None = None
+
+
+class OrdersPin(Message, tag=12):
+    """Node to hub, ahead of its next replies whenever any of this has changed."""
+
+    mark: Annotated[bytes, Meta(max_length=128)]  # the highest that any hub has announced
+    probe: int  # this hub's latest
+    epoch: int  # the pinned one
+    confirmed: bool
 
 
 class CataloguesWanted(Message, tag=8):
@@ -166,5 +191,5 @@ class Probe(Message, tag=17):
 
 
 ToNode = Heartbeat | Announcement | Questions | CataloguesWanted | CataloguePiece | Probe
-FromNode = Heartbeat | Standing | Reply | Decline | CataloguePull | Receipt
+FromNode = Heartbeat | Standing | Reply | Decline | CataloguePull | Receipt | OrdersPin
 BetweenHubs = Heartbeat | Consensus | Orders
