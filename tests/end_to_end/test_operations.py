@@ -174,7 +174,7 @@ def pretend_release(cluster, name, folder, version, protocol_step=0):
     )
     cluster.set_environment(name, {"PYTHONPATH": f"{folder}:{ROOT}"})
     cluster.restart(name, wait=not protocol_step)
-    del cluster.environments[name]
+    cluster.set_environment(name, {})
 
 
 def test_an_upgrade_needs_no_new_epoch(cluster, tmp_path):

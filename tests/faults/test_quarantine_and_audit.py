@@ -8,7 +8,7 @@ import pytest
 
 from concordance import TooManyMissing
 from concordance.client.errors import InvalidRequest
-from concordance.hub.answering.audit import FORMAT
+from concordance.hub.answering.audit_files import FORMAT
 from concordance.lab.chaos.history import Fault
 from concordance.lab.chaos.sightings import client_of
 from tests.clusters import concordance, eventually, node_status

@@ -1,18 +1,35 @@
 import asyncio
+import errno
+import os
+import random
+import re
+import shutil
+import subprocess
 from pathlib import Path
+from types import SimpleNamespace
 
-from concordance.hub.answering.audit import Audit, find_entry
+import pytest
+
+from concordance.durable import write_durably
+from concordance.hub.answering.audit import Audit
+from concordance.hub.answering.audit_files import find_entry
 from concordance.hub.config import AuditConfig
 from concordance.wire.api import AuditEntry
+
+DISK_BYTES = 2 << 20
 
 
 def answer_id(number):
     return f"hub-0-{1000 + number:x}-00"
 
 
-def record(audit, *numbers):
+def audit_in(folder, **retention):
+    return Audit(AuditConfig(folder, **retention), b"secret", folder)
+
+
+def record(audit, *numbers, reply_bytes=4):
     for number in numbers:
-        replies = [b"\0\4\0\0", None]
+        replies = [random.Random(number).randbytes(reply_bytes), None]
         entry = AuditEntry(
             answer_id(number),
             1000 + number,
@@ -33,19 +50,19 @@ def found(folder, numbers):
 
 
 def test_files_rotate_and_only_the_oldest_go(tmp_path):
-    audit = Audit(AuditConfig(tmp_path, file_bytes=50, files=2), b"secret")
+    audit = Audit(AuditConfig(tmp_path, file_bytes=50, files=2), b"secret", tmp_path)
     for number in range(4):
         record(audit, number)
     assert found(tmp_path, range(4)) == [2, 3]
 
 
 def test_a_torn_block_loses_nothing_before_or_after_it(tmp_path):
-    audit = Audit(AuditConfig(tmp_path), b"secret")
+    audit = audit_in(tmp_path)
     record(audit, 0)
     record(audit, 1)
     [path] = tmp_path.iterdir()
     path.write_bytes(path.read_bytes()[:-9])
-    record(Audit(AuditConfig(tmp_path), b"secret"), 2)
+    record(audit_in(tmp_path), 2)
     assert found(tmp_path, range(3)) == [0, 2]
 
 
@@ -53,18 +70,19 @@ def test_entries_wait_out_a_failing_disk(tmp_path, monkeypatch):
     def fail(descriptor):
         raise OSError("disk full")
 
-    audit = Audit(AuditConfig(tmp_path), b"secret")
+    audit = audit_in(tmp_path)
     with monkeypatch.context() as patch:
         patch.setattr("os.fsync", fail)
         record(audit, 0)
-    assert audit.problem == "disk full"
+    assert audit.alert == "disk full; 1 answers wait in memory, of at most 20,000"
+    assert asyncio.run(audit.find(answer_id(0))).caller == "ward"
     record(audit, 1)
-    assert (audit.problem, found(tmp_path, range(2))) == (None, [0, 1])
+    assert (audit.alert, found(tmp_path, range(2))) == (None, [0, 1])
 
 
 def test_the_questions_hash_depends_on_the_secret(tmp_path):
     for number, secret in enumerate([b"one", b"two", b"one"]):
-        record(Audit(AuditConfig(tmp_path), secret), number)
+        record(Audit(AuditConfig(tmp_path), secret, tmp_path), number)
     first, second, third = (find_entry(tmp_path, answer_id(n)).question_hash for n in range(3))
     assert first == third != second
 
@@ -72,3 +90,83 @@ def test_the_questions_hash_depends_on_the_secret(tmp_path):
 def test_format_1_opens():
     entry = find_entry(Path(__file__).parents[1] / "samples" / "audit-1", answer_id(0))
     assert (entry.caller, entry.epoch, entry.replies) == ("ward", 3, [b"\0\4\0\0", None])
+
+
+def test_retention_goes_by_size_however_often_the_hub_restarts(tmp_path):
+    for number in range(8):
+        record(audit_in(tmp_path, keep_bytes=3_000), number, reply_bytes=1_000)
+    assert found(tmp_path, range(8)) == [4, 5, 6, 7]
+    for number in range(8, 10):
+        record(audit_in(tmp_path, keep_bytes=3_000), number)
+    assert found(tmp_path, range(10)) == [5, 6, 7, 8, 9]
+
+
+def test_a_hub_with_no_stated_retention_deletes_nothing(tmp_path):
+    audit = audit_in(tmp_path, file_bytes=50)
+    for number in range(20):
+        record(audit, number)
+    assert len(found(tmp_path, range(20))) == 20
+
+
+@pytest.fixture(params=["mounted", "imitated"])
+def small_disk(request, tmp_path, monkeypatch):
+    """A folder that holds `DISK_BYTES`. Any user can run the imitation."""
+    if request.param == "mounted":
+        command = ["mount", "-t", "tmpfs", "-o", f"size={DISK_BYTES}", "tmpfs", tmp_path]
+        if not shutil.which("mount") or subprocess.run(command, capture_output=True).returncode:
+            pytest.skip("this user can't mount a file system")
+        yield tmp_path
+        subprocess.run(["umount", tmp_path], check=True)
+        return
+
+    def usage(path=None):
+        used = sum(each.stat().st_size for each in tmp_path.iterdir())
+        return SimpleNamespace(total=DISK_BYTES, free=DISK_BYTES - used)
+
+    def fsync(descriptor):
+        if usage().free < 0:
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+
+    monkeypatch.setattr("shutil.disk_usage", usage)
+    monkeypatch.setattr("os.fsync", fsync)
+    yield tmp_path
+
+
+def test_the_record_leaves_room_for_an_epoch_and_a_stop_saves_what_waits(small_disk):
+    audit = audit_in(small_disk)
+    for number in range(45):
+        record(audit, number, reply_bytes=DISK_BYTES // 64)
+    waiting = 45 - len(found(small_disk, range(45)))
+    assert waiting and f"kept for epochs; {waiting} answers wait in memory" in audit.alert
+    write_durably(small_disk / "epoch", bytes(DISK_BYTES * 2 // 5))
+    (small_disk / "epoch").unlink()
+    asyncio.run(audit.close())
+    assert len(found(small_disk, range(45))) == 45
+
+
+def test_on_a_full_disk_every_answer_is_recorded_or_counted_in_the_log(small_disk, caplog):
+    audit = audit_in(small_disk)
+    record(audit, *range(10))
+    (small_disk / "other").write_bytes(bytes(shutil.disk_usage(small_disk).free))
+    record(audit, *range(10, 22_489))
+    assert audit.alert.endswith(
+        "20,000 answers wait in memory, of at most 20,000; 2,479 answers went unrecorded"
+    )
+    asyncio.run(audit.close())
+    assert found(small_disk, range(20)) == list(range(10))
+    assert re.findall(r"(\d+) answers went unrecorded, from (\S+) to (\S+);", caplog.text) == [
+        ("2479", answer_id(20_010), answer_id(22_488)),
+        ("20000", answer_id(10), answer_id(20_009)),
+    ]
+
+
+def test_failed_writes_leave_nothing_behind_that_pushes_out_old_files(small_disk, monkeypatch):
+    monkeypatch.setattr(
+        "concordance.hub.answering.audit_files._ROOM_FOR_EPOCHS_BYTES", -DISK_BYTES * 9
+    )
+    audit = audit_in(small_disk, files=2)
+    record(audit, 0, reply_bytes=DISK_BYTES * 3 // 4)
+    for number in range(1, 5):
+        record(audit, number, reply_bytes=DISK_BYTES // 2)
+    assert audit.alert.startswith("No space left on device; 4 answers wait")
+    assert found(small_disk, range(5)) == [0]

@@ -64,7 +64,7 @@ class Hub:
         signing_key = read_signing_key(config)
         replication = Replication(config.consortium, signing_key, config.data_dir, peers)
         epochs = Epochs(replication, links, Tables(drift))
-        audit = Audit(config.audit, secret) if config.audit else None
+        audit = Audit(config.audit, secret, config.data_dir) if config.audit else None
         list_lengths = ListLengths()
         muting = Muting(epochs, orders, config.automatic_muting)
         observers = list_lengths.observe, muting.observe
@@ -117,7 +117,7 @@ class Hub:
             for task in tasks:
                 task.cancel()
         if self._audit is not None:
-            await self._audit.flush()
+            await self._audit.close()
 
 
 async def run(config: HubConfig, stopping: asyncio.Event) -> None:

@@ -21,6 +21,8 @@ class AuditConfig(Struct, frozen=True, forbid_unknown_fields=True):
     folder: Path
     file_bytes: Annotated[int, Meta(gt=0)] = 64 << 20
     files: Annotated[int, Meta(gt=0)] | None = None  # the oldest beyond this many are deleted
+    # A file is deleted once the newer ones hold this much.
+    keep_bytes: Annotated[int, Meta(gt=0)] | None = None
 
 
 class SpotCheckConfig(Struct, frozen=True, forbid_unknown_fields=True):

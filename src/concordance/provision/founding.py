@@ -22,6 +22,7 @@ HUB_CONFIG = "hub.toml"
 SECRET = Path("secret")
 MAX_HUBS = 9
 _SIGNING_KEY = Path("signing.key")
+_AUDIT_KEEP_BYTES = 10 << 30
 
 
 def found(
@@ -80,5 +81,5 @@ def _config(hub: HubPlan, consortium: Consortium, tokens: tuple[TokenEntry, ...]
         tls=KIT_FILES,
         consortium=consortium,
         tokens=tokens,
-        audit=AuditConfig(Path("data/audit")),
+        audit=AuditConfig(Path("data/audit"), keep_bytes=_AUDIT_KEEP_BYTES),
     )

@@ -1,133 +1,121 @@
 """The audit record: enough about each answer to compute it again, but never the question.
 
-A file is `FORMAT` and then blocks. A block is a header (length, earliest and latest time) and a
-zlib-compressed MessagePack list of entries. Each start of the hub opens a new file, so only a
-file's last block can be torn.
+An answer never waits for the disk. Its entry waits in memory and is written with the next block.
+While the disk takes nothing, entries go on waiting, up to a limit. Every entry that is lost, past
+that limit or at a stop, is counted in the log.
 """
 
 import asyncio
 import hmac
 import logging
-import os
-import struct
-import zlib
-from collections.abc import Iterator
 from pathlib import Path
 
 import msgspec
 
-from concordance.durable import make_folder, sync_path
+from concordance.hub.answering.audit_files import AuditWriter, find_entry
 from concordance.hub.config import AuditConfig
 from concordance.wire.api import AuditEntry
 
 log = logging.getLogger(__name__)
 
-FORMAT = b"concordance audit 2\n"
-_READABLE = (b"concordance audit 1\n", FORMAT)  # format 2 only adds fields, for open epochs
-_HEADER = struct.Struct("<IQQ")
 _FLUSH_S = 0.1
+_RETRY_S = 1.0
+_LOG_LOSSES_EVERY_S = 10.0
 _ENTRIES_PER_BLOCK = 1_000
 _MAX_UNWRITTEN = 20_000
 
 
 class Audit:
-    def __init__(self, config: AuditConfig, secret: bytes) -> None:
-        self._config = config
+    """The entries that are not yet on disk, and the count of those that never will be."""
+
+    def __init__(self, config: AuditConfig, secret: bytes, data_dir: Path) -> None:
+        """`data_dir` holds the epochs, for which the record leaves room."""
+        self._folder = config.folder
+        self._writer = AuditWriter(config, data_dir)
         self._key = hmac.digest(secret, b"audit", "sha256")
         self._unwritten: list[AuditEntry] = []
+        self._added = asyncio.Event()
         self._writing = asyncio.Lock()
-        self._path: Path | None = None
-        self.problem: str | None = None
-        self.dropped = 0
-        make_folder(config.folder, 0o700)
+        self._problem: str | None = None
+        self._lost = 0
+        self._lost_in_log = 0
+        self._first_lost = self._last_lost = ""  # of the answers that the log has yet to count
+
+    @property
+    def alert(self) -> str | None:
+        """What an operator must know. A loss stays in it until the hub restarts."""
+        lost = f"{self._lost:,} answers went unrecorded"
+        if self._problem is None:
+            return f"{lost} while the disk was full, failing or slow" if self._lost else None
+        waiting = f"{len(self._unwritten):,} answers wait in memory, of at most {_MAX_UNWRITTEN:,}"
+        return f"{self._problem}; {waiting}" + (f"; {lost}" if self._lost else "")
 
     def hash_question(self, question: str) -> str:
         return hmac.digest(self._key, question.encode(), "sha256").hex()
 
     def add(self, entry: AuditEntry) -> None:
         if len(self._unwritten) >= _MAX_UNWRITTEN:
-            self.dropped += 1
+            self._lose(entry.answer_id)
         else:
             self._unwritten.append(entry)
+            self._added.set()
 
     async def run(self) -> None:
+        clock, logged_s = asyncio.get_running_loop().time, 0.0
         while True:
-            await asyncio.sleep(_FLUSH_S if self.problem is None else 1)
+            await self._added.wait()
+            await asyncio.sleep(_FLUSH_S if self._problem is None else _RETRY_S)
             await asyncio.shield(self.flush())
+            if self._problem is None or clock() > logged_s + _LOG_LOSSES_EVERY_S:
+                logged_s = clock()
+                self._log_losses()
+            if not self._unwritten:
+                self._added.clear()
 
-    async def flush(self) -> None:
+    async def flush(self, stopping: bool = False) -> None:
+        """Writes the entries that wait now, unless the disk refuses them."""
         async with self._writing:
             while entries := self._unwritten[:_ENTRIES_PER_BLOCK]:
                 times_ms = [entry.time_ms for entry in entries]
-                encoded = msgspec.msgpack.encode(entries)
+                block = msgspec.msgpack.encode(entries), min(times_ms), max(times_ms)
                 try:
-                    await asyncio.to_thread(self._append, encoded, min(times_ms), max(times_ms))
+                    await asyncio.to_thread(self._writer.append, *block, stopping)
                 except OSError as error:
-                    if self.problem is None:
-                        log.error("cannot write the audit record: %s", error)
-                    self.problem, self._path = str(error), None
+                    self._note_problem(error.strerror or str(error))
                     return
-                self.problem = None
+                self._note_problem(None)
                 del self._unwritten[: len(entries)]
-                if len(entries) < _ENTRIES_PER_BLOCK:
+                if len(entries) < _ENTRIES_PER_BLOCK and not stopping:
                     return
+
+    async def close(self) -> None:
+        """Call once no more answers are given."""
+        await self.flush(stopping=True)
+        self._log_losses()
+        for entry in self._unwritten:
+            self._lose(entry.answer_id)
+        self._unwritten.clear()
+        self._log_losses()
 
     async def find(self, answer_id: str) -> AuditEntry | None:
-        await self.flush()
-        return await asyncio.to_thread(find_entry, self._config.folder, answer_id)
+        waiting = next((entry for entry in self._unwritten if entry.answer_id == answer_id), None)
+        return waiting or await asyncio.to_thread(find_entry, self._folder, answer_id)
 
-    def _append(self, encoded: bytes, earliest_ms: int, latest_ms: int) -> None:
-        if self._path is None or self._path.stat().st_size >= self._config.file_bytes:
-            self._path = self._rotate()
-        block = zlib.compress(encoded, 1)
-        with self._path.open("ab") as file:
-            file.write(_HEADER.pack(len(block), earliest_ms, latest_ms) + block)
-            file.flush()
-            os.fsync(file.fileno())
+    def _note_problem(self, problem: str | None) -> None:
+        if problem and not self._problem:
+            log.error("cannot write the audit record in %s: %s", self._folder, problem)
+        elif self._problem and not problem:
+            log.info("the audit record is being written again")
+        self._problem = problem
 
-    def _rotate(self) -> Path:
-        files = _files(self._config.folder)
-        number = int(files[-1].stem) + 1 if files else 1
-        if files and files[-1].stat().st_size <= len(FORMAT):
-            number = int(files.pop().stem)  # a full disk must not push out old files for empty ones
-        path = self._config.folder / f"{number:08}.audit"
-        path.write_bytes(FORMAT)
-        sync_path(path.parent)
-        if self._config.files is not None:
-            for old in [*files, path][: -self._config.files]:
-                old.unlink()
-        return path
+    def _lose(self, answer_id: str) -> None:
+        if self._lost == self._lost_in_log:
+            self._first_lost = answer_id
+        self._last_lost = answer_id
+        self._lost += 1
 
-
-def find_entry(folder: Path, answer_id: str) -> AuditEntry | None:
-    """An answer's id holds its time, so only the blocks around that time are opened."""
-    try:
-        time_ms = int(answer_id.split("-")[-2], 16)
-    except (IndexError, ValueError):
-        return None
-    for path in reversed(_files(folder)):
-        for block in _blocks(path, time_ms):
-            try:
-                entries = msgspec.msgpack.decode(zlib.decompress(block), type=list[AuditEntry])
-            except zlib.error:
-                log.warning("%s has a torn or damaged block", path)
-                continue
-            if found := [entry for entry in entries if entry.answer_id == answer_id]:
-                return found[0]
-    return None
-
-
-def _files(folder: Path) -> list[Path]:
-    return sorted(folder.glob("[0-9]" * 8 + ".audit"))
-
-
-def _blocks(path: Path, time_ms: int) -> Iterator[bytes]:
-    with path.open("rb") as file:
-        if file.read(len(FORMAT)) not in _READABLE:
-            return
-        while len(header := file.read(_HEADER.size)) == _HEADER.size:
-            length, earliest_ms, latest_ms = _HEADER.unpack(header)
-            if earliest_ms <= time_ms <= latest_ms:
-                yield file.read(length)
-            else:
-                file.seek(length, os.SEEK_CUR)
+    def _log_losses(self) -> None:
+        if count := self._lost - self._lost_in_log:
+            span = f"from {self._first_lost} to {self._last_lost}"
+            log.error("%d answers went unrecorded, %s; %d in all", count, span, self._lost)
+            self._lost_in_log = self._lost

@@ -46,7 +46,6 @@ def alerts_of(hub: Services, status: Status) -> dict[str, str | None]:
     soon_s = time.time() + EXPIRY_WARNING_DAYS * 86_400
     expiring = [name for name, expires_s in expiries_of(hub, status).items() if expires_s < soon_s]
     spent = epoch is not None and status.budget_in_use >= max(epoch.record.budget, 1)
-    unaudited = audit and (audit.problem or audit.dropped)
     raised = {
         "coverage_low": checks
         and checks.coverage_low
@@ -62,9 +61,7 @@ def alerts_of(hub: Services, status: Status) -> dict[str, str | None]:
         "muting": hub.muting.problem,
         "certificate_expiring": expiring
         and f"within {EXPIRY_WARNING_DAYS} days for {', '.join(expiring)}",
-        "audit": audit
-        and unaudited
-        and f"{audit.problem or 'the disk fell behind'}; {audit.dropped} answers went unrecorded",
+        "audit": audit and audit.alert,
     }
     return {kind: detail if isinstance(detail, str) else None for kind, detail in raised.items()}
 
