@@ -1,4 +1,4 @@
-"""How many questions a failing scorer loses, and how often it is called, under each retry policy."""
+"""The questions that a failing scorer loses, and how often it is called, by retry policy."""
 
 import asyncio
 import logging
@@ -35,7 +35,9 @@ async def run(fails):
     scorer = OpenScorer(SimpleNamespace(score=score), None, "", 1, config)
     channel = SimpleNamespace(send=lambda message: done.update({message.id: message}))
     for number in range(QUESTIONS):
-        pool.submit(Job(channel, number, 1, True, scorer, str(number), ["a"], time.monotonic() + 0.4))
+        pool.submit(
+            Job(channel, number, 1, True, scorer, str(number), ["a"], time.monotonic() + 0.4)
+        )
         await asyncio.sleep(1 / RATE_PER_S)
     await pool.drain()
     declined = sum(type(each) is Decline for each in done.values())

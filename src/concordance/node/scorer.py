@@ -1,14 +1,15 @@
 """The plug-in interface for scorers, and opening the one that a configuration names."""
 
 import hashlib
-import heapq
 import json
-from array import array
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from pathlib import Path
 from pkgutil import resolve_name
 from typing import Any, Protocol
+
+import numpy as np
+from numpy.typing import NDArray
 
 from concordance.errors import ConcordanceError
 from concordance.merge.scaling import pack
@@ -97,17 +98,26 @@ class OpenScorer:
         """What the node publishes for one weight for each candidate."""
         if len(weights) != candidates:
             raise BadWeights(f"{len(weights)} weights for {candidates} candidates")
-        reply = pack(weights, self.support_step)  # which also checks those that won't be named
         if self.catalogue is None:
-            return reply
-        values = array("d", weights)
-        places = heapq.nlargest(MOST_NAMED, range(candidates), key=values.__getitem__)
-        return self._sparse(places, [values[place] for place in places])
+            return pack(weights, self.support_step)
+        values = np.asarray(weights, np.float64)
+        if not 0 <= values.min() <= values.max() < np.inf:  # those that won't be named, too
+            raise BadWeights("each weight must be finite and not negative")
+        places = best_places(values, MOST_NAMED)
+        return self._sparse(places, values[places].tolist())
 
     def _sparse(self, places: Sequence[int], weights: Sequence[float]) -> bytes:
         if len(places) and not 0 <= min(places) <= max(places) < len(self.catalogue or ()):
             raise BadWeights("a place outside the catalogue")
         return pack_sparse(places, weights, self.support_step)
+
+
+def best_places(weights: NDArray[np.floating], count: int) -> list[int]:
+    """The places of the highest weights above zero. Among equals, the first places win."""
+    least = np.partition(weights, -count)[-count] if len(weights) > count else 0
+    rivals = np.flatnonzero((weights >= least) & (weights > 0))
+    places: list[int] = rivals[np.argsort(-weights[rivals], kind="stable")[:count]].tolist()
+    return places
 
 
 def _ranks(scorer: Scorer) -> bool:
