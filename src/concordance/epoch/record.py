@@ -104,6 +104,7 @@ class EpochRecord(msgspec.Struct, frozen=True, kw_only=True):
     calibration_digest: bytes
     # From format 2.
     bands: tuple[LengthBand, ...] = ()  # shortest first; none in an open epoch
+    spare: int = 0  # places for absent nodes, beyond the budget
 
 
 def encode_record(record: EpochRecord) -> bytes:

@@ -25,6 +25,8 @@ CandidateText = Annotated[str, Meta(min_length=1, max_length=MAX_CANDIDATE_CHARA
 CandidateTexts = Annotated[list[CandidateText], Meta(min_length=1, max_length=MAX_CANDIDATES)]
 DeadlineMs = Annotated[int, Meta(ge=5, le=60_000)]
 Role = Literal["ask", "admin"]
+# An absent node never took the question. An unfinished one took it, and gave no valid scores.
+ResponseStatus = Literal["replied", "absent", "unfinished", "quarantined"]
 
 # Each problem code, with its HTTP status.
 STATUSES = {
@@ -82,10 +84,17 @@ class AskRequest(Struct, forbid_unknown_fields=True, omit_defaults=True):
     trace: bool = False  # needs the admin role
 
 
+def _always_sent_false() -> bool:
+    """False as a default that `omit_defaults` doesn't leave out."""
+    return False
+
+
 class KeptCandidate(Struct, omit_defaults=True):
     text: str
     assured_support: float  # the floor on the honest nodes' mean support, from 0 to 1
     id: str | None = None
+    # Kept only because unfinished nodes might have supported it.
+    precaution: bool = field(default_factory=_always_sent_false)
 
 
 class NotExcluded(Struct, frozen=True):
@@ -102,12 +111,13 @@ def _always_sent() -> list[Any]:
 
 
 class Trace(Struct):
-    """What the members replied, before sharpening. A member that gave no valid reply is absent."""
+    """What the members replied, before sharpening. Only replies that were used are shown."""
 
     # Sorted, as the nodes saw them. In an open epoch, only those that some member named.
     candidates: list[str]
     support: dict[str, list[int]]
     waits_ms: dict[str, float]
+    statuses: dict[str, ResponseStatus] = {}  # of every member
 
 
 class Answer(Struct, omit_defaults=True):
@@ -120,6 +130,8 @@ class Answer(Struct, omit_defaults=True):
     muted: list[str]
     trace: Trace | None = None
     not_excluded: list[NotExcluded] = field(default_factory=_always_sent)
+    unfinished: list[str] = field(default_factory=_always_sent)  # those of `missing`
+    liars_tolerated: int | None = None  # among the nodes counted. None only from a 0.1.0 hub.
 
     def holds(self, candidate: str) -> bool:
         """Whether the set has a candidate with this text or id."""
@@ -153,6 +165,7 @@ class CalibrationRequest(Struct, forbid_unknown_fields=True, omit_defaults=True)
     budget: Annotated[int, Meta(ge=0)] | None = None
     deadline_ms: DeadlineMs | None = None
     strict: bool | None = None
+    spare: Annotated[int, Meta(ge=0)] | None = None  # at first, 3/8 of the budget
     rate_per_s: Annotated[float, Meta(ge=0.1, le=100_000)] = 500
     force: bool = False  # save even if the smallest cutoff is zero
     trial: bool = False  # report, but save nothing
@@ -175,6 +188,7 @@ class CalibrationReport(Struct, kw_only=True):
     set_aside: int = 0
     rank: int = 0
     budget: int = 0
+    spare: int = 0
     power: int = 1
     exact: bool = True
     smallest_cutoff: int = 0
@@ -200,6 +214,7 @@ class EpochSummary(Struct, kw_only=True):
     default_candidates: list[str]
     conditions: int = 0  # in the catalogue, which GET /v1/catalogue gives. 0: not an open epoch.
     catalogue_digest: str | None = None
+    spare: int = 0  # places for absent nodes, beyond the budget. 0: the plain rule.
 
 
 class EpochDetail(Struct):
@@ -299,6 +314,9 @@ class AuditEntry(Struct):
     kept: list[int]  # indices into `candidates` or the catalogue, in the order served
     listed: list[int] | None = None  # in an open epoch, the indices that the caller's list let by
     not_excluded: int = 0  # how many there were, before that filter
+    # Indices of members with no reply. The rest of those were absent.
+    unfinished: list[int] = []
+    quarantined: list[int] = []
 
 
 class Explanation(Struct):
@@ -309,3 +327,5 @@ class Explanation(Struct):
     missing: list[str]
     muted: list[str]
     not_excluded: list[NotExcluded] = []
+    unfinished: list[str] = []
+    liars_tolerated: int | None = None

@@ -59,6 +59,7 @@ def summarise(record: EpochRecord, calibration: Calibration) -> EpochSummary:
         deadline_ms=record.deadline_ms,
         power=record.power,
         strict=record.strict,
+        spare=record.spare,
         questions=len(calibration.cutoff),
         longest_list=MAX_CANDIDATES if catalogue else bands[-1].longest,
         default_candidates=list(calibration.default_candidates),

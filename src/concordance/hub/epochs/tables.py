@@ -53,6 +53,7 @@ def _rule_key(record: EpochRecord) -> tuple[object, ...]:
         record.rank,
         record.power,
         record.strict,
+        record.spare,
         record.bands,
         muted,
     )
