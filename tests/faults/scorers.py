@@ -7,6 +7,7 @@ from pathlib import Path
 from concordance.node.search.scorer import open_scorer
 
 FACTORY = "tests.faults.scorers:Scripted"
+BATCH_DEPENDENT = "tests.faults.scorers:BatchDependent"
 
 
 def script(cluster, name, **settings):
@@ -39,3 +40,12 @@ class Scripted:
         if stamp != self._script[0]:
             self._script = stamp, json.loads(self._path.read_text())
         return self._script[1]
+
+
+class BatchDependent(Scripted):
+    """Like a model that is quantised for each batch: it is exact only for a question on its own."""
+
+    def score_batch(self, requests):
+        error = min(len(requests) - 1, 4) / 10
+        weights = [self.score(*request) for request in requests]
+        return [[each[0] + error * sum(each), *each[1:]] for each in weights]

@@ -7,12 +7,13 @@ import pytest
 from msgspec.structs import replace
 
 from concordance.hub.nodes.drift import DRIFTED
+from concordance.lab.chaos.sightings import client_of
 from concordance.node import snapshots
-from concordance.node.config import BUILT_IN_SCORER
+from concordance.node.config import BUILT_IN_SCORER, ScorerConfig
 from concordance.wire.api import LabelledQuestion
 from tests.clusters import concordance, eventually, node_status
-from tests.faults.scorers import FACTORY, script
-from tests.faults.trials import FORTY, ask, load, more_calls, new_epoch
+from tests.faults.scorers import BATCH_DEPENDENT, FACTORY, script
+from tests.faults.trials import FORTY, ask, load, more_calls, new_epoch, request
 
 pytestmark = pytest.mark.long
 
@@ -91,6 +92,36 @@ def test_p1_a_node_that_drifts_while_connected_is_caught_and_counts_again_once_m
     assert ask(rig).missing == [NODE]
     script(rig.cluster, NODE)
     eventually(lambda: ask(rig).missing == [])
+
+
+@pytest.mark.parametrize("rate_per_s", [50, 500])  # at the lower rate, no batches form
+def test_p1_a_node_whose_scores_depend_on_its_batch_is_named_and_counts_as_down(
+    make_rig, rate_per_s
+):
+    rig = make_rig(scorer=FACTORY, hubs=1)
+    cluster = rig.cluster
+
+    def calibrate_with(**settings):
+        cluster.configure(NODE, scorer=ScorerConfig(BATCH_DEPENDENT, **settings))
+        cluster.restart(NODE)
+        with client_of(cluster, "hub-0") as client:
+            return client.calibrate(replace(request(rig), rate_per_s=rate_per_s))
+
+    report = calibrate_with()
+    assert [node.name for node in report.nodes if node.answered == 0] == [NODE]
+    assert any(NODE in note and "batch_size = 1" in note for note in report.notes)
+    assert NODE in ask(rig).muted
+
+    assert not any(NODE in note for note in calibrate_with(batch_size=1).notes)
+    assert NODE not in ask(rig).missing
+
+
+def test_p2_an_epoch_is_not_saved_if_too_many_nodes_depend_on_their_batch(make_rig):
+    rig = make_rig(scorer=BATCH_DEPENDENT, hubs=1)
+    refused = rig.calibrate("hub-0", request(rig))
+    assert (refused.outcome, refused.epoch) == ("too_many_missing", None)
+    assert f"{NODE}, " in refused.detail.partition("gave other scores")[0]
+    assert "batch_size = 1" in refused.detail
 
 
 @pytest.mark.parametrize("nodes", [7, FORTY])

@@ -16,7 +16,7 @@ from concordance.epoch.record import (
 from concordance.hub.calibration.panel import catalogue_prepared, differs_from, members_of, panel_of
 from concordance.hub.calibration.questions import Questions, questions_for
 from concordance.hub.calibration.report import report_on
-from concordance.hub.calibration.scoring import Scoring, down_seats
+from concordance.hub.calibration.scoring import Scoring
 from concordance.hub.calibration.zero_cutoff import explain_zero_cutoff
 from concordance.hub.config import HubConfig
 from concordance.hub.consensus.archive import Epoch
@@ -96,7 +96,7 @@ class Calibrator:
         async with catalogue_prepared(self._links, panel):
             calibration = questions.with_replies(await scoring.run(questions.everything))
             digest = await asyncio.to_thread(calibration_digest, calibration)
-            down = down_seats(calibration.cutoff + calibration.set_aside, panel)
+            down = scoring.down_seats(calibration.cutoff + calibration.set_aside)
             scored = Epoch(replace(outline, calibration_digest=digest), calibration)
             report = await self._conclude(request, scored, down)
         report.repeats = questions.repeats

@@ -1,7 +1,7 @@
 """Asks the calibration questions through the live path, with the live deadline and no retry.
 
 A late or failed reply is recorded as none. So if the best-informed nodes are the slow ones, the
-cutoffs show it.
+cutoffs show it. So is every reply of a node that can't repeat its scores.
 """
 
 import asyncio
@@ -12,6 +12,11 @@ from functools import partial
 
 from concordance.epoch.record import CalibrationQuestion, ScoredQuestion
 from concordance.hub.calibration.pace import Pace
+from concordance.hub.calibration.repeatability import (
+    explain_unrepeatable,
+    unrepeatable_seats,
+    without_replies_of,
+)
 from concordance.hub.nodes.fanout import Fanout
 from concordance.hub.nodes.inflight import InflightLimit
 from concordance.hub.nodes.tally import Panel, Tally
@@ -41,6 +46,7 @@ class Scoring:
         self._pace = Pace(len(panel.names), panel.deadline_ms, highest_per_s)
         self._refused_in_a_row = 0
         self._last_missing: list[str] = []
+        self._unrepeatable: list[str] = []
 
     async def run(self, questions: Sequence[CalibrationQuestion]) -> list[ScoredQuestion]:
         """The questions in their given order, though they are asked in a random one."""
@@ -55,19 +61,32 @@ class Scoring:
             results[index] = self._fanout.ask(
                 self._panel, asked.question, list(asked.candidates), self._limit, count
             )
-        return [
+        scored = [
             ScoredQuestion(asked, tuple((await results.pop(index)).replies))
             for index, asked in enumerate(questions)
         ]
+        seats = await unrepeatable_seats(self._fanout, self._panel, scored, self._pace.rate_per_s)
+        self._unrepeatable = [self._panel.names[seat] for seat in seats]
+        return without_replies_of(seats, scored)
+
+    def down_seats(self, scored: Sequence[ScoredQuestion]) -> list[int]:
+        """The nodes that answered under half of these. More than the budget is a failure."""
+        down = [seat for seat, share in enumerate(answered_shares(scored)) if share < 0.5]
+        if len(down) > self._panel.budget:
+            cause = f". {explain_unrepeatable(self._unrepeatable)}" if self._unrepeatable else ""
+            raise too_many_down([self._panel.names[seat] for seat in down], self._panel, cause)
+        return down
 
     @property
     def notes(self) -> list[str]:
-        if (seat := self._pace.slowest_seat) is None:
-            return []
-        return [
-            f"the calibration slowed to {self._pace.rate_per_s:.0f} questions a second, since "
-            f"{self._panel.names[seat]} fell behind; more live questions than that may make it late"
-        ]
+        notes = [explain_unrepeatable(self._unrepeatable)] if self._unrepeatable else []
+        if (seat := self._pace.slowest_seat) is not None:
+            notes.append(
+                f"the calibration slowed to {self._pace.rate_per_s:.0f} questions a second, since "
+                f"{self._panel.names[seat]} fell behind; more live questions than that may make it "
+                "late"
+            )
+        return notes
 
     def _count(self, sent_s: float, tally: Tally) -> None:
         self._pace.observe(sent_s, tally.waits_ms)
@@ -83,14 +102,6 @@ class Scoring:
             raise HubRefusal("calibration_failed", "the caller left, so nothing was saved")
         if self._refused_in_a_row >= _GIVE_UP_AFTER:
             raise too_many_down(self._last_missing, self._panel)
-
-
-def down_seats(scored: Sequence[ScoredQuestion], panel: Panel) -> list[int]:
-    """The nodes that answered under half of the questions. More than the budget is a failure."""
-    down = [seat for seat, share in enumerate(answered_shares(scored)) if share < 0.5]
-    if len(down) > panel.budget:
-        raise too_many_down([panel.names[seat] for seat in down], panel)
-    return down
 
 
 def answered_shares(scored: Sequence[ScoredQuestion]) -> list[float]:

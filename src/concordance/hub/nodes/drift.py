@@ -144,7 +144,7 @@ class DriftCheck:
         )
         replies = [tally.replies[0] for tally in tallies]
         for probe, reply in zip(probes, replies, strict=True):
-            if reply is not None and _differs(reply, probe.replies[seat] or b"", probe):
+            if reply is not None and differs(reply, probe.replies[seat] or b"", probe):
                 subject.failed[member.name] = probe
                 return DRIFTED
         telling = replies[:1] if member.name in subject.failed else replies
@@ -162,7 +162,8 @@ class DriftCheck:
         return [failed, *answered[: _PROBES - 1]] if failed else answered[:_PROBES]
 
 
-def _differs(reply: bytes, recorded: bytes, probe: ScoredQuestion) -> bool:
+def differs(reply: bytes, recorded: bytes, probe: ScoredQuestion) -> bool:
+    """Whether two replies to one question are further apart than noise could put them."""
     both = [reply, recorded] if probe.asked.candidates else gather([reply, recorded], [0])[1]
     now, then = (np.frombuffer(each or b"", "<u2").astype(int) for each in both)
     return bool(np.abs(now - then).max() > _TOLERANCE)

@@ -1,0 +1,61 @@
+"""Finds the nodes that can't repeat their calibration scores, before the epoch relies on them.
+
+The usual cause is a model whose results depend on the other questions in its batch, as an int8
+model's do. Such a node would pass calibration, and then fail the drift check for good. So some of
+the questions are asked again, alone and in new company.
+"""
+
+import asyncio
+import random
+from collections.abc import Collection, Sequence
+from itertools import cycle
+
+from msgspec.structs import replace
+
+from concordance.epoch.record import ScoredQuestion
+from concordance.hub.nodes.drift import differs
+from concordance.hub.nodes.fanout import Fanout
+from concordance.hub.nodes.tally import Panel, Tally
+
+_SHARE_ASKED_AGAIN = 0.1
+_FEWEST, _MOST = 34, 500
+_BATCH_SIZES = (8, 1, 8)
+
+
+async def unrepeatable_seats(
+    fanout: Fanout, panel: Panel, scored: Sequence[ScoredQuestion], rate_per_s: float
+) -> list[int]:
+    """A reply that is missing, then or now, shows nothing."""
+    count = min(max(_FEWEST, int(_SHARE_ASKED_AGAIN * len(scored))), _MOST, len(scored))
+    probes, sizes = random.sample(scored, count), cycle(_BATCH_SIZES)
+    asked: list[asyncio.Future[Tally]] = []
+    while batch := probes[len(asked) :][: next(sizes)]:
+        await asyncio.sleep(max(_BATCH_SIZES) / rate_per_s)
+        asked += [fanout.ask(panel, p.asked.question, list(p.asked.candidates)) for p in batch]
+    seats = set()
+    for probe, tally in zip(probes, asked, strict=True):
+        replies = zip((await tally).replies, probe.replies, strict=True)
+        for seat, (now, then) in enumerate(replies):
+            if now is not None and then is not None and now != then and differs(now, then, probe):
+                seats.add(seat)
+    return sorted(seats)
+
+
+def without_replies_of(
+    seats: Collection[int], scored: list[ScoredQuestion]
+) -> list[ScoredQuestion]:
+    """The calibration as it would be if these nodes had been down."""
+    if not seats:
+        return scored
+    return [
+        replace(each, replies=tuple(None if n in seats else r for n, r in enumerate(each.replies)))
+        for each in scored
+    ]
+
+
+def explain_unrepeatable(names: Sequence[str]) -> str:
+    return (
+        f"{', '.join(names)} gave other scores when asked the same questions again, which counts "
+        "as being down. If a scorer's results depend on its batch, as an int8 model's do, its "
+        "hospital should set `scorer.batch_size = 1`"
+    )
