@@ -2,6 +2,8 @@
 
 import asyncio
 
+import pytest
+
 from concordance.client import transport as transport_module
 from concordance.client.transport import FIRST_CONNECTIONS, Request, Transport
 
@@ -17,12 +19,14 @@ class Held(Transport):
         super().__init__(None)
         self.inside = self.most = 0
         self.status = 200
-        self.let_go = asyncio.Event()
+        self.let_go, self.all_inside = asyncio.Event(), asyncio.Event()
 
     async def _send(self, session, url, request):
         if request.method == "POST" and self.status == 200:
             self.inside += 1
             self.most = max(self.most, self.inside)
+            if self.inside == CALLS:
+                self.all_inside.set()
             await self.let_go.wait()
             self.inside -= 1
         return self.status, b""
@@ -53,11 +57,31 @@ def test_slow_answers_get_a_connection_each_in_time(monkeypatch):
     async def scenario():
         transport = Held()
         calls = await transport.burst()
-        async with asyncio.timeout(30):
-            while transport.inside < CALLS:
-                await asyncio.sleep(0.01)
+        await asyncio.wait_for(transport.all_inside.wait(), 30)
         transport.let_go.set()
         await calls
+
+    asyncio.run(scenario())
+
+
+@pytest.mark.parametrize("ending", ["idle", "broken"])
+def test_the_limit_falls_again_when_its_connections_are_gone(monkeypatch, ending):
+    async def scenario():
+        transport = Held()
+        monkeypatch.setattr(transport_module, "NEW_CONNECTION_EVERY_S", 0.001)
+        calls = await transport.burst()
+        await asyncio.wait_for(transport.all_inside.wait(), 30)
+        monkeypatch.setattr(transport_module, "NEW_CONNECTION_EVERY_S", 3600)
+        if ending == "idle":
+            monkeypatch.setattr(transport_module, "_KEEP_ALIVE_S", 0)
+            transport.let_go.set()
+        else:
+            calls.cancel()
+        await asyncio.gather(calls, asyncio.sleep(0.01), return_exceptions=True)
+        transport.let_go.clear()
+        transport.inside = 0
+        await transport.burst()
+        assert transport.inside == FIRST_CONNECTIONS
 
     asyncio.run(scenario())
 

@@ -86,6 +86,8 @@ _KINDS: dict[str, type[Refusal]] = {
     "forbidden": Forbidden,
     "invalid_request": InvalidRequest,
     "too_large": InvalidRequest,
+    "headers_too_large": InvalidRequest,
+    "bad_request": InvalidRequest,
     "not_found": NotFound,
     "conflict": Conflict,
     "calibration_failed": CalibrationFailed,

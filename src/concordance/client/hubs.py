@@ -3,6 +3,7 @@
 import asyncio
 import random
 from collections.abc import Callable, Mapping
+from dataclasses import replace
 from typing import TypeVar
 
 from concordance.client.errors import Refusal, Unreachable
@@ -73,6 +74,7 @@ class Hubs:
         self, hub: WatchedHub, request: Request, limit_s: float = _CALL_LIMIT_S
     ) -> bytes:
         """For a request that must not run twice: it goes to no second hub."""
+        request = replace(request, is_long=True)
         try:
             return (await _limited(Race([hub], request, _SILENCE_S, _NEVER_S), limit_s))[1]
         except NotSent:

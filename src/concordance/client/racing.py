@@ -21,6 +21,7 @@ _LOCAL_CODES = (
     "not_calibrated",
     "not_found",
     "unauthorized",
+    "request_timeout",
 )
 # Of those, the ones that asking again can make worse.
 _STRAIN_CODES = ("too_many_missing", "overloaded")
@@ -132,7 +133,7 @@ class Race:
 
     def _give_up(self) -> Failure:
         if sum(failure.code in _STRAIN_CODES for failure in self._failures.values()) > 1:
-            self._failovers.take(time.monotonic())
+            self._failovers.spend(time.monotonic())
         silent = [Unreachable(f"{hub.url}: silent") for hub in self._running.values()]
         return most_telling([*self._failures.values(), *silent])
 

@@ -21,6 +21,11 @@ class Bucket:
         self._level -= amount
         return True
 
+    def spend(self, now_s: float) -> None:
+        """Take one for what has already happened, or as much as there is."""
+        self._fill(now_s)
+        self._level = max(self._level - 1, 0)
+
     def wait_s(self, now_s: float, amount: float = 1) -> float:
         """How long it is until `take` would succeed: zero if it would now."""
         self._fill(now_s)
@@ -31,5 +36,5 @@ class Bucket:
 
     def _fill(self, now_s: float) -> None:
         if self._filled_s is not None:
-            self.add((now_s - self._filled_s) * self._rate_per_s)
+            self.add(max(now_s - self._filled_s, 0) * self._rate_per_s)
         self._filled_s = now_s

@@ -6,6 +6,7 @@ import resource
 import socket
 from contextlib import suppress
 
+from concordance.hub.http.actions import RepeatedActions
 from concordance.hub.http.connection import Application, Connection, Shared
 from concordance.hub.http.sharing import ConnectionBudget
 from concordance.hub.http.tls import HttpsCertificate
@@ -42,7 +43,7 @@ class Server:
         # A quarter of the descriptors stay free for links and files.
         descriptors, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
         self._shared = Shared(
-            application,
+            RepeatedActions(application).respond,
             ConnectionBudget(WITH_TOKEN_BYTES, min(WITH_TOKEN_CONNECTIONS, descriptors // 2)),
             ConnectionBudget(ANONYMOUS_BYTES, min(ANONYMOUS_CONNECTIONS, descriptors // 4)),
         )

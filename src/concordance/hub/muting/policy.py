@@ -14,6 +14,7 @@ from concordance.hub.muting.suspicion import Places, Suspicion
 from concordance.hub.muting.swelling import ALL_QUESTIONS, HOT_QUESTIONS, Bar, Comparison
 from concordance.hub.muting.terms import Cause, Mutes, has_served
 from concordance.hub.muting.watch import Observation, RecentTraffic
+from concordance.wire.bucket import Bucket
 
 REVIEW_EVERY_S = 2.0
 # Each epoch costs every hub a table. Liars that take turns get a short burst of them, no more.
@@ -55,8 +56,7 @@ class Policy:
         self._forecast = Forecast(
             set_aside, budget=record.budget, alpha=record.alpha, power=record.power
         )
-        self._allowance = float(EPOCHS_AT_ONCE)
-        self._reviewed_s: float | None = None
+        self._epochs_allowed = Bucket(1 / EPOCH_EVERY_S, EPOCHS_AT_ONCE)
         self._considered_release_s = 0.0
         self._charge: _Charge | None = None
 
@@ -72,20 +72,20 @@ class Policy:
             # A charge stands until it can be acted on, or liars would flood between epochs.
             self._charge = self._accuse(views) or self._charge
         if self._charge:
-            return self._mute(self._charge, now_s) if self._allowance >= 1 else None
+            return self._mute(self._charge, now_s) if self._may_propose(1, now_s) else None
         is_due = abs(now_s - self._considered_release_s) >= _RELEASES_EVERY_S
-        if batch and is_due and self._allowance >= 1 + _KEPT_FOR_RELAPSES:
+        if batch and is_due and self._may_propose(1 + _KEPT_FOR_RELAPSES, now_s):
             self._considered_release_s = now_s
             return self._release(views, now_s)
         return None
 
+    def _may_propose(self, epochs: int, now_s: float) -> bool:
+        return not self._epochs_allowed.wait_s(now_s, epochs)
+
     def _keep_up(self, record: EpochRecord, now_s: float) -> None:
         """Every hub's epochs count against the allowance, so it holds for all of them together."""
-        elapsed_s = 0 if self._reviewed_s is None else max(0, now_s - self._reviewed_s)
-        self._allowance = min(EPOCHS_AT_ONCE, self._allowance + elapsed_s / EPOCH_EVERY_S)
-        self._reviewed_s = now_s
         if record.number != self._record.number:
-            self._allowance = max(0, self._allowance - 1)
+            self._epochs_allowed.spend(now_s)
             # Liars aim anew in each epoch, and a node that was let back may have been cleaned up.
             self._charge = None
             self._window.forget_scores()
