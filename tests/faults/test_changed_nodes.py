@@ -34,7 +34,7 @@ def test_p1_a_changed_node_is_missing_until_the_next_epoch(make_rig, change):
     assert if_changed(cluster)["outcome"] == "unchanged"
 
     changes = {
-        "corpus": cluster.workload / "hospital-04.jsonl",
+        "corpus": cluster.workload / "hospital-02.jsonl",  # not so small as to be a collapse
         "min_patients": 2,
         "support_step": 8,
     }
