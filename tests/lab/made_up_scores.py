@@ -2,12 +2,18 @@
 
 import numpy as np
 
-from concordance.epoch.record import CalibrationQuestion
+from concordance.epoch.record import CalibrationQuestion, ScoredQuestion
 from concordance.measure.score_files import save_part
 from concordance.measure.support_table import SupportTable
+from concordance.merge.sparse import pack_sparse
+from concordance.wire.catalogue import Catalogue, Condition
 
 NODES, BUDGET, CANDIDATES = 13, 3, 20
 LIARS = [2, 5, 11]
+CATALOGUE = Catalogue(
+    Condition(f"condition {place:04}", stratum=None if place % 4 else "rare")
+    for place in range(2000)
+)
 
 
 def made_up(questions, seed=0):
@@ -29,7 +35,24 @@ def made_up(questions, seed=0):
     return SupportTable(tuple(asked), support)
 
 
+def made_up_open(questions, seed=0, ease=4.0):
+    """Each node names the answer and 11 others. Answers in its stratum are harder."""
+    generator = np.random.default_rng(seed)
+    records = []
+    for index in range(questions):
+        likely = generator.choice(len(CATALOGUE), CANDIDATES, replace=False)
+        appeal = generator.normal(0, 1, CANDIDATES)
+        appeal[0] += generator.normal(ease - 1.5 * (likely[0] % 4 == 0), 0.8)
+        weights = np.exp(appeal + generator.normal(0, 1, (NODES, CANDIDATES)))
+        best = np.insert(1 + np.argsort(-weights[:, 1:])[:, :11], 0, 0, axis=1)
+        replies = map(pack_sparse, likely[best].tolist(), np.take_along_axis(weights, best, 1))
+        asked = CalibrationQuestion(f"question {seed}.{index}", (), int(likely[0]))
+        records.append(ScoredQuestion(asked, tuple(replies)))
+    return SupportTable.from_records(records, NODES, CATALOGUE)
+
+
 def save(folder, part, scored):
-    by_node = zip(*(record.replies for record in scored.as_records()), strict=True)
+    records = scored.as_records()
+    by_node = zip(*(record.replies for record in records), strict=True)
     replies = {f"hospital-{node:02}": own for node, own in enumerate(by_node)}
-    save_part(folder, part, scored.questions, replies)
+    save_part(folder, part, [record.asked for record in records], replies, scored.catalogue)

@@ -10,7 +10,7 @@ from concordance.lab.compare.rules import RULES
 from concordance.lab.compare.study import ATTACKS
 from concordance.lab.liars.band import Band
 from tests.clusters import concordance
-from tests.lab.made_up_scores import BUDGET, LIARS, made_up, save
+from tests.lab.made_up_scores import BUDGET, LIARS, made_up, made_up_open, save
 
 
 def test_each_statistic_is_what_its_name_says():
@@ -55,6 +55,17 @@ def test_compare_finds_the_attack_that_breaks_each_unsafe_rule(tmp_path):
     sizes = {rule: line["largest"]["mean_set_size"] for rule, line in lines.items()}
     assert sizes["honest alone"] < sizes["bare rule"] < sizes["no scaling"]
     assert (tmp_path / "a.png").read_bytes().startswith(b"\x89PNG")
+
+
+@pytest.mark.long
+def test_compare_works_on_open_questions(tmp_path):
+    save(tmp_path, "labelled", made_up_open(840))
+    arguments = ["--budget", BUDGET, "--draws", 1, "--survey-draws", 1, "--json"]
+    comparison = json.loads(concordance("compare", "--scores", tmp_path, *arguments).stdout)
+    lines = {line["rule"]: line for line in comparison["headlines"]}
+    assert lines["plain average"]["least_covering"]["coverage"] < 0.9
+    assert lines["bare rule"]["least_covering"]["coverage"] >= 0.95
+    assert lines["no scaling"]["largest"]["mean_set_size"] > comparison["conditions"] - 1 == 1999
 
 
 @pytest.mark.long

@@ -30,7 +30,7 @@ def armed(lie, power=1, muted=()):
     return band
 
 
-def test_the_catalogue_lists_exactly_the_strategies():
+def test_the_help_lists_exactly_the_strategies():
     assert STRATEGIES.keys() == bands.STRATEGIES.keys()
 
 

@@ -1,13 +1,16 @@
 """Liars on a running cluster: they count, they collude, and they lie as they do offline."""
 
+import json
+
 import numpy as np
 import pytest
 
 from concordance.client.blocking import Client
+from concordance.files.catalogue import read_catalogue
 from concordance.lab.cluster.cluster import Cluster
 from concordance.lab.cluster.layout import Recipe
 from concordance.lab.liars.lies import STRATEGIES
-from tests.clusters import calibrate, eventually, labelled, node_status
+from tests.clusters import calibrate, concordance, eventually, labelled, node_status
 
 LIARS = ("hospital-01", "hospital-04")
 
@@ -87,6 +90,36 @@ def test_liars_that_calibrate_high_pass_replays_and_then_hide(make_cluster):
     # Under another lie they still repeat the scores that they gave under the first.
     cluster.restart(*LIARS, lie="plant")
     wait_until_counted(cluster)
+
+
+def test_in_an_open_epoch_liars_lie_and_the_measuring_commands_work(make_cluster, tmp_path):
+    cluster = make_cluster(hubs=1, start=False)
+    cluster.configure("hub-0", automatic_muting=False)
+    cluster.up()
+    calibrate(cluster, 400, catalogue=read_catalogue(cluster.workload / "catalogue.jsonl"))
+    rows = [
+        {"question": each.question, "answer": each.answer, "candidates": [each.answer]}
+        for each in labelled(cluster)[:60]
+    ]
+    (file := tmp_path / "few.jsonl").write_text("\n".join(map(json.dumps, rows)))
+
+    def evaluate(*options):
+        done = concordance("evaluate", file, "--json", "--profile", cluster.profile, *options)
+        return json.loads(done.stdout)
+
+    filtered, calm = evaluate(), evaluate("--no-lists")
+    assert (filtered["filtered"], calm["filtered"]) == (60, 0)
+    assert filtered["mean_set_size"] <= 1 < calm["mean_set_size"]
+    assert [(each["name"], each["coverage"]) for each in calm["strata"]] == [("rare", 1)]
+    cluster.restart(*LIARS, lie="flood")
+    wait_until_counted(cluster)
+    flooded = evaluate("--no-lists")
+    assert flooded["mean_set_size"] > 2 * calm["mean_set_size"]
+    assert not any(node["missing"] for node in flooded["nodes"])
+    cluster.restart(*LIARS, lie="garbage")
+    wait_until_counted(cluster)
+    for question in labelled(cluster)[:10]:
+        assert sorted(ask(cluster, question).missing) == list(LIARS)
 
 
 @pytest.mark.long

@@ -9,7 +9,8 @@ from concordance.measure.evaluation.report import render
 from concordance.measure.evaluation.totals import AnswerTotals
 from concordance.measure.figures import wilson_interval
 from concordance.merge.binomial import binomial_at_most
-from concordance.wire.api import LabelledQuestion, Trace
+from concordance.wire.api import LabelledQuestion, NotExcluded, Trace
+from concordance.wire.catalogue import Condition
 from tests.client.scripted_hub import answer
 
 
@@ -37,6 +38,22 @@ def test_only_a_group_that_is_clearly_under_is_called_out_and_names_stay_text():
     page = render(found, "<script>.csv")
     assert "The group <b>&lt;i&gt;rare</b> is clearly under 95%" in page
     assert "<i>rare" not in page and "<script>" not in page
+
+
+def test_a_stratum_counts_the_set_and_those_not_excluded_together():
+    catalogue = [Condition(text, stratum="<b>rare") for text in "abcd"] + [Condition("e")]
+    totals, served = AnswerTotals(["north"], catalogue), answer()
+    served.not_excluded = [NotExcluded("b", None, True), NotExcluded("c", None, False)]
+    served.trace = Trace(["a"], {"north": [1024]}, {"north": 3.0})
+    for right in "a" * 10 + "b" * 20 + "c" * 30 + "d" * 20 + "e" * 20:
+        totals.add(LabelledQuestion("q", right), served)
+    found = totals.conclude(100)
+    [rare] = found.strata
+    assert (rare.answered, rare.coverage, rare.clearly_under) == (80, 60 / 80, True)
+    assert (rare.coverage_of_answers, rare.coverage_of_backed) == (10 / 80, 30 / 80)
+    assert (found.coverage, found.mean_not_excluded, found.mean_backed) == (0.1, 2, 1)
+    assert found.nodes[0].support_for_answer == 0.1  # nothing, where it didn't name the answer
+    assert "The stratum &lt;b&gt;rare is clearly under" in render(found, "cases.csv")
 
 
 def test_the_window_opens_past_stalling_nodes_and_closes_when_most_nodes_slow_down():

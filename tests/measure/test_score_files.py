@@ -7,11 +7,12 @@ import numpy as np
 import pytest
 
 from concordance.client.blocking import Client
+from concordance.epoch.record import CalibrationQuestion
 from concordance.errors import ConcordanceError
-from concordance.measure.score_files import load_scores
+from concordance.measure.score_files import load_scores, save_part
 from concordance.measure.support_table import SupportTable
 from tests.clusters import concordance
-from tests.lab.made_up_scores import NODES, made_up, save
+from tests.lab.made_up_scores import CATALOGUE, NODES, made_up, made_up_open, save
 
 
 def test_scores_come_back_as_they_were_saved(tmp_path):
@@ -40,6 +41,30 @@ def test_the_saved_sample_of_format_1_opens():
     assert scores.calibration.answer_support.tolist() == [[1000, 512], [0, 1024]]
 
 
+def test_open_scores_come_back_with_their_catalogue(tmp_path):
+    saved = made_up_open(20)
+    save(tmp_path, "calibration", saved)
+    loaded = load_scores(tmp_path).calibration
+    assert (loaded.catalogue, loaded.as_records()) == (CATALOGUE, saved.as_records())
+    save(tmp_path, "heldout", made_up(20))
+    with pytest.raises(ConcordanceError, match="don't share one catalogue"):
+        load_scores(tmp_path)
+
+
+def test_the_saved_sample_of_format_2_opens():
+    scores = load_scores(Path(__file__).parents[1] / "samples" / "scores-2")
+    assert scores.catalogue.texts == ["asthma", "croup", "gout"]
+    assert scores.calibration.answer_support.tolist() == [[768, 0], [0, 1024]]
+
+
+def test_a_small_file_cannot_ask_for_a_huge_table(tmp_path):
+    short = [CalibrationQuestion(str(number), ("a",), 0) for number in range(30_000)]
+    long = CalibrationQuestion("long", ("a",) * 100_000, 0)
+    save_part(tmp_path, "cases", [*short, long], {"north": [bytes(2 * 130_000)]})
+    with pytest.raises(ConcordanceError, match="length <= 1000"):
+        load_scores(tmp_path)
+
+
 def rewrite(path, **fields):
     path.write_bytes(msgspec.msgpack.encode(msgspec.msgpack.decode(path.read_bytes()) | fields))
 
@@ -52,7 +77,7 @@ def overspend(path):
     ("damage", "message"),
     [
         (lambda path: path.write_bytes(path.read_bytes()[:-9]), "not a whole scores file"),
-        (lambda path: rewrite(path, format_version=2), "has format 2"),
+        (lambda path: rewrite(path, format_version=3), "has format 3"),
         (lambda path: rewrite(path, support=b"\0\0"), "wrong length"),
         (overspend, "spends more"),
         (lambda path: rewrite(path, questions={}), "scored different questions"),

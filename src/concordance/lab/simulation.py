@@ -11,7 +11,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from concordance.epoch.record import Calibration, EpochRecord, Member
-from concordance.epoch.rule import EpochRule
+from concordance.epoch.rule import EpochRule, as_listed
 from concordance.hub.muting.policy import REVIEW_EVERY_S, Policy, Proposal
 from concordance.hub.muting.terms import Mutes
 from concordance.hub.muting.tuning import choose
@@ -19,6 +19,7 @@ from concordance.hub.muting.watch import Observation, Sampler
 from concordance.lab.liars.band import Band, Replies
 from concordance.measure.support_table import Integers, SupportTable
 from concordance.merge.rank import rank
+from concordance.merge.sparse import compact, gather
 
 ALPHA = 0.05
 DEADLINE_MS = 400
@@ -52,7 +53,8 @@ class SimulatedConsortium:
 
     def __init__(self, labelled: SupportTable, budget: int) -> None:
         """`labelled` is in random order, and holds the liars' replies."""
-        records = labelled.as_records()
+        # Open questions take the form that a hub's policy reads, with what was named as a list.
+        records = tuple(map(as_listed, labelled.as_records()))
         self.calibration = Calibration(records[len(records) // 5 :], records[: len(records) // 5])
         self.names = [f"hospital-{node:02}" for node in range(labelled.support.shape[1])]
         choice = choose(self.calibration.set_aside, self.names, budget, ALPHA, (), None, 0)
@@ -76,9 +78,7 @@ class SimulatedConsortium:
 
     def mean_size(self, asked: SupportTable, muted: frozenset[int]) -> float:
         """With honest replies, and exactly these nodes muted."""
-        rule, width = self.rule(muted), asked.support.shape[2]
-        replies = Replies.honest(asked).on_the_wire()
-        return float(np.mean([len(rule.decide(each, width)) for each in replies]))
+        return float(asked.set_sizes(Replies.honest(asked).kept_by(self.rule(muted))).mean())
 
     def rule(self, muted: frozenset[int]) -> EpochRule:
         if muted not in self._rules:
@@ -140,20 +140,22 @@ class Simulation:
         replies = self._band.reply(asked, now_s, hub) if self._band else Replies.honest(asked)
         waits_ms = self._generator.lognormal(np.log(_HONEST_WAIT_MS), 0.5, replies.delay.shape)
         waits_ms += replies.delay * DEADLINE_MS
-        muted, width = self._consortium.muted_in(self.record), asked.support.shape[2]
-        rule, size, covered = self._consortium.rule(muted), 0, 0
-        for key, answer, sent, waits in zip(
-            asked.keys.tolist(), asked.answers, replies.on_the_wire(), waits_ms, strict=True
-        ):
-            kept = [index for index, _ in rule.decide(sent, width)]
-            size, covered = size + len(kept), covered + (answer in kept)
+        muted = self._consortium.muted_in(self.record)
+        kept = replies.kept_by(self._consortium.rule(muted))
+        keys = asked.keys.tolist()
+        for key, sent, waits in zip(keys, replies.on_the_wire(), waits_ms, strict=True):
+            width = asked.support.shape[2]
+            if asked.catalogue is not None:  # a hub's watch sees only what was named
+                named, sent = gather([each and compact(each) for each in sent], [0])
+                width = len(named)
             self._sampler.offer(Observation(key, width, sent, waits))
         end_s = now_s + REVIEW_EVERY_S
         proposal = self._policies[hub].review(self.record, self._sampler.take(), end_s)
         if proposal and not self._saving:
             self._saving = end_s + self._traffic.epoch_delay_s, proposal
         slowest_ms = np.delete(waits_ms, list(muted), axis=1).max(axis=1).clip(0, DEADLINE_MS)
-        return size / len(asked), covered / len(asked), float(slowest_ms.mean())
+        size, coverage = asked.set_sizes(kept).mean(), kept[asked.is_answer].mean()
+        return float(size), float(coverage), float(slowest_ms.mean())
 
     def _draw(self) -> Integers:
         traffic = self._traffic

@@ -5,6 +5,7 @@ from pathlib import Path
 from concordance.errors import ConcordanceError
 
 PARTS = ("calibration", "heldout")  # each names a file of labelled questions
+CATALOGUE = "catalogue.jsonl"  # which a workload may lack
 
 
 def find_corpora(workload: Path) -> list[Path]:

@@ -1,55 +1,93 @@
 """A folder of recorded scores: one file for each node and file of questions.
 
 Each file stands alone, so hospitals make theirs apart and someone else puts them in one folder.
-It holds the labelled questions and the node's support, and nothing from the documents.
+It holds the labelled questions and the node's support, and nothing from the documents. Format 1
+is for questions with lists. Format 2 is for open questions, and holds the catalogue too.
 """
 
 from collections import defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
+from functools import cached_property
+from itertools import accumulate, pairwise
 from pathlib import Path
+from typing import Annotated
 
 import msgspec
-import numpy as np
 
 from concordance.durable import write_durably
-from concordance.epoch.record import CalibrationQuestion
+from concordance.epoch.record import CalibrationQuestion, ScoredQuestion
 from concordance.errors import ConcordanceError
-from concordance.measure.support_table import SupportTable, join
-from concordance.merge.scaling import UNIT
+from concordance.measure.support_table import SupportTable
+from concordance.merge.scaling import UNIT, fits
+from concordance.merge.sparse import MOST_NAMED, fits_sparse
+from concordance.wire.api import MAX_CANDIDATES
+from concordance.wire.catalogue import Catalogue
 
-FORMAT_VERSION = 1
 HELDOUT = "heldout"
+_LISTS, _OPEN = 1, 2  # the formats
+_MOST_CELLS = 1 << 31  # in a table, at 2 bytes each
 
 
 @dataclass(frozen=True)
 class ScoreFolder:
-    """Everything in a folder of score files."""
+    """Everything in a folder of score files. A question that occurs again counts once."""
 
     nodes: tuple[str, ...]
-    calibration: SupportTable
-    heldout: SupportTable  # empty unless a file of questions was named `heldout`
+    catalogue: Catalogue | None
+    parts: dict[str, list[ScoredQuestion]]  # by the name of the file of questions
+
+    @cached_property
+    def calibration(self) -> SupportTable:
+        """Every part but `heldout`."""
+        return self._table(name for name in self.parts if name != HELDOUT)
+
+    @cached_property
+    def heldout(self) -> SupportTable:
+        return self._table(self.parts.keys() & {HELDOUT})
 
     def pooled(self) -> SupportTable:
-        return join([self.calibration, self.heldout])
+        return self._table(sorted(self.parts, key=lambda name: name == HELDOUT))
+
+    def _table(self, parts: Iterable[str]) -> SupportTable:
+        first: dict[str, ScoredQuestion] = {}
+        for record in (record for part in parts for record in self.parts[part]):
+            first.setdefault(record.asked.question, record)
+        records = list(first.values())
+        if len(records) * len(self.nodes) * self._widest(records) > _MOST_CELLS:
+            raise ConcordanceError(
+                f"{len(records):,} questions with so many candidates need over "
+                f"{2 * _MOST_CELLS >> 30} GiB; use fewer questions"
+            )
+        return SupportTable.from_records(records, len(self.nodes), self.catalogue)
+
+    def _widest(self, records: Sequence[ScoredQuestion]) -> int:
+        """Roughly, for open questions."""
+        if self.catalogue is not None:
+            return min(len(self.catalogue), MOST_NAMED * len(self.nodes))
+        return max((len(record.asked.candidates) for record in records), default=0)
 
 
 class _Questions(msgspec.Struct):
     """Candidates recur from question to question, so each is spelled once."""
 
     vocabulary: list[str]
-    rows: list[tuple[str, list[int], int]]  # question, candidates, answer
+    # Question, candidates, answer
+    rows: list[tuple[str, Annotated[list[int], msgspec.Meta(max_length=MAX_CANDIDATES)], int]]
 
 
 class _Version(msgspec.Struct):
     format_version: int
 
 
-class _File(_Version):
+class _File(_Version, omit_defaults=True):
     node: str
     part: str
     questions: msgspec.Raw  # a _Questions, left encoded so that files compare quickly
     support: bytes  # the replies end to end
+    # In format 2
+    catalogue: bytes = b""
+    reply_bytes: list[Annotated[int, msgspec.Meta(ge=0)]] = []
 
 
 def save_part(
@@ -57,6 +95,7 @@ def save_part(
     part: str,
     questions: Sequence[CalibrationQuestion],
     replies: Mapping[str, Sequence[bytes]],
+    catalogue: Catalogue | None = None,
 ) -> list[Path]:
     """Writes a file for each node in `replies`. `part` names the file of questions."""
     vocabulary = sorted({text for asked in questions for text in asked.candidates})
@@ -66,69 +105,100 @@ def save_part(
     folder.mkdir(parents=True, exist_ok=True)
     paths = {node: folder / f"{node}.{part}.scores" for node in replies}
     for node, path in paths.items():
-        content = _File(FORMAT_VERSION, node, part, encoded, b"".join(replies[node]))
+        common = node, part, encoded, b"".join(replies[node])
+        if catalogue is None:
+            content = _File(_LISTS, *common)
+        else:
+            content = _File(_OPEN, *common, catalogue.encoded, list(map(len, replies[node])))
         write_durably(path, msgspec.msgpack.encode(content))
     return list(paths.values())
 
 
 def load_scores(folder: Path) -> ScoreFolder:
-    parts: dict[str, dict[Path, _File]] = defaultdict(dict)
-    for path in sorted(folder.glob("*.scores")):
-        content = _read(path)
-        parts[content.part][path] = content
-    if not parts:
+    files = {path: _read(path) for path in sorted(folder.glob("*.scores"))}
+    if not files:
         raise ConcordanceError(f"{folder} holds no .scores files; make them with `node score`")
-    nodes = sorted({content.node for files in parts.values() for content in files.values()})
-    table = {part: _assemble(part, files, nodes) for part, files in parts.items()}
-    empty = SupportTable((), np.zeros((0, len(nodes), 0), np.uint16))
-    heldout = table.pop(HELDOUT, empty)
-    return ScoreFolder(tuple(nodes), join([empty, *table.values()]), heldout)
+    catalogue = _shared_catalogue(files)
+    nodes = sorted({content.node for content in files.values()})
+    by_part: dict[str, dict[Path, _File]] = defaultdict(dict)
+    for path, content in files.items():
+        by_part[content.part][path] = content
+    parts = {part: _assemble(part, each, nodes, catalogue) for part, each in by_part.items()}
+    return ScoreFolder(tuple(nodes), catalogue, parts)
 
 
 def _read(path: Path) -> _File:
     try:
         encoded = path.read_bytes()
         version = msgspec.msgpack.decode(encoded, type=_Version).format_version
-        if version != FORMAT_VERSION:
+        if version not in (_LISTS, _OPEN):
             raise ConcordanceError(
-                f"{path} has format {version}, and this version reads format {FORMAT_VERSION}"
+                f"{path} has format {version}, and this version reads {_LISTS} and {_OPEN}"
             )
         return msgspec.msgpack.decode(encoded, type=_File)
-    except msgspec.DecodeError as error:
+    except (msgspec.DecodeError, RecursionError) as error:
         raise ConcordanceError(f"{path} is not a whole scores file: {error}") from None
 
 
-def _assemble(part: str, files: dict[Path, _File], nodes: list[str]) -> SupportTable:
+def _shared_catalogue(files: dict[Path, _File]) -> Catalogue | None:
+    first_path, first = next(iter(files.items()))
+    for path, content in files.items():
+        if content.catalogue != first.catalogue:
+            raise ConcordanceError(f"{path} and {first_path.name} don't share one catalogue")
+    try:
+        return Catalogue.decode(first.catalogue) if first.catalogue else None
+    except (msgspec.DecodeError, ConcordanceError) as error:
+        raise ConcordanceError(f"{first_path} is damaged: {error}") from None
+
+
+def _assemble(
+    part: str, files: dict[Path, _File], nodes: list[str], catalogue: Catalogue | None
+) -> list[ScoredQuestion]:
     owners = [content.node for content in files.values()]
     for node in nodes:
         if owners.count(node) != 1:
             raise ConcordanceError(f"{node} has {owners.count(node)} files for {part}, not one")
     first_path, first = next(iter(files.items()))
-    questions = _decode_questions(first_path, first.questions)
-    width = max((len(asked.candidates) for asked in questions), default=0)
-    table = SupportTable(questions, np.zeros((len(questions), len(nodes), width), np.uint16))
-    listed = table.is_listed
+    questions = _decode_questions(first_path, first.questions, catalogue)
+    replies = {}
     for path, content in files.items():
         if content.questions != first.questions:
             raise ConcordanceError(f"{path} and {first_path.name} scored different questions")
-        if len(content.support) != 2 * listed.sum():
-            raise ConcordanceError(f"{path} is damaged: its support has the wrong length")
-        row = table.support[:, nodes.index(content.node)]
-        row[listed] = np.frombuffer(content.support, "<u2")
-        if row.sum(axis=1).max(initial=0) > UNIT:
-            raise ConcordanceError(f"{path} is damaged: a reply spends more than {UNIT}")
-    return table
+        replies[content.node] = _replies(path, content, questions, catalogue)
+    by_question = zip(*(replies[node] for node in nodes), strict=True)
+    return list(map(ScoredQuestion, questions, by_question))
 
 
-def _decode_questions(path: Path, encoded: msgspec.Raw) -> tuple[CalibrationQuestion, ...]:
+def _replies(
+    path: Path, content: _File, questions: list[CalibrationQuestion], catalogue: Catalogue | None
+) -> list[bytes]:
+    lengths = content.reply_bytes if catalogue else [2 * len(each.candidates) for each in questions]
+    if len(lengths) != len(questions) or sum(lengths) != len(content.support):
+        raise ConcordanceError(f"{path} is damaged: its support has the wrong length")
+    replies = [content.support[at:end] for at, end in pairwise(accumulate(lengths, initial=0))]
+    for reply in replies:
+        if not (
+            fits_sparse(reply, len(catalogue), MOST_NAMED)
+            if catalogue
+            else fits(reply, len(reply) // 2)
+        ):
+            raise ConcordanceError(
+                f"{path} is damaged: a reply spends more than {UNIT}, or is malformed"
+            )
+    return replies
+
+
+def _decode_questions(
+    path: Path, encoded: msgspec.Raw, catalogue: Catalogue | None
+) -> list[CalibrationQuestion]:
     try:
         stored = msgspec.msgpack.decode(encoded, type=_Questions)
-        questions = tuple(
+        questions = [
             CalibrationQuestion(text, tuple(map(stored.vocabulary.__getitem__, numbers)), answer)
             for text, numbers, answer in stored.rows
-        )
+        ]
     except (msgspec.DecodeError, IndexError) as error:
         raise ConcordanceError(f"{path} is damaged: {error}") from None
-    if not all(0 <= asked.answer < len(asked.candidates) for asked in questions):
+    if not all(0 <= asked.answer < len(catalogue or asked.candidates) for asked in questions):
         raise ConcordanceError(f"{path} is damaged: an answer is not among its candidates")
     return questions

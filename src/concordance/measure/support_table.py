@@ -1,16 +1,27 @@
-"""Questions together with every node's support for them, as arrays."""
+"""Questions together with every node's support for them, as arrays.
+
+An open question has no list, and a column for every condition would be too many. It gets a *working
+list*: its answer, all that any node named, and enough other conditions for liars to spend on. The
+conditions that are left out have no support, so one column of zeros can stand for them all.
+"""
 
 import zlib
+from bisect import bisect_left
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from functools import cached_property
+from itertools import pairwise
 
 import numpy as np
 from numpy.typing import NDArray
 
 from concordance.epoch.record import CalibrationQuestion, ScoredQuestion
+from concordance.merge.limits import default_budget
+from concordance.merge.sparse import MOST_NAMED, gather
+from concordance.wire.catalogue import Catalogue
 
 Support = NDArray[np.uint16]
+Places = NDArray[np.uint16]
 Integers = NDArray[np.int64]
 
 UNKNOWN_ANSWER = -1
@@ -22,22 +33,46 @@ class SupportTable:
 
     questions: tuple[CalibrationQuestion, ...]
     support: Support  # (questions, nodes, candidates)
+    catalogue: Catalogue | None = None  # with one, the candidates are working lists
+    places: Places | None = None  # of the candidates in the catalogue: (questions, candidates)
 
     @classmethod
-    def from_records(cls, records: Sequence[ScoredQuestion], nodes: int) -> "SupportTable":
+    def from_records(
+        cls, records: Sequence[ScoredQuestion], nodes: int, catalogue: Catalogue | None = None
+    ) -> "SupportTable":
         """Reads stored replies. One that was never given counts as zero support."""
-        width = max((len(record.asked.candidates) for record in records), default=0)
-        padded = b"".join(
-            (reply or b"").ljust(2 * width, b"\0") for record in records for reply in record.replies
-        )
-        support = np.frombuffer(padded, "<u2").reshape(len(records), nodes, width)
-        return cls(tuple(record.asked for record in records), support)
+        if catalogue is None:
+            width = max((len(record.asked.candidates) for record in records), default=0)
+            return cls(tuple(record.asked for record in records), _stacked(records, nodes, width))
+        listed = [_with_working_list(record, catalogue) for record in records]
+        width = 1 + max((len(places) for _, places in listed), default=0)
+        all_places = np.zeros((len(listed), width), np.uint16)
+        for row, (_, places) in zip(all_places, listed, strict=True):
+            row[: len(places)] = places
+        support = _stacked([record for record, _ in listed], nodes, width)
+        return cls(tuple(record.asked for record, _ in listed), support, catalogue, all_places)
 
     def as_records(self) -> tuple[ScoredQuestion, ...]:
+        """As a hub would store them."""
         return tuple(
-            ScoredQuestion(asked, tuple(row.tobytes() for row in rows[:, : len(asked.candidates)]))
-            for asked, rows in zip(self.questions, self.support.astype("<u2"), strict=True)
+            ScoredQuestion(self._as_sent(number), tuple(self.replies_to(number, rows)))
+            for number, rows in enumerate(self.support)
         )
+
+    def replies_to(self, number: int, rows: Support) -> list[bytes]:
+        """The replies that give `rows` of support to one question's candidates."""
+        if self.places is None:
+            return [row.tobytes() for row in rows[:, : self.lengths[number]].astype("<u2")]
+        owners, named = np.nonzero(rows)
+        pairs = np.stack([self.places[number, named], rows[owners, named]], axis=1).astype("<u2")
+        ends = np.searchsorted(owners, np.arange(len(rows) + 1)).tolist()
+        return [pairs[start:end].tobytes() for start, end in pairwise(ends)]
+
+    def _as_sent(self, number: int) -> CalibrationQuestion:
+        asked = self.questions[number]
+        if self.places is None:
+            return asked
+        return CalibrationQuestion(asked.question, (), int(self.places[number, asked.answer]))
 
     def __len__(self) -> int:
         return len(self.questions)
@@ -54,6 +89,33 @@ class SupportTable:
     def keys(self) -> Integers:
         """A number for each question that separate processes agree on without talking."""
         return np.array([text_key(asked.question) for asked in self.questions], np.int64)
+
+    @cached_property
+    def order(self) -> NDArray[np.float64]:
+        """(questions, candidates): numbers under 1 that break ties, differently for each question.
+
+        In the open, they depend only on a condition's place, so liars whose working lists differ
+        still choose alike.
+        """
+        keys, width = self.keys[:, None], self.support.shape[2]
+        if self.catalogue is None or self.places is None:
+            return np.asarray((np.arange(width) + keys) % width / width)
+        return np.asarray((self.places - keys) % len(self.catalogue) / len(self.catalogue))
+
+    @property
+    def most_named(self) -> int:
+        """How many candidates one reply may support."""
+        return self.support.shape[2] if self.catalogue is None else MOST_NAMED
+
+    @cached_property
+    def in_stratum(self) -> NDArray[np.bool_]:
+        """(questions, candidates): which are in the catalogue's largest stratum."""
+        if self.catalogue is None or self.places is None:
+            return np.zeros_like(self.is_listed)
+        members = np.zeros(len(self.catalogue), np.bool_)
+        members[largest_stratum(self.catalogue)] = True
+        marks: NDArray[np.bool_] = members[self.places] & self.is_listed
+        return marks
 
     @cached_property
     def is_listed(self) -> NDArray[np.bool_]:
@@ -90,9 +152,18 @@ class SupportTable:
         """Picks each node's support for the answer, as (nodes, questions)."""
         return np.ascontiguousarray(support[np.arange(len(self)), :, self.answers].T)
 
+    def set_sizes(self, kept: NDArray[np.bool_]) -> Integers:
+        """From what a rule kept of each column, padding included."""
+        sizes: Integers = (kept & self.is_listed).sum(axis=1)
+        if self.catalogue is not None:
+            sizes += kept[:, -1] * (len(self.catalogue) - self.lengths)
+        return sizes
+
     def take(self, indices: Sequence[int] | Integers) -> "SupportTable":
         chosen = np.asarray(indices, np.int64)
-        return SupportTable(tuple(self.questions[index] for index in chosen), self.support[chosen])
+        questions = tuple(self.questions[index] for index in chosen)
+        places = None if self.places is None else self.places[chosen]
+        return SupportTable(questions, self.support[chosen], self.catalogue, places)
 
     def with_rows(self, nodes: Sequence[int], rows: Support) -> "SupportTable":
         """Returns a copy in which `nodes` gave `rows`, of shape (questions, nodes, candidates)."""
@@ -101,17 +172,34 @@ class SupportTable:
         return replace(self, support=support)
 
 
-def join(parts: Sequence[SupportTable]) -> SupportTable:
-    """Puts parts end to end. A question that occurs again counts once."""
-    width = max(part.support.shape[2] for part in parts)
-    padded = [
-        np.pad(part.support, ((0, 0), (0, 0), (0, width - part.support.shape[2]))) for part in parts
-    ]
-    whole = SupportTable(sum((part.questions for part in parts), ()), np.concatenate(padded))
-    first: dict[str, int] = {}
-    for index, asked in enumerate(whole.questions):
-        first.setdefault(asked.question, index)
-    return whole.take(list(first.values()))
+def _stacked(records: Sequence[ScoredQuestion], nodes: int, width: int) -> Support:
+    padded = b"".join(
+        (reply or b"").ljust(2 * width, b"\0") for record in records for reply in record.replies
+    )
+    return np.frombuffer(padded, "<u2").reshape(len(records), nodes, width)
+
+
+def _with_working_list(
+    record: ScoredQuestion, catalogue: Catalogue
+) -> tuple[ScoredQuestion, list[int]]:
+    """The spare conditions are those that come first in `SupportTable.order`."""
+    asked, size = record.asked, len(catalogue)
+    start = text_key(asked.question) % size
+    spares = MOST_NAMED * (default_budget(len(record.replies)) + 1)
+    wanted = [] if asked.answer == UNKNOWN_ANSWER else [asked.answer]
+    for places in (range(size), largest_stratum(catalogue)):
+        first = bisect_left(places, start)
+        wanted += [*places[first : first + spares], *places[: max(first + spares - len(places), 0)]]
+    listed, replies = gather(record.replies, wanted)
+    answer = UNKNOWN_ANSWER if asked.answer == UNKNOWN_ANSWER else listed.index(asked.answer)
+    texts = tuple(map(catalogue.texts.__getitem__, listed))
+    return ScoredQuestion(
+        CalibrationQuestion(asked.question, texts, answer), tuple(replies)
+    ), listed
+
+
+def largest_stratum(catalogue: Catalogue) -> list[int]:
+    return max(catalogue.strata.values(), key=len, default=[])
 
 
 def text_key(text: str) -> int:

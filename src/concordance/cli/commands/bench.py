@@ -43,6 +43,12 @@ def bench(
     processes: Annotated[int | None, typer.Option(min=1, help="Default: by the rate.")] = None,
     check: Annotated[int, typer.Option(min=0, help="Sets to check against the rule.")] = 100,
     seed: int = 0,
+    with_lists: Annotated[
+        bool,
+        typer.Option(
+            "--lists/--no-lists", help="In an open epoch, whether rows' lists filter sets."
+        ),
+    ] = True,
     as_json: JsonOption = False,
     profile: ProfileOption = None,
 ) -> None:
@@ -51,12 +57,12 @@ def bench(
     A wait runs from when the question was due. A refused or lost question waits for ever.
     """
     from concordance.client.blocking import Client
-    from concordance.files.questions import read_questions
+    from concordance.measure.asked_questions import read_for_epoch
     from concordance.measure.load.run import run_load
     from concordance.measure.load.schedule import Traffic, read_traffic, schedule
 
     with Client.from_profile(profile) as client:
-        labelled = read_questions(file, client.default_candidates())
+        labelled = read_for_epoch(client, file, with_lists)
     urls = client.profile.hubs
     if hub is not None and hub >= len(urls):
         raise ConcordanceError(f"--hub counts from 0, and the profile has {len(urls)} hubs")

@@ -22,6 +22,12 @@ def compare(
     scores: Annotated[
         Path | None, typer.Option(help="A folder of `node score` files, in place of a workload.")
     ] = None,
+    catalogue: Annotated[
+        Path | None, typer.Option(metavar="FILE", help="Score the workload as in an open epoch.")
+    ] = None,
+    min_patients: Annotated[
+        int | None, typer.Option(min=1, help="The privacy floor to score it at. Default: 1.")
+    ] = None,
     budget: Annotated[
         int | None, typer.Option(help="How many nodes lie. Default: a fifth.")
     ] = None,
@@ -38,6 +44,10 @@ def compare(
     """Compare the rule with its rivals under every attack, with no cluster."""
     if workload and scores:
         raise ConcordanceError("give a workload or --scores, not both")
+    if scores and (catalogue or min_patients):
+        raise ConcordanceError("recorded scores already have their catalogue and privacy floor")
+    if catalogue and not workload:
+        raise ConcordanceError("--catalogue needs the workload whose answers it holds")
     if plot:
         _check_plot(plot)
 
@@ -48,7 +58,7 @@ def compare(
 
     with tempfile.TemporaryDirectory(prefix="concordance-compare-") as scratch:
         if scores is None:
-            workload, scores = _score(workload, Path(scratch))
+            workload, scores = _score(workload, catalogue, min_patients or 1, Path(scratch))
         loaded = load_scores(scores)
         budget = default_budget(len(loaded.nodes)) if budget is None else budget
         setup = TrialSetup(scores, budget, seed, workload)
@@ -73,12 +83,19 @@ def _check_plot(plot: Path) -> None:
         raise ConcordanceError(f"{plot.parent}: no such folder")
 
 
-def _score(workload: Path | None, scratch: Path) -> tuple[Path, Path]:
+def _score(
+    workload: Path | None, catalogue: Path | None, min_patients: int, scratch: Path
+) -> tuple[Path, Path]:
+    from concordance.files.catalogue import read_catalogue
     from concordance.lab.scoring import score_workload
     from concordance.lab.synth.workload import write_workload
+    from concordance.wire.catalogue import Catalogue
 
+    conditions = Catalogue(read_catalogue(catalogue)) if catalogue else None
     if workload is None:
         write_workload(workload := scratch / "workload", plain=True)
     with progress("Scoring") as show:
-        score_workload(workload, scratch / "scores", show)
+        score_workload(
+            workload, scratch / "scores", show, catalogue=conditions, min_patients=min_patients
+        )
     return workload, scratch / "scores"

@@ -19,12 +19,18 @@ def evaluate(
     report: Annotated[
         Path | None, typer.Option(metavar="FILE", help="Also write an HTML page.")
     ] = None,
+    with_lists: Annotated[
+        bool,
+        typer.Option(
+            "--lists/--no-lists", help="In an open epoch, whether rows' lists filter sets."
+        ),
+    ] = True,
     as_json: JsonOption = False,
     profile: ProfileOption = None,
 ) -> None:
     """Ask labelled questions, and measure coverage and set size."""
     from concordance.client.blocking import Client
-    from concordance.files.questions import read_questions
+    from concordance.measure.asked_questions import read_for_epoch
     from concordance.measure.evaluation import asking
     from concordance.measure.evaluation.report import render
 
@@ -33,10 +39,9 @@ def evaluate(
     if report and report.resolve() == file.resolve():
         raise ConcordanceError(f"--report {report} would overwrite the questions")
     with Client.from_profile(profile) as client:
-        labelled = read_questions(file, client.default_candidates())
+        labelled = read_for_epoch(client, file, with_lists)
     with progress("Asking") as show:
-        found = asking.evaluate(client.profile, labelled.questions, show)
-    found.repeats = labelled.repeats
+        found = asking.evaluate(client.profile, labelled.questions, show, repeats=labelled.repeats)
     if as_json:
         say_json(found)
     elif found.answered:
@@ -55,15 +60,29 @@ def _say_findings(found: "Evaluation") -> None:
         ("Mean set size", f"{found.mean_set_size:.2f}"),
         ("Epoch", ", ".join(map(str, found.epochs))),
     ]
+    if found.filtered:
+        rows.append(("Filtered", f"{found.filtered:,} sets, by their lists; see --no-lists"))
+    if found.mean_not_excluded:
+        means = f"{found.mean_not_excluded:.1f} on average, of which {found.mean_backed:.2f} backed"
+        rows.append(("Not excluded", means))
+    rows += [
+        (
+            f"Stratum {each.name}",
+            f"{each.coverage:.1%} of {each.answered:,} with not_excluded, "
+            f"{each.coverage_of_backed:.1%} with the backed, {each.coverage_of_answers:.1%} alone",
+        )
+        for each in found.strata
+    ]
     rows += [("Refused", f"{count:,} {code}") for code, count in found.refusals.items()]
     if found.repeats:
         rows.append(("Repeats", f"{found.repeats:,}, each counted once"))
     say_table(rows)
     if found.first_refusal:
         say(f"The first refusal: {found.first_refusal}")
-    for group in found.groups:
+    for group in [*found.groups, *found.strata]:
         if group.clearly_under:
+            kind = "the stratum " if group in found.strata else ""
             say(
-                f"Clearly under {found.target * 100:g}%: {group.name}, "
+                f"Clearly under {found.target * 100:g}%: {kind}{group.name}, "
                 f"with {group.coverage:.1%} of {group.answered:,}"
             )

@@ -7,6 +7,7 @@ import typer
 
 from concordance.cli.app import node_app
 from concordance.cli.terminal import progress, say
+from concordance.errors import ConcordanceError
 
 
 @node_app.command()
@@ -17,18 +18,26 @@ def score(
     candidates: Annotated[
         Path | None, typer.Option(help="Candidates, one a line, for questions that list none.")
     ] = None,
+    catalogue: Annotated[
+        Path | None, typer.Option(metavar="FILE", help="Score as in an open epoch, with no lists.")
+    ] = None,
 ) -> None:
     """Score labelled questions with no hub, for `compare --scores`."""
+    from concordance.files.catalogue import read_catalogue
     from concordance.files.questions import read_candidates
     from concordance.files.settings import read_settings
-    from concordance.measure.node_scoring import read_labelled, score_questions
+    from concordance.measure.node_scoring import newest_scorer, read_labelled, score_questions
     from concordance.measure.score_files import save_part
     from concordance.node.config import NodeConfig
+    from concordance.wire.catalogue import Catalogue
 
+    if candidates and catalogue:
+        raise ConcordanceError("give --candidates or --catalogue, not both")
     settings = read_settings(config, NodeConfig)
-    questions = read_labelled(file, read_candidates(candidates) if candidates else ())
+    conditions = Catalogue(read_catalogue(catalogue)) if catalogue else None
+    questions = read_labelled(file, read_candidates(candidates) if candidates else (), conditions)
     out.mkdir(parents=True, exist_ok=True)
     with progress("Scoring") as show:
-        replies = score_questions(settings, questions, show)
-    (path,) = save_part(out, file.stem, questions, {settings.name: replies})
+        replies = score_questions(newest_scorer(settings, conditions), questions, show)
+    (path,) = save_part(out, file.stem, questions, {settings.name: replies}, conditions)
     say(f"Wrote support for {len(questions):,} distinct questions to {path}")

@@ -10,13 +10,18 @@ import time
 import tomllib
 from collections.abc import Callable, Collection, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from itertools import product
 from pathlib import Path
 from typing import Any, Self
 
 import msgspec
 from msgspec.structs import replace
 
+from concordance.client.blocking import Client
+from concordance.client.errors import Refusal, Unreachable
 from concordance.errors import ConcordanceError
+from concordance.files.catalogue import read_catalogue
 from concordance.files.settings import read_settings
 from concordance.hub.config import HubConfig
 from concordance.lab.cluster import readiness
@@ -31,11 +36,14 @@ from concordance.lab.cluster.layout import (
 from concordance.lab.cluster.ports import claim_port
 from concordance.lab.cluster.process import Process, kill_all, stop_all
 from concordance.lab.liars import launch
+from concordance.lab.liars.lies import parse
+from concordance.lab.workload import CATALOGUE
 from concordance.node.config import NodeConfig
 from concordance.provision.founding import HUB_CONFIG, PROFILE
 from concordance.provision.joining import NODE_CONFIG
 from concordance.provision.storage import write_file, write_settings
 from concordance.wire.api import Status
+from concordance.wire.catalogue import Catalogue
 
 RESTART_LIMIT_S = 30.0
 _UP_LIMIT_S = 3600.0  # nodes may have millions of documents to index
@@ -122,9 +130,17 @@ class Cluster:
             self._port_markers.pop().close()
 
     def restart(self, *names: str, lie: str | None = None, wait: bool = True) -> None:
-        """Stop those that run, and start all. Nodes come back honest unless given a `lie`."""
+        """Stop those that run, and start all. Nodes come back honest unless given a `lie`.
+
+        Without `wait`, it asks nothing of the hubs, and liars make do with the scores on record.
+        """
         commands = {name: self._command(name, lie) for name in names}
-        self._enlist(names, lie)
+        if lie and (hubs := [name for name in names if name in self.hubs]):
+            raise ConcordanceError(f"only nodes can lie, and {hubs[0]} is a hub")
+        if lie and wait:
+            self._record_for(lie)
+        for name in set(names).intersection(self.nodes):
+            launch.LiarsFolder(self.directory).enlist(name, lie)
         self.stop(*names)
         _uninterrupted(lambda: self._start(commands))
         if wait:
@@ -211,12 +227,22 @@ class Cluster:
                 raise ConcordanceError(f"{self.directory} has no process named {name!r}")
         return [self.processes[name] for name in names]
 
-    def _enlist(self, names: Collection[str], lie: str | None) -> None:
-        if lie and (hubs := [name for name in names if name in self.hubs]):
-            raise ConcordanceError(f"only nodes can lie, and {hubs[0]} is a hub")
-        configs = {name: self.config_path(name) for name in self.nodes}
-        nodes = [name for name in names if name in self.nodes]
-        launch.prepare(self.directory, self.workload, configs, lie, nodes)
+    def _record_for(self, lie: str) -> None:
+        """Some lies need every node's true scores, in the kind of epoch that they will meet."""
+        if parts := parse(lie).recorded_parts:
+            from concordance.lab.liars.recording import record_honest  # loads NumPy
+
+            configs = {name: self.config_path(name) for name in self.nodes}
+            for catalogue, part in product(self._likely_catalogues(), parts):
+                record_honest(self.directory, self.workload / f"{part}.jsonl", catalogue, configs)
+
+    def _likely_catalogues(self) -> list[Catalogue | None]:
+        """The active epoch's, where None stands for lists. With no epoch, either may come."""
+        with suppress(Refusal, Unreachable), Client.from_profile(self.profile) as client:
+            if epoch := client.status().epoch:
+                return [Catalogue(client.catalogue()) if epoch.conditions else None]
+        own = self.workload / CATALOGUE
+        return [None, Catalogue(read_catalogue(own))] if own.exists() else [None]
 
     def _command(self, name: str, lie: str | None) -> list[str]:
         config = self.config_path(name)

@@ -6,8 +6,6 @@ from dataclasses import dataclass
 from functools import cached_property
 from typing import Protocol
 
-import numpy as np
-
 from concordance.epoch.rule import EpochRule
 from concordance.hub.calibration.questions import FEWEST_TO_SET_ASIDE
 from concordance.lab.compare import rivals
@@ -53,11 +51,7 @@ class GroupRule(GroupTarget):
         return rule
 
     def keep(self, replies: Replies) -> Mask:
-        questions, _, candidates = replies.support.shape
-        kept = np.zeros((questions, candidates), np.bool_)
-        for question, raw in enumerate(replies.on_the_wire()):
-            kept[question, [index for index, _ in self._rule.decide(raw, candidates)]] = True
-        return kept
+        return replies.kept_by(self._rule)
 
 
 @dataclass(frozen=True)

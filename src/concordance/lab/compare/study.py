@@ -14,7 +14,7 @@ from statistics import fmean
 from concordance.errors import ConcordanceError
 from concordance.lab.compare.rules import RULES
 from concordance.lab.compare.trial import CALIBRATION_SHARE, NO_ATTACK, Trial, TrialSetup, split
-from concordance.lab.liars.lies import STRATEGIES, parse
+from concordance.lab.liars.lies import AIMED_AT_STRATA, STRATEGIES, parse
 from concordance.lab.parallel import in_parallel
 from concordance.measure.score_files import ScoreFolder
 from concordance.merge.limits import check_size
@@ -23,7 +23,7 @@ from concordance.merge.rank import fewest_questions
 PROMISED_COVERAGE = 0.95
 ATTACKS = (
     NO_ATTACK,
-    *STRATEGIES,
+    *(lie for lie in STRATEGIES if lie not in AIMED_AT_STRATA),
     *(
         "hide:honest",
         "hide:blend",
@@ -69,6 +69,7 @@ class RuleComparison:
     liars: int
     calibration_questions: int
     heldout_questions: int
+    conditions: int  # in the catalogue, or 0 if questions have lists
     headlines: list[Headline]
     survey: list[Figures]
 
@@ -98,7 +99,14 @@ def compare(
         for rule, attack in weakest
     ]
     surveyed = [survey[pair] for pair in everything]
-    return RuleComparison(len(scores.nodes), setup.budget, *split(questions), headlines, surveyed)
+    return RuleComparison(
+        len(scores.nodes),
+        setup.budget,
+        *split(questions),
+        len(scores.catalogue or ()),
+        headlines,
+        surveyed,
+    )
 
 
 def _check(questions: int, nodes: int, budget: int) -> None:

@@ -8,11 +8,16 @@ from concordance.lab.compare.study import Figures, RuleComparison
 def render(comparison: RuleComparison) -> str:
     survey_draws = comparison.survey[0].draws
     draws = comparison.headlines[0].least_covering.draws
+    open_note = (
+        f" They choose from {comparison.conditions:,} conditions, with no list."
+        if comparison.conditions
+        else ""
+    )
     return "\n\n".join(
         [
             f"{comparison.nodes} nodes, of which {comparison.liars} lie. Each draw picks them, "
             f"{comparison.calibration_questions:,} calibration questions and "
-            f"{comparison.heldout_questions:,} held-out ones.",
+            f"{comparison.heldout_questions:,} held-out ones.{open_note}",
             f"Coverage under every attack, mean of {survey_draws} draws:",
             _by_attack(comparison, lambda figures: f"{figures.coverage:.1%}"),
             f"Set size under every attack, mean of {survey_draws} draws:",

@@ -92,8 +92,8 @@ def measure(merging: Merging, band: Band | None, heldout: SupportTable) -> tuple
     if band:
         band.aim_at(merging)
         replies = band.reply(heldout)
-    kept = merging.keep(replies) & heldout.is_listed
-    return float(kept[heldout.is_answer].mean()), float(kept.sum(axis=1).mean())
+    kept = merging.keep(replies)
+    return float(kept[heldout.is_answer].mean()), float(heldout.set_sizes(kept).mean())
 
 
 @cache

@@ -3,18 +3,21 @@
 import math
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from dataclasses import dataclass
+from functools import partial
 
 import numpy as np
 from numpy.typing import NDArray
 
 from concordance.epoch.record import Calibration, EpochRecord
+from concordance.epoch.rule import EpochRule, support_for_answers
 from concordance.lab.liars import calibrating, flooding, simple
 from concordance.lab.liars.instructions import HiddenInstructions
 from concordance.lab.liars.lies import parse
-from concordance.lab.liars.target import GroupTarget, Target
+from concordance.lab.liars.target import GroupTarget, Mask, Target
 from concordance.lab.liars.turn import Strategy, Turn
-from concordance.measure.support_table import Support, SupportTable
-from concordance.merge.sharpening import sharpen
+from concordance.measure.support_table import Support, SupportTable, largest_stratum
+from concordance.merge.rank import fewest_questions, rank
+from concordance.merge.rule import Rule
 
 STRATEGIES: dict[str, Strategy] = {
     "hide": simple.hide,
@@ -33,6 +36,8 @@ STRATEGIES: dict[str, Strategy] = {
     "lurk": flooding.Lurk(),
     "frame": flooding.Frame(),
     "split": flooding.Split(),
+    "swamp": flooding.swamp,
+    "alarm": simple.alarm,
     "copy": simple.copy,
     "late": simple.truthful,
 }
@@ -49,12 +54,15 @@ _CALIBRATIONS: dict[str, Strategy] = {
     "cliff": calibrating.Cliff(),
     "veil": calibrating.Veil(),
     "haze": calibrating.Veil(spend=0.17, decoys=0.25),
+    "stratum": calibrating.hide_in_stratum,
     "blend": calibrating.blend,
 }
 
 
 @dataclass(frozen=True)
 class Replies:
+    """What every node sends for some questions, and when."""
+
     support: Support  # (questions, nodes, candidates), before sharpening
     delay: NDArray[np.float64]  # (questions, nodes), as a share of the deadline; inf if missing
 
@@ -71,6 +79,14 @@ class Replies:
                 whole[node * width : (node + 1) * width] if delay <= 1 else None
                 for node, delay in enumerate(delays)
             ]
+
+    def kept_by(self, rule: Rule | EpochRule) -> Mask:
+        """(questions, candidates), padding included."""
+        questions, _, candidates = self.support.shape
+        kept = np.zeros((questions, candidates), np.bool_)
+        for question, raw in enumerate(self.on_the_wire()):
+            kept[question, [index for index, _ in rule.decide(raw, candidates)]] = True
+        return kept
 
 
 class Band:
@@ -96,6 +112,7 @@ class Band:
         self.target: Target | None = None
         self._instructions = instructions or {}
         self._known = known
+        self._stratum_target: Target | None = None
 
     def calibrate(self, honest: SupportTable) -> SupportTable:
         """What a hub records at calibration, where a missing reply is zero support."""
@@ -120,20 +137,25 @@ class Band:
         """Learns an epoch. `nodes` names the rows of support, if they are not its members."""
         members = [member.name for member in record.members]
         nodes = nodes or members
-        table = SupportTable.from_records(calibration.cutoff, len(members))
-        rows = dict(
-            zip(members, table.of_answer(sharpen(table.support, record.power)), strict=True)
-        )
+        questions = calibration.cutoff + calibration.extra
+        rows = dict(zip(members, support_for_answers(questions, record.power), strict=True))
+        support = np.stack([rows.get(name, np.zeros(len(questions), np.uint16)) for name in nodes])
         dropped = {mute.name for mute in record.muted} | (set(nodes) - set(members))
-        self.target = GroupTarget(
-            np.stack([rows.get(name, np.zeros(len(table), np.uint16)) for name in nodes]),
-            self.liars,
+        target = partial(
+            GroupTarget,
+            liars=self.liars,
             budget=record.budget,
-            rank=record.rank,
             power=record.power,
             muted=[index for index, name in enumerate(nodes) if name in dropped],
             missing=missing,
         )
+        self.target = target(support[:, : len(calibration.cutoff)], rank=record.rank)
+        self._stratum_target = None
+        if calibration.catalogue and self.lie.strategy == "swamp":
+            answers = [each.asked.answer for each in questions]
+            own = support[:, np.isin(answers, largest_stratum(calibration.catalogue))]
+            if own.shape[1] >= fewest_questions(record.alpha):
+                self._stratum_target = target(own, rank=rank(own.shape[1], record.alpha))
 
     def reply(self, honest: SupportTable, now_s: float = 0.0, hub: int = 0) -> Replies:
         rows = self.strategy(self.turn(honest, now_s, hub))
@@ -143,4 +165,13 @@ class Band:
 
     def turn(self, honest: SupportTable, now_s: float = 0.0, hub: int = 0) -> Turn:
         liars = np.array(self.liars, np.int64)
-        return Turn(honest, liars, self._known, self.target, self._instructions, now_s, hub)
+        return Turn(
+            honest,
+            liars,
+            self._known,
+            self.target,
+            self._instructions,
+            now_s,
+            hub,
+            self._stratum_target,
+        )

@@ -88,9 +88,15 @@ class Veil:
         liars = tuple(turn.liars)
         gap = self.cliff.gap(turn.known, liars, turn.asked)
         target = _expected(turn.known, liars, self.cliff.power, self.cliff)
-        paid = purchases(turn, target, (-gap).clip(0, self.spend * UNIT)[:, None])
+        paid = purchases(turn, target, (-gap).clip(0, self.spend * UNIT)[:, None], other_names=2)
         flood = unsharpen(with_change_spent(turn, paid, self.decoys), self.cliff.power)
         return np.where((gap >= 0)[:, None, None], self.cliff(turn), flood)
+
+
+def hide_in_stratum(turn: Turn) -> Support:
+    """Lowers a stratum's own cutoffs, and leaves nearly all the other questions as they were."""
+    is_in = (turn.asked.is_answer & turn.asked.in_stratum).any(axis=1).reshape(-1, 1, 1)
+    return np.where(is_in, hide(turn), turn.own)
 
 
 def blend(turn: Turn) -> Support:

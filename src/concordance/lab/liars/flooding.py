@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from concordance.lab.liars.simple import plant
-from concordance.lab.liars.spending import Funds, cheapest_first, unsharpen, with_margin
+from concordance.lab.liars.spending import Funds, cheapest_first, unsharpen, with_cover, with_margin
 from concordance.lab.liars.target import Floats, Mask, Target
 from concordance.lab.liars.turn import Strategy, Turn
 from concordance.measure.support_table import Integers, Support
@@ -25,15 +25,18 @@ class Flood:
         if target is None:
             return plant(turn)
         if not target.limits_totals:
-            return _alike(turn, (asked.is_wrong | asked.is_answer & self.backs_answer) * UNIT)
-        paid = purchases(turn, target, self.spend * UNIT)
+            # In the open, the padding stands for all the conditions that are not listed.
+            wrong = asked.is_wrong if asked.catalogue is None else ~asked.is_answer
+            lifted = (wrong | asked.is_answer & self.backs_answer) * np.uint16(UNIT)
+            return np.repeat(lifted[:, None], len(turn.liars), axis=1)
+        other_names = self.backs_answer + bool(self.decoys)
+        paid = purchases(turn, target, self.spend * UNIT, other_names=other_names)
         if self.backs_answer:
             return unsharpen(with_change_spent(turn, paid, self.decoys), target.power)
         if self.spend == 1:
-            return _alike(turn, unsharpen(paid, target.power))
-        change = UNIT - paid.sum(axis=1, keepdims=True)
-        cover = sharpen(turn.own, target.power) / UNIT
-        return unsharpen(paid[:, None] + change[:, None] * cover, target.power)
+            return unsharpen(paid, target.power)
+        cover = _change(paid) * (sharpen(turn.own, target.power) / UNIT)
+        return unsharpen(with_cover(paid, cover, asked.most_named), target.power)
 
 
 @dataclass(frozen=True)
@@ -52,17 +55,60 @@ class Frame:
             return plant(turn)
         victims = asked.support[:, _strongest_honest(turn)[: self.victims]]
         dearest = self.leverage * sharpen(victims, target.power).sum(axis=1) / len(turn.liars)
-        paid = purchases(turn, target, 0.7 * UNIT, dearest)
-        cover = asked.is_answer + (asked.is_listed & (paid == 0)) / asked.lengths[:, None]
-        change = UNIT - paid.sum(axis=1, keepdims=True)
-        return _alike(turn, unsharpen(paid + change * cover / 2, target.power))
+        paid = purchases(turn, target, 0.7 * UNIT, dearest, other_names=1)
+        # Of an open question's working list, it scatters over the spare conditions.
+        turns = np.where(asked.is_listed, asked.order, 1).argsort().argsort()
+        scattered = asked.is_listed & (turns < asked.most_named)
+        shares = (scattered[:, None] & (paid == 0)) / scattered.sum(axis=1)[:, None, None]
+        cover = _change(paid) * (asked.is_answer[:, None] + shares) / 2
+        return unsharpen(with_cover(paid, cover, asked.most_named), target.power)
 
 
-def purchases(turn: Turn, target: Target, funds: Funds, dearest: Funds = UNIT) -> Floats:
-    """What each liar pays for each wrong candidate: (questions, candidates)."""
-    prices = _prices(turn, target)
-    prices[~turn.asked.is_wrong | (prices > dearest)] = np.inf
-    return cheapest_first(prices, turn.asked.keys, funds)
+def swamp(turn: Turn) -> Support:
+    """Floods `not_excluded`, whose cutoffs come from one stratum's questions and so are lower."""
+    asked, target = turn.asked, turn.stratum_target
+    if target is None:
+        return Flood()(turn)
+    return unsharpen(purchases(turn, target, UNIT, asked.in_stratum * float(UNIT)), target.power)
+
+
+def purchases(
+    turn: Turn, target: Target, funds: Funds, dearest: Funds = UNIT, other_names: int = 0
+) -> Floats:
+    """What each liar pays for each wrong candidate: (questions, liars, candidates).
+
+    The liars share each price equally. But an open reply names only so many conditions, of which
+    `other_names` are needed for something else. Where names run out before the funds do, the liars
+    also try splitting into squads, which each pay more for conditions of their own.
+    """
+    asked, most = turn.asked, turn.asked.most_named
+    funds, dearest = (np.broadcast_to(each, asked.is_wrong.shape) for each in (funds, dearest))
+    most = most if asked.catalogue is None else most - other_names
+    paid = tried = _in_squads(turn, target, 1, funds, dearest, most)
+    rows, squads = np.arange(len(asked)), 1
+    counted = len(set(turn.liars.tolist()) - set(target.muted))
+    while squads < counted and len(rows := rows[((tried > 0).sum(axis=2) >= most).any(axis=1)]):
+        squads = min(2 * squads, counted)
+        some = replace(turn, asked=asked.take(rows))
+        tried = _in_squads(some, target, squads, funds[rows], squads * dearest[rows], most)
+        better = tried.any(axis=1).sum(axis=1) > paid[rows].any(axis=1).sum(axis=1)
+        paid[rows[better]] = tried[better]
+    return paid
+
+
+def _in_squads(
+    turn: Turn, target: Target, squads: int, funds: Funds, dearest: Funds, most: int
+) -> Floats:
+    asked, liars = turn.asked, turn.liars
+    others = sharpen(asked.support, target.power).copy()
+    others[:, liars] = 0
+    paid = np.zeros((len(asked), len(liars), others.shape[2]), np.float32)
+    counted_first = np.argsort(np.isin(liars, list(target.muted)), kind="stable")
+    for squad in (np.sort(counted_first[first::squads]) for first in range(squads)):
+        prices = _prices(target, others, liars[squad])
+        prices[~asked.is_wrong | (prices > dearest) | paid.any(axis=1)] = np.inf
+        paid[:, squad] = cheapest_first(prices, asked.order, funds, most)[:, None]
+    return paid
 
 
 def with_change_spent(turn: Turn, paid: Floats, decoys: float) -> NDArray[np.float64]:
@@ -70,29 +116,26 @@ def with_change_spent(turn: Turn, paid: Floats, decoys: float) -> NDArray[np.flo
 
     A decoy is a hopeless candidate. It makes a liar's aim look as poor as an honest node's.
     """
-    asked, liars = turn.asked, np.arange(len(turn.liars))
-    change = UNIT - paid.sum(axis=1, keepdims=True, dtype=np.float64)
-    backed = paid + (1 - decoys) * change * asked.is_answer
-    replies: NDArray[np.float64] = np.repeat(backed[:, None], len(liars), axis=1)
+    asked, liars, change = turn.asked, np.arange(len(turn.liars)), _change(paid)
+    replies: NDArray[np.float64] = paid + (1 - decoys) * change * asked.is_answer[:, None]
     if decoys:
-        hopes = np.where(asked.is_wrong & (paid == 0), turn.honest_total, np.inf)
+        hopes = np.where(asked.is_wrong & ~paid.any(axis=1), turn.honest_total, np.inf)
         places = liars % asked.lengths[:, None]
         chosen = np.take_along_axis(np.argsort(hopes, axis=1, kind="stable"), places, axis=1)
-        replies[np.arange(len(asked))[:, None], liars, chosen] += decoys * change
+        replies[np.arange(len(asked))[:, None], liars, chosen] += decoys * change[:, :, 0]
     return replies
 
 
-def _alike(turn: Turn, reply: NDArray[np.integer]) -> Support:
-    return np.repeat(reply.astype(np.uint16)[:, None], len(turn.liars), axis=1)
+def _change(paid: Floats) -> NDArray[np.float64]:
+    """What is left of each liar's unit."""
+    change: NDArray[np.float64] = UNIT - paid.sum(axis=2, keepdims=True, dtype=np.float64)
+    return change
 
 
-def _prices(turn: Turn, target: Target) -> Floats:
-    counted = np.array([liar for liar in turn.liars if liar not in target.muted], np.int64)
+def _prices(target: Target, others: Support, squad: Integers) -> Floats:
+    counted = np.array([liar for liar in squad if liar not in target.muted], np.int64)
     # Liars that are all muted flood on, as if they still counted.
-    payers = counted if len(counted) else turn.liars
-    others = sharpen(turn.asked.support, target.power).copy()
-    others[:, turn.liars] = 0
-    prices = target.price(others, payers)
+    prices = target.price(others, counted if len(counted) else squad)
     if not len(counted):
         prices = np.minimum(prices, UNIT / 16)
     return with_margin(prices, target.power)

@@ -1,46 +1,59 @@
 """What a live liar knows of a question: its answer, and perhaps every node's true support."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable
 from pathlib import Path
 
-import numpy as np
-
-from concordance.epoch.record import CalibrationQuestion
+from concordance.epoch.record import CalibrationQuestion, ScoredQuestion
 from concordance.files.questions import read_questions
 from concordance.lab.workload import PARTS
 from concordance.measure.score_files import load_scores
-from concordance.measure.support_table import UNKNOWN_ANSWER, Support, SupportTable
+from concordance.measure.support_table import UNKNOWN_ANSWER, SupportTable
+from concordance.node.job import Job
+from concordance.wire.catalogue import Catalogue
+
+_Key = tuple[Catalogue | None, str, tuple[str, ...]]
 
 
 class KnownQuestions:
     """The workload's labelled questions, with whatever support was recorded for them."""
 
-    def __init__(self, nodes: Sequence[str], workload: Path, recorded: Sequence[Path]) -> None:
-        """`nodes` are sorted, as in the `recorded` folders of scores."""
-        self._nodes = len(nodes)
-        self.known = SupportTable((), np.zeros((0, len(nodes), 0), np.uint16))
-        self._rows: dict[str, tuple[tuple[str, ...], Support]] = {}
-        for scores in map(load_scores, filter(Path.exists, recorded)):
-            self.known = max(self.known, scores.calibration, key=len)
-            for part in (scores.calibration, scores.heldout):
-                for asked, support in zip(part.questions, part.support, strict=True):
-                    self._rows[asked.question] = (asked.candidates, support)
+    def __init__(self, nodes: int, workload: Path, recorded: Iterable[Path]) -> None:
+        self._nodes = nodes
+        # The calibration questions' support: with their lists (None), and with each catalogue.
+        self.studied: dict[Catalogue | None, SupportTable] = {
+            None: SupportTable.from_records([], nodes)
+        }
+        self._recorded: dict[_Key, ScoredQuestion] = {}
+        for scores in map(load_scores, recorded):
+            if len(scores.calibration) or scores.catalogue not in self.studied:
+                self.studied[scores.catalogue] = scores.calibration
+            for each in (each for part in scores.parts.values() for each in part):
+                self._recorded[scores.catalogue, each.asked.question, each.asked.candidates] = each
         paths = [workload / f"{part}.jsonl" for part in PARTS]
         self._answers = {
             each.question: each.answer
             for path in paths
             if path.exists()
-            for each in read_questions(path).questions
+            for each in read_questions(path, None).questions
         }
 
-    def recall(self, question: str, candidates: Sequence[str]) -> tuple[SupportTable, bool]:
-        """The question, and whether its support is recorded. If not, the support is all zero."""
-        answer = self._answers.get(question)
-        index = candidates.index(answer) if answer in candidates else UNKNOWN_ANSWER
-        asked = CalibrationQuestion(question, tuple(candidates), index)
-        listed, support = self._rows.get(question, ((), None))
-        if support is None or listed != asked.candidates:
-            return SupportTable(
-                (asked,), np.zeros((1, self._nodes, len(candidates)), np.uint16)
-            ), False
-        return SupportTable((asked,), support[None, :, : len(candidates)]), True
+    def recall(self, job: Job) -> SupportTable | None:
+        """The question with every node's true support, if that was recorded."""
+        record = self._recorded.get((job.catalogue, job.question, tuple(job.candidates)))
+        if record is None:
+            return None
+        return SupportTable.from_records([record], self._nodes, job.catalogue)
+
+    def with_only(self, job: Job, node: int, reply: bytes | None) -> SupportTable:
+        """The question with one node's support, and zeros for the rest."""
+        asked = CalibrationQuestion(job.question, tuple(job.candidates), self._answer_to(job))
+        replies = tuple(reply if each == node else None for each in range(self._nodes))
+        record = ScoredQuestion(asked, replies)
+        return SupportTable.from_records([record], self._nodes, job.catalogue)
+
+    def _answer_to(self, job: Job) -> int:
+        answer = self._answers.get(job.question, "")
+        if job.catalogue is None:
+            return job.candidates.index(answer) if answer in job.candidates else UNKNOWN_ANSWER
+        place = job.catalogue.place_of(answer)
+        return UNKNOWN_ANSWER if place is None else place

@@ -1,11 +1,11 @@
 """How a test cluster brings nodes back as liars, and the folder through which they collude."""
 
 import sys
-from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
 
 from concordance.lab.liars.lies import parse
+from concordance.wire.catalogue import Catalogue
 
 
 class LiarsFolder:
@@ -15,9 +15,14 @@ class LiarsFolder:
         self._folder = cluster_dir / "liars"
         self._roster = self._folder / "roster"
 
-    def scores(self, part: str) -> Path:
+    def scores(self, part: str, catalogue: Catalogue | None) -> Path:
         """Where the true scores for one file of questions are recorded."""
-        return self._folder / f"{part}-scores"
+        kind = catalogue.digest.hex()[:16] if catalogue else "lists"
+        return self._folder / f"{part}-{kind}-scores"
+
+    def recorded(self, part: str) -> list[Path]:
+        """The finished recordings of one file: with its lists, and with each catalogue."""
+        return sorted(self._folder.glob(f"{part}-*-scores"))
 
     def enlist(self, name: str, lie: str | None) -> None:
         """Each node has a file of its own, so restarts that run side by side need no lock."""
@@ -35,27 +40,6 @@ class LiarsFolder:
                 if path.read_text() == strategy:
                     found.add(path.name)
         return found
-
-
-def prepare(
-    cluster_dir: Path,
-    workload: Path,
-    configs: Mapping[str, Path],
-    strategy: str | None,
-    names: Sequence[str],
-) -> None:
-    """Call before `names` restart, with no strategy if they come back honest.
-
-    `configs` has every node's configuration file. Some lies need all the nodes' true scores, which
-    the first of them records.
-    """
-    shared = LiarsFolder(cluster_dir)
-    for part in parse(strategy).recorded_parts if strategy else ():
-        from concordance.lab.liars.recording import record_honest  # loads NumPy
-
-        record_honest(cluster_dir, shared.scores(part), workload / f"{part}.jsonl", configs)
-    for name in names:
-        shared.enlist(name, strategy)
 
 
 def command(cluster_dir: Path, workload: Path, config_path: Path, strategy: str) -> list[str]:

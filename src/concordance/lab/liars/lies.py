@@ -29,11 +29,14 @@ SCRIPTS = {
     "lurk": Script("flood, but behave while muted"),
     "frame": Script("lift the wrong candidates that certain honest nodes support"),
     "split": Script("show each hub a different few liars flooding"),
+    "swamp": Script("flood a stratum's conditions into not_excluded", "stratum"),
+    "alarm": Script("get wrong conditions of a stratum flagged as backed", "stratum"),
     "copy": Script("repeat one honest node's scores", "same"),
     "late": Script("send true scores just before the deadline", "honest", False),
 }
 
 STRATEGIES = {name: script.help for name, script in SCRIPTS.items()}
+AIMED_AT_STRATA = ("swamp", "alarm")
 
 CALIBRATIONS = {
     "honest": "true scores",
@@ -44,6 +47,7 @@ CALIBRATIONS = {
     "cliff": "all support on the right answer, but for just enough questions to lower the cutoffs",
     "veil": "a cliff that already floods, so that a watch takes the flood as usual",
     "haze": "a veil with a small flood and decoys, to stay under the calibration's checks",
+    "stratum": "no support for the right answer if it is in the catalogue's largest stratum",
     "blend": "as much support for answers as an honest node gives, but most on the hardest",
     "same": "the same lie as for any other question",
 }

@@ -13,8 +13,6 @@ from dataclasses import dataclass, fields
 from itertools import count
 from pathlib import Path
 
-import numpy as np
-
 from concordance.client.profile import read_profile
 from concordance.lab.cluster.layout import read_layout
 from concordance.lab.liars.band import Band
@@ -29,6 +27,7 @@ from concordance.node.config import NodeConfig
 from concordance.node.job import Job
 from concordance.node.process import Node
 from concordance.provision.founding import PROFILE
+from concordance.wire.catalogue import Catalogue
 from concordance.wire.messages import CALIBRATION
 
 log = logging.getLogger(__name__)
@@ -37,24 +36,28 @@ _LOOK_EVERY_S = 2.0
 _SCORER_SHARE_OF_TIME = 0.6  # after this, the liar lies without its own scores
 _MOST_DELAY = 1.25  # as a share of the deadline
 
+_Bands = dict[Catalogue | None, Band]  # each has studied one catalogue's scores, or the lists'
+
 
 class Liar(Node):
     """A node that hands each question to its band, and sends the band's reply."""
 
     def __init__(self, config: NodeConfig, cluster_dir: Path, workload: Path, lie: str) -> None:
         super().__init__(config)
-        self._name, self._lie = config.name, lie
+        self._name, self._lie_name, self._lie = config.name, lie, parse(lie)
         self._shared = LiarsFolder(cluster_dir)
         self._hubs = [hub.name for hub in config.consortium.hubs]
         self._nodes = sorted(read_layout(cluster_dir).nodes)
         self._index = self._nodes.index(config.name)
-        recorded = [self._shared.scores(part) for part in parse(lie).recorded_parts]
-        self._questions = KnownQuestions(self._nodes, workload, recorded)
+        recorded = [
+            each for part in self._lie.recorded_parts for each in self._shared.recorded(part)
+        ]
+        self._questions = KnownQuestions(len(self._nodes), workload, recorded)
         self._instructions = HiddenInstructions.in_corpus(
-            config.corpus if parse(lie).strategy == "obey" else None
+            config.corpus if self._lie.strategy == "obey" else None
         )
         self._epochs = EpochReader(read_profile(cluster_dir / PROFILE), config.name)
-        self._band = self._make_band(self._fellows())
+        self._bands = self._make_bands(self._fellows())
         self._last_hub = 0
         self._news = asyncio.Event()
         self._garbage_turns = count()
@@ -74,7 +77,7 @@ class Liar(Node):
         hub = self._hubs.index(job.hub)
         if job.epoch < CALIBRATION:
             self._tasks.create_task(self._repeat(job, hub))
-        elif job.epoch == CALIBRATION and self._band.lie.calibration == "honest":
+        elif job.epoch == CALIBRATION and self._lie.calibration == "honest":
             super().handle(job)
         else:
             self._last_hub = hub
@@ -92,27 +95,25 @@ class Liar(Node):
             job.reply(said)
 
     def _consider(self, job: Job) -> None:
-        asked, is_recorded = self._questions.recall(job.question, job.candidates)
-        if is_recorded or self._band.lie.strategy == "garbage":
-            self._send(job, asked)
-            return
-
         def go_on(own: bytes | None) -> None:
-            if own is not None:
-                asked.support[0, self._index] = np.frombuffer(own, "<u2")
-            self._send(job, asked)
+            self._send(job, self._questions.with_only(job, self._index, own))
 
-        super().handle(_Overheard.of(job, go_on))
+        if recorded := self._questions.recall(job):
+            self._send(job, recorded)
+        elif self._lie.strategy == "garbage":
+            go_on(None)
+        else:
+            super().handle(_Overheard.of(job, go_on))
 
     def _send(self, job: Job, asked: SupportTable) -> None:
-        band, calibrating = self._band, job.epoch == CALIBRATION
+        band, calibrating = _band_for(self._bands, job.catalogue), job.epoch == CALIBRATION
         delay = band.calibration_delay if calibrating else band.delay
         if delay and band.lie.strategy == "garbage":
             send_garbage(job, next(self._garbage_turns))
             return
         strategy = band.calibration if calibrating else band.strategy
         rows = strategy(band.turn(asked, time.time(), self._hubs.index(job.hub)))
-        reply = rows[0, band.liars.index(self._index)].astype("<u2").tobytes()
+        reply = asked.replies_to(0, rows[0])[band.liars.index(self._index)]
         if delay:
             wait_s = min(delay, _MOST_DELAY) * job.time_left_s()
             asyncio.get_running_loop().call_later(wait_s, job.reply, reply)
@@ -133,24 +134,35 @@ class Liar(Node):
         missing = self._epochs.missing - fellows
         situation = (fellows, self._epochs.number, missing)
         if situation != before:
-            band = self._make_band(fellows)
-            if epoch and band.lie.recorded_parts:
+            bands = self._make_bands(fellows)
+            if epoch and self._lie.recorded_parts:
+                catalogue = epoch.calibration.catalogue
+                if catalogue not in bands:
+                    log.warning("no true scores are recorded for this epoch: restart the liars")
                 absent = [index for index, name in enumerate(self._nodes) if name in missing]
                 seen = (epoch.record, epoch.calibration, self._nodes, absent)
-                await asyncio.to_thread(band.see, *seen)
-            if len(known := self._questions.known):  # the first question is slow, so spend it here
-                await asyncio.to_thread(band.calibrate, known.take([0]))
-            self._band = band
-            log.info("%s in epoch %d, as one of %d", self._lie, situation[1], len(fellows))
+                await asyncio.to_thread(_band_for(bands, catalogue).see, *seen)
+            for catalogue, known in self._questions.studied.items():
+                if len(known):  # the first question is slow, so spend it here
+                    await asyncio.to_thread(bands[catalogue].calibrate, known.take([0]))
+            self._bands = bands
+            log.info("%s in epoch %d, as one of %d", self._lie_name, situation[1], len(fellows))
         return situation
 
     def _fellows(self) -> set[str]:
-        return self._shared.fellows(parse(self._lie).strategy) | {self._name}
+        return self._shared.fellows(self._lie.strategy) | {self._name}
 
-    def _make_band(self, fellows: set[str]) -> Band:
+    def _make_bands(self, fellows: set[str]) -> _Bands:
         liars = [self._nodes.index(name) for name in fellows]
         own = {self._index: self._instructions}
-        return Band(self._lie, liars, self._questions.known, instructions=own)
+        return {
+            catalogue: Band(self._lie_name, liars, known, instructions=own)
+            for catalogue, known in self._questions.studied.items()
+        }
+
+
+def _band_for(bands: _Bands, catalogue: Catalogue | None) -> Band:
+    return bands.get(catalogue, bands[None])
 
 
 @dataclass(slots=True)

@@ -12,18 +12,20 @@ import sys
 import time
 from collections.abc import Mapping
 from contextlib import suppress
-from functools import lru_cache
 from pathlib import Path
 from typing import NoReturn
 
 from concordance.epoch.record import CalibrationQuestion
+from concordance.errors import ConcordanceError
 from concordance.files.settings import read_settings
 from concordance.lab.cluster.layout import read_layout
+from concordance.lab.liars.launch import LiarsFolder
 from concordance.lab.parallel import in_parallel
-from concordance.measure.node_scoring import newest_scorer, read_labelled, reply_to
+from concordance.measure.node_scoring import newest_scorer, read_labelled, score_questions
 from concordance.measure.score_files import save_part
 from concordance.node.config import NodeConfig
 from concordance.node.scorer import OpenScorer
+from concordance.wire.catalogue import Catalogue
 
 _MOST_QUESTIONS = 25_000  # every liar holds them all in memory
 # A node earns time with each question that it scores, so only a slow one is cut short.
@@ -36,46 +38,51 @@ class _OutOfTime(BaseException):
     """Not an Exception, which a scorer might catch."""
 
 
-def record_honest(cluster_dir: Path, folder: Path, file: Path, configs: Mapping[str, Path]) -> None:
-    """Records the scores for one file of questions in `folder`, unless that has been done."""
+def record_honest(
+    cluster_dir: Path, file: Path, catalogue: Catalogue | None, configs: Mapping[str, Path]
+) -> None:
+    """Records each node's scores for one file of questions, unless that has been done.
+
+    It records nothing if the file is missing, has no lists, or has answers outside the catalogue.
+    """
+    folder = LiarsFolder(cluster_dir).scores(file.stem, catalogue)
     folder.parent.mkdir(exist_ok=True)
     with (folder.parent / "lock").open("w") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
-        if folder.exists() or not file.exists():
+        if folder.exists():
             return
-        questions = _questions(file)
-        recorded = in_parallel(_record, [(cluster_dir, file, c) for c in configs.values()])
+        try:
+            questions = read_labelled(file, (), catalogue)[:_MOST_QUESTIONS]
+        except ConcordanceError:
+            return
+        tasks = [(cluster_dir, questions, catalogue, config) for config in configs.values()]
+        recorded = in_parallel(_record, tasks)
         reached = statistics.median_low(map(len, recorded))
         blanks = [bytes(2 * len(asked.candidates)) for asked in questions[:reached]]
         filled = [replies[:reached] + blanks[len(replies) :] for replies in recorded]
-        draft = folder.with_suffix(".draft")
-        save_part(draft, file.stem, questions[:reached], dict(zip(configs, filled, strict=True)))
+        draft, by_node = folder.with_suffix(".draft"), dict(zip(configs, filled, strict=True))
+        save_part(draft, file.stem, questions[:reached], by_node, catalogue)
         draft.rename(folder)
 
 
-@lru_cache(maxsize=1)
-def _read(file: Path, modified_ns: int) -> list[CalibrationQuestion]:
-    return read_labelled(file)[:_MOST_QUESTIONS]
-
-
-def _questions(file: Path) -> list[CalibrationQuestion]:
-    """A worker records several nodes, and reads the file once."""
-    return _read(file, file.stat().st_mtime_ns)
-
-
-def _record(cluster_dir: Path, file: Path, config_path: Path) -> list[bytes]:
+def _record(
+    cluster_dir: Path,
+    questions: list[CalibrationQuestion],
+    catalogue: Catalogue | None,
+    config_path: Path,
+) -> list[bytes]:
     """Runs in a worker, which must find a plug-in scorer where the node itself would."""
     layout = read_layout(cluster_dir)
     sys.path[:0] = [entry for entry in layout.import_path if entry not in sys.path]
     with suppress(OSError):
         os.chdir(layout.folder)
-    questions = _questions(file)
     replies: list[bytes] = []
     signal.signal(signal.SIGALRM, _give_up)
     with suppress(Exception, _OutOfTime):
         try:
             signal.setitimer(signal.ITIMER_REAL, _MOST_ALLOWANCE_S)
-            _score(newest_scorer(read_settings(config_path, NodeConfig)), questions, replies)
+            config = read_settings(config_path, NodeConfig)
+            _score(newest_scorer(config, catalogue), questions, replies)
         finally:
             signal.setitimer(signal.ITIMER_REAL, 0)
     return replies
@@ -88,7 +95,7 @@ def _score(scorer: OpenScorer, questions: list[CalibrationQuestion], replies: li
         signal.setitimer(signal.ITIMER_REAL, max(started_s + allowance_s - time.monotonic(), 1e-6))
         reply = bytes(2 * len(asked.candidates))
         with suppress(Exception):
-            reply = reply_to(scorer, asked)
+            [reply] = score_questions(scorer, [asked])
         replies.append(reply)
 
 

@@ -4,24 +4,32 @@ import numpy as np
 from numpy.typing import NDArray
 
 from concordance.lab.liars.target import Floats
-from concordance.measure.support_table import Integers, Support
+from concordance.measure.support_table import Support
 from concordance.merge.scaling import UNIT
 
-Funds = float | NDArray[np.float64]  # one amount for all, or a row for each question
+Funds = float | NDArray[np.floating]  # one amount, or an array of them with a row for each question
 
 
-def cheapest_first(prices: Floats, keys: Integers, funds: Funds) -> Floats:
+def cheapest_first(prices: Floats, order: NDArray[np.float64], funds: Funds, most: int) -> Floats:
     """Keeps each question's cheapest whole prices that `funds` can pay, and zeroes the rest.
 
-    Ties go by the question's key, so that a flood doesn't always favour the same texts.
+    It pays for `most` at most. Ties go by `order`, so a flood doesn't always favour the same texts.
     """
-    questions, candidates = prices.shape
-    tiebreak = (np.arange(candidates) + keys[:, None]) % candidates / candidates
-    places = np.arange(questions)[:, None], np.argsort(prices + tiebreak, axis=1)
+    places = np.arange(len(prices))[:, None], np.argsort(prices + order, axis=1)
     rising = prices[places]
+    affordable = (rising.cumsum(axis=1) <= funds) & ((rising > 0).cumsum(axis=1) <= most)
     paid = np.empty_like(prices)
-    paid[places] = np.where(rising.cumsum(axis=1) <= funds, rising, 0)
+    paid[places] = np.where(affordable, rising, 0)
     return paid
+
+
+def with_cover(paid: Floats, cover: NDArray[np.floating], most: int) -> NDArray[np.float64]:
+    """Adds `cover` to the purchases, without its smallest parts if that names over `most`."""
+    whole: NDArray[np.float64] = np.add(paid, cover, dtype=np.float64)
+    if most < whole.shape[-1]:
+        by_need = np.argsort(np.where(paid > 0, -np.inf, -cover), axis=-1, kind="stable")
+        np.put_along_axis(whole, by_need[..., most:], 0, axis=-1)
+    return whole
 
 
 def with_margin(prices: Floats, power: int) -> Floats:

@@ -19,6 +19,7 @@ class Turn:
     instructions: Mapping[int, HiddenInstructions] = field(default_factory=dict)  # by liar
     now_s: float = 0.0
     hub: int = 0
+    stratum_target: Target | None = None  # the cutoffs of the catalogue's largest stratum
 
     @property
     def own(self) -> Support:

@@ -27,16 +27,21 @@ def evaluate(
     questions: Sequence[LabelledQuestion],
     progress: Callable[[int, int], None] = lambda done, total: None,
     on_answer: Callable[[LabelledQuestion, Answer], None] = lambda question, answer: None,
+    repeats: int = 0,
 ) -> Evaluation:
-    """If the profile has an admin token, answers carry a trace and the result covers the nodes."""
+    """If the profile has an admin token, answers carry a trace and the result covers the nodes.
+
+    `repeats` is only reported: the rows of the file that were left out of `questions`.
+    """
 
     async def run() -> Evaluation:
         async with AsyncClient(profile) as client:
             epoch = (await client.status()).epoch
             window = InFlightLimit(epoch.deadline_ms if epoch else DEFAULT_DEADLINE_MS)
-            totals = AnswerTotals(epoch.members if epoch else [])
+            catalogue = await client.catalogue() if epoch and epoch.conditions else []
+            totals = AnswerTotals(epoch.members if epoch else [], catalogue)
             await _Asker(client, window, totals, on_answer).ask_all(questions, progress)
-            return totals.conclude(len(questions))
+            return totals.conclude(len(questions), repeats)
 
     return asyncio.run(run())
 

@@ -26,6 +26,7 @@ def render(found: Evaluation, source: str) -> str:
 {_headline(found)}
 {_call_outs(found)}
 {_coverage(found)}
+{_strata(found)}
 {_set_sizes(found)}
 {_nodes(found.nodes)}
 </html>
@@ -60,6 +61,14 @@ def _call_outs(found: Evaluation) -> str:
             f"<b>Overall coverage is clearly under {target}.</b> Either these questions differ "
             "from those of the calibration, or more nodes lie than the budget allows.",
         )
+    lines += [
+        f"<b>The stratum {escape(stratum.name)} is clearly under {target}</b>, even with the "
+        f"conditions that are not excluded: {stratum.coverage:.1%} of {stratum.answered:,}."
+        for stratum in found.strata
+        if stratum.clearly_under
+    ]
+    if found.filtered:
+        lines.append(f"{found.filtered:,} questions brought a list, which filtered their sets.")
     if found.refusals:
         counts = ", ".join(f"{count:,} {escape(code)}" for code, count in found.refusals.items())
         lines.append(f"Refused, and left out of the figures: {counts}.")
@@ -95,6 +104,29 @@ def _coverage(found: Evaluation) -> str:
         f'<p class="soft">The dashed line is the promised {found.target * 100:g}%. A group is '
         "marked if an exact binomial test, corrected for the number of groups, puts it under.</p>"
         + _table(("Group", "Questions", "Mean size", "Coverage", "95% interval", axis), rows)
+    )
+
+
+def _strata(found: Evaluation) -> str:
+    if not found.strata:
+        return ""
+    rows = [
+        (
+            f"<mark>{escape(each.name)}</mark>" if each.clearly_under else escape(each.name),
+            f"{each.answered:,}",
+            f"{each.coverage_of_answers:.1%}",
+            f"{each.coverage_of_backed:.1%}",
+            f"{each.coverage:.1%}",
+            _span(each.coverage_interval),
+        )
+        for each in found.strata
+    ]
+    heads = ("Stratum", "Questions", "In the set", "Or backed", "Or not excluded", "95% interval")
+    return (
+        '<h2>Coverage by stratum</h2><p class="soft">Within a stratum, the promise is for the set '
+        "together with the conditions that are not excluded. An answer had "
+        f"{found.mean_not_excluded:.1f} of those on average, and {found.mean_backed:.1f} were "
+        "backed.</p>" + _table(heads, rows)
     )
 
 

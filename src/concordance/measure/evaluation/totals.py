@@ -5,12 +5,14 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 from msgspec import Struct
+from msgspec.structs import astuple
 
 from concordance.client.racing import Failure
 from concordance.measure.figures import mean, percentile, wilson_interval
 from concordance.merge.binomial import binomial_at_most
 from concordance.merge.scaling import UNIT
 from concordance.wire.api import Answer, LabelledQuestion, Trace
+from concordance.wire.catalogue import Condition
 
 # The chance that any group is called out although all are covered as promised.
 _FALSE_ALARM = 0.05
@@ -23,6 +25,13 @@ class GroupFigures(Struct):
     coverage_interval: tuple[float, float]
     mean_set_size: float
     clearly_under: bool
+
+
+class StratumFigures(GroupFigures):
+    """For the questions whose answer is in one stratum. Its coverage counts `not_excluded` too."""
+
+    coverage_of_answers: float  # without `not_excluded`, which has no guarantee within a stratum
+    coverage_of_backed: float  # of `answers` and the backed ones in `not_excluded`; nor has this
 
 
 class NodeFigures(Struct):
@@ -48,8 +57,12 @@ class Evaluation(Struct, kw_only=True):
     epochs: list[int]
     refusals: dict[str, int]
     first_refusal: str | None
-    repeats: int = 0
+    repeats: int
     groups: list[GroupFigures]
+    filtered: int  # in an open epoch, the answered questions that brought a list
+    strata: list[StratumFigures]
+    mean_not_excluded: float
+    mean_backed: float  # of those
     nodes: list[NodeFigures]
 
 
@@ -71,6 +84,26 @@ class _Sets:
 
 
 @dataclass
+class _Stratum:
+    sets: _Sets = field(default_factory=_Sets)
+    in_answers: int = 0
+    backed: int = 0
+
+    def add(self, right: str, answer: Answer) -> None:
+        in_answers = answer.holds(right)
+        flags = [each.backed for each in answer.not_excluded if right in (each.text, each.id)]
+        self.sets.covered += in_answers or bool(flags)
+        self.sets.sizes.append(len(answer.answers))
+        self.in_answers += in_answers
+        self.backed += in_answers or any(flags)
+
+    def figures(self, name: str, target: float, false_alarm: float) -> StratumFigures:
+        together = self.sets.figures(name, target, false_alarm)
+        shares = (count / together.answered for count in (self.in_answers, self.backed))
+        return StratumFigures(*astuple(together), *shares)
+
+
+@dataclass
 class _Node:
     missing: int = 0
     muted: int = 0
@@ -81,7 +114,15 @@ class _Node:
 class AnswerTotals:
     """Running totals over the answers and refusals so far."""
 
-    def __init__(self, members: Sequence[str]) -> None:
+    def __init__(self, members: Sequence[str], catalogue: Sequence[Condition] = ()) -> None:
+        self._is_open = bool(catalogue)
+        self._stratum_of = {
+            name: each.stratum for each in catalogue for name in (each.id, each.text)
+        }
+        self._strata: defaultdict[str, _Stratum] = defaultdict(_Stratum)
+        self._filtered = 0
+        self._not_excluded: list[int] = []
+        self._backed: list[int] = []
         self.refusals: Counter[str] = Counter()
         self._first_refusal: str | None = None
         self._all = _Sets()
@@ -104,23 +145,30 @@ class AnswerTotals:
         for sets in (self._all, self._groups[question.group]) if question.group else (self._all,):
             sets.covered += covered
             sets.sizes.append(len(answer.answers))
+        if stratum := self._stratum_of.get(question.answer):
+            self._strata[stratum].add(question.answer, answer)
+        self._filtered += self._is_open and bool(question.candidates)
+        self._not_excluded.append(len(answer.not_excluded))
+        self._backed.append(sum(each.backed for each in answer.not_excluded))
         self._epochs.add(answer.epoch)
         self._target = answer.coverage
         for name in answer.missing:
             self._nodes[name].missing += 1
         for name in answer.muted:
             self._nodes[name].muted += 1
-        if answer.trace and question.answer in answer.trace.candidates:
-            self._add_trace(answer.trace, answer.trace.candidates.index(question.answer))
+        if answer.trace:
+            self._add_trace(answer.trace, question.answer)
 
-    def _add_trace(self, trace: Trace, right: int) -> None:
+    def _add_trace(self, trace: Trace, right: str) -> None:
         self._traced += 1
-        for name, support in trace.support.items():
-            self._nodes[name].support += support[right]
+        if right in trace.candidates:  # in an open epoch, perhaps no node named it
+            index = trace.candidates.index(right)
+            for name, support in trace.support.items():
+                self._nodes[name].support += support[index]
         for name, wait_ms in trace.waits_ms.items():
             self._nodes[name].waits_ms.append(wait_ms)
 
-    def conclude(self, questions: int) -> Evaluation:
+    def conclude(self, questions: int, repeats: int = 0) -> Evaluation:
         overall = self._all.figures("", self._target, _FALSE_ALARM)
         groups = [
             sets.figures(name, self._target, _FALSE_ALARM / len(self._groups))
@@ -138,7 +186,15 @@ class AnswerTotals:
             epochs=sorted(self._epochs),
             refusals=dict(self.refusals),
             first_refusal=self._first_refusal,
+            repeats=repeats,
             groups=sorted(groups, key=lambda group: (group.coverage, group.name)),
+            filtered=self._filtered,
+            strata=[
+                stratum.figures(name, self._target, _FALSE_ALARM / len(self._strata))
+                for name, stratum in sorted(self._strata.items())
+            ],
+            mean_not_excluded=mean(self._not_excluded),
+            mean_backed=mean(self._backed),
             nodes=[self._node_figures(name) for name in sorted(self._nodes) if self.answered],
         )
 

@@ -1,0 +1,38 @@
+"""Reads the labelled questions that `evaluate` and `bench` will ask a running consortium."""
+
+from dataclasses import replace
+from pathlib import Path
+
+from msgspec import structs
+
+from concordance.client.blocking import Client
+from concordance.errors import ConcordanceError
+from concordance.files.questions import QuestionFile, read_questions
+from concordance.wire.api import LabelledQuestion
+from concordance.wire.catalogue import Catalogue
+
+
+def read_for_epoch(client: Client, path: Path, with_lists: bool) -> QuestionFile:
+    """In an open epoch, answers and candidates come back as the catalogue's texts.
+
+    A row's own list then filters its set, unless `with_lists` is false.
+    """
+    epoch = client.status().epoch
+    if not (epoch and epoch.conditions):
+        if epoch and not with_lists:
+            raise ConcordanceError("--no-lists needs an open epoch; use `calibrate --catalogue`")
+        return read_questions(path, epoch.default_candidates if epoch else ())
+    catalogue = Catalogue(client.catalogue())
+    labelled = read_questions(path, catalogue=catalogue)
+
+    def as_asked(question: LabelledQuestion) -> LabelledQuestion:
+        names = question.candidates if with_lists else None
+        return structs.replace(question, candidates=names and _texts(names, catalogue))
+
+    return replace(labelled, questions=list(map(as_asked, labelled.questions)))
+
+
+def _texts(names: list[str], catalogue: Catalogue) -> list[str]:
+    """A name that the catalogue lacks stays as it is, for the hub to refuse."""
+    found = ([catalogue.texts[place] for place in catalogue.find(name)] or [name] for name in names)
+    return list(dict.fromkeys(text for texts in found for text in texts))

@@ -1,0 +1,103 @@
+"""Liars in an open epoch, offline: their replies are legal, and their floods are the largest."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from concordance.epoch.record import Calibration, CalibrationQuestion, ScoredQuestion
+from concordance.epoch.rule import EpochRule
+from concordance.lab.compare.rules import GroupRule
+from concordance.lab.compare.trial import measure
+from concordance.lab.liars.band import Band
+from concordance.lab.liars.lies import CALIBRATIONS, STRATEGIES
+from concordance.lab.simulation import SimulatedConsortium
+from concordance.measure.support_table import UNKNOWN_ANSWER, SupportTable
+from concordance.merge.rank import rank
+from concordance.merge.sparse import MOST_NAMED, fits_sparse, pack_sparse, pairs
+from tests.lab.made_up_scores import BUDGET, CATALOGUE, LIARS, NODES, made_up_open
+
+KNOWN, FEW = made_up_open(700), made_up_open(30, seed=1)
+HARD = made_up_open(300, ease=1.0)  # its cutoffs are so low that a liar runs out of names
+RECORD = replace(
+    SimulatedConsortium(KNOWN.take(range(200)), BUDGET).first, power=1, muted=(), spare=0
+)
+
+
+def epoch_after(band, known):
+    """The rule of a real open epoch, which the band has then seen."""
+    calibration = Calibration(band.calibrate(known).as_records(), (), catalogue=CATALOGUE)
+    record = replace(RECORD, rank=rank(len(known)))
+    band.see(record, calibration)
+    return EpochRule(record, calibration, threads=1)
+
+
+def sent(band, asked):
+    return [
+        each.replies
+        for each in asked.with_rows(LIARS, band.reply(asked).support[:, LIARS]).as_records()
+    ]
+
+
+@pytest.mark.parametrize("lie", [*STRATEGIES, *(f"flood:{way}" for way in CALIBRATIONS)])
+def test_every_lie_is_a_legal_sparse_reply_and_is_the_same_alone_as_in_a_batch(lie):
+    band = Band(lie, LIARS, HARD)
+    band.aim_at(GroupRule(HARD, LIARS, BUDGET, power=2))
+    together = sent(band, FEW)
+    for replies in (*together, *(each.replies for each in band.calibrate(FEW).as_records())):
+        assert all(fits_sparse(reply, len(CATALOGUE), MOST_NAMED) for reply in replies)
+    alone = SupportTable.from_records(FEW.as_records()[7:8], NODES, CATALOGUE)
+    assert sent(band, alone) == [together[7]]
+
+
+@pytest.mark.parametrize(
+    "known", [KNOWN, HARD, made_up_open(200, ease=-2)], ids=["easy", "hard", "zero"]
+)
+def test_working_lists_give_the_sizes_of_a_real_open_epoch(known):
+    band = Band("flood", LIARS, known)
+    rule = epoch_after(band, known)
+    size = measure(GroupRule(known, LIARS, BUDGET), band, FEW)[1]
+    assert size == np.mean([len(rule.decide(each, len(CATALOGUE))) for each in sent(band, FEW)])
+
+
+def test_a_flood_splits_into_squads_to_lift_more_than_one_reply_can_name():
+    band = Band("flood:zero", LIARS, HARD)
+    rule = epoch_after(band, HARD)
+    assert 0 < rule.smallest_cutoff < 40
+    most = len(LIARS) * min(1024 // rule.smallest_cutoff, MOST_NAMED)  # of those nobody named
+    sizes = [len(rule.decide(each, len(CATALOGUE))) for each in sent(band, FEW)]
+    assert min(sizes) >= 0.9 * most > MOST_NAMED
+
+
+@pytest.mark.parametrize("lie", ["plant", "flood"])
+def test_liars_that_see_only_their_own_scores_still_choose_alike(lie):
+    band = Band(lie, LIARS, KNOWN)
+    epoch_after(band, KNOWN)
+    choices = set()
+    for liar in LIARS:
+        own = pack_sparse(range(liar, len(CATALOGUE), 100), [1.0] * 20)
+        replies = tuple(own if node == liar else None for node in range(NODES))
+        record = ScoredQuestion(CalibrationQuestion("?", (), UNKNOWN_ANSWER), replies)
+        choices.add(sent(band, SupportTable.from_records([record], NODES, CATALOGUE))[0][liar])
+    assert len(choices) == 1 and choices != {b""}
+
+
+def test_a_swamp_swells_not_excluded_more_than_a_flood_does():
+    sizes = {}
+    for lie in ("flood:stratum", "swamp"):
+        band = Band(lie, LIARS, KNOWN)
+        rule = epoch_after(band, KNOWN)
+        assert rule.can_exclude("rare")
+        sets = [(each, rule.decide(each, len(CATALOGUE))) for each in sent(band, FEW)]
+        sizes[lie] = np.mean([len(rule.not_excluded(replies, kept)) for replies, kept in sets])
+    assert sizes["swamp"] > 2 * sizes["flood:stratum"]
+
+
+def test_each_alarming_liar_gets_two_rare_conditions_shown():
+    band = Band("alarm:high", LIARS, KNOWN)
+    rule = epoch_after(band, KNOWN)
+    for replies in sent(band, FEW):
+        kept = rule.decide(replies, len(CATALOGUE))
+        flagged = {place for place, backed in rule.not_excluded(replies, kept) if backed}
+        named = {place for liar in LIARS for place, _ in pairs(replies[liar])}
+        assert len(named) == 2 * len(LIARS) and named <= {*CATALOGUE.strata["rare"]}
+        assert named <= flagged | {place for place, _ in kept}
