@@ -1,20 +1,19 @@
 """A CDS Hooks service that shows Concordance's set when a clinician opens a patient's chart.
 
-    python examples/cds_hooks.py client.toml 8090
+    python examples/cds_hooks.py client.toml 8090 [--origin https://ehr.example.org]
 
-It asks with the epoch's default candidates (`concordance calibrate --candidates FILE`). The
-guarantee holds only if the calibration questions were worded as `question_for` words them. It
-listens on loopback and checks no caller: put it behind a gateway that verifies the EHR's token.
+It sends no candidates, so the consortium needs an open epoch (`concordance calibrate --catalogue
+FILE`) or a default list (`--candidates FILE`). The guarantee holds only if the calibration
+questions were worded as `question_for` words them. It listens on loopback and checks no caller:
+put it behind a gateway that verifies the EHR's token.
 """
 
+import argparse
+import asyncio
 import re
 import string
-import sys
 
-import uvicorn
-from starlette.applications import Starlette
-from starlette.responses import JSONResponse
-from starlette.routing import Route
+from aiohttp import web
 
 from concordance import AsyncClient, ConcordanceError
 
@@ -23,63 +22,181 @@ SERVICE = {
     "hook": "patient-view",
     "title": "Concordance differential",
     "description": "Diagnoses to consider, from the records of the consortium's hospitals.",
-    "prefetch": {"findings": "Observation?patient={{context.patientId}}&category=exam&_count=30"},
+    "prefetch": {
+        "findings": "Observation?patient={{context.patientId}}&category=exam&_sort=-date&_count=30"
+    },
 }
+WAIT_S = 1.5  # the chart is opening, and the client alone would try paused hubs for 10 s
+
+# An Observation with any other status has no result yet, was withdrawn, or may have been.
+WITH_RESULT = {"preliminary", "final", "amended", "corrected"}
+# SNOMED CT's qualifiers and HL7's interpretations, by code, and then the words for them.
+PRESENT = {"52101004", "10828004", "260373001", "373066001", "pos", "det", "a", "aa", "y"}
+PRESENT |= {"present", "positive", "detected", "yes", "abnormal", "mild", "moderate", "severe"}
+ABSENT = {"2667000", "260385009", "260415000", "373067005", "neg", "nd", "n"}
+ABSENT |= {"absent", "negative", "not detected", "no", "none", "normal"}
+# With one of these as its code, an Observation's value is the finding.
+ASSERTIONS = {"assertion", "75321-0", "75325-1", "404684003"}
+
+
+class NoFindings(Exception):
+    """The chart's findings could not be read, which is not the same as its having none."""
+
+
+def name_of(concept):
+    displays = (coding.get("display") for coding in concept.get("coding", []))
+    return concept.get("text") or next(filter(None, displays), None)
+
+
+def terms_of(*concepts):
+    """The concepts' codes and words, in lower case."""
+    codings = [coding for concept in concepts for coding in concept.get("coding", [])]
+    terms = [coding.get(field, "") for coding in codings for field in ("code", "display")]
+    return {term.lower().strip() for term in terms + [each.get("text", "") for each in concepts]}
+
+
+def read_finding(observation):
+    """Its name, and whether the patient has it: None if the Observation doesn't clearly say."""
+    code, value = observation["code"], observation.get("valueCodeableConcept", {})
+    if "dataAbsentReason" in observation or "modifierExtension" in observation:
+        return name_of(code), None
+    is_assertion = terms_of(code) & ASSERTIONS
+    name = name_of(value if is_assertion else code)
+    text = {"text": observation.get("valueString", "")}
+    # Interpretations count only for a value that can't speak for itself, such as a measurement.
+    said = terms_of(value, text) & (PRESENT | ABSENT) or terms_of(
+        *observation.get("interpretation", [])
+    )
+    if "valueBoolean" in observation:
+        return name, observation["valueBoolean"] is True
+    if said & (PRESENT | ABSENT):
+        return name, not said & ABSENT
+    has_more = any(
+        field.startswith(("value", "_value", "component", "hasMember")) for field in observation
+    )
+    return name, True if is_assertion or not has_more else None
+
+
+def findings_in(bundle):
+    """Whether the patient has each finding, by name. The newest comes first, and decides."""
+    resources = [bundle, *(entry.get("resource", {}) for entry in bundle.get("entry", []))]
+    findings = {}
+    for resource in resources:
+        kind = resource.get("resourceType")
+        if kind == "OperationOutcome":
+            severities = {issue.get("severity") for issue in resource.get("issue", [])}
+            if resource is bundle or severities & {"error", "fatal"}:
+                raise NoFindings("The EHR reported an error when it looked for them.")
+        elif kind == "Observation" and resource.get("status", "final") in WITH_RESULT:
+            name, is_present = read_finding(resource)
+            findings.setdefault(name, is_present if name else None)
+    return findings
 
 
 def question_for(bundle):
     """Uses only the findings' names, because every hospital sees the question."""
-    resources = [entry.get("resource", {}) for entry in bundle.get("entry", [])]
-    present = [each for each in resources if each.get("valueBoolean", True)]
-    codes = [each["code"] for each in present if each.get("resourceType") == "Observation"]
-    names = [code.get("text") or code.get("coding", [{}])[0].get("display") for code in codes]
-    findings = ", ".join(dict.fromkeys(filter(None, names)))
-    return findings and f"Patient with {findings}. What is the likely cause?"
+    names = ", ".join(name for name, is_present in findings_in(bundle).items() if is_present)
+    return names and f"Patient with {names}. What is the likely cause?"
 
 
 def as_plain_markdown(text):
     return re.sub(f"[{re.escape(string.punctuation)}]", r"\\\g<0>", " ".join(text.split()))
 
 
-def card(summary, detail):
-    source = {"label": "Concordance"}
+def as_list(candidates):
+    """In alphabetical order, since a card's reader would take the first for the answer."""
+    return "\n".join(sorted(f"- {as_plain_markdown(each.text)}" for each in candidates))
+
+
+def card(summary, *paragraphs):
+    detail, source = "\n\n".join(filter(None, paragraphs)), {"label": "Concordance"}
     return {"summary": summary, "detail": detail, "indicator": "info", "source": source}
 
 
-async def card_for(client, question):
+async def card_for(client, question, wait_s=WAIT_S):
+    """A failure gets a card too, as silence would read as "nothing to consider"."""
     try:
-        answer = await client.ask(question)
+        answer = await asyncio.wait_for(client.ask(question), wait_s)
+    except TimeoutError:
+        return card("Concordance could not answer", f"No hub replied within {wait_s:g} s.")
     except ConcordanceError as error:
-        # A card, and not silence, which would read as "nothing to consider".
         return card("Concordance could not answer", as_plain_markdown(str(error)))
+    backed = [each for each in answer.not_excluded if each.backed]
+    unbacked = len(answer.not_excluded) - len(backed)
+    not_excluded = (
+        backed and f"Not ruled out, with some support:\n\n{as_list(backed)}",
+        unbacked and f"Conditions that the records can neither support nor rule out: {unbacked}.",
+    )
     if not answer.answers:
-        return card("No listed diagnosis has enough support", "This rules nothing out.")
-    # In alphabetical order, since a card's reader would take the first for the answer.
-    lines = sorted(f"- {as_plain_markdown(kept.text)}" for kept in answer.answers)
+        return card(
+            "No listed diagnosis has enough support", "This rules nothing out.", *not_excluded
+        )
     note = (
         f"Such lists hold the diagnosis in at least {answer.coverage:.0%} of cases, if it is among "
-        f"the consortium's candidates. Epoch {answer.epoch}."
+        f"the conditions that the consortium lists. Epoch {answer.epoch}."
     )
-    return card(f"Diagnoses to consider: {len(lines)}", "\n".join([*lines, "", note]))
+    summary = f"Diagnoses to consider: {len(answer.answers)}"
+    return card(summary, as_list(answer.answers), note, *not_excluded)
 
 
-def make_app(client):
+async def cards_for(client, bundle, wait_s=WAIT_S):
+    try:
+        question = question_for(bundle)
+        unclear = list(findings_in(bundle).values()).count(None)
+        left_out = f"Findings left out, as not clearly present or absent: {unclear}."
+        if unclear and not question:
+            raise NoFindings(left_out)
+    except NoFindings as cause:
+        return [card("Concordance could not read this patient's findings", str(cause))]
+    if not question:
+        return []
+    shown = await card_for(client, question, wait_s)
+    return [{**shown, "detail": f"{shown['detail']}\n\n{left_out}"} if unclear else shown]
+
+
+def make_app(client, origins=(), wait_s=WAIT_S):
     async def discover(request):
-        return JSONResponse({"services": [SERVICE]})
+        return web.json_response({"services": [SERVICE]})
 
     async def call(request):
         try:
             prefetch = (await request.json()).get("prefetch", {})
             if "findings" not in prefetch:
-                return JSONResponse({"error": "the prefetch `findings` is needed"}, 412)
-            question = question_for(prefetch["findings"] or {})
-        except (ValueError, AttributeError, LookupError, TypeError):
-            return JSONResponse({"error": "not a CDS Hooks request with a FHIR bundle"}, 400)
-        return JSONResponse({"cards": [await card_for(client, question)] if question else []})
+                return web.json_response({"error": "the prefetch `findings` is needed"}, status=412)
+            cards = await cards_for(client, prefetch["findings"] or {}, wait_s)
+        except (ValueError, AttributeError, LookupError, TypeError, RecursionError):
+            error = "not a CDS Hooks request with a FHIR bundle"
+            return web.json_response({"error": error}, status=400)
+        return web.json_response({"cards": cards})
 
-    call_route = Route(f"/cds-services/{SERVICE['id']}", call, methods=["POST"])
-    return Starlette(routes=[Route("/cds-services", discover), call_route])
+    async def preflight(request):
+        return web.Response(status=204)
+
+    async def allow_origin(request, response):
+        """For an EHR that runs in a browser. Its token is a header, so cookies are not allowed."""
+        origin = request.headers.get("Origin")
+        response.headers["Vary"] = "Origin"
+        if not origins or origin in origins:
+            response.headers["Access-Control-Allow-Origin"] = origin if origins else "*"
+            response.headers["Access-Control-Allow-Methods"] = "GET, POST"
+            response.headers["Access-Control-Allow-Headers"] = "Authorization, Content-Type"
+
+    app = web.Application()
+    app.router.add_get("/cds-services", discover)
+    app.router.add_post(f"/cds-services/{SERVICE['id']}", call)
+    app.router.add_options("/cds-services{rest:.*}", preflight)
+    app.on_response_prepare.append(allow_origin)
+    return app
 
 
 if __name__ == "__main__":
-    uvicorn.run(make_app(AsyncClient.from_profile(sys.argv[1])), port=int(sys.argv[2]))
+    parser = argparse.ArgumentParser(description=__doc__.partition("\n")[0])
+    parser.add_argument("profile")
+    parser.add_argument("port", type=int)
+    parser.add_argument(
+        "--origin", action="append", default=[], help="a web origin to allow; by default, any"
+    )
+    parser.add_argument("--wait", type=float, default=WAIT_S, help="seconds to wait for the hubs")
+    given = parser.parse_args()
+    service = make_app(AsyncClient.from_profile(given.profile), given.origin, given.wait)
+    web.run_app(service, host="127.0.0.1", port=given.port)

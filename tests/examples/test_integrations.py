@@ -11,10 +11,12 @@ import urllib.request
 from contextlib import suppress
 
 import pytest
+from aiohttp.test_utils import TestClient, TestServer
 
 from concordance import Client
+from concordance.files.catalogue import read_catalogue
 from concordance.lab.cluster.ports import claim_port
-from concordance.wire.api import KeptCandidate
+from concordance.wire.api import KeptCandidate, NotExcluded
 from examples import cds_hooks
 from tests.client.scripted_hub import problem, scripted
 from tests.clusters import calibrate, eventually, labelled
@@ -34,10 +36,14 @@ def test_the_curl_example_gets_an_answer(shared_cluster, pytestconfig):
     assert json.loads(printed)["coverage"] == 0.95
 
 
-def test_the_cds_service_shows_the_set_for_a_patients_findings(make_cluster):
+@pytest.mark.parametrize("is_open", [False, True])
+def test_the_cds_service_shows_the_set_for_a_patients_findings(make_cluster, is_open):
     cluster = make_cluster(hubs=1)
     case = next(each for each in labelled(cluster) if each.group == "common")
-    calibrate(cluster, default_candidates=case.candidates)
+    if is_open:
+        calibrate(cluster, catalogue=read_catalogue(cluster.workload / "catalogue.jsonl"))
+    else:
+        calibrate(cluster, default_candidates=case.candidates)
     bundle = {"entry": [observation(case.question), observation("fever", present=False)]}
     question = cds_hooks.question_for(bundle)
     assert question == f"Patient with {case.question}. What is the likely cause?"
@@ -58,7 +64,7 @@ def test_the_cds_service_shows_the_set_for_a_patients_findings(make_cluster):
     with claim_port() as marker:
         port = marker.getsockname()[1]
         with subprocess.Popen(
-            [sys.executable, cds_hooks.__file__, cluster.profile, str(port)]
+            [sys.executable, cds_hooks.__file__, cluster.profile, str(port), "--wait", "30"]
         ) as service:
             try:
                 [described] = eventually(lambda: fetch(""))["services"]
@@ -71,7 +77,11 @@ def test_the_cds_service_shows_the_set_for_a_patients_findings(make_cluster):
                 assert fetch(path, ["not a request"]) == 400
             finally:
                 service.kill()
-    listed = [line[2:].replace("\\", "") for line in card["detail"].split("\n") if line[:2] == "- "]
+    listed = [
+        line[2:].replace("\\", "")
+        for line in card["detail"].split("Such lists")[0].split("\n")
+        if line[:2] == "- "
+    ]
     assert expected and sorted(listed) == expected
 
 
@@ -80,9 +90,126 @@ def test_a_card_escapes_markdown_and_never_hides_a_refusal():
         async with scripted() as (client, hubs):
             for hub in hubs:
                 hub.reply.answers = [KeptCandidate("[a](b)", 0.5)]
-            assert r"- \[a\]\(b\)" in (await cds_hooks.card_for(client, "q"))["detail"]
+            assert r"- \[a\]\(b\)" in (await cds_hooks.card_for(client, "q", 30))["detail"]
             for hub in hubs:
                 hub.reply = problem("too_many_missing")
-            assert "could not answer" in (await cds_hooks.card_for(client, "q"))["summary"]
+            assert "could not answer" in (await cds_hooks.card_for(client, "q", 30))["summary"]
 
     asyncio.run(run())
+
+
+def concept(code=None, text=None):
+    return {"coding": [{"code": code}]} if code else {"text": text}
+
+
+def bundle_of(*observations):
+    fever = {"resourceType": "Observation", "status": "final", "code": concept(text="fever")}
+    return {
+        "resourceType": "Bundle",
+        "entry": [{"resource": fever | each} for each in observations],
+    }
+
+
+PRESENT = [
+    {},
+    {"status": "corrected", "valueBoolean": True},
+    {"valueCodeableConcept": concept("52101004")},
+    {"valueString": "Present"},
+    {"valueQuantity": {"value": 39}, "interpretation": [concept("A")]},
+    {"code": concept("ASSERTION"), "valueCodeableConcept": concept(text="fever")},
+]
+NOT_PRESENT = [
+    *({"status": status, "valueBoolean": True} for status in ("cancelled", "entered-in-error")),
+    {"status": "registered"},
+    {"valueBoolean": False},
+    {"valueCodeableConcept": concept("2667000")},
+    {"valueCodeableConcept": concept(text="Absent"), "interpretation": [concept("A")]},
+    {"valueString": "denies"},
+    {"valueQuantity": {"value": 37}},
+    {"interpretation": [concept("NEG")]},
+    {"dataAbsentReason": concept("not-performed")},
+    {"modifierExtension": [{"url": "urn:negated"}]},
+]
+
+
+@pytest.mark.parametrize("fields", PRESENT + NOT_PRESENT, ids=str)
+def test_only_a_finding_that_the_patient_has_is_asked(fields):
+    asked = "Patient with fever. What is the likely cause?" if fields in PRESENT else ""
+    assert cds_hooks.question_for(bundle_of(fields)) == asked
+
+
+def test_the_newest_valid_observation_of_a_finding_decides():
+    assert not cds_hooks.question_for(bundle_of({"valueBoolean": False}, {}))
+    assert cds_hooks.question_for(bundle_of({"valueBoolean": False, "status": "cancelled"}, {}))
+
+
+def with_service(test, **settings):
+    async def run():
+        async with (
+            scripted() as (client, hubs),
+            TestClient(TestServer(cds_hooks.make_app(client, **{"wait_s": 30, **settings}))) as ehr,
+        ):
+
+            async def cards(findings):
+                body = {"prefetch": {"findings": findings}}
+                return (await (await ehr.post("/cds-services/differential", json=body)).json())[
+                    "cards"
+                ]
+
+            await test(ehr, cards, hubs)
+
+    asyncio.run(run())
+
+
+def test_findings_that_cannot_be_read_get_a_card_that_says_so():
+    failure = {"resourceType": "OperationOutcome", "issue": [{"severity": "error"}]}
+    unclear = {"code": concept(text="pulse"), "valueQuantity": {"value": 70}}
+
+    async def test(ehr, cards, hubs):
+        for findings in (failure, {"entry": [{"resource": failure}]}, bundle_of(unclear)):
+            [card] = await cards(findings)
+            assert "could not read" in card["summary"]
+        assert not any(hub.calls for hub in hubs)
+        [card] = await cards(bundle_of({}, unclear))
+        assert card["detail"].endswith("not clearly present or absent: 1.")
+
+    with_service(test)
+
+
+def test_what_is_not_excluded_is_shown_apart_from_the_set():
+    async def test(ehr, cards, hubs):
+        for hub in hubs:
+            hub.reply.not_excluded = [NotExcluded("b", None, True), NotExcluded("c", None, False)]
+        [card] = await cards(bundle_of({}))
+        assert card["summary"] == "Diagnoses to consider: 1"
+        the_set, rest = card["detail"].split("Not ruled out")
+        assert "- a" in the_set and "- b" in rest and "- c" not in card["detail"]
+        assert rest.endswith("nor rule out: 1.")
+
+    with_service(test)
+
+
+def test_paused_hubs_get_a_card_before_the_client_gives_up():
+    async def test(ehr, cards, hubs):
+        for hub in hubs:
+            hub.running.clear()
+        assert (await cards(bundle_of({})))[0]["detail"] == "No hub replied within 0.2 s."
+
+    with_service(test, wait_s=0.2)
+
+
+@pytest.mark.parametrize(
+    ("origins", "allowed"),
+    [([], "*"), (["https://ehr.test"], "https://ehr.test"), (["https://other.test"], None)],
+)
+def test_a_browser_may_call_from_the_allowed_origins(origins, allowed):
+    async def test(ehr, cards, hubs):
+        for method, status in (("OPTIONS", 204), ("POST", 400)):
+            headers = {"Origin": "https://ehr.test"}
+            reply = await ehr.request(method, "/cds-services/differential", headers=headers)
+            assert (reply.status, reply.headers.get("Access-Control-Allow-Origin")) == (
+                status,
+                allowed,
+            )
+
+    with_service(test, origins=origins)

@@ -4,7 +4,7 @@ import asyncio
 import os
 import shutil
 import subprocess
-from contextlib import asynccontextmanager, suppress
+from contextlib import AsyncExitStack, asynccontextmanager, suppress
 
 import msgspec
 import pytest
@@ -13,7 +13,7 @@ from concordance.client.errors import Unreachable
 from concordance.client.transport import Request, Transport
 from concordance.lab.cluster.ports import claim_port
 from concordance.wire.api import KeptCandidate
-from tests.client.scripted_hub import answer, problem, scripted, server_tls
+from tests.client.scripted_hub import ScriptedHub, answer, problem, server_tls
 
 HAPROXY = shutil.which("haproxy", path=f"{os.environ['PATH']}:/usr/sbin")
 pytestmark = pytest.mark.skipif(not HAPROXY, reason="haproxy is not installed")
@@ -22,15 +22,25 @@ pytestmark = pytest.mark.skipif(not HAPROXY, reason="haproxy is not installed")
 @pytest.fixture
 def balanced(make_cluster, tmp_path, pytestconfig):
     """Gives the hubs, and a function that sends one request with no retry."""
-    files = make_cluster(start=False).config("hub-0").tls
+    cluster = make_cluster(start=False)
+    files = cluster.config("hub-0").tls
     (tmp_path / "front.pem").write_bytes(files.certificate.read_bytes() + files.key.read_bytes())
 
     @asynccontextmanager
-    async def start():
-        async with scripted(server_tls(files)) as (_, hubs), asyncio.timeout(60):
+    async def start(holders=("hub-0", "hub-1", "hub-2"), hosts=("127.0.0.1",) * 3, **names):
+        """`holders` says whose certificate each hub shows."""
+        async with AsyncExitStack() as stack, asyncio.timeout(60):
+            hubs = [ScriptedHub() for _ in holders]
+            for hub, holder in zip(hubs, holders, strict=True):
+                await hub.start(server_tls(cluster.config(holder).tls))
+                stack.push_async_callback(hub.kill)
             transport, address = Transport(files.authority), f"127.0.0.1:{port.getsockname()[1]}"
-            settings = {f"HUB_{n}": hub.url.removeprefix("https://") for n, hub in enumerate(hubs)}
+            settings = {
+                f"HUB_{n}": hub.url.replace("https://127.0.0.1", hosts[n])
+                for n, hub in enumerate(hubs)
+            }
             settings |= {"LISTEN": address, "CERTIFICATE": "front.pem", "CA_FILE": files.authority}
+            settings |= names
             configuration = pytestconfig.rootpath / "examples/haproxy.cfg"
             process = await asyncio.create_subprocess_exec(
                 HAPROXY, "-f", configuration, cwd=tmp_path, env=settings, stdin=subprocess.DEVNULL
@@ -79,6 +89,26 @@ def test_p4_an_answer_overtaken_by_a_newer_epoch_is_refused(balanced):
             status, body = await slow
             assert (status, body["code"]) == (503, "epoch_not_ready")
             assert (await send())[1]["epoch"] == 10
+
+    asyncio.run(run())
+
+
+@pytest.mark.parametrize("named", [{}, {"HUB_1_NAME": "hub-0"}])
+def test_a_hub_is_asked_only_if_its_certificate_has_the_expected_name(balanced, named):
+    async def run():
+        async with balanced(("hub-0", "hub-0", "hub-2"), **named) as (hubs, send):
+            while [(await send())[0] for _ in range(6)] != [200] * 6:  # until a health check fails
+                await asyncio.sleep(0.1)
+            assert [bool(hub.calls) for hub in hubs] == [True, bool(named), True]
+
+    asyncio.run(run())
+
+
+def test_it_starts_although_one_hubs_name_does_not_resolve(balanced):
+    async def run():
+        # The C library rejects this name at once, with no query to a name server.
+        async with balanced(hosts=("gone!.invalid", "127.0.0.1", "127.0.0.1")) as (_, send):
+            assert [(await send())[0] for _ in range(3)] == [200] * 3
 
     asyncio.run(run())
 

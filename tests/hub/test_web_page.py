@@ -6,7 +6,9 @@ import pytest
 from playwright.sync_api import expect, sync_playwright
 
 from concordance import Client
-from tests.clusters import labelled
+from concordance.files.catalogue import read_catalogue
+from concordance.wire.catalogue import Condition
+from tests.clusters import calibrate, labelled
 
 CHROMIUM = shutil.which("chromium") or shutil.which("chromium-browser")
 pytestmark = pytest.mark.skipif(not CHROMIUM, reason="there is no chromium on PATH")
@@ -73,6 +75,32 @@ def test_a_very_large_set_is_explained_and_its_texts_stay_text(page):
     expect(page.locator("#strip .missing")).to_have_attribute("title", "hospital-01: missing")
     expect(page.locator("#strip .muted")).to_have_count(2)
     expect(page.locator("#budget .used")).to_have_count(1)
+
+
+def test_an_open_epoch_needs_no_list_and_shows_what_is_not_excluded_apart(browser, make_cluster):
+    cluster = make_cluster(hubs=1)
+    unseen = Condition("<i>Quincke</i>", stratum="unheard of")
+    calibrate(cluster, catalogue=[*read_catalogue(cluster.workload / "catalogue.jsonl"), unseen])
+    case = next(each for each in labelled(cluster) if each.group == "common")
+    with Client.from_profile(cluster.profile) as client:
+        answer = client.ask(case.question)
+    page = browser.new_page()
+    page.goto(f"{cluster.urls['hub-0']}/#token={cluster.token}")
+    expect(page.locator("#candidates-hint")).to_contain_text("Optional")
+    ask(page, case.question, [])
+    expect(page.locator("#kept td:first-child")).to_have_text(
+        [each.text for each in answer.answers]
+    )
+    expect(page.locator("#backed li")).to_have_text(
+        [each.text for each in answer.not_excluded if each.backed]
+    )
+    folded = page.get_by_text(unseen.text)
+    expect(folded).to_be_hidden()
+    page.locator("#unbacked-title").click()
+    expect(folded).to_be_visible()
+    ask(page, case.question, ["no such condition"])
+    expect(page.locator("#notice")).to_contain_text("not in the catalogue")
+    expect(page.locator("#not-excluded")).to_be_hidden()
 
 
 def test_refusals_are_explained_in_plain_words(page):

@@ -61,11 +61,23 @@ async function loadStatus() {
     place.textContent = percent(1 - epoch.alpha);
   }
   show("allowance", `${epoch.budget} of the ${hospitals(epoch.members.length)}`);
-  const defaults = epoch.default_candidates.length;
-  const fallback = defaults ? ` Leave it empty to use the consortium's list of ${defaults}.` : "";
-  show("candidates-hint", `Up to ${epoch.longest_list}.${fallback}`);
-  byId("candidates").required = !defaults;
+  show("candidates-hint", candidatesHint());
+  byId("candidates").required = !listedByConsortium();
   return status;
+}
+
+// How many candidates a question has when it comes with no list.
+function listedByConsortium() {
+  return epoch?.conditions || epoch?.default_candidates.length;
+}
+
+function candidatesHint() {
+  const listed = listedByConsortium();
+  if (epoch.conditions) {
+    return `Optional. All ${listed} conditions are weighed, and a list only narrows what is shown.`;
+  }
+  const fallback = listed ? ` Leave it empty to use the consortium's list of ${listed}.` : "";
+  return `Up to ${epoch.longest_list}.${fallback}`;
 }
 
 function showStrip(title, missing, muted, used = missing.length) {
@@ -96,13 +108,30 @@ async function showStripNow() {
   showStrip("now", missing.map((node) => node.name), epoch.muted, status.budget_in_use);
 }
 
-function showResult({ headline, notice = "", kept = [], footnote = "", refused = false }) {
+function showResult(result) {
+  const { headline, notice = "", kept = [], footnote = "", refused = false } = result;
   byId("result").classList.toggle("refused", refused);
   show("headline", headline);
   show("notice", notice);
   show("footnote", footnote);
   byId("set").hidden = !kept.length;
   byId("kept").replaceChildren(...kept.map(row));
+  showNotExcluded(result.notExcluded ?? []);
+}
+
+// Those with some support are listed, and the rest are folded away.
+function showNotExcluded(conditions) {
+  const items = (wanted) =>
+    conditions
+      .filter(({ backed }) => backed === wanted)
+      .map(({ text }) => element("li", "", element("bdi", "", text)));
+  const backed = items(true);
+  const unbacked = items(false);
+  byId("not-excluded").hidden = !conditions.length;
+  byId("backed").replaceChildren(...backed);
+  byId("unbacked-list").replaceChildren(...unbacked);
+  Object.assign(byId("unbacked"), { hidden: !unbacked.length, open: false });
+  show("unbacked-title", `${unbacked.length}${backed.length ? " more" : ""} with no real support`);
 }
 
 function row({ text, assured_support: support }) {
@@ -136,6 +165,7 @@ function showAnswer(answer, asked) {
     headline: kept ? `${kept} of ${asked} candidates to consider` : "The set is empty",
     notice: explainSize(kept, asked),
     kept: answer.answers,
+    notExcluded: answer.not_excluded,
     footnote: `Epoch ${answer.epoch} · answer ${answer.answer_id}${inexact}`,
   });
   showStrip("for this answer", answer.missing, answer.muted);
@@ -160,7 +190,7 @@ async function ask() {
   if (reply.epoch && reply.epoch !== epoch?.number) await loadStatus();
   if (reply.code) return showRefusal(reply);
   highestEpoch = reply.epoch;
-  showAnswer(reply, candidates.length || epoch?.default_candidates.length || "the");
+  showAnswer(reply, candidates.length || listedByConsortium() || "the");
 }
 
 // One question at a time, so that answers can't arrive out of order.
