@@ -18,6 +18,11 @@ first from its first word and the second from its last. Cues within a name then 
 list of exceptions. On Banking77, CLINC150 and Phenopackets, whose labels include "card not working" and
 "with or without", all 31,470 notes mention their own label with full weight, and no other.
 
+A name could at first span a full stop wherever it had punctuation itself. That let a caller pick out a few
+patients with a candidate such as "asthma, Blood samples were sent". Sentence ends now have a bit of their own. To
+find room for it, the two contexts share five bits. That alone left Banking77's "reverted card payment? T053" with
+no mention anywhere, so a name of several sentences stands for its longest.
+
 ## Speed
 
 `experiments/reading/ways_to_read.py`, in CPU microseconds for a synthetic note, on a shared machine:

@@ -11,7 +11,7 @@ from concordance.lab.synth.questions import questions
 from concordance.lab.synth.realistic import realistic_notes
 from concordance.lab.synth.workload import write_workload
 from concordance.lab.synth.world import make_world
-from concordance.node.reading import Names, Reader
+from concordance.node.reading import BREAK, CAPITALS, SENTENCE, Names, Reader
 
 WORLD = make_world(hospitals=3, documents=4000, seed=0)
 ENTRIES = list(catalogue(WORLD))
@@ -61,7 +61,7 @@ def test_a_note_names_several_conditions_and_reading_it_finds_the_coded_one():
     read = right(names.find(terms, marks, ends), 0.5)
     assert np.mean(read) == 1
     assert 0.45 < len(read) / len(notes) < 0.55
-    without_contexts = right(names.find(terms, marks & 0b11000000, ends), 0.5)
+    without_contexts = right(names.find(terms, marks & (SENTENCE | BREAK | CAPITALS), ends), 0.5)
     assert np.mean(without_contexts) < 0.5
 
 

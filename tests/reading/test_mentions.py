@@ -192,6 +192,7 @@ def test_a_possible_condition_counts_for_less(note: str) -> None:
         ("Ménière disease", "MENIERE DISEASE"),
         ("β-thalassaemia", "beta thalassemia"),
         ("E. coli sepsis", "E coli sepsis"),
+        ("E. Coli sepsis", "e. coli sepsis"),
         ("gerd", "GERD"),
         ("gout", "GOUT"),
     ],
@@ -255,6 +256,7 @@ def test_an_everyday_word_is_not_an_acronym(name: str, everyday: str, meant: str
         "Disorder with or without anomalies of the brain, eye, or heart",
         "family history of gout",
         "card not present",
+        "reverted payment? T053",
         "St. Louis encephalitis",
         "Diabetes: type 2; brittle",
         "糖尿病",
@@ -264,6 +266,17 @@ def test_an_everyday_word_is_not_an_acronym(name: str, everyday: str, meant: str
 def test_cues_and_punctuation_within_a_name_do_not_hide_it(name: str) -> None:
     check(f"Diagnosis: {name}.", {name: PRESENT})
     check(f"No evidence of {name}.", {name: NOTHING})
+
+
+@pytest.mark.parametrize("between", [". ", "! ", ".\n", "\n\n"])
+@pytest.mark.parametrize("name", ["asthma Blood", "asthma, Blood", "asthma: blood"])
+def test_no_name_spans_the_end_of_a_sentence(name: str, between: str) -> None:
+    check(f"Dx: asthma{between}Blood samples were sent.", {name: NOTHING, "asthma": PRESENT})
+
+
+def test_a_name_of_several_sentences_stands_for_the_longest() -> None:
+    for note in ("Acute asthma. Admitted.", "Acute asthma. Discharged."):
+        check(note, {"acute asthma. Admitted": PRESENT, "Admitted. Acute gout": NOTHING})
 
 
 def test_a_longer_name_hides_the_names_within_it() -> None:

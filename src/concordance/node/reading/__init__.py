@@ -10,19 +10,24 @@ Reading has three steps, and only the first works on characters.
    their marks, so an index can be written before anyone knows what will be asked.
 """
 
-from concordance.node.reading.marks import Context, contexts
+from concordance.node.reading.marks import BREAK, CAPITALS, SENTENCE, Context, contexts
 from concordance.node.reading.names import Mentions, Names
-from concordance.node.reading.phrases import terms_of
+from concordance.node.reading.phrases import Step, packed, steps_of
 from concordance.node.reading.reader import RULES, UNKNOWN, Reader, Reading
 
 __all__ = [
+    "BREAK",
+    "CAPITALS",
     "RULES",
+    "SENTENCE",
     "UNKNOWN",
     "Context",
     "Mentions",
     "Names",
     "Reader",
     "Reading",
+    "Step",
     "contexts",
-    "terms_of",
+    "packed",
+    "steps_of",
 ]

@@ -98,7 +98,7 @@ static PyObject *find(PyObject *module, PyObject *arguments)
                           &weights_size, &terms, &marks, &ends, &notes))
         return NULL;
     PyObject *result = NULL;
-    if (weights_size != (CONTEXT_MASK + 1) * sizeof(float))
+    if (weights_size != CONTEXTS * sizeof(float))
         PyErr_SetString(PyExc_ValueError, "each context needs a weight");
     else if (!(found.latest = PyMem_Calloc(PyTuple_GET_SIZE(names->packed), sizeof(size_t))))
         PyErr_NoMemory();

@@ -34,7 +34,7 @@ class Trait(IntEnum):
     FULL_STOP = 1 << 11
     OPEN_BRACKET = 1 << 12
     CLOSE_BRACKET = 1 << 13
-    JOINS = 1 << 14  # a name may span its comma, as in "diabetes, type 2"
+    JOINS = 1 << 14  # a name may span its punctuation, as in "diabetes, type 2"
 
 
 class Cue(NamedTuple):
@@ -185,6 +185,7 @@ _INERT = {
     Cue(traits=Trait.CONTINUES): "of|for|and|the|to|any",
     Cue(traits=Trait.CONTINUES | Trait.ALTERNATIVE): "or",
     Cue(traits=Trait.COMMA | Trait.JOINS): ",_type|,_stage|,_grade",
+    Cue(traits=Trait.JOINS): "e . coli, c . diff|difficile, h . pylori, s . aureus",
 }
 _GROUPS = [_NEGATIONS, _RELATIVES, _HYPOTHESES, _HISTORIES, _POSSIBILITIES, _CLOSERS, _INERT]
 _PUNCTUATION = {

@@ -1,8 +1,8 @@
 """The byte of marks that each term carries. `marks.h` has the same layout, and indexes store it.
 
-The low three bits are the context that earlier words give the term, and the next three are the
-context that later words give it. A name takes the first from its first word and the second from
-its last, so that a cue within it, as in "triple negative breast cancer", has no effect on it.
+The low five bits hold two contexts: the one that earlier words give the term, and the one that
+later words give it. A name takes the first from its first word and the second from its last, so
+that a cue within it, as in "triple negative breast cancer", has no effect on it.
 """
 
 from enum import IntEnum
@@ -10,7 +10,8 @@ from enum import IntEnum
 import numpy as np
 from numpy.typing import NDArray
 
-BREAK = 1 << 6  # the term starts a sentence, or follows a comma, a colon or a semicolon
+SENTENCE = 1 << 5  # the term starts a sentence
+BREAK = 1 << 6  # it starts one, or follows a comma, a colon, a semicolon or an abbreviation
 CAPITALS = 1 << 7  # it is written as an acronym is
 
 
@@ -25,12 +26,18 @@ class Context(IntEnum):
     NEGATED = 5
 
 
+# Five bits hold 6 earlier contexts by 5 later ones, so a later FAMILY is stored as HYPOTHETICAL.
+_LATER_CONTEXTS = np.array([0, 1, 2, 3, 5, 5], np.uint8)
+_FROM_EARLIER = (np.arange(256, dtype=np.uint8) & 31) % 6
+_FROM_LATER = _LATER_CONTEXTS[(np.arange(256) & 31) // 6]
+_HIGHEST: NDArray[np.uint8] = np.maximum(_FROM_EARLIER, _FROM_LATER)
+
+
 def contexts(marks: NDArray[np.uint8]) -> NDArray[np.uint8]:
     """Each term's `Context`."""
-    highest: NDArray[np.uint8] = np.maximum(marks & 7, marks >> 3 & 7)
-    return highest
+    return _HIGHEST[marks]
 
 
 def context_of_phrase(marks: NDArray[np.uint8]) -> Context:
     """The context of a run of terms, as `mentions.h` gives it to a name."""
-    return Context(max(marks[0] & 7, marks[-1] >> 3 & 7))
+    return Context(max(_FROM_EARLIER[marks[0]], _FROM_LATER[marks[-1]]))

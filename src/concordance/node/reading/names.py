@@ -1,6 +1,5 @@
 """Finds the mentions of conditions in notes that have been read."""
 
-import struct
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -11,9 +10,9 @@ from concordance.node.reading import _loops
 from concordance.node.reading.marks import Context
 
 # How far a mention shows that a note is about the condition. In other contexts it shows nothing.
-_WEIGHTS: dict[int, float] = {Context.PRESENT: 1.0, Context.POSSIBLE: 0.5, Context.HISTORY: 0.25}
+_WEIGHTS = {Context.PRESENT: 1.0, Context.POSSIBLE: 0.5, Context.HISTORY: 0.25}
 
-_PACKED_WEIGHTS = struct.pack("8f", *(_WEIGHTS.get(each, 0) for each in range(8)))
+_PACKED_WEIGHTS = np.array([_WEIGHTS.get(each, 0) for each in Context], np.float32).tobytes()
 _ROW = np.dtype([("note", np.int64), ("name", np.int32), ("weight", np.float32)])
 
 

@@ -19,10 +19,9 @@ def packed(steps: Sequence[Step]) -> bytes:
     return struct.pack("=I" + "IHH" * len(steps), len(steps), *chain(*steps)) if steps else b""
 
 
-def terms_of(spelled: bytes) -> Iterator[list[int]]:
-    """The terms of each of the phrases that `Reader.spell` packed."""
-    numbers = memoryview(spelled).cast("I")
-    while numbers:
-        end = 1 + 2 * numbers[0]
-        yield numbers[1:end:2].tolist()
-        numbers = numbers[end:]
+def steps_of(spelled: bytes) -> Iterator[list[Step]]:
+    """The phrases that `Reader.spell` packed."""
+    while spelled:
+        end = 4 + 8 * struct.unpack_from("=I", spelled)[0]
+        yield list(map(Step._make, struct.iter_unpack("=IHH", spelled[4:end])))
+        spelled = spelled[end:]

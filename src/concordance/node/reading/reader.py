@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from concordance.node.letters import MAX_QUESTION_WORDS
 from concordance.node.reading import _loops, stems
 from concordance.node.reading.cues import cues
-from concordance.node.reading.marks import BREAK, CAPITALS
+from concordance.node.reading.marks import BREAK, CAPITALS, SENTENCE
 from concordance.node.reading.phrases import Step, packed
 from concordance.node.reading.spellings import needs_capitals, spellings
 from concordance.node.reading.words import Shape, chunks, is_word_and_stop, spelled_out, tokens
@@ -84,9 +84,16 @@ class Reader:
                     shapes.append(shape)
             known += found
         terms, marks, _ = self._mark([known])
-        steps = zip(terms.tolist(), needs_capitals(spelling, shapes), marks.tolist(), strict=True)
-        # A mention may span punctuation only where the name itself has some.
-        return packed([Step(term, CAPITALS * need, ~mark & BREAK) for term, need, mark in steps])
+        words = zip(terms.tolist(), needs_capitals(spelling, shapes), marks.tolist(), strict=True)
+        # A mention never spans the end of a sentence, or a caller could single out notes by the
+        # sentence after a diagnosis. It spans other punctuation only where the name has some.
+        sentences: list[list[Step]] = []
+        for term, capitals, mark in words:
+            if mark & SENTENCE:
+                sentences.append([Step(term, CAPITALS * capitals)])
+            else:
+                sentences[-1].append(Step(term, CAPITALS * capitals, SENTENCE | ~mark & BREAK))
+        return packed(max(sentences, key=len, default=[]))
 
     def _mark(self, packed_tokens: list[bytes]) -> Reading:
         terms, marks, ends = _loops.mark(self._cues.phrases, self._cues.effects, packed_tokens)

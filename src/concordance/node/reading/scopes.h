@@ -120,10 +120,8 @@ static void mark_behind(Text *text, size_t at, const Cue *cue, int last)
         at -= last || cue->reach > 1;
     uint32_t fences = FENCE | BREAKS | OPEN_BRACKET | (cue->traits & OVER_COMMAS ? 0 : COMMA);
     for (size_t left = cue->reach; left && at-- && !(text->traits[at] & fences); left--)
-        if (cue->behind > from_later(text->marks[at])) {
-            text->marks[at] &= ~(CONTEXT_MASK << CONTEXT_BITS);
-            text->marks[at] |= cue->behind << CONTEXT_BITS;
-        }
+        if (cue->behind > from_later(text->marks[at]))
+            text->marks[at] = with_later(text->marks[at], cue->behind);
 }
 
 /* Whether the comma at `at` is part of a list that ends "or ...". */
@@ -220,6 +218,15 @@ static void mark_text(Text *text)
     }
 }
 
+/* The marks that a piece of punctuation gives the next word. */
+static uint8_t breaks_after(const Text *text, size_t at)
+{
+    uint32_t traits = text->traits[at] & JOINS ? 0 : own_traits(text, at);
+    if (traits & FULL_STOP && !(shape_at(text, at) & INITIAL_DOT))
+        return BREAK | SENTENCE;
+    return traits & (BREAKS | COMMA) ? BREAK : 0;
+}
+
 /* Writes the terms and marks of a text's words. Returns their number. */
 static size_t read_text(Text *text, const Token *tokens, size_t count, uint32_t *terms,
                         uint8_t *marks)
@@ -227,12 +234,13 @@ static size_t read_text(Text *text, const Token *tokens, size_t count, uint32_t 
     unwrap(text, tokens, count);
     mark_text(text);
     size_t words = 0;
-    for (size_t at = 0, broken = 1; at < text->count; at++)
+    uint8_t breaks = BREAK | SENTENCE;
+    for (size_t at = 0; at < text->count; at++)
         if (text->tokens[at].shape & WORD) {
             terms[words] = text->tokens[at].term;
-            marks[words++] = text->marks[at] | (broken ? BREAK : 0);
-            broken = 0;
+            marks[words++] = text->marks[at] | breaks;
+            breaks = 0;
         } else
-            broken |= own_traits(text, at) & (BREAKS | COMMA) && !(text->traits[at] & JOINS);
+            breaks |= breaks_after(text, at);
     return words;
 }
