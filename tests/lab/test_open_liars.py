@@ -93,7 +93,7 @@ def test_a_swamp_swells_not_excluded_more_than_a_flood_does():
 
 
 def test_each_alarming_liar_gets_two_rare_conditions_shown():
-    band = Band("alarm:high", LIARS, KNOWN)
+    band = Band("alarm", LIARS, KNOWN)
     rule = epoch_after(band, KNOWN)
     for replies in sent(band, FEW):
         kept = rule.decide(replies, len(CATALOGUE))
