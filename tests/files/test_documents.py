@@ -111,13 +111,14 @@ def test_a_comma_does_not_split_the_name_of_a_diagnosis(tmp_path):
     assert found.diagnoses == ("anaemia, aplastic",)
 
 
+@pytest.mark.parametrize("ids", [("n9", "n10", "n11"), ("0af3", "be71", "c2c2")])
 @pytest.mark.parametrize("delimiter", "\t,;|")
 @pytest.mark.parametrize("header", ["id patient text", "id text patient", "text id patient"])
-def test_stray_quotes_never_merge_rows(tmp_path, delimiter, header):
+def test_stray_quotes_never_merge_rows(tmp_path, delimiter, header, ids):
     notes = [
-        Document("n1", '"Fine he said', "p1"),
-        Document("n2", "Has HIV", "p2"),
-        Document("n3", 'A lump of 2"', "p3"),
+        Document(ids[0], '"Fine he said', "p1"),
+        Document(ids[1], "Has HIV", "p2"),
+        Document(ids[2], 'A lump of 2"', "p3"),
     ]
     rows = [header.split(), *([getattr(note, name) for name in header.split()] for note in notes)]
     content = "".join(delimiter.join(row) + "\n" for row in rows)
@@ -128,7 +129,7 @@ def test_stray_quotes_never_merge_rows(tmp_path, delimiter, header):
 
 
 def test_a_quoted_note_with_commas_on_every_line_is_one_note(tmp_path):
-    text = "Fever\ncough, rash\nthen, better"
+    text = "Fever on day\n2, then rash on day\n3, better"
     assert read(tmp_path, "a.csv", f'id,text\n1,"{text}"\n') == [Document("1", text)]
 
 

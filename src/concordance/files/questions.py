@@ -22,6 +22,8 @@ from concordance.wire.catalogue import Catalogue, fold
 
 _CANDIDATE_COLUMN = re.compile(r"candidates?[\W_]*((no|nr|number)?[\W_]*\d+|[\W_][a-z])?\W*")
 
+_BLANKS = NULLS - {"None"}  # which may be a real answer
+
 _fold = lru_cache(1 << 16)(fold)  # the same candidates come in row after row
 
 
@@ -107,7 +109,7 @@ def _checked(
         answer = listed[_fold(answer)]
     group = "" if row.group is None else str(row.group).strip()
     candidates = list(own.values()) if own else None
-    return LabelledQuestion(question, answer, candidates, None if group in NULLS else group)
+    return LabelledQuestion(question, answer, candidates, None if group in _BLANKS else group)
 
 
 def _by_folded(texts: list[str]) -> dict[str, str]:
@@ -140,7 +142,7 @@ def _csv_rows(path: Path, text: str) -> Iterator[tuple[int, _Row]]:
             candidates = _split_candidates(named.get("candidates", ""), named["answer"])
         except ValueError as error:
             raise error_at(path, line, error) from None
-        candidates += [cells[place] for place in singles if cells[place].strip() not in NULLS]
+        candidates += [cells[place] for place in singles if cells[place].strip() not in _BLANKS]
         yield line, _Row(named["question"], named["answer"], candidates, named.get("group"))
 
 
@@ -163,7 +165,7 @@ def _columns_of_one_candidate(table: CsvRows) -> list[int]:
 
 
 def _split_candidates(cell: str, answer: str) -> list[str]:
-    candidates = [] if cell.strip() in NULLS else split_cell(cell)
+    candidates = [] if cell.strip() in _BLANKS else split_cell(cell)
     if candidates == [cell.strip()] and "," in cell and cell.strip() != answer.strip():
         # Diagnoses hold commas, so splitting on them could silently cut candidates in two.
         raise ValueError("separate the candidates with | and not with commas")

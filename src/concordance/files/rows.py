@@ -192,18 +192,20 @@ class CsvRows:
         """Could a row that spans lines be several rows, with a stray quote in the first and last?
 
         Text seldom holds tabs, so with those it is enough that these two have a row's cells. Text
-        is full of commas, so with those every line must, with ids alike but for their digits.
+        is full of commas, so then every line must, with none of prose's spaces, and like ids.
         """
-        lines = self.delimiter.join(cells).replace("\r", "\n").split("\n")
+        joined = self.delimiter.join(cells)
+        lines = list(filter(None, joined.replace("\r", "\n").split("\n")))
+        checked = lines[:1] + lines[-1:] if self.delimiter == "\t" else lines
         widths = (len(cells), len(self.names))
-        checked = (lines[0], lines[-1]) if self.delimiter == "\t" else list(filter(None, lines))
-        if not all(line.count(self.delimiter) + 1 in widths for line in checked):
+        if len(lines) < 2 or any(line.count(self.delimiter) + 1 not in widths for line in checked):
             return False
+        if self.delimiter == "\t":
+            return True
         key = self.names.index(self.layout[0])
-        ids = {
-            _DIGITS.sub("0", "".join(line.split(self.delimiter)[key : key + 1])) for line in checked
-        }
-        return self.delimiter == "\t" or len(ids) == 1
+        ids = ["".join(line.split(self.delimiter)[key : key + 1]) for line in lines]
+        alike = len(set(map(len, ids))) == 1 or len({_DIGITS.sub("0", id) for id in ids}) == 1
+        return alike and self.delimiter + " " not in joined
 
 
 def _find_header(

@@ -1,0 +1,99 @@
+# Reading hospitals' own exports
+
+## The problem
+
+Release 0.1.0 read `id`, `text` and `patient` from plain files. Hospitals have FHIR bulk exports and
+OMOP tables, so each would have written a converter, and each converter would have decided alone which
+notes stand and which diagnoses are theirs. The plain readers also failed in silence. Run on 87e40e9:
+
+| Input | What it gave |
+|---|---|
+| Three TSV rows, the first note starting with `"` and the last ending with `2"` | One note, under the first patient |
+| Two CSVs joined, the second with a byte-order mark | Its header, as a note |
+| Candidates as `I35.0,aortic stenosis`, with a header, in Excel's quotes, or in unmarked UTF-16 | Each line whole, as a candidate |
+| A column `Candidate #4` | Nothing |
+| An empty export after a good one | A new, empty snapshot |
+
+## Which diagnoses label a note
+
+`experiments/exports/labels.py`, on SMART Health IT's ten-patient sample (Synthea; 1,215 notes):
+
+| A note gets | Labels | Share that the note's own assessment names |
+|---|---|---|
+| Its encounter's conditions | 555 | 100% |
+| All of its patient's conditions | 33,819 | 1.7% |
+
+So it is the visit. Synthea writes its assessments from those same conditions, so 100% shows only that
+the join is right; real notes will agree less. Only 381 notes get a label, and the rest depend on
+their text. Where a note or a condition names no visit, which OMOP allows, the day stands in. That
+fallback is tested but not measured, as the sample never needs it. `Encounter.reasonCode` would label
+696 notes, but it is the reason for coming, and not what was found. It is not read.
+
+## Superseded is not withdrawn
+
+The plain reading of FHIR is to keep only `current` notes. Counting statuses first showed that 1,202 of
+the sample's 1,215 are `superseded`: Synthea marks all but each patient's latest so, and none has a
+`relatesTo`. That reading would have kept 13 notes. A superseded note now goes only when its successor
+is there, by `replaces` or as a current note of the same type and encounter.
+
+`differential` conditions are dropped with the refuted ones, since they list what it might be.
+`provisional` and `unconfirmed` ones stay, as working diagnoses. That is a judgement, with no figure
+behind it. For OMOP we found no standard status for a refuted condition, so the source's own words are matched.
+
+## The join
+
+`experiments/exports/joins.py`: 2 million notes and 4 million conditions, with ids of 36 characters, on
+a shared machine. Making the input takes 4.1 s and 32 MB of each row.
+
+| | CPU | Peak memory |
+|---|---|---|
+| A dict of lists | 11.1 s | 885 MB |
+| A temporary SQLite table | 20.5 s | 37 MB |
+| Sorted arrays of 64-bit hashes (shipped) | 12.7 s | 261 MB |
+
+The arrays' row also includes writing the notes to disk and reading them back, which the others would
+need too. SQLite is the only one that is truly bounded, and is the one to return to at 20 million
+notes. At 2 million the arrays fit under the indexer's own peak: 608 MB with FHIR, against 592 MB with
+JSON Lines, at 5872b71. The chance that any two keys of such an export collide is about one in a million.
+DuckDB was not tried, since every hospital would have had to install it.
+
+The first plan was to read conditions first and then stream the notes. Deletions and `replaces` can
+come after the note that they withdraw, and standard input can't be read twice, so notes are spooled.
+
+FHIR takes 42 s to read, or 53 s gzipped, where JSON Lines takes 4. A profile is flat: reading and
+decoding the JSON is a third, and the rest is spread over small Python steps. Parsing files in several
+processes is the next thing to try.
+
+## Notes with no patient
+
+No list of column names can find the patient, so the check is on the result: above floor 1, a note
+with no patient is refused. The operator's word could have been an option of `node index`, stored in the
+snapshot. It is a key in `node.toml`, checked whenever a snapshot opens, because that also covers a
+configured `corpus`, a snapshot built elsewhere, a floor that is raised later, and snapshots from 0.1.0.
+
+Those old snapshots are the hard case. Serving them with a warning keeps the leak. Counting all their
+patientless notes as one patient is impossible, since format 2 keeps only a hash that doesn't tell them
+apart. So they are refused, and the changelog has the step to take before upgrading.
+`--skip-without-patient` exists so that one blank cell doesn't push an operator to the unsafe key.
+
+## Ambiguous input stops the run
+
+**An excluded id that names a patient and another patient's note.** Preferring the patient would leave
+a labelled case in the index whenever the note was meant. It is an error, with an option for each kind.
+
+**Stray quotes.** The merged row is valid CSV, so only its look gives it away. The first rule was "the
+last line of the row has a row's cells". It failed on a properly quoted file in the tests, and would
+fail on every multi-line note when the text is the first column. For tabs, the first and the last line
+must now both look like rows. For commas every line must, with like ids and no space after a comma.
+This is a heuristic: a file whose unquoted text also holds its delimiter can get past it. `--no-quotes`
+is exact.
+
+**Lists.** Diagnoses hold commas, even with no space after them (`47,XXY`), so one comma proves
+nothing. A list is refused if most lines look like columns, or any starts with a code and a delimiter.
+Saving sample files in several hundred varied ways found three more silent misreads: titles above a
+list's header, half of a quoted cell, and OMOP dates in a different form in each table. The first two are
+now errors. Dates that don't begin with the year are reported and not used. A header in words that we
+don't know still passes as a candidate.
+
+**A collapse** is under half of the last snapshot's documents. Half is a guess. It does not catch an
+export that loses its conditions but keeps its notes; the command only prints how many notes have diagnoses.
