@@ -1,6 +1,7 @@
 """The replay check's verdicts."""
 
 import asyncio
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -44,3 +45,20 @@ def test_p1_a_node_counts_only_once_it_repeats_its_scores_and_silence_clears_no_
         running.cancel()
 
     asyncio.run(run())
+
+
+def test_a_node_that_keeps_failing_fills_no_log_and_hides_no_other(tmp_path, caplog):
+    async def run():
+        bench, (record, calibration) = make_bench(tmp_path), make_epoch(1, "first")
+        replays = DriftCheck(bench.links, bench.fanout)
+        running = asyncio.create_task(replays.run())
+        await replays.include(record, calibration)
+        for name in ["a"] * 20 + ["b"]:
+            bench.connect(name, lambda question: b"\0\2\0\0")
+            absence = partial(bench.links.absence, name, "fingerprint", replay_key(record))
+            await until(lambda absence=absence: absence() == DRIFTED)
+        running.cancel()
+
+    asyncio.run(run())
+    assert caplog.text.count(f"a: {DRIFTED}") < 10
+    assert caplog.text.count(f"b: {DRIFTED}") == 1

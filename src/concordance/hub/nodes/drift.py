@@ -9,6 +9,7 @@ import hashlib
 import logging
 import random
 import time
+from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 
@@ -20,6 +21,7 @@ from concordance.hub.nodes.fanout import Fanout
 from concordance.hub.nodes.links import Link, NodeLinks
 from concordance.hub.nodes.tally import Panel
 from concordance.merge.sparse import gather
+from concordance.wire.bucket import Bucket
 from concordance.wire.catalogue import Catalogue
 
 log = logging.getLogger(__name__)
@@ -66,6 +68,8 @@ class DriftCheck:
         self._fanout = fanout
         self._subjects: dict[bytes, _Subject] = {}
         self._random = random.Random()
+        # For each member, so that one that keeps changing its verdict hides no other's.
+        self._log_limits: dict[str, Bucket] = defaultdict(lambda: Bucket(1 / 60, burst=6))
 
     async def include(self, record: EpochRecord, calibration: Calibration) -> None:
         """Check nodes against this calibration from now on, and wait for the first verdicts."""
@@ -121,8 +125,9 @@ class DriftCheck:
         verdict = await self._judge(subject, seat)
         if verdict == SILENT:  # says nothing new about drift
             verdict = link.verdicts.get(key, SILENT)
-        if verdict != link.verdicts.get(key):
-            log.warning("%s: %s", link.channel.peer.name, verdict or "it passes the replay check")
+        name = link.channel.peer.name
+        if verdict != link.verdicts.get(key) and self._log_limits[name].take(time.monotonic()):
+            log.warning("%s: %s", name, verdict or "it passes the replay check")
         if key in self._subjects:
             self._links.record_verdict(link, key, verdict)
         wait_s = _AGAIN_AFTER_S[verdict] * self._random.uniform(0.5, 1)
