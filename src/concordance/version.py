@@ -1,1 +1,2 @@
 __version__ = "0.2.0"
+FIRST_VERSION = "0.1.0"  # hubs and nodes that run it still link to those that run this one

@@ -14,7 +14,6 @@ from concordance.hub.consensus.archive import Epoch
 from concordance.hub.consensus.peers import Peers
 from concordance.hub.consensus.replication import Replication
 from concordance.hub.epochs.lifecycle import Epochs, successor_of
-from concordance.hub.orders.standing import StandingOrders
 from concordance.hub.waiting import Changes
 from concordance.node.pin import Pin
 from concordance.wire.messages import Consensus
@@ -88,6 +87,7 @@ class Hub:
         self.pins, self._tasks, self._lost_writes = {}, [], False
         self.replication = None
         self.loses_messages = False
+        self.checked = []  # the epochs that nodes would be checked against
         self.good_fsyncs = 0  # that still succeed once `disk_fails` is set
 
     @property
@@ -115,7 +115,7 @@ class Hub:
             (None, False),
             self.world.consortium,
         )
-        self.peers = Peers(self.name, consortium, StandingOrders(self.folder))
+        self.peers = Peers(self.name, consortium)
         self.replication = Replication(consortium, self.key, self.folder, self.peers)
         self.epochs = Epochs(self.replication, links=self, tables=self)
         self.spawn(self._run())
@@ -231,6 +231,7 @@ class Hub:
     # What `Epochs` needs of `Tables`.
 
     async def prepare(self, record, calibration):
+        self.checked.append(record)
         await asyncio.sleep(self.table_s)
         return Epoch(record, calibration)
 

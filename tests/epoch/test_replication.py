@@ -269,13 +269,15 @@ async def test_an_epoch_that_is_being_prepared_keeps_its_drift_check_through_a_s
     a, b, c = world.hubs
     await a.calibrate("old")
     await world.agreed()
-    for hub in world.hubs:
-        hub.table_s = 1
-    a.spawn(a.calibrate("new"))
-    await world.until(lambda: 2 in {entry.number for entry in b.epochs._prepared}, poll_s=0.001)
-    c.spawn(c.calibrate("old"))
-    await world.until(lambda: b.epoch == 2 and b.state.written.number == 3)
-    await asyncio.sleep(0.1)
+    world.budget = 0  # so that epoch 2 is served only once the nodes are back
+    for node in world.nodes:
+        world.cut(node, world.hubs)
+    await a.calibrate("new")
+    a.table_s = b.table_s = c.table_s = 5
+    a.spawn(a.calibrate("old"))
+    await asyncio.sleep(1)
+    world.heal()
+    await world.until(lambda: b.epoch == 2)
     assert {record.number for record in b.checked} == {2, 3}
     await world.until(lambda: b.epoch == 3)
     assert {record.number for record in b.checked} == {3}

@@ -1,6 +1,5 @@
 """The files that a replica keeps, and backups of them."""
 
-import asyncio
 import hashlib
 import os
 import resource
@@ -20,6 +19,7 @@ from concordance.epoch.store import Damaged, DiskError, Store, calibration_name
 from concordance.errors import ConcordanceError
 from concordance.hub.consensus.backup import back_up, restore
 from concordance.hub.orders.standing import StandingOrders
+from concordance.wire.messages import Order
 from tests.epoch.builders import make_calibration
 from tests.epoch.world import simulate
 
@@ -170,8 +170,10 @@ def test_a_backup_names_damaged_history_and_refuses_a_damaged_active_epoch(store
 
 
 def test_a_restore_brings_back_revocations_and_undoes_no_later_order(store, tmp_path):
-    def give(data_dir, *order):
-        asyncio.run(StandingOrders(data_dir).give(*order))
+    def give(data_dir, kind, name, value):
+        orders = StandingOrders(data_dir)
+        orders.merge({f"{kind}/{name}": Order(len(orders.log) + (value is None), value)})
+        orders.write(*orders.unwritten())
 
     data_dir, target = store.folder.parent, tmp_path / "backup.zip"
     restore(store, BACKUP)
@@ -180,6 +182,6 @@ def test_a_restore_brings_back_revocations_and_undoes_no_later_order(store, tmp_
     back_up(store, target)
     give(data_dir, "quarantine", "hospital-00", None)
     restore(store, target)
-    assert not StandingOrders(data_dir).in_force("quarantine")
+    assert not StandingOrders(data_dir).quarantined
     restore(Store(tmp_path / "empty", "test"), target)
-    assert StandingOrders(tmp_path / "empty").in_force("revocation") == {"1234"}
+    assert StandingOrders(tmp_path / "empty").of("revocation") == {"1234": "stolen"}

@@ -37,6 +37,14 @@ def linked_to_all_nodes(rig, hub):
     eventually(linked, limit_s=60)
 
 
+def logs_links_to_all_nodes(rig, hub, log_start):
+    """For a hub that can't know that its orders are current, and so gives no status."""
+    events = re.findall(
+        r"(\S+) (connected,|closed)", rig.cluster.processes[hub].log.read_text()[log_start:]
+    )
+    return all(dict(events).get(name) == "connected," for name in rig.cluster.nodes)
+
+
 @pytest.mark.long
 @pytest.mark.parametrize("nodes_restart", [False, True])
 def test_p3_p4_a_rolled_back_and_a_lagging_hub_neither_serve_nor_replace_an_epoch(
@@ -51,15 +59,17 @@ def test_p3_p4_a_rolled_back_and_a_lagging_hub_neither_serve_nor_replace_an_epoc
         second = new_epoch(rig, A, draw=1)
         digest = rig.cluster.status(A).epoch.digest
         with rig.during(isolate(rig, A)):
-            rig.mend(rig.inject(Fault("rollback", (B,))))
+            rolled_back = rig.inject(Fault("rollback", (B,)))
+            log_start = len(rig.cluster.processes[B].log.read_text())
+            rig.mend(rolled_back)
             if nodes_restart:
                 restart_nodes(rig)
             rig.mend(lagging)
-            for hub in (B, C):
-                linked_to_all_nodes(rig, hub)
+            linked_to_all_nodes(rig, C)
+            eventually(lambda: logs_links_to_all_nodes(rig, B, log_start), limit_s=60)
             with ThreadPoolExecutor() as threads:
                 tries = list(threads.map(lambda hub: rig.calibrate(hub, request(rig, 2)), (B, C)))
-            assert [each.outcome for each in tries] == ["not_saved", "not_saved"]
+            assert [each.outcome for each in tries] == ["epoch_not_ready", "not_saved"]
             assert {c.code for c in more_calls(rig, 30) if c.hub != A} == {"epoch_not_ready"}
         recovers(rig)
         for status in map(rig.cluster.status, (A, B, C)):

@@ -8,6 +8,7 @@ import msgspec
 from concordance.hub.nodes.fanout import Fanout
 from concordance.hub.nodes.flights import Flights
 from concordance.hub.nodes.links import NodeLinks
+from concordance.hub.orders.pins import OrderPins
 from concordance.hub.orders.standing import StandingOrders
 from concordance.wire.messages import Decline, Question, Questions, Reply, Standing
 from concordance.wire.tls import Identity
@@ -50,7 +51,10 @@ class PlayedNode:
 def make_bench(folder):
     consortium, keys = make_consortium(1)
     flights = Flights()
-    links = NodeLinks(consortium, StandingOrders(folder), flights)
+    orders = StandingOrders(folder)
+    pins = OrderPins(orders, b"secret")
+    pins.allow_asking()
+    links = NodeLinks(consortium, orders, pins, flights)
 
     def connect(name, support=lambda question: bytes(2 * len(question.candidates))):
         node = PlayedNode(links, name, support)
@@ -60,6 +64,8 @@ def make_bench(folder):
 
     return SimpleNamespace(
         links=links,
+        orders=orders,
+        pins=pins,
         fanout=Fanout(links, flights),
         connect=connect,
         consortium=consortium,

@@ -9,12 +9,14 @@ from functools import partial
 from typing import Any
 
 from concordance.durable import make_folder
+from concordance.hub.access import Access
 from concordance.hub.answering.answerer import Answerer
 from concordance.hub.answering.audit import Audit
 from concordance.hub.answering.list_lengths import ListLengths
 from concordance.hub.answering.spot_checks import SpotChecks
 from concordance.hub.calibration.calibrator import Calibrator
 from concordance.hub.config import HubConfig
+from concordance.hub.consensus.orders import OrderExchange
 from concordance.hub.consensus.peers import Peers
 from concordance.hub.consensus.replication import Replication
 from concordance.hub.epochs.lifecycle import Epochs
@@ -30,6 +32,7 @@ from concordance.hub.nodes.drift import DriftCheck
 from concordance.hub.nodes.fanout import Fanout
 from concordance.hub.nodes.flights import Flights
 from concordance.hub.nodes.links import NodeLinks
+from concordance.hub.orders.pins import OrderPins
 from concordance.hub.orders.standing import StandingOrders
 from concordance.hub.orders.tokens import Tokens
 from concordance.wire.channel import Handler
@@ -56,14 +59,17 @@ class Hub:
         credentials = Credentials(config.tls)
         https_certificate = HttpsCertificate(*config.https_files)
         orders = StandingOrders(config.data_dir)
+        tokens = Tokens(config.tokens, orders)
+        pins = OrderPins(orders, secret)
         flights = Flights()
-        links = NodeLinks(config.consortium, orders, flights)
+        links = NodeLinks(config.consortium, orders, pins, flights)
         fanout = Fanout(links, flights)
         drift = DriftCheck(links, fanout)
-        peers = Peers(config.name, config.consortium, orders)
+        peers = Peers(config.name, config.consortium)
         signing_key = read_signing_key(config)
         replication = Replication(config.consortium, signing_key, config.data_dir, peers)
         epochs = Epochs(replication, links, Tables(drift))
+        access = Access(orders, tokens, pins, OrderExchange(orders, peers), peers, epochs)
         audit = Audit(config.audit, secret, config.data_dir) if config.audit else None
         list_lengths = ListLengths()
         muting = Muting(epochs, orders, config.automatic_muting)
@@ -80,7 +86,8 @@ class Hub:
             credentials=credentials,
             https_certificate=https_certificate,
             orders=orders,
-            tokens=Tokens(config.tokens, orders),
+            tokens=tokens,
+            access=access,
             peers=peers,
             links=links,
             epochs=epochs,
@@ -96,10 +103,11 @@ class Hub:
         self._audit = audit
         self._duties: list[Duty] = [
             listener.run,
+            links.run,
             epochs.run,
+            access.run,
             drift.run,
             muting.run,
-            orders.keep_saved,
             partial(_follow_certificates, credentials, https_certificate),
             *(part.run for part in (audit, spot_checks) if part is not None),
             # Of each pair of replicas, the one with the lower name dials.

@@ -282,12 +282,13 @@ class Done(Struct):
     message: str
 
 
-class TokenRequest(Struct, forbid_unknown_fields=True):
+class TokenRequest(Struct, forbid_unknown_fields=True, omit_defaults=True):
     """POST /v1/tokens."""
 
     name: Name
     role: Role = "ask"
     rate_per_s: Annotated[float, Meta(gt=0, le=1_000_000)] = 1_000
+    expires_in_s: Annotated[int, Meta(ge=1, le=100 * 365 * 86_400)] | None = None  # None: never
 
 
 class TokenInfo(Struct, omit_defaults=True):
@@ -297,6 +298,7 @@ class TokenInfo(Struct, omit_defaults=True):
     role: Role
     rate_per_s: float
     token: str | None = None
+    expires_s: int | None = None  # Unix time
 
 
 class AuditEntry(Struct):

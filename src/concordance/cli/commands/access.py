@@ -1,5 +1,7 @@
 """`concordance member` and `concordance token`: who takes part, and who may ask."""
 
+import re
+import time
 from pathlib import Path
 from typing import Annotated
 
@@ -13,6 +15,8 @@ member_app = group("member", "Change which hospitals the next calibration includ
 token_app = group("token", "Issue, list and revoke the tokens that callers show.")
 
 Hospitals = Annotated[list[str], typer.Argument(metavar="NAME...")]
+
+_SECONDS_IN = {"s": 1, "m": 60, "h": 3_600, "d": 86_400}
 
 
 @member_app.command()
@@ -45,13 +49,19 @@ def revoke_member(
     from contextlib import suppress
 
     from concordance.client.blocking import Client
-    from concordance.client.errors import NotFound
+    from concordance.client.errors import NotFound, NotSaved
     from concordance.provision.authority import Authority
 
     with Client.from_profile(profile) as client:
         certificates = Authority(consortium).revoke(name)
+        unsaved = None
         for certificate in certificates:
-            client.revoke_certificate(f"{certificate.serial_number:x}")
+            try:
+                client.revoke_certificate(f"{certificate.serial_number:x}")
+            except NotSaved as error:  # it acts on the hubs in reach, so go on to the others
+                unsaved = error
+        if unsaved:
+            raise unsaved
         with suppress(NotFound):  # it may have been signed and never added
             client.remove_member(name)
     say(f"Revoked every certificate of {name} ({len(certificates)}).")
@@ -63,6 +73,9 @@ def issue(
     name: Annotated[str, typer.Argument(help="Who will use it. The audit log records this.")],
     role: Annotated[str, typer.Option(metavar="ask|admin")] = "ask",
     rate_per_s: Annotated[float, typer.Option(help="Requests a second, at each hub.")] = 1000,
+    expires_in: Annotated[
+        str | None, typer.Option(metavar="TIME", help="Such as 90d, 12h or 30m. Default: never.")
+    ] = None,
     profile: ProfileOption = None,
 ) -> None:
     """Print a new token. The hubs keep only its hash, so it is never shown again."""
@@ -71,10 +84,11 @@ def issue(
     from concordance.client.blocking import Client
     from concordance.wire.api import TokenRequest
 
+    fields = {"name": name, "role": role, "rate_per_s": rate_per_s}
+    if expires_in is not None:
+        fields["expires_in_s"] = _seconds(expires_in)
     try:
-        request = msgspec.convert(
-            {"name": name, "role": role, "rate_per_s": rate_per_s}, TokenRequest
-        )
+        request = msgspec.convert(fields, TokenRequest)
     except msgspec.ValidationError as error:
         raise ConcordanceError(str(error)) from None
     with Client.from_profile(profile) as client:
@@ -83,12 +97,13 @@ def issue(
 
 @token_app.command("list")
 def list_tokens(profile: ProfileOption = None) -> None:
-    """Show each token's name, role and rate."""
+    """Show each token's name, role, rate and end."""
     from concordance.client.blocking import Client
 
     with Client.from_profile(profile) as client:
-        rows = [(each.name, each.role, f"{each.rate_per_s:,.10g}") for each in client.tokens()]
-    say_table([("name", "role", "requests a second"), *rows])
+        tokens = client.tokens()
+    rows = [(t.name, t.role, f"{t.rate_per_s:,.10g}", _end(t.expires_s)) for t in tokens]
+    say_table([("name", "role", "requests a second", "expires"), *rows])
 
 
 @token_app.command("revoke")
@@ -98,3 +113,16 @@ def revoke_token(name: str, profile: ProfileOption = None) -> None:
 
     with Client.from_profile(profile) as client:
         say(client.revoke_token(name).message)
+
+
+def _seconds(duration: str) -> int:
+    if not (match := re.fullmatch(r"([0-9]{1,12})([smhd])", duration)):
+        raise ConcordanceError("--expires-in takes a whole number and s, m, h or d, such as 90d")
+    return int(match[1]) * _SECONDS_IN[match[2]]
+
+
+def _end(expires_s: int | None) -> str:
+    if expires_s is None:
+        return ""
+    moment = time.strftime("%Y-%m-%d %H:%M:%S UTC", time.gmtime(expires_s))
+    return f"{moment} (expired)" if expires_s <= time.time() else moment

@@ -69,15 +69,19 @@ class Answerer:
         self._in_progress += 1
         try:
             attempts = 0
+            objection: HubRefusal | None
             while True:
                 epoch = await self._epoch(request.min_epoch or 0)
                 choices = choices_in(epoch, request.candidates)
                 self.admit()
-                observe = partial(self._observe, epoch, request.question)
+                observe, bans = partial(self._observe, epoch, request.question), self._links.bans
                 tally = await self._fanout.ask(
                     epoch.panel, request.question, choices.asked, self._limit, observe
                 )
-                if not (objection := self._objection(epoch, tally)):
+                await self._links.wait_for_orders()  # the replies may have shown newer ones
+                if bans != self._links.bans:
+                    objection = HubRefusal("epoch_not_ready", "nodes kept being cut off meanwhile")
+                elif not (objection := self._objection(epoch, tally)):
                     return self._decide(epoch, request, caller, choices, tally)
                 if (attempts := attempts + 1) == _MAX_ATTEMPTS:
                     raise objection
@@ -88,6 +92,7 @@ class Answerer:
 
     async def _epoch(self, at_least: int) -> PreparedEpoch:
         epoch = self._epochs.current(at_least) or await self._epochs.wait_for(at_least)
+        await self._links.wait_for_orders()
         await self._links.wait_for_returning(epoch.panel)
         return epoch
 

@@ -4,7 +4,6 @@ A restore only merges, so it neither takes the epoch backwards nor undoes a late
 then recovers from the others, as after any start.
 """
 
-import asyncio
 import hashlib
 import os
 import zipfile
@@ -87,7 +86,7 @@ def restore(store: Store, source: Path) -> Restored:
         if orders:
             standing = StandingOrders(store.folder.parent)
             standing.merge(orders)
-            asyncio.run(standing.save())
+            standing.write(*standing.unwritten())
         store.write_state(state)
     except (zipfile.BadZipFile, zlib.error, EOFError, RuntimeError, UnicodeError) as error:
         raise Damaged(f"{source} is damaged, or is not a hub's backup: {error}") from error

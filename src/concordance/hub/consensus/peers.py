@@ -3,8 +3,8 @@
 import asyncio
 import logging
 
-from concordance.hub.orders.standing import StandingOrders
 from concordance.hub.refusal import HubRefusal
+from concordance.version import FIRST_VERSION
 from concordance.wire.channel import BETWEEN_HUBS, Channel
 from concordance.wire.consortium import Consortium
 from concordance.wire.messages import BetweenHubs, Consensus, Orders
@@ -19,15 +19,15 @@ class Peers:
 
     terms = BETWEEN_HUBS
 
-    def __init__(self, own_name: str, consortium: Consortium, orders: StandingOrders) -> None:
+    def __init__(self, own_name: str, consortium: Consortium) -> None:
         self.own_name = own_name
         self.names = sorted(hub.name for hub in consortium.hubs if hub.name != own_name)
         self.majority = len(consortium.hubs) // 2 + 1
         self.channels: dict[str, Channel] = {}
         # Each sender with its message, or with None when its link has just opened.
         self.epoch_messages: asyncio.Queue[tuple[str, bytes | None]] = asyncio.Queue()
-        self._orders = orders
-        orders.listeners.append(self._share_orders)
+        # Each link with its message, or with None when it has just opened or closed.
+        self.order_messages: asyncio.Queue[tuple[Channel, Orders | None]] = asyncio.Queue()
 
     def is_connected(self, peer: str) -> bool:
         return peer in self.channels and self.channels[peer].responsive
@@ -42,6 +42,12 @@ class Peers:
     def reach_majority(self) -> bool:
         return 1 + len(self.linked()) >= self.majority
 
+    def require_upgraded(self, reason: str) -> None:
+        for name, channel in self.channels.items():
+            if channel.version == FIRST_VERSION:
+                detail = f"upgrade {name} first: version {FIRST_VERSION} {reason}"
+                raise HubRefusal("conflict", detail)
+
     def send(self, peer: str, payload: bytes) -> None:
         """Send at most 256 KiB of the epoch protocol. It may be lost."""
         if peer in self.channels:
@@ -53,8 +59,7 @@ class Peers:
             self.channels[name].close("connected again")
         log.info("linked to replica %s, version %s", name, channel.version)
         self.channels[name] = channel
-        # First, so that a replica with an empty disk has the orders by the time that it votes.
-        channel.send(Orders(self._orders.entries))
+        self.order_messages.put_nowait((channel, None))
         self.epoch_messages.put_nowait((name, None))
 
     def received(self, channel: Channel, batch: list[BetweenHubs]) -> None:
@@ -62,16 +67,13 @@ class Peers:
             if type(message) is Consensus:
                 self.epoch_messages.put_nowait((channel.peer.name, message.payload))
             elif type(message) is Orders:
-                self._orders.merge(message.entries)
+                self.order_messages.put_nowait((channel, message))
 
     def closed(self, channel: Channel) -> None:
         log.warning("replica %s %s", channel.peer.name, channel.close_reason)
         if self.channels.get(channel.peer.name) is channel:
             del self.channels[channel.peer.name]
-
-    def _share_orders(self) -> None:
-        for channel in self.channels.values():
-            channel.send(Orders(self._orders.entries))
+            self.order_messages.put_nowait((channel, None))
 
 
 class NoMajority(HubRefusal):

@@ -98,7 +98,7 @@ class Epochs:
         self._tables = tables
         self._replication = replication
         self._archive = replication.archive
-        self._changes = replication.changes
+        self.changes = replication.changes
         self._links = links
         self._loaded: dict[Entry, Epoch] = {}  # only those that may yet become active
         self._prepared: dict[Entry, PreparedEpoch] = {}  # those of `_loaded` that have a table
@@ -137,6 +137,12 @@ class Epochs:
         settled, shown = self._replication.state.settled, self._links.shown
         return max(settled.number if settled else 0, shown.number if shown else 0)
 
+    @property
+    def settled_record(self) -> EpochRecord | None:
+        """The record whose members are the fence now. Its table may not be built yet."""
+        epoch = self._loaded.get(self._replication.settled)
+        return epoch.record if epoch and not self._unfenced() else None
+
     def current(self, at_least: int = 0) -> PreparedEpoch | None:
         """The active epoch, unless it is known to be outdated."""
         active = self.active
@@ -151,7 +157,7 @@ class Epochs:
         # Without a table the wait would be seconds, and the caller does better at another hub.
         has_table = any(epoch is not self.active for epoch in self._prepared.values())
         wait_s = _SWITCH_WAIT_S if has_table else _NO_TABLE_WAIT_S
-        await self._changes.until(lambda: self.current(at_least), wait_s)
+        await self.changes.until(lambda: self.current(at_least), wait_s)
         if current := self.current(at_least):
             return current
         wanted = max(at_least, self.newest_known)
@@ -243,7 +249,7 @@ class Epochs:
     async def _take_over(self) -> None:
         """Propose a stranded record again, once nobody else seems to be at work."""
         while True:
-            await self._changes.until(self._is_stranded)
+            await self.changes.until(self._is_stranded)
             state = self._replication.state
             await asyncio.sleep(self._replication.jitter(_TAKEOVER_S))
             if self._replication.state == state and self._is_stranded():
@@ -276,7 +282,7 @@ class Epochs:
             return sorted(e for e in unprepared if (e, self._archive.holds(e)) not in failed)
 
         while True:
-            if not await self._changes.until(pending, RETRY_S if failed else None):
+            if not await self.changes.until(pending, RETRY_S if failed else None):
                 failed.clear()
                 continue
             entry = pending()[0]
@@ -291,6 +297,7 @@ class Epochs:
         if (epoch := await self._read(entry)) is None:
             return
         self._loaded[entry] = epoch
+        self.changes.notify()
         prepared = await self._tables.prepare(*epoch)
         if entry in self._loaded:
             self._prepared[entry] = prepared
@@ -309,8 +316,8 @@ class Epochs:
             return saved in self._prepared and saved > entry_of(replication.state.stored)
 
         while True:
-            await self._changes.until(is_due)
-            await self._changes.until(
+            await self.changes.until(is_due)
+            await self.changes.until(
                 lambda: not is_due() or replication.peers_have_table(replication.saved.number),
                 _OTHER_TABLES_S,
             )
@@ -352,7 +359,7 @@ class Epochs:
             del self._loaded[entry]
             self._prepared.pop(entry, None)
         self._announce(*replication.announcement, is_active=ready is self.active)
-        self._changes.notify()
+        self.changes.notify()
 
     def _announce(self, activation: Activation | None, vouches: bool, *, is_active: bool) -> None:
         if self._announced != (activation, vouches, is_active):
@@ -376,7 +383,7 @@ class Epochs:
         settled = await replication.wait(
             lambda: replication.settled.number >= record.number, _OWN_TABLE_S + _OTHER_TABLES_S
         )
-        return settled and await self._changes.until(is_acknowledged, _PINS_S)
+        return settled and await self.changes.until(is_acknowledged, _PINS_S)
 
     # The disk.
 
@@ -394,7 +401,7 @@ class Epochs:
             return [epoch for e, epoch in self._loaded.items() if not self._archive.holds(e)]
 
         while True:
-            await self._changes.until(damaged)
+            await self.changes.until(damaged)
             try:
                 for record, calibration in damaged():
                     await self._archive.write(record, calibration)

@@ -29,6 +29,7 @@ class Asking:
         if asked.trace:
             require_admin(caller)
         answer = await self._hub.answerer.answer(asked, caller.name)
+        self._hub.tokens.check_again(caller)
         self._metrics.wait.observe(time.monotonic() - started_s)
         self._metrics.set_size.observe(len(answer.answers))
         return as_json(answer)
@@ -49,6 +50,7 @@ class Asking:
     async def ready(self, request: Request) -> Response:
         """Whether a question would be answered now. No token is needed, so it names no node."""
         epoch = await self._hub.epochs.wait_for()
+        await self._hub.links.wait_for_orders()
         panel = epoch.panel
         links = self._hub.links.present(panel).values()
         if len(links) < panel.quorum:

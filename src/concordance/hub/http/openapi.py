@@ -73,7 +73,8 @@ _OPERATIONS = {
     "tokens": _Operation("get", "/v1/tokens", "List the tokens", list[api.TokenInfo]),
     "issue_token": _Operation(
         "post", "/v1/tokens", "Issue a token", api.TokenInfo, api.TokenRequest, ("conflict",)),
-    "revoke_token": _Operation("delete", "/v1/tokens/{name}", "Revoke a token"),
+    "revoke_token": _Operation(
+        "delete", "/v1/tokens/{name}", "Revoke a token", codes=("conflict",)),
 }
 # fmt: on
 
@@ -105,8 +106,9 @@ def document() -> dict[str, Any]:
 
 def _describe(operation: _Operation, schema_of: dict[Any, Any]) -> dict[str, Any]:
     names = re.findall(r"{(\w+)}", operation.path)
-    codes = [*_EVERY_CALL, *operation.codes, *(_NAMED if names else ())]
+    codes = [*_EVERY_CALL, "epoch_not_ready", *operation.codes, *(_NAMED if names else ())]
     codes += ["forbidden"] if operation.role == "admin" or operation.body else []
+    codes += ["not_saved"] if operation.role == "admin" and operation.method != "get" else []
     codes += ["too_large", "invalid_request", "request_timeout"] if operation.body else []
     media_type = _JSON if operation.reply else "application/vnd.msgpack"
     described: dict[str, Any] = {

@@ -9,10 +9,14 @@ from concordance.epoch.record import Calibration, EpochRecord, encode_record
 from concordance.epoch.rule import support_for_answers
 from concordance.hub.answering.explaining import explain
 from concordance.hub.config import TokenEntry
+from concordance.hub.consensus.peers import NoMajority
 from concordance.hub.epochs.prepared import summarise
 from concordance.hub.http.bodies import Request, Response, as_json, read_body
 from concordance.hub.http.services import Services
 from concordance.hub.http.status import status_of
+from concordance.hub.muting.driver import AUTOMATIC_MUTING
+from concordance.hub.orders.standing import Values, key_of
+from concordance.hub.orders.tokens import draw_token
 from concordance.hub.refusal import HubRefusal
 from concordance.wire import api
 
@@ -27,10 +31,14 @@ class Operating:
 
     def __init__(self, hub: Services) -> None:
         self._hub = hub
+        self._access = hub.access
 
     async def calibrate(self, request: Request, caller: TokenEntry) -> Response:
         asked = await read_body(request, api.CalibrationRequest, api.MAX_CALIBRATION_BYTES)
-        return as_json(await self._hub.calibrator.calibrate(asked, request.caller.has_left))
+        report = await self._hub.calibrator.calibrate(asked, request.caller.has_left)
+        if report.outcome == "acknowledged":
+            await self._access.after_calibration()
+        return as_json(report)
 
     async def epoch(self, request: Request, caller: TokenEntry) -> Response:
         record, calibration = await self._epoch(request)
@@ -66,8 +74,8 @@ class Operating:
         if node is None and name not in self._hub.links.quarantined:
             raise HubRefusal("not_found", f"no node is named {name}")
         if request.method == "DELETE":
-            await self._hub.orders.give("quarantine", name, None)
-            return _done(caller, f"{name} is no longer quarantined")
+            note = await self._access.give(lambda: self._hub.orders.lifting(name), caller)
+            return _done(caller, f"{name} is no longer quarantined{note}")
         if node and node.member and not node.missing and status.epoch:
             after, budget = status.budget_in_use + 1, status.epoch.budget
             if after > budget and force == "false":
@@ -76,8 +84,11 @@ class Operating:
                     f"this would leave {after} nodes missing, over the budget of {budget}, so "
                     "every question would be refused",
                 )
-        await self._hub.orders.give("quarantine", name, caller.name)
-        return _done(caller, f"{name} is quarantined, and counts as missing")
+        try:
+            note = await self._access.restrict(self._hub.orders.quarantining(name, caller.name))
+        except NoMajority as unsaved:
+            note = f", but {unsaved}"
+        return _done(caller, f"{name} is quarantined, and counts as missing{note}")
 
     async def mute(self, request: Request, caller: TokenEntry) -> Response:
         name, muting = _name(request), self._hub.muting
@@ -86,35 +97,45 @@ class Operating:
         return _done(caller, await muting.mute(name, caller.name))
 
     async def automatic_muting(self, request: Request, caller: TokenEntry) -> Response:
-        return _done(caller, await self._hub.muting.switch(on=request.method == "PUT"))
+        state = "on" if request.method == "PUT" else "off"
+        note = await self._access.give(lambda: {key_of("switch", AUTOMATIC_MUTING): state}, caller)
+        stay = "; nodes that are muted stay so until you lift it" if state == "off" else ""
+        return _done(caller, f"automatic muting is {state}{stay}{note}")
 
     async def member(self, request: Request, caller: TokenEntry) -> Response:
-        name = _name(request)
-        if request.method == "PUT":
-            await self._hub.orders.give("member", name, caller.name)
-            return _done(caller, f"{name} is a member from the next calibration")
-        if name not in self._hub.orders.roster(self._hub.config.members):
-            raise HubRefusal("not_found", f"{name} is not a member of the next calibration")
-        await self._hub.orders.give("member", name, None)
-        return _done(caller, f"{name} is no member from the next calibration")
+        name, joins, orders = _name(request), request.method == "PUT", self._hub.orders
+
+        def change() -> Values:
+            if not (joins or name in self._hub.config.members or name in orders.of("member")):
+                raise HubRefusal("not_found", f"{name} is not a member of the next calibration")
+            return {key_of("member", name): caller.name if joins else None}
+
+        note = await self._access.give(change, caller)
+        standing = "a member" if joins else "no member"
+        return _done(caller, f"{name} is {standing} from the next calibration{note}")
 
     async def revoke_certificate(self, request: Request, caller: TokenEntry) -> Response:
         serial = request.path_params["serial"]
         if not re.fullmatch(r"[0-9a-fA-F]{1,40}", serial):
             raise HubRefusal("invalid_request", "a serial number is up to 40 hexadecimal digits")
-        await self._hub.orders.give("revocation", f"{int(serial, 16):x}", caller.name)
-        return _done(caller, f"certificate {serial} is revoked")
+        key = key_of("revocation", f"{int(serial, 16):x}")
+        note = await self._access.restrict({key: caller.name})
+        return _done(caller, f"certificate {serial} is revoked{note}")
 
     async def tokens(self, request: Request, caller: TokenEntry) -> Response:
+        tokens = self._hub.tokens
         if request.method != "POST":
-            return as_json(self._hub.tokens.listed())
-        issued = await self._hub.tokens.issue(await read_body(request, api.TokenRequest))
+            return as_json(tokens.listed())
+        entry, issued = draw_token(await read_body(request, api.TokenRequest))
+        await self._access.give(lambda: tokens.issuing(entry, issued.expires_s), caller)
+        if not tokens.holds(entry):
+            raise HubRefusal("conflict", f"another order for the token {entry.name} came first")
         log.info("%s: the token %s is issued", caller.name, issued.name)
         return as_json(issued)
 
     async def revoke_token(self, request: Request, caller: TokenEntry) -> Response:
-        await self._hub.tokens.revoke(name := _name(request))
-        return _done(caller, f"the token {name} is revoked")
+        note = await self._access.restrict(self._hub.tokens.revoking(name := _name(request)))
+        return _done(caller, f"the token {name} is revoked{note}")
 
     async def _epoch(self, request: Request) -> tuple[EpochRecord, Calibration]:
         number = request.path_params["number"]

@@ -38,7 +38,7 @@ class Routes:
     """Finds each request's endpoint, checks its token, and turns every failure into a reply."""
 
     def __init__(self, hub: Services) -> None:
-        self._tokens = hub.tokens
+        self._access = hub.access
         self._metrics = Metrics(hub)
         self._complaints = Bucket(rate_per_s=0.1, burst=5)
         asking, operating = Asking(hub, self._metrics), Operating(hub)
@@ -88,7 +88,9 @@ class Routes:
     def _guarded(self, methods: str, path: str, role: Role, endpoint: Endpoint) -> _Route:
         async def guarded(request: Request) -> Response:
             try:
-                token = self._tokens.check(request.head.headers.get("authorization", ""), role)
+                shown = request.head.headers.get("authorization", "")
+                writes = request.method not in ("GET", "HEAD")
+                token = await self._access.authorize(shown, role, writes=writes)
                 request.caller.identified(token.name)
                 return await endpoint(request, token)
             except HubRefusal as refusal:

@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass
 
+from concordance.hub.access import Access
 from concordance.hub.answering.answerer import Answerer
 from concordance.hub.answering.audit import Audit
 from concordance.hub.answering.list_lengths import ListLengths
@@ -27,6 +28,7 @@ class Services:
     https_certificate: HttpsCertificate
     orders: StandingOrders
     tokens: Tokens
+    access: Access
     peers: Peers
     links: NodeLinks
     epochs: Epochs

@@ -21,7 +21,7 @@ def status_of(hub: Services) -> Status:
     status = Status(
         hub=hub.config.name,
         version=__version__,
-        voting=hub.epochs.voting,
+        voting=hub.epochs.voting and hub.access.voting,
         epoch=epoch.summary if epoch else None,
         exact=epoch.rule.exact if epoch else None,
         table_checksum=epoch.rule.checksum if epoch else None,
@@ -57,7 +57,7 @@ def alerts_of(hub: Services, status: Status) -> dict[str, str | None]:
         "budget_spent": spent
         and f"{status.budget_in_use} nodes are missing, which leaves no room for a liar",
         "replica_unreachable": away and ", ".join(away),
-        "replication": hub.epochs.problem,
+        "replication": hub.epochs.problem or hub.access.problem,
         "muting": hub.muting.problem,
         "certificate_expiring": expiring
         and f"within {EXPIRY_WARNING_DAYS} days for {', '.join(expiring)}",

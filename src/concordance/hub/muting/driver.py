@@ -27,7 +27,7 @@ from concordance.merge.sparse import gather
 
 log = logging.getLogger(__name__)
 
-_SWITCH = "automatic-muting"
+AUTOMATIC_MUTING = "automatic-muting"
 _AFTER_FAILURE_S = 10.0
 
 
@@ -49,7 +49,7 @@ class Muting:
 
     @property
     def automatic(self) -> bool:
-        return self._orders.of("switch").get(_SWITCH, self._default) == "on"
+        return self._orders.of("switch").get(AUTOMATIC_MUTING, self._default) == "on"
 
     def observe(self, epoch: PreparedEpoch, question: str, tally: Tally) -> None:
         """The hot path: it only keeps a reference, and only for a sample."""
@@ -105,12 +105,6 @@ class Muting:
             return Mutes.of(record).releasing([name])
 
         return f"{name} is not muted {await self._order(name, change)}"
-
-    async def switch(self, *, on: bool) -> str:
-        await self._orders.give("switch", _SWITCH, "on" if on else "off")
-        if on:
-            return "automatic muting is on"
-        return "automatic muting is off; nodes that are muted stay so until you lift it"
 
     async def _review(self) -> None:
         closed = self._sampler.take()

@@ -8,8 +8,11 @@ from dataclasses import dataclass, field
 from concordance.hub.nodes.catalogues import CatalogueSupply
 from concordance.hub.nodes.flights import Flights
 from concordance.hub.nodes.tally import Panel
+from concordance.hub.orders.pins import EVERY_PROBE, OrderPins
 from concordance.hub.orders.standing import StandingOrders
+from concordance.hub.refusal import HubRefusal
 from concordance.hub.waiting import Changes
+from concordance.version import FIRST_VERSION
 from concordance.wire.activation import Activation, verify
 from concordance.wire.bucket import Bucket
 from concordance.wire.catalogue import Catalogue
@@ -21,6 +24,7 @@ from concordance.wire.messages import (
     CataloguePull,
     CataloguesWanted,
     FromNode,
+    OrdersPin,
     Preparation,
     Standing,
 )
@@ -31,6 +35,7 @@ log = logging.getLogger(__name__)
 UNCHECKED = "its replay check has not finished"
 UNPREPARED = "it is still preparing the catalogue"
 _REVOKED = "showed a revoked certificate"
+_ORDERS_S = 0.5
 _RETURN_S = 0.7  # a little longer than a node waits between attempts to dial
 
 
@@ -58,9 +63,12 @@ class NodeLinks:
 
     terms = WITH_NODE
 
-    def __init__(self, consortium: Consortium, orders: StandingOrders, flights: Flights) -> None:
+    def __init__(
+        self, consortium: Consortium, orders: StandingOrders, pins: OrderPins, flights: Flights
+    ) -> None:
         self._consortium = consortium
         self._orders = orders
+        self._pins = pins
         self._flights = flights
         self._endings: dict[str, str] = {}
         self._log_limit = Bucket(rate_per_s=2, burst=500)
@@ -72,8 +80,30 @@ class NodeLinks:
         self.by_name: dict[str, Link] = {}
         self.shown: Activation | None = None  # the highest that any node has shown
         self.changes = Changes()
-        orders.listeners.append(self._obey_orders)
-        self._obey_orders()
+
+    @property
+    def quarantined(self) -> frozenset[str]:
+        return self._orders.quarantined
+
+    @property
+    def bans(self) -> object:
+        """Changes whenever orders do that say which nodes may count."""
+        return self._orders.quarantined, len(self._orders.of("revocation"))
+
+    async def run(self) -> None:
+        """Obey the standing orders, and tell the nodes where they stand, until cancelled."""
+        told, could_ask = None, False
+        while True:
+            before, told = told, self._pins.announcement
+            for link in list(self.by_name.values()):
+                if self._is_revoked(link.channel.peer):
+                    link.channel.close(_REVOKED)
+                elif told != before:
+                    self._announce_to(link.channel)
+            if self._pins.may_ask and not could_ask:  # the links are of use only from now
+                could_ask, self._last_opened_s = True, time.monotonic()
+            self.changes.notify()
+            await self._orders.changes.next()
 
     def present(self, panel: Panel) -> dict[str, Link]:
         """The nodes that a question would go to now. The rest are missing from the start."""
@@ -86,6 +116,14 @@ class NodeLinks:
     def pinned(self, number: int) -> set[str]:
         """The linked nodes that have pinned at least this epoch."""
         return {name for name, link in self.by_name.items() if link.pinned >= number}
+
+    async def wait_for_orders(self) -> None:
+        """Refuse, after a short wait, if nodes have shown orders that this hub lacks."""
+        if self._pins.is_behind and not await self.changes.until(
+            lambda: not self._pins.is_behind, _ORDERS_S
+        ):
+            detail = "nodes have seen standing orders that this hub lacks; see `status`"
+            raise HubRefusal("epoch_not_ready", detail)
 
     async def wait_for_returning(self, panel: Panel) -> None:
         """After this hub has lost its nodes, let the last of them dial in before asking.
@@ -105,6 +143,8 @@ class NodeLinks:
         link = self.by_name.get(name)
         if name in self.quarantined:
             return "an operator has quarantined it"
+        if not self._pins.may_ask:
+            return "this hub doesn't know yet that its standing orders are current"
         if link is None:
             ending = self._endings.get(name)
             return f"it is not connected: it {ending}" if ending else "it has not connected"
@@ -173,6 +213,8 @@ class NodeLinks:
         for message in batch:
             if type(message) is Standing:
                 self._take_standing(self.by_name[name], message)
+            elif type(message) is OrdersPin:
+                self._pins.take(name, message)
             elif type(message) is CataloguePull:
                 channel.send_now(self._catalogues.piece(name, message, time.monotonic()))
         if name not in self.quarantined:
@@ -184,6 +226,7 @@ class NodeLinks:
         self._endings[name] = str(channel.close_reason)
         if name in self.by_name and self.by_name[name].channel is channel:
             del self.by_name[name]
+            self._pins.forget(name)
             self._fewest = min(self._fewest, len(self.by_name))
             self.changes.notify()
 
@@ -195,7 +238,9 @@ class NodeLinks:
 
     def _announce_to(self, channel: Channel) -> None:
         fingerprint = self._named_fingerprints.get(channel.peer.name, "")
-        channel.send(Announcement(*self._announced, fingerprint))
+        (activation, vouches), (may_vouch, mark, probe) = self._announced, self._pins.announcement
+        channel.allow(1, 0)  # for the `OrdersPin` that it may bring
+        channel.send(Announcement(activation, vouches and may_vouch, fingerprint, mark, probe))
 
     def _take_standing(self, link: Link, standing: Standing) -> None:
         activation = standing.activation
@@ -208,6 +253,9 @@ class NodeLinks:
             if self.shown is None or activation.number > self.shown.number:
                 self.shown = activation
         link.confirmed, link.fingerprints = standing.confirmed, standing.fingerprints
+        if link.channel.version == FIRST_VERSION:  # it pins no orders, and is taken at its word
+            pin = OrdersPin(b"", EVERY_PROBE, link.pinned, link.confirmed)
+            self._pins.take(link.channel.peer.name, pin)
         if standing.prepared is not None:
             link.prepared = frozenset(
                 (each.fingerprint, each.catalogue) for each in standing.prepared
@@ -215,16 +263,8 @@ class NodeLinks:
         self._tell_wanted(link)
         self.changes.notify()
 
-    def _obey_orders(self) -> None:
-        self.quarantined = self._orders.in_force("quarantine")
-        self._revoked = self._orders.in_force("revocation")
-        for link in self.by_name.values():
-            if self._is_revoked(link.channel.peer):
-                link.channel.close(_REVOKED)
-        self.changes.notify()
-
     def _is_revoked(self, peer: Identity) -> bool:
-        return f"{peer.serial:x}" in self._revoked
+        return f"{peer.serial:x}" in self._orders.of("revocation")
 
     def _log(self, name: str, event: str) -> None:
         if self._log_limit.take(time.monotonic()):

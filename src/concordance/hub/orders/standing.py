@@ -1,108 +1,218 @@
 """The operator's standing orders: quarantines, members, revocations, tokens and switches.
 
-An order takes effect on the hub that gets it, with no majority, and spreads from hub to hub. For
-each key the highest version wins, so replicas converge in whatever order they hear things.
+They are a map from keys such as `member/north` to a value and a version. For each key the highest
+version wins, so replicas converge in whatever order they hear things. A withdrawn order stays in
+the map with no value. hub/access.py says how orders are given, and when a hub may rely on them.
 """
 
-import asyncio
-import logging
-import time
-from collections.abc import Callable, Mapping
+import hashlib
+import secrets
+import sqlite3
+from collections import defaultdict
+from collections.abc import Mapping
+from contextlib import closing
 from pathlib import Path
-from typing import Literal
+from typing import Literal, NamedTuple
 
 import msgspec
 
-from concordance.durable import write_durably
+from concordance.epoch.store import DiskError
 from concordance.errors import ConcordanceError
-from concordance.hub.refusal import HubRefusal
+from concordance.hub.waiting import Changes
 from concordance.wire.messages import Order
 
-log = logging.getLogger(__name__)
+FORMAT_VERSION = 2
+FILE = "orders.sqlite"
+FORMAT_1_FILE = "directives.json"
 
-Kind = Literal["quarantine", "member", "revocation", "token", "switch"]
+Kind = Literal["quarantine", "hold", "member", "revocation", "token", "expiring-token", "switch"]
+Values = Mapping[str, str | None]  # by key. None withdraws the order.
+
+_ERA = "switch/era"
+_ERA_BYTES = 8
+_WEIGHT_BYTES = 16
+_CHECKSUM_BYTES = 16
+_SCHEMA = f"""
+    BEGIN;
+    CREATE TABLE orders (key TEXT PRIMARY KEY, version INTEGER NOT NULL, value TEXT) WITHOUT ROWID;
+    CREATE TABLE holdings (mark BLOB NOT NULL, checksum BLOB NOT NULL);
+    INSERT INTO holdings VALUES (x'', x'{hashlib.sha256().hexdigest()}');
+    PRAGMA user_version = {FORMAT_VERSION};
+    COMMIT;
+"""
 
 
-class _Stored(msgspec.Struct):
+class Holdings(NamedTuple):
+    """What a replica holds at one moment."""
+
+    summary: bytes  # see `StandingOrders.summary`
+    mark: bytes
+    revision: int  # a place in its log
+
+    @property
+    def checksum(self) -> bytes:
+        return hashlib.sha256(self.summary + self.mark).digest()
+
+
+class _Format1(msgspec.Struct):
     format_version: Literal[1]
     entries: dict[str, Order]
 
 
+def key_of(kind: Kind, name: str) -> str:
+    return f"{kind}/{name}"
+
+
 class StandingOrders:
+    """One replica's orders, in memory and on disk. A change costs the same however many there are.
+
+    `mark` is the summary of the greatest map that this replica includes and knows to have been on
+    a majority of disks.
+    """
+
     def __init__(self, data_dir: Path) -> None:
-        self._path = data_dir / "directives.json"
-        self._writing = asyncio.Lock()
-        self._unsaved = False
         self.entries: dict[str, Order] = {}
-        self.listeners: list[Callable[[], None]] = []
-        if self._path.exists():
+        self.log: list[str] = []  # each key, every time that it changes. Readers keep a place.
+        self.mark = b""
+        self.quarantined: frozenset[str] = frozenset()
+        self.changes = Changes()
+        self._path = data_dir / FILE
+        self._by_kind: dict[str, dict[str, str | None]] = defaultdict(dict)
+        self._weight = self._checksum = 0
+        self._read()
+        self.on_disk = self.holdings
+        if (format_1 := data_dir / FORMAT_1_FILE).exists():
             try:
-                self.entries = msgspec.json.decode(self._path.read_bytes(), type=_Stored).entries
+                self.merge(msgspec.json.decode(format_1.read_bytes(), type=_Format1).entries)
             except msgspec.DecodeError as error:
-                raise ConcordanceError(
-                    f"{self._path} is damaged ({error}); move it away, and the other replicas "
-                    "will supply it again"
-                ) from error
+                raise _damaged(format_1, error) from error
 
-    def of(self, kind: Kind) -> dict[str, str | None]:
+    @property
+    def summary(self) -> bytes:
+        """Names the whole map. Compared as bytes, it rises with every change.
+
+        It is the era, the sum of the versions, and a checksum. With no orders it is empty.
+        """
+        if not self.entries:
+            return b""
+        era = self.entries[_ERA].version if _ERA in self.entries else 0
+        weight = era.to_bytes(_ERA_BYTES) + self._weight.to_bytes(_WEIGHT_BYTES)
+        return weight + self._checksum.to_bytes(_CHECKSUM_BYTES)
+
+    @property
+    def holdings(self) -> Holdings:
+        return Holdings(self.summary, self.mark, len(self.log))
+
+    def of(self, kind: Kind) -> Mapping[str, str | None]:
         """Each name that an order of this kind mentions, with its value, or None if withdrawn."""
-        prefix = f"{kind}/"
-        return {
-            key.removeprefix(prefix): entry.value
-            for key, entry in self.entries.items()
-            if key.startswith(prefix)
-        }
-
-    def in_force(self, kind: Kind) -> frozenset[str]:
-        return frozenset(name for name, value in self.of(kind).items() if value is not None)
+        return self._by_kind[kind]
 
     def roster(self, configured: tuple[str, ...]) -> list[str]:
         """The members of the next calibration."""
-        return sorted((set(configured) - self.of("member").keys()) | self.in_force("member"))
+        ordered = self.of("member")
+        added = {name for name, value in ordered.items() if value is not None}
+        return sorted((set(configured) - ordered.keys()) | added)
 
-    async def give(self, kind: Kind, name: str, value: str | None) -> None:
-        """Give or withdraw an order. It is on this hub's disk when this returns."""
-        key = f"{kind}/{name}"
-        # The clock only orders what two cut-off hubs were told. It never undoes a known order.
-        known = self.entries[key].version if key in self.entries else 0
-        self.merge({key: Order(max(time.time_ns() // 1000, known + 1), value)})
-        try:
-            await self.save()
-        except OSError as error:
-            raise HubRefusal(
-                "not_saved", f"in force, but not on this hub's disk: {error}"
-            ) from error
+    def quarantining(self, name: str, operator: str) -> Values:
+        """The orders that quarantine a node.
+
+        Each quarantine has a hold of its own, which only a lift that has seen it withdraws. So no
+        lift beats a quarantine that it didn't know of. Hubs of version 0.1.0 read the other order.
+        """
+        hold = key_of("hold", f"{name}/{secrets.token_hex(8)}")
+        return {hold: operator, key_of("quarantine", name): operator}
+
+    def lifting(self, name: str) -> Values:
+        holds = [key_of("hold", each) for each in self.of("hold") if each.startswith(f"{name}/")]
+        return dict.fromkeys([key_of("quarantine", name), *holds])
+
+    def outranking(self, mark: bytes) -> dict[str, Order]:
+        """The order that starts a new era, in which every summary is higher than `mark`."""
+        return {_ERA: Order(int.from_bytes(mark[:_ERA_BYTES]) + 1, "orders were lost")}
 
     def merge(self, entries: Mapping[str, Order]) -> None:
-        newer = {
-            key: entry
-            for key, entry in entries.items()
-            if key not in self.entries or _precedence(entry) > _precedence(self.entries[key])
-        }
-        if newer:
-            self.entries = self.entries | newer
-            self._unsaved = True
-            for listener in self.listeners:
-                listener()
+        kinds = set()
+        for key, entry in entries.items():
+            if (known := self.entries.get(key)) is not None:
+                if _precedence(entry) <= _precedence(known):
+                    continue
+                self._weight -= known.version + 1
+                self._checksum ^= _checksum(key, known)
+            self._weight += entry.version + 1
+            self._checksum ^= _checksum(key, entry)
+            kind, _, name = key.partition("/")
+            self.entries[key], self._by_kind[kind][name] = entry, entry.value
+            self.log.append(key)
+            kinds.add(kind)
+        if kinds & {"quarantine", "hold"}:
+            ordered = *self.of("quarantine").items(), *self.of("hold").items()
+            self.quarantined = frozenset(n.partition("/")[0] for n, by in ordered if by is not None)
+        if kinds:
+            self.changes.notify()
 
-    async def save(self) -> None:
-        async with self._writing:
-            if self._unsaved:
-                entries = self.entries
-                content = msgspec.json.encode(_Stored(1, entries))
-                await asyncio.to_thread(write_durably, self._path, content)
-                self._unsaved = self.entries is not entries
+    def raise_mark(self, mark: bytes) -> None:
+        """The caller has shown that this replica includes the map that `mark` names."""
+        if mark > self.mark:
+            self.mark = mark
+            self.changes.notify()
 
-    async def keep_saved(self) -> None:
-        """Write down what other replicas have passed on, until cancelled."""
-        while True:
-            await asyncio.sleep(0.1)
-            try:
-                await self.save()
-            except OSError as error:
-                log.error("cannot write %s: %s", self._path, error)
-                await asyncio.sleep(5)
+    def unwritten(self) -> tuple[dict[str, Order], Holdings]:
+        """The arguments for `write` that bring the disk up to date."""
+        keys = self.log[self.on_disk.revision :]
+        return {key: self.entries[key] for key in keys}, self.holdings
+
+    def write(self, entries: Mapping[str, Order], holdings: Holdings) -> None:
+        """One durable transaction. It blocks, and may run in a thread, one call at a time."""
+        rows = [(key, entry.version, entry.value) for key, entry in entries.items()]
+        try:
+            with closing(sqlite3.connect(self._path)) as database, database:
+                database.execute("PRAGMA synchronous = EXTRA")
+                if _is_empty(database):
+                    database.executescript(_SCHEMA)
+                database.executemany("REPLACE INTO orders VALUES (?, ?, ?)", rows)
+                sealed = holdings.mark, holdings.checksum
+                database.execute("UPDATE holdings SET mark = ?, checksum = ?", sealed)
+        except sqlite3.Error as error:
+            raise DiskError(f"cannot write to {self._path}: {error}") from error
+        self.on_disk = holdings
+
+    def _read(self) -> None:
+        if not self._path.exists():
+            return
+        try:
+            with closing(sqlite3.connect(self._path)) as database:
+                database.execute("BEGIN")
+                if _is_empty(database):  # the first write never finished
+                    return
+                (version,) = database.execute("PRAGMA user_version").fetchone()
+                if version != FORMAT_VERSION:
+                    raise DiskError(f"{self._path} has format {version}, not {FORMAT_VERSION}")
+                rows = database.execute("SELECT key, version, value FROM orders").fetchall()
+                holdings = database.execute("SELECT mark, checksum FROM holdings").fetchone()
+            checked = msgspec.convert(rows, list[tuple[str, int, str | None]])
+            self.mark, checksum = msgspec.convert(holdings, tuple[bytes, bytes])
+        except (sqlite3.Error, msgspec.ValidationError, UnicodeError) as error:
+            raise _damaged(self._path, error) from error
+        self.merge({key: Order(version, value) for key, version, value in checked})
+        if checksum != self.holdings.checksum:
+            raise _damaged(self._path, "its orders do not match their checksum")
+
+
+def _is_empty(database: sqlite3.Connection) -> bool:
+    return bool(database.execute("PRAGMA page_count").fetchone() == (0,))
+
+
+def _damaged(path: Path, cause: object) -> ConcordanceError:
+    return ConcordanceError(
+        f"{path} is damaged ({cause}); move it away, and the other replicas will supply it again"
+    )
 
 
 def _precedence(entry: Order) -> tuple[int, bool, str]:
     return entry.version, entry.value is not None, entry.value or ""
+
+
+def _checksum(key: str, entry: Order) -> int:
+    return int.from_bytes(
+        hashlib.sha256(msgspec.msgpack.encode((key, entry))).digest()[:_CHECKSUM_BYTES]
+    )

@@ -1,18 +1,22 @@
-"""Bearer tokens: stored only as hashes, each with a role and a rate limit."""
+"""Bearer tokens: stored only as hashes, each with a role, a rate limit and perhaps an end."""
 
 import hashlib
 import secrets
 import time
+from collections import defaultdict
+from dataclasses import dataclass
 
 import msgspec
 
 from concordance.hub.config import TokenEntry
-from concordance.hub.orders.standing import StandingOrders
+from concordance.hub.orders.standing import StandingOrders, Values, key_of
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import Role, TokenInfo, TokenRequest
 from concordance.wire.bucket import Bucket
 
 _SMALLEST_BURST = 1
+# A token that ends is an order of its own kind, so that a hub of version 0.1.0 never accepts it.
+_LASTING, _EXPIRING = key_of("token", ""), key_of("expiring-token", "")
 
 
 def new_token() -> str:
@@ -24,60 +28,136 @@ def hash_token(token: str) -> str:
     return hashlib.sha256(token.encode()).hexdigest()
 
 
+@dataclass(slots=True)
+class _Token:
+    """A token that is not revoked, and what it has spent of its rate."""
+
+    entry: TokenEntry
+    expires_s: int | None = None  # Unix time
+    bucket: Bucket | None = None  # from its first use
+
+    @property
+    def has_expired(self) -> bool:
+        return self.expires_s is not None and time.time() >= self.expires_s
+
+
 class Tokens:
-    """The configured tokens, as amended by the operator's standing orders."""
+    """The configured tokens, as amended by the standing orders that this replica holds now."""
 
     def __init__(self, configured: tuple[TokenEntry, ...], orders: StandingOrders) -> None:
-        self._configured = configured
         self._orders = orders
-        self._buckets: dict[TokenEntry, Bucket] = {}
-        orders.listeners.append(self._reload)
-        self._reload()
+        self._orders_read = 0  # a place in `orders.log`
+        self._by_key: dict[str, list[_Token]] = defaultdict(list)
+        self._by_hash: dict[str, _Token] = {}
+        for entry in configured:
+            self._add(_LASTING + entry.name, _Token(entry))
+        self._follow_orders()
 
     def check(self, authorization: str, role: Role) -> TokenEntry:
-        scheme, _, token = authorization.partition(" ")
-        entry = self._by_hash.get(hash_token(token.strip())) if scheme.lower() == "bearer" else None
-        if entry is None:
-            raise HubRefusal("unauthorized", "send a valid token as `Authorization: Bearer TOKEN`")
+        """The caller, whose rate this request counts against."""
+        scheme, _, text = authorization.partition(" ")
+        token = self._valid(hash_token(text.strip()) if scheme.lower() == "bearer" else "")
+        entry, now_s = token.entry, time.monotonic()
         if role == "admin":
             require_admin(entry)
-        if not self._buckets[entry].take(time.monotonic()):
-            limit = f"{entry.rate_per_s:g} requests a second"
-            raise HubRefusal("rate_limited", f"the token {entry.name} is limited to {limit}")
+        if token.bucket is None:
+            token.bucket = Bucket(entry.rate_per_s, max(entry.rate_per_s, _SMALLEST_BURST))
+        if not token.bucket.take(now_s):
+            detail = f"the token {entry.name} is limited to {entry.rate_per_s:g} requests a second"
+            raise HubRefusal("rate_limited", detail, retry_after_s=token.bucket.wait_s(now_s))
         return entry
 
+    def check_again(self, caller: TokenEntry) -> None:
+        """For a request during which this replica may have learned of a revocation."""
+        self._valid(caller.sha256)
+
+    def holds(self, entry: TokenEntry) -> bool:
+        self._follow_orders()
+        return entry.sha256 in self._by_hash
+
     def listed(self) -> list[TokenInfo]:
-        entries = sorted(self._by_hash.values(), key=lambda entry: entry.name)
-        return [TokenInfo(entry.name, entry.role, entry.rate_per_s) for entry in entries]
+        self._follow_orders()
+        tokens = sorted(self._by_hash.values(), key=lambda token: token.entry.name)
+        return [_info(token.entry, token.expires_s) for token in tokens]
 
-    async def issue(self, request: TokenRequest) -> TokenInfo:
-        if any(info.name == request.name for info in self.listed()):
-            raise HubRefusal("conflict", f"a token named {request.name} exists; revoke it first")
-        token = new_token()
-        entry = TokenEntry(request.name, request.role, hash_token(token), request.rate_per_s)
-        await self._orders.give("token", entry.name, msgspec.json.encode(entry).decode())
-        return TokenInfo(entry.name, entry.role, entry.rate_per_s, token)
+    def issuing(self, entry: TokenEntry, expires_s: int | None) -> Values:
+        """The orders that issue a token. The name of one that has expired may be used again."""
+        if any(not token.has_expired for token in self._named(entry.name)):
+            raise HubRefusal("conflict", f"a token named {entry.name} exists; revoke it first")
+        key = (_LASTING if expires_s is None else _EXPIRING) + entry.name
+        value = msgspec.json.encode(entry if expires_s is None else (entry, expires_s)).decode()
+        return {**self._withdrawing(entry.name), key: value}
 
-    async def revoke(self, name: str) -> None:
-        listed = self.listed()
-        if all(info.name != name for info in listed):
+    def revoking(self, name: str) -> Values:
+        """The orders that revoke a token. Revoking it again is no error."""
+        named = self._named(name)
+        if not (values := self._withdrawing(name)):
             raise HubRefusal("not_found", "no token has that name")
-        if all(info.name == name or info.role != "admin" for info in listed):
-            raise HubRefusal("conflict", "this is the last admin token; issue another first")
-        await self._orders.give("token", name, None)
+        if any(map(_is_lasting_admin, named)) and not any(
+            _is_lasting_admin(token) and token.entry.name != name
+            for token in self._by_hash.values()
+        ):
+            detail = "this is the last admin token that never expires; issue another first"
+            raise HubRefusal("conflict", detail)
+        return values
 
-    def _reload(self) -> None:
-        ordered = self._orders.of("token")
-        entries = [entry for entry in self._configured if entry.name not in ordered]
-        entries += [msgspec.json.decode(text, type=TokenEntry) for text in ordered.values() if text]
-        self._by_hash = {entry.sha256: entry for entry in entries}
-        self._buckets = {
-            entry: self._buckets.get(entry)
-            or Bucket(entry.rate_per_s, max(entry.rate_per_s, _SMALLEST_BURST))
-            for entry in entries
-        }
+    def _valid(self, sha256: str) -> _Token:
+        self._follow_orders()
+        if (token := self._by_hash.get(sha256)) is None:
+            raise HubRefusal("unauthorized", "send a valid token as `Authorization: Bearer TOKEN`")
+        if token.has_expired:
+            raise HubRefusal("unauthorized", f"the token {token.entry.name} has expired")
+        return token
+
+    def _named(self, name: str) -> list[_Token]:
+        self._follow_orders()
+        return [
+            each for kind in (_LASTING, _EXPIRING) for each in self._by_key.get(kind + name, ())
+        ]
+
+    def _withdrawing(self, name: str) -> Values:
+        keys = (kind + name for kind in (_LASTING, _EXPIRING))
+        return {key: None for key in keys if key in self._by_key or key in self._orders.entries}
+
+    def _follow_orders(self) -> None:
+        log = self._orders.log
+        if self._orders_read == len(log):
+            return
+        for key in log[self._orders_read :]:
+            if key.startswith((_LASTING, _EXPIRING)):
+                for token in self._by_key.pop(key, ()):
+                    self._by_hash.pop(token.entry.sha256, None)
+                if value := self._orders.entries[key].value:
+                    self._add(key, _decode(key, value))
+        self._orders_read = len(log)
+
+    def _add(self, key: str, token: _Token) -> None:
+        self._by_key[key].append(token)
+        self._by_hash[token.entry.sha256] = token
+
+
+def draw_token(request: TokenRequest) -> tuple[TokenEntry, TokenInfo]:
+    """A new token as hubs store it, and as its owner is told it."""
+    text = new_token()
+    entry = TokenEntry(request.name, request.role, hash_token(text), request.rate_per_s)
+    expires_s = request.expires_in_s and round(time.time()) + request.expires_in_s
+    return entry, _info(entry, expires_s, text)
 
 
 def require_admin(caller: TokenEntry) -> None:
     if caller.role != "admin":
         raise HubRefusal("forbidden", "this needs an admin token")
+
+
+def _is_lasting_admin(token: _Token) -> bool:
+    return token.entry.role == "admin" and token.expires_s is None
+
+
+def _info(entry: TokenEntry, expires_s: int | None, text: str | None = None) -> TokenInfo:
+    return TokenInfo(entry.name, entry.role, entry.rate_per_s, text, expires_s)
+
+
+def _decode(key: str, value: str) -> _Token:
+    if key.startswith(_LASTING):
+        return _Token(msgspec.json.decode(value, type=TokenEntry))
+    return _Token(*msgspec.json.decode(value, type=tuple[TokenEntry, int]))

@@ -1,0 +1,242 @@
+"""Giving standing orders, and trusting nobody until this hub's orders are known to be current.
+
+The invariant
+-------------
+Once an order is *acknowledged*, no hub acts without it on a question or an admin request that
+starts later. That holds whatever the clocks say, with up to A lying nodes, and while only a
+minority of replicas have lost writes and not yet recovered. An order goes through these stages:
+
+    given          A majority answered a new round, so its version is above every saved one.
+    saved          A map that includes it is on a majority of disks, and so is that map's mark.
+    acknowledged   After that, K - A members echoed a probe, which carried the mark.
+
+A hub *confirms* its orders in either of two ways, and each shows that it holds every acknowledged
+one.
+
+1. A majority of voters answer a new round. One of them had the order on disk, or has recovered it
+   since, and has sent all that it holds.
+2. 2A + 1 confirmed members echo a new probe in this hub's epoch, and none shows a higher mark than
+   the hub's. At most A of them missed the order's probe and at most A lie, so an honest one pinned
+   its mark. If that node has restarted since, a majority of voters have vouched to it, and one of
+   those had the mark. Saved maps form a chain, so a hub with as high a mark has the order.
+
+A hub confirms once before it trusts anyone, and again for each admin request. A question needs no
+round of its own: its answer takes 2A + 1 confirmed replies, and each node shows its mark first.
+
+An order that only takes trust away is put in force before any of this, and spreads over every link
+that is up. Without a majority it is not saved, and the operator is told so.
+"""
+
+import asyncio
+import logging
+from collections.abc import Callable
+
+from concordance.epoch import fence
+from concordance.hub.config import TokenEntry
+from concordance.hub.consensus.orders import OrderExchange
+from concordance.hub.consensus.peers import MAJORITY_S, NoMajority, Peers
+from concordance.hub.epochs.lifecycle import Epochs
+from concordance.hub.orders.pins import OrderPins
+from concordance.hub.orders.standing import StandingOrders, Values
+from concordance.hub.orders.tokens import Tokens
+from concordance.hub.refusal import HubRefusal
+from concordance.hub.waiting import Changes
+from concordance.wire.api import Role
+
+log = logging.getLogger(__name__)
+
+# These bound how long things take. No promise depends on any of them.
+_CATCH_UP_S = 0.5
+_PEERS_FIRST_S = 0.05  # for the other replicas to confirm, before the nodes are asked too
+_SHORT_WAIT_S = 1.5  # a little longer than it takes to notice that a link has gone quiet
+
+_LOST = (
+    "nodes have seen standing orders that no replica holds, so a revocation or a quarantine may "
+    "be lost; check `token list` and `status`, give such orders again, and then calibrate"
+)
+_NOT_PINNED = "; too few nodes have heard of it, so a hub that is cut off may not know"
+
+# The orders to give, worked out from those that the hub holds. It raises to give none.
+Change = Callable[[], Values]
+
+
+class Access:
+    """Lets callers in, and carries out their orders."""
+
+    def __init__(
+        self,
+        orders: StandingOrders,
+        tokens: Tokens,
+        pins: OrderPins,
+        exchange: OrderExchange,
+        peers: Peers,
+        epochs: Epochs,
+    ) -> None:
+        self._orders = orders
+        self._tokens = tokens
+        self._pins = pins
+        self._exchange = exchange
+        self._peers = peers
+        self._epochs = epochs
+        self._changes = Changes()
+        self._lost = b""  # a mark that nodes showed, and that a majority of replicas lack
+
+    @property
+    def voting(self) -> bool:
+        return self._exchange.is_recovered
+
+    @property
+    def problem(self) -> str | None:
+        """What is amiss with this replica's orders, in plain words."""
+        if self._lost > self._orders.mark:
+            return _LOST
+        if self._exchange.disk_error:
+            return str(self._exchange.disk_error)
+        if self._pins.is_behind:
+            return "nodes have seen standing orders that this replica has yet to copy"
+        if not self.voting:
+            return f"recovering: waiting to hear from {', '.join(self._exchange.unmatched())}"
+        return None
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._exchange.run())
+            tasks.create_task(self._follow(self._orders.changes))
+            tasks.create_task(self._follow(self._epochs.changes))
+            await self._stay_current()
+
+    async def authorize(self, authorization: str, role: Role, *, writes: bool) -> TokenEntry:
+        """The caller of a request, or a refusal. `writes` only chooses the refusal's code."""
+        code = "not_saved" if writes and role == "admin" else "epoch_not_ready"
+        if not self._is_current():
+            wait_s = _SHORT_WAIT_S if role == "admin" else _CATCH_UP_S
+            if not await self._changes.until(self._is_current, wait_s):
+                raise self._doubt(code)
+        caller = self._tokens.check(authorization, role)
+        if role == "admin":
+            if not await self._confirm():
+                raise self._doubt(code)
+            self._tokens.check_again(caller)
+        return caller
+
+    async def give(self, change: Change, caller: TokenEntry) -> str:
+        """Give orders through a majority. Returns words to add to the reply, if any are needed."""
+        await self._read_majority("nothing was changed")
+        self._tokens.check_again(caller)
+        return await self._save(
+            self._exchange.apply(change()), "the order is not saved, but may still take effect"
+        )
+
+    async def restrict(self, values: Values) -> str:
+        """As `give`, for orders that only take trust away. They act at once, saved or not."""
+        outcome = "the order is in force on the hubs in reach, and a lost disk could undo it"
+        await self._wait_for_disk(self._exchange.apply(values))
+        await self._read_majority(outcome)
+        return await self._save(self._exchange.apply(values), outcome)
+
+    async def after_calibration(self) -> None:
+        """Have any new members pin the orders. A calibration also accepts that some were lost."""
+        revision = len(self._orders.log)
+        if self._lost > self._orders.mark:
+            revision = self._exchange.outrank(self._lost)
+        try:
+            await self._save(revision, "the members have not pinned the standing orders")
+        except HubRefusal as refusal:
+            log.warning("%s", refusal)
+
+    def _is_current(self) -> bool:
+        """Whether this hub has confirmed its orders, and has seen no sign of newer ones since."""
+        return self._pins.may_ask and self._pins.shown <= max(self._orders.mark, self._lost)
+
+    async def _stay_current(self) -> None:
+        while True:
+            await self._changes.until(lambda: not self._is_current())
+            await self._catch_up(self._pins.shown)
+            self._pins.allow_asking()
+
+    async def _catch_up(self, shown: bytes) -> None:
+        """Wait until this hub confirms its orders, or finds that no replica has those `shown`."""
+        number, probe = self._exchange.start_round(), self._pins.start_probe()
+
+        def has_all_that_replicas_have() -> bool:
+            is_saved = self._exchange.saved_revision == len(self._orders.log)
+            return self._exchange.is_answered(number) and is_saved
+
+        await self._changes.until(
+            lambda: (
+                (self._exchange.is_answered(number) and shown <= self._orders.mark)
+                or self._nodes_confirm(probe)
+                or has_all_that_replicas_have()
+            )
+        )
+        if shown > self._orders.mark:
+            log.error(_LOST)
+            self._lost = shown
+
+    async def _confirm(self) -> bool:
+        number = self._exchange.start_round()
+        if await self._changes.until(lambda: self._exchange.is_answered(number), _PEERS_FIRST_S):
+            return True
+        probe = self._pins.start_probe()
+        return await self._wait(
+            lambda: self._exchange.is_answered(number) or self._nodes_confirm(probe)
+        )
+
+    def _nodes_confirm(self, probe: int) -> bool:
+        if (record := self._epochs.settled_record) is None or self._pins.is_behind:
+            return False
+        echoes = self._pins.echoes(probe, (member.name for member in record.members))
+        confirmed = sum(pin.confirmed and pin.epoch == record.number for pin in echoes)
+        return fence.proves_current(confirmed, record.budget)
+
+    async def _read_majority(self, outcome: str) -> None:
+        number = self._exchange.start_round()
+        if not await self._wait(lambda: self._exchange.is_answered(number)):
+            raise NoMajority(self._peers, outcome)
+
+    async def _wait_for_disk(self, revision: int) -> None:
+        def is_written() -> bool:
+            return self._orders.on_disk.revision >= revision
+
+        await self._changes.until(lambda: is_written() or self._exchange.disk_error, MAJORITY_S)
+        if not is_written():
+            cause = self._exchange.disk_error or "it is too slow"
+            raise HubRefusal("not_saved", f"in force, but not on this hub's disk: {cause}")
+
+    async def _save(self, revision: int, outcome: str) -> str:
+        exchange = self._exchange
+        await self._wait_for_disk(revision)
+        is_saved = await self._wait(lambda: exchange.saved_revision >= revision)
+        mark = self._orders.mark
+        if not (is_saved and await self._wait(lambda: exchange.is_mark_saved(mark))):
+            raise NoMajority(self._peers, outcome)
+        probe = self._pins.start_probe()
+        # The last replica is awaited only so that a new token works there at once.
+        await self._changes.until(
+            lambda: self._is_pinned(probe) and exchange.linked_peers_hold(mark), _SHORT_WAIT_S
+        )
+        return "" if self._is_pinned(probe) else _NOT_PINNED
+
+    def _is_pinned(self, probe: int) -> bool:
+        if (record := self._epochs.settled_record) is None:
+            return not self._epochs.newest_known  # before the first epoch, nodes confirm nothing
+        echoes = self._pins.echoes(probe, (member.name for member in record.members))
+        return len(echoes) >= len(record.members) - record.budget
+
+    async def _wait(self, condition: Callable[[], object]) -> bool:
+        """Wait for what needs other processes, but not for long if a majority is out of reach."""
+        return await self._changes.until(condition, _SHORT_WAIT_S) or (
+            self._exchange.reaches_majority and await self._changes.until(condition, MAJORITY_S)
+        )
+
+    async def _follow(self, changes: Changes) -> None:
+        while True:
+            if self.voting and not self._pins.may_vouch:
+                self._pins.allow_vouching()
+            self._changes.notify()
+            await changes.next()
+
+    def _doubt(self, code: str) -> HubRefusal:
+        cause = self.problem or "it reaches neither a majority of hubs nor enough nodes"
+        detail = f"this hub trusts no token until it knows that its orders are current ({cause})"
+        return HubRefusal(code, detail)

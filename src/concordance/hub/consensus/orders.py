@@ -1,0 +1,217 @@
+"""Passes standing orders between replicas, and counts how many hold them.
+
+Each link carries the sender's log of orders in pages, each with a report of what its disk holds.
+From the reports a replica learns three things, on which hub/access.py builds:
+
+    recovered  Since it started, all the others have held exactly what it holds. It has then got
+               back whatever it vouched for before any loss of its disk, and it votes.
+    answered   A majority of voters have sent all that they hold, after seeing a round that this
+               replica started. It then holds every order that was saved before that round.
+    saved      A majority of voters have had exactly the same map on disk. Any two such maps share a
+               voter, so one includes the other. That lets a single mark stand for all of them.
+
+A report counts only while its link lasts. A replica that restarts must hear from this one on a new
+link before it votes again, so a report from a disk that is now lost is never counted after that.
+"""
+
+import asyncio
+import logging
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from concordance.epoch.store import DiskError
+from concordance.hub.consensus.peers import Peers
+from concordance.hub.orders.standing import StandingOrders, Values
+from concordance.wire.channel import Channel
+from concordance.wire.messages import Order, Orders, OrdersReport
+
+log = logging.getLogger(__name__)
+
+PAGE_ORDERS = 1_000  # about 200 KB
+_RETRY_S = 0.5
+# Version 0.1.0 sends all its orders whenever they change, and no report. It is taken at its word.
+_LEGACY_REPORT = OrdersReport(
+    round=0, heard=2**62, pages=0, pages_heard=0, complete=True, voting=True, summary=b"?", mark=b""
+)
+
+
+@dataclass
+class _Link:
+    """What has passed over one connection to another replica."""
+
+    channel: Channel
+    theirs: OrdersReport | None = None  # the last received
+    ours: OrdersReport | None = None  # the last sent
+    sent: int = 0  # a place in this replica's log, before which the other has everything
+    pages: int = 0
+    answered: int = 0  # the highest round that the other has answered as a voter
+    is_legacy: bool = False  # it runs version 0.1.0
+
+
+class OrderExchange:
+    """The only writer of a running hub's orders. Wait on the orders' `changes` for its news."""
+
+    def __init__(self, orders: StandingOrders, peers: Peers) -> None:
+        self.is_recovered = False
+        self.saved_revision = -1  # the orders before this place in the log are saved
+        self.disk_error: DiskError | None = None
+        self._orders = orders
+        self._peers = peers
+        self._links: dict[str, _Link] = {}
+        self._round = 0
+
+    @property
+    def reaches_majority(self) -> bool:
+        """Whether enough replicas are linked, and vote or soon will."""
+        linked = self._peers.linked()
+        voters = sum(each.voting for name, each in self._reports().items() if name in linked)
+        return not self._peers.away() or voters + self.is_recovered >= self._peers.majority
+
+    def unmatched(self) -> list[str]:
+        """The replicas that aren't known to have on disk just what this one has."""
+        ours = self._orders.on_disk
+        held = {name: (each.summary, each.mark) for name, each in self._reports().items()}
+        return [name for name in self._peers.names if held.get(name) != (ours.summary, ours.mark)]
+
+    def start_round(self) -> int:
+        self._round += 1
+        self._orders.changes.notify()
+        return self._round
+
+    def is_answered(self, number: int) -> bool:
+        others = sum(link.answered >= number for link in self._links.values())
+        return others + self.is_recovered >= self._peers.majority
+
+    def is_mark_saved(self, mark: bytes) -> bool:
+        ours = self._orders.on_disk.mark >= mark
+        return self._has_majority(lambda report: report.mark >= mark, ours)
+
+    def linked_peers_hold(self, mark: bytes) -> bool:
+        reports = self._reports()
+        return all(reports[name].mark >= mark for name in self._peers.linked() if name in reports)
+
+    def apply(self, values: Values) -> int:
+        """Put orders in force here, above any known. Returns the revision that includes them."""
+        names = sorted([self._peers.own_name, *self._peers.names])
+        seat, newer = names.index(self._peers.own_name), {}
+        for key, value in values.items():
+            known = self._orders.entries.get(key)
+            if known is None or known.value != value:
+                # Each replica has its own residue, so two never give one version to one key.
+                above = known.version // len(names) + 1 if known else 0
+                newer[key] = Order(above * len(names) + seat, value)
+        self._orders.merge(newer)
+        return len(self._orders.log)
+
+    def outrank(self, mark: bytes) -> int:
+        """Start a new era. Returns the revision that includes it."""
+        self._orders.merge(self._orders.outranking(mark))
+        return len(self._orders.log)
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._receive())
+            tasks.create_task(self._keep_on_disk())
+            while True:
+                self._count()
+                for link in self._links.values():
+                    self._send(link)
+                await self._orders.changes.next()
+
+    async def _receive(self) -> None:
+        while True:
+            channel, message = await self._peers.order_messages.get()
+            name = channel.peer.name
+            link = self._links.get(name)
+            if channel is not self._peers.channels.get(name):
+                if link and link.channel is channel:
+                    del self._links[name]
+            elif message is None:
+                self._links[name] = _Link(channel)
+            elif link:
+                self._take(link, message)
+            self._orders.changes.notify()
+
+    def _take(self, link: _Link, message: Orders) -> None:
+        orders, report = self._orders, message.report
+        orders.merge(message.entries)
+        if report is None:
+            link.is_legacy, report = True, _LEGACY_REPORT
+            if message.entries == orders.entries:
+                report = replace(report, summary=orders.summary)
+        if is_same := report.summary == orders.summary:
+            link.sent = len(orders.log)
+        if is_same or report.complete:
+            orders.raise_mark(report.mark)
+            link.answered = max(link.answered, report.heard if report.voting else 0)
+        link.theirs = report
+
+    def _send(self, link: _Link) -> None:
+        """Send the next page once the last was taken, and a report whenever it changes."""
+        theirs, on_disk = link.theirs, self._orders.on_disk
+        if link.is_legacy:
+            while page := self._next_page(link):
+                link.channel.send(Orders(page))
+            return
+        page = self._next_page(link) if theirs and theirs.pages_heard == link.pages else {}
+        report = OrdersReport(
+            round=self._round,
+            heard=theirs.round if theirs else 0,
+            pages=link.pages,
+            pages_heard=theirs.pages if theirs else 0,
+            complete=link.sent == len(self._orders.log),
+            voting=self.is_recovered,
+            summary=on_disk.summary,
+            mark=on_disk.mark,
+        )
+        if report != link.ours:
+            link.ours = report
+            link.channel.send(Orders(page, report))
+
+    def _next_page(self, link: _Link) -> dict[str, Order]:
+        if keys := self._orders.log[link.sent : link.sent + PAGE_ORDERS]:
+            link.sent, link.pages = link.sent + len(keys), link.pages + 1
+        return {key: self._orders.entries[key] for key in keys}
+
+    def _count(self) -> None:
+        orders, on_disk = self._orders, self._orders.on_disk
+        if not self.is_recovered and on_disk == orders.holdings and not self.unmatched():
+            self.is_recovered = True
+            orders.changes.notify()
+        if self.saved_revision < on_disk.revision and self._has_majority(
+            lambda report: report.summary == on_disk.summary, True
+        ):
+            self.saved_revision = on_disk.revision
+            orders.raise_mark(on_disk.summary)
+            orders.changes.notify()
+
+    async def _keep_on_disk(self) -> None:
+        orders = self._orders
+        while True:
+            await orders.changes.until(lambda: orders.holdings != orders.on_disk)
+            try:
+                await asyncio.to_thread(orders.write, *orders.unwritten())
+            except DiskError as error:
+                if not self.disk_error:
+                    log.error("%s", error)
+                self.disk_error = error
+                orders.changes.notify()
+                await asyncio.sleep(_RETRY_S)
+            else:
+                self.disk_error = None
+                orders.changes.notify()
+
+    def _reports(self) -> dict[str, OrdersReport]:
+        """The last report on each open link. Version 0.1.0 keeps no mark, so ours stands in."""
+        mark = self._orders.on_disk.mark
+        return {
+            name: replace(link.theirs, mark=mark) if link.is_legacy else link.theirs
+            for name, link in self._links.items()
+            if link.theirs
+        }
+
+    def _has_majority(self, holds: Callable[[OrdersReport], bool], holds_here: bool) -> bool:
+        others = sum(report.voting and holds(report) for report in self._reports().values())
+        return others + (self.is_recovered and holds_here) >= self._peers.majority
