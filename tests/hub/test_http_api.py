@@ -14,7 +14,7 @@ import pytest
 
 from concordance import Client
 from concordance.hub.http.openapi import document
-from concordance.wire.api import MAX_REQUEST_BYTES, Candidate
+from concordance.wire.api import MAX_REQUEST_BYTES, Candidate, TokenRequest
 from tests.clusters import calibrate, eventually, labelled
 
 
@@ -68,6 +68,14 @@ def headers_of(cluster, path, token=None):
             "GET", path, headers={"Authorization": f"Bearer {token}"} if token else {}
         )
         return connection.getresponse().headers
+
+
+def test_retry_after_says_when_the_token_may_ask_again(make_cluster):
+    cluster = make_cluster(hubs=1)
+    with Client.from_profile(cluster.profile) as client:
+        token = client.issue_token(TokenRequest("slow", rate_per_s=0.001)).token
+    assert "Retry-After" not in headers_of(cluster, "/v1/status", token)
+    assert 900 < int(headers_of(cluster, "/v1/status", token)["Retry-After"]) <= 1_000
 
 
 def test_a_refused_token_gets_the_challenge_of_rfc_6750(shared_cluster):

@@ -13,10 +13,11 @@ from hypothesis import strategies as st
 
 from concordance.hub.http import connection as connection_module
 from concordance.hub.http import server as server_module
+from concordance.hub.http import sharing
 from concordance.hub.http.bodies import Response
 from concordance.hub.http.parsing import MAX_HEAD_BYTES, BodyParser, HeadParser
 from concordance.hub.http.sharing import WorkQueue
-from concordance.hub.http.tls import HttpsCertificate
+from concordance.hub.http.tls import HttpsCertificate, TlsSession
 from concordance.hub.listening import Acceptor
 from concordance.wire.api import MAX_REQUEST_BYTES
 from tests.hub.http_stage import echo, serving, write_certificate
@@ -282,6 +283,35 @@ def test_stalled_bodies_push_out_only_their_own_token(monkeypatch, serve):
                 closed += is_closed(connection)
         assert closed >= 4
         assert exchange(known, b"y") == (200, b"slowly")
+
+
+def test_handshakes_that_wait_too_long_are_dropped_and_another_address_goes_first(
+    tmp_path, monkeypatch
+):
+    monkeypatch.setattr(sharing, "_MOST_HANDSHAKE_THREADS", 1)
+    monkeypatch.setattr(sharing, "_HANDSHAKES_PER_THREAD", 1)
+    decrypt, files = TlsSession.decrypt, write_certificate(tmp_path)
+
+    def slowly(session, data):
+        time.sleep(0.1 if data == b"\x16" else 0)
+        return decrypt(session, data)
+
+    monkeypatch.setattr(TlsSession, "decrypt", slowly)
+    with serving(echo, HttpsCertificate(*files), files[0]) as stage, ExitStack() as stack:
+        flood = [
+            stack.enter_context(stage.connect("127.0.0.2", shake_hands=False)) for _ in range(50)
+        ]
+        for connection in flood:
+            connection.sendall(b"\x16")
+        assert exchange(stack.enter_context(stage.connect()), request(b"asked")) == (200, b"asked")
+        flood[-1].settimeout(connection_module.PATIENCE_S / 2)
+        assert is_closed(flood[-1])
+
+
+def test_plain_http_to_the_tls_port_is_closed_with_no_log_line(tmp_path, caplog):
+    with serving(echo, HttpsCertificate(*write_certificate(tmp_path))) as stage:
+        assert b"HTTP" not in stage.all_that_follows(request(b"asked"))
+    assert caplog.text == ""
 
 
 def test_anonymous_work_goes_by_address_and_lets_the_loop_turn():

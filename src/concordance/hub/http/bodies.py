@@ -25,7 +25,7 @@ class Caller(Protocol):
     def has_left(self) -> bool: ...
 
     def identified(self, token_name: str | None) -> None:
-        """The request has a valid token or, with None, should have had one."""
+        """The request has a valid token or, with None, one that was refused."""
 
 
 @dataclass(slots=True)

@@ -5,8 +5,8 @@ checks the token and only then asks for the body. The next head is not parsed un
 been written and the caller is reading it, so pipelined requests wait in the caller's own socket.
 
 Whenever the hub waits for the caller, a deadline runs. Until the connection has shown a token,
-all its work, the TLS handshake too, waits its turn in a queue. So does reading a large body. What
-a connection holds counts against a budget, which may close it. sharing.py has both.
+all its work waits its turn in a queue, and so does reading a large body. A TLS handshake waits for
+a thread. What a connection holds counts against a budget, which may close it. sharing.py has these.
 """
 
 import asyncio
@@ -17,13 +17,13 @@ from collections.abc import Awaitable, Callable
 from contextlib import closing
 from dataclasses import dataclass, field
 from email.utils import formatdate
-from functools import lru_cache
+from functools import lru_cache, partial
 from http import HTTPStatus
 from typing import cast
 
 from concordance.hub.http.bodies import Caller, Response, as_problem
 from concordance.hub.http.parsing import BodyParser, Head, HeadParser
-from concordance.hub.http.sharing import ConnectionBudget, WorkQueue
+from concordance.hub.http.sharing import ConnectionBudget, HandshakeQueue, WorkQueue
 from concordance.hub.http.tls import TlsSession
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import MAX_REQUEST_BYTES, PREFER_PROCESSING
@@ -32,6 +32,7 @@ PATIENCE_S = 10.0  # for a head, and for the next piece of a body
 IDLE_S = 120.0  # above that of clients and load balancers, so that they close first
 SLOWEST_BODY_BYTES_PER_S = 16 << 10
 PROCESSING_EVERY_S = 1.0
+LONGEST_HANDSHAKE_WAIT_S = 1.0
 
 _READ_AHEAD_BYTES = 16 << 10
 _LARGE_BODY_BYTES = 64 << 10
@@ -55,6 +56,7 @@ class Shared:
     with_token: ConnectionBudget
     anonymous: ConnectionBudget
     queue: WorkQueue = field(default_factory=WorkQueue)
+    handshakes: HandshakeQueue = field(default_factory=HandshakeQueue)
     replies: set[asyncio.Task[None]] = field(default_factory=set)  # in progress
 
 
@@ -68,6 +70,7 @@ class Connection(asyncio.BufferedProtocol):
         self._loop = asyncio.get_running_loop()
         self._token_name: str | None = None
         self._steps = 0
+        self._queued_s = 0.0  # for the handshake
         self._tls: TlsSession | None = None
         self._received = b""  # as it came from the socket
         self._buffer = bytearray()  # decrypted, and not yet parsed
@@ -129,7 +132,13 @@ class Connection(asyncio.BufferedProtocol):
 
     def buffer_updated(self, nbytes: int) -> None:
         self._received += _READ_BUFFER[:nbytes]
-        self._step_soon()
+        if self._context and not self._tls:
+            self._queued_s = time.monotonic()
+            self._set_reading(False)
+            self._account()
+            self._shared.handshakes.add(self._address, self._begin_tls)
+        else:
+            self._step_soon()
 
     def pause_writing(self) -> None:
         self._is_backed_up = True
@@ -148,6 +157,24 @@ class Connection(asyncio.BufferedProtocol):
         self.closed.set_result(None)
 
     # Reading.
+
+    def _begin_tls(self) -> None:
+        # Serving a long queue in order would serve only callers who have given up.
+        if self._is_ending or time.monotonic() - self._queued_s > LONGEST_HANDSHAKE_WAIT_S:
+            self.abort()
+            return
+        assert self._context is not None
+        tls, hello, self._received = TlsSession(self._context), self._received, b""
+        begun = self._shared.handshakes.in_thread(partial(tls.decrypt, hello))
+        begun.add_done_callback(partial(self._continue_tls, tls))
+
+    def _continue_tls(self, tls: TlsSession, begun: asyncio.Future[object]) -> None:
+        has_failed = begun.exception() is not None
+        if not self._is_ending:
+            self._tls = tls
+            self._step()
+            if has_failed:
+                self._transport.close()
 
     def _step_soon(self) -> None:
         if self._transport.is_closing():
@@ -182,9 +209,8 @@ class Connection(asyncio.BufferedProtocol):
         self._account()
 
     def _decrypt(self, received: bytes) -> bytes:
-        if self._context is None:
+        if self._tls is None:
             return received
-        self._tls = self._tls or TlsSession(self._context)
         plain = self._tls.decrypt(received)
         if handshake := self._tls.unsent():
             self._write_raw(handshake)
@@ -330,6 +356,7 @@ class Connection(asyncio.BufferedProtocol):
     def _release(self) -> None:
         self._budget.release(self._owner, self.abort)
         self._shared.queue.discard(self._owner, self._step)
+        self._shared.handshakes.discard(self._owner, self._begin_tls)
 
     def _drop_head_parser(self) -> None:
         if self._head_parser:

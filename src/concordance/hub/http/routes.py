@@ -94,7 +94,8 @@ class Routes:
                 request.caller.identified(token.name)
                 return await endpoint(request, token)
             except HubRefusal as refusal:
-                if refusal.problem.code == "unauthorized":
+                # A token that is over its rate waits its turn like a caller with none.
+                if refusal.problem.code in ("unauthorized", "rate_limited"):
                     request.caller.identified(None)
                 self._metrics.refusals.labels(refusal.problem.code).inc()
                 raise

@@ -6,14 +6,18 @@ the most gives way instead.
 """
 
 import asyncio
+import os
 import time
 from collections import Counter, OrderedDict
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 
 _SHORTEST_SLICE_S = 0.001
 _LONGEST_SLICE_S = 0.01
 _SLICE_PER_OTHER_WORK = 1 / 3
 _LEAST_STEP_S = 0.0001  # a step may start a reply, which runs later and is not timed
+_MOST_HANDSHAKE_THREADS = 4
+_HANDSHAKES_PER_THREAD = 8  # enough to keep it busy through a long turn of the loop
 
 Action = Callable[[], None]
 
@@ -56,25 +60,19 @@ class ConnectionBudget:
                 del self._connections[owner], self._held[owner]
 
 
-class WorkQueue:
-    """Runs the work that must not delay questions, one step for each owner in turn.
-
-    It gets a slice of each turn of the event loop: a third as long as the rest of the turn, within
-    limits. So a flood takes a quarter of a busy hub, and delays each turn of an idle one by 1 ms.
-    """
+class _Turns:
+    """Waiting steps. Owners take turns, so one with many delays another by only one."""
 
     def __init__(self) -> None:
         self._waiting: OrderedDict[str, OrderedDict[Action, None]] = OrderedDict()
-        self._is_scheduled = False
-        self._ran_s = 0.0
 
-    def add(self, owner: str, step: Action, *, first: bool) -> None:
+    def add(self, owner: str, step: Action, *, first: bool = False) -> None:
         """With `first`, the step goes ahead of that owner's others."""
         steps = self._waiting.setdefault(owner, OrderedDict())
         steps[step] = None
         if first:
             steps.move_to_end(step, last=False)
-        self._schedule()
+        self._wake()
 
     def discard(self, owner: str, step: Action) -> None:
         if steps := self._waiting.get(owner):
@@ -82,7 +80,30 @@ class WorkQueue:
             if not steps:
                 del self._waiting[owner]
 
-    def _schedule(self) -> None:
+    def _take(self) -> Action:
+        owner, steps = self._waiting.popitem(last=False)
+        step, _ = steps.popitem(last=False)
+        if steps:
+            self._waiting[owner] = steps
+        return step
+
+    def _wake(self) -> None:
+        raise NotImplementedError
+
+
+class WorkQueue(_Turns):
+    """Runs the work that must not delay questions.
+
+    It gets a slice of each turn of the event loop: a third as long as the rest of the turn, within
+    limits. So a flood takes a quarter of a busy hub, and delays each turn of an idle one by 1 ms.
+    """
+
+    def __init__(self) -> None:
+        super().__init__()
+        self._is_scheduled = False
+        self._ran_s = 0.0
+
+    def _wake(self) -> None:
         if self._waiting and not self._is_scheduled:
             self._is_scheduled = True
             asyncio.get_running_loop().call_soon(self._run_slice)
@@ -92,14 +113,37 @@ class WorkQueue:
         left_s = min(max(earned_s, _SHORTEST_SLICE_S), _LONGEST_SLICE_S)
         try:
             while self._waiting and left_s > 0:
-                owner, steps = self._waiting.popitem(last=False)
-                step, _ = steps.popitem(last=False)
-                if steps:
-                    self._waiting[owner] = steps
                 started_s = time.monotonic()
-                step()
+                self._take()()
                 left_s -= max(time.monotonic() - started_s, _LEAST_STEP_S)
         finally:
             self._ran_s = time.monotonic()
             self._is_scheduled = False
-            self._schedule()
+            self._wake()
+
+
+class HandshakeQueue(_Turns):
+    """Keeps the costly part of TLS handshakes off the event loop. OpenSSL needs no GIL for it.
+
+    A step runs when the threads have room, and may then call `in_thread` once.
+    """
+
+    def __init__(self) -> None:
+        super().__init__()
+        threads = min(max((os.cpu_count() or 1) // 2, 1), _MOST_HANDSHAKE_THREADS)
+        self._threads = ThreadPoolExecutor(threads, "handshakes")
+        self._room = threads * _HANDSHAKES_PER_THREAD
+
+    def in_thread(self, work: Callable[[], object]) -> asyncio.Future[object]:
+        self._room -= 1
+        done = asyncio.get_running_loop().run_in_executor(self._threads, work)
+        done.add_done_callback(self._finished)
+        return done
+
+    def _finished(self, done: asyncio.Future[object]) -> None:
+        self._room += 1
+        self._wake()
+
+    def _wake(self) -> None:
+        while self._waiting and self._room:
+            self._take()()
