@@ -20,7 +20,7 @@ from concordance.lab.chaos.history import (
 )
 from concordance.merge.rank import rank
 from concordance.wire import api
-from tests.merge.specification import keep
+from tests.merge.specification import keep_with_spare
 
 HUBS = ["hub-0", "hub-1", "hub-2"]
 NODES = [f"node-{index}" for index in range(7)]
@@ -29,11 +29,12 @@ BUDGET, QUESTIONS, CALIBRATION = 2, 1200, 400
 DEAD = range(100, 200)
 
 
-def sound_history():
+def sound_history(spare=0):
+    """With a spare place, node-2 lies as well, so only P6 holds while node-1 is dead."""
     generator = np.random.default_rng(0)
-    history = History(hubs=HUBS, lies={"node-0": "plant"})
+    history = History(hubs=HUBS, lies=dict.fromkeys(NODES[: 1 + 2 * spare : 2], "plant"))
     history.questions = [api.LabelledQuestion(f"q{i}", "a", CANDIDATES) for i in range(QUESTIONS)]
-    history.epochs = {number: _epoch(number, generator) for number in (1, 2)}
+    history.epochs = {number: _epoch(number, generator, spare) for number in (1, 2)}
     history.calibrations = [
         Calibrated("hub-0", -5, -1, "acknowledged", 1),
         Calibrated("hub-1", 600.2, 600.5, "acknowledged", 2),
@@ -52,7 +53,7 @@ def sound_history():
     return history
 
 
-def _epoch(number, generator):
+def _epoch(number, generator, spare):
     summary = api.EpochSummary(
         number=number,
         parent=number - 1,
@@ -68,6 +69,7 @@ def _epoch(number, generator):
         questions=CALIBRATION,
         longest_list=len(CANDIDATES),
         default_candidates=[],
+        spare=spare,
     )
     return api.EpochDetail(summary, generator.integers(0, 700, (len(NODES), CALIBRATION)).tolist())
 
@@ -76,8 +78,11 @@ def _call(history, index, generator):
     number, hub = 1 if index <= 600 else 2, HUBS[index // 2 % 3]
     epoch, missing = history.epochs[number], [1] if index in DEAD else []
     support = generator.integers(0, (700, 300, 10, 10), (len(NODES), len(CANDIDATES)))
-    support[0] = 0, 1024, 0, 0
-    kept = keep(epoch.support, support, BUDGET, epoch.summary.rank, missing)
+    support[list(map(NODES.index, history.lies))] = 0, 1024, 0, 0
+    summary = epoch.summary
+    kept = keep_with_spare(
+        epoch.support, support, BUDGET, summary.rank, summary.spare, missing, [], []
+    )
     replies = {name: support[i].tolist() for i, name in enumerate(NODES) if i not in missing}
     answer = api.Answer(
         f"{hub}-{index:x}-0",
@@ -88,6 +93,7 @@ def _call(history, index, generator):
         [NODES[i] for i in missing],
         [],
         api.Trace(CANDIDATES, replies, {}) if index % 10 == 0 else None,
+        liars_tolerated=BUDGET - max(len(missing) - summary.spare, 0),
     )
     caller = PLAIN if index % 2 else "library-0"
     return Call(caller, index, index, index, hub, index + 0.1, ANSWERED, answer)

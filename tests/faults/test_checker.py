@@ -269,3 +269,33 @@ def test_format_1_opens_and_another_file_is_named(tmp_path):
     (tmp_path / "cut.gz").write_bytes(SAMPLE.read_bytes()[:100])
     with pytest.raises(ConcordanceError, match="is not a history"):
         load(tmp_path / "cut.gz")
+
+
+@pytest.fixture
+def with_spare():
+    return sound_history(spare=1)
+
+
+def test_p6_low_coverage_is_judged_with_all_the_liars_and_a_node_in_the_spare_place(with_spare):
+    assert check(with_spare) == []
+    hide_answer(with_spare, [i for i in UNTRACED if 100 <= i < 130])
+    breaks(with_spare, "P6 slack", "covered")
+
+
+def test_p6_one_set_without_the_honest_nodes_choice_is_enough(with_spare):
+    hide_answer(with_spare, [120])
+    assert {each.promise for each in check(with_spare)} == {"P5 agreement", "P6 slack"}
+
+
+def test_p6_an_unfinished_node_must_count_as_backing_every_candidate(with_spare):
+    answer = with_spare.calls[120].answer
+    answer.unfinished, answer.trace.statuses = ["node-1"], {"node-1": "unfinished"}
+    answer.trace.support |= {name: [600, 0, 100, 0] for name in NODES[3:]}
+    assert any(
+        each.promise == "P6 slack" and "lacks 'c'" in each.detail for each in check(with_spare)
+    )
+
+
+def test_p5_an_answer_may_not_overstate_the_liars_that_it_tolerates(history):
+    history.calls[120].answer.liars_tolerated += 1
+    breaks(history, "P5 agreement", "tolerates 1 liars")

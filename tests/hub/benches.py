@@ -10,7 +10,7 @@ from concordance.hub.nodes.flights import Flights
 from concordance.hub.nodes.links import NodeLinks
 from concordance.hub.orders.pins import OrderPins
 from concordance.hub.orders.standing import StandingOrders
-from concordance.wire.messages import Decline, Question, Questions, Reply, Standing
+from concordance.wire.messages import Decline, Probe, Question, Questions, Receipt, Reply, Standing
 from concordance.wire.tls import Identity
 from tests.epoch.builders import make_consortium
 
@@ -18,19 +18,38 @@ NAMES = ["a", "b", "c", "d"]
 
 
 class PlayedNode:
-    """Stands for a channel. `support(question)` gives bytes, "failed", or None for silence."""
+    """Stands for a channel. `support(question)` gives bytes, "failed", or None for silence.
+
+    While `stalled` is a list, what the hub sends piles up in it.
+    """
 
     version, responsive, close_reason = "1", True, None
 
     def __init__(self, links, name, support):
         self.links, self.peer, self.support = links, Identity(name, "node", 1, 0), support
-        self.asked = []
+        self.asked, self.stalled, self.intake, self.capacity = [], None, "taken", None
 
     def send_now(self, message):
-        if type(message) is Questions:
+        soon = asyncio.get_running_loop().call_soon
+        if self.stalled is not None:
+            self.stalled.append(message)
+        elif type(message) is Probe:
+            soon(self.links.received, self, [Receipt(message.number)])
+        elif type(message) is Questions:
+            if message.receipt:
+                soon(
+                    self.links.received,
+                    self,
+                    [Receipt(message.receipt, self.intake, self.capacity)],
+                )
             for question in msgspec.msgpack.decode(message.questions, type=list[Question]):
                 self.asked.append(question.text)
-                asyncio.get_running_loop().call_soon(self._reply, question)
+                soon(self._reply, question)
+
+    def resume(self):
+        backlog, self.stalled = self.stalled, None
+        for message in backlog:
+            self.send_now(message)
 
     def _reply(self, question):
         if support := self.support(question):
@@ -56,10 +75,10 @@ def make_bench(folder):
     pins.allow_asking()
     links = NodeLinks(consortium, orders, pins, flights)
 
-    def connect(name, support=lambda question: bytes(2 * len(question.candidates))):
+    def connect(name, support=lambda question: bytes(2 * len(question.candidates)), receipts=False):
         node = PlayedNode(links, name, support)
         links.opened(node)
-        links.received(node, [Standing(None, True, ("fingerprint",))])
+        links.received(node, [Standing(None, True, ("fingerprint",), sends_receipts=receipts)])
         return node
 
     return SimpleNamespace(

@@ -8,23 +8,24 @@ import pytest
 
 from concordance.hub.answering.answerer import Answerer
 from concordance.hub.http.asking import Asking
-from concordance.hub.nodes.tally import Panel, Tally
+from concordance.hub.nodes.tally import Panel
 from concordance.hub.refusal import HubRefusal
+from concordance.merge.rule import Decision
 from concordance.wire.api import AskRequest
 from concordance.wire.channel import WITH_NODE
+from concordance.wire.messages import Capacity, Probe
 from tests.hub.benches import NAMES, make_bench, until
 
 
-def make_epoch(number=1, deadline_ms=20_000):
+def make_epoch(number=1, deadline_ms=20_000, spare=0):
     return SimpleNamespace(
-        panel=Panel(number, NAMES, ["fingerprint"] * 4, 1, deadline_ms),
+        panel=Panel(number, NAMES, ["fingerprint"] * 4, 1, deadline_ms, spare=spare),
         record=SimpleNamespace(number=number, alpha=0.05),
         summary=SimpleNamespace(longest_list=50, muted=[]),
         calibration=SimpleNamespace(catalogue=None),
         rule=SimpleNamespace(
-            is_exact=lambda candidates: True,
-            decide=lambda replies, candidates: [],
-            not_excluded=lambda replies, kept: [],
+            decision=lambda responses, candidates: Decision([], frozenset(), True, 1),
+            not_excluded=lambda responses, kept: [],
         ),
         missing=lambda replies: [n for n, each in zip(NAMES, replies, strict=True) if not each],
     )
@@ -50,14 +51,13 @@ def scenario(test):
     return run
 
 
-def late_tally(epoch, wait_ms=1, stalled=False):
-    """Node d let the deadline pass."""
-    tally = Tally(epoch.panel, 1)
-    tally.ask(NAMES)
-    for name in NAMES[:3]:
-        tally.take(name, bytes(2), True, wait_ms)
-    tally.expired, tally.hub_stalled = True, stalled
-    return tally
+async def with_receipts(bench, deadline_ms=4_000):
+    """Nodes whose links have been timed, in an epoch with a spare place."""
+    bench.epoch = make_epoch(deadline_ms=deadline_ms, spare=1)
+    nodes = [bench.connect(name, receipts=True) for name in NAMES]
+    await bench.ask()
+    await asyncio.sleep(0.11)  # until the timers are next refreshed
+    return nodes
 
 
 @scenario
@@ -89,20 +89,76 @@ async def test_p4_a_question_caught_by_a_switch_is_asked_again_in_the_new_epoch(
 
 
 @scenario
-async def test_p1_a_node_that_was_late_only_while_the_hub_stalled_is_asked_again(bench):
-    objection, epoch = bench.answering._objection, bench.epoch
-    assert objection(epoch, late_tally(epoch, stalled=True)).problem.code == "overloaded"
-    assert objection(epoch, late_tally(epoch)) is None
-    assert objection(epoch, late_tally(epoch, stalled=True)) is None  # it is late anyway
+async def test_p6_a_stalled_node_is_absent_until_it_has_caught_up(bench):
+    *_, last = await with_receipts(bench)
+    last.stalled, started_s = [], time.monotonic()
+    for _ in range(50):  # only the first waits for the timer, and none for the deadline
+        answer = await bench.ask()
+        assert (answer.missing, answer.unfinished) == (["d"], [])
+    assert time.monotonic() - started_s < 4
+    last.resume()
+    await asyncio.sleep(0)
+    assert (await bench.ask()).missing == []
 
 
 @scenario
-async def test_p1_under_load_a_late_node_means_a_refusal_unless_the_quorum_was_quick(bench):
-    objection, epoch = bench.answering._objection, bench.epoch
-    bench.answering._limit._queued_s = time.monotonic() + 100
-    assert objection(epoch, late_tally(epoch)) is None
-    with pytest.raises(HubRefusal, match="the load"):
-        objection(epoch, late_tally(epoch, wait_ms=0.6 * epoch.panel.deadline_ms))
+async def test_p6_a_node_that_stalls_after_its_receipt_is_probed_and_called_unfinished(bench):
+    *_, last = await with_receipts(bench, deadline_ms=8_000)
+    last.support, started_s = lambda question: setattr(last, "stalled", []), time.monotonic()
+    assert (await bench.ask()).unfinished == ["d"]
+    assert time.monotonic() - started_s < 8
+    assert [type(message) for message in last.stalled] == [Probe]
+
+
+@scenario
+async def test_p1_a_slow_scorer_that_answers_probes_is_awaited_until_the_deadline(bench):
+    *_, last = await with_receipts(bench, deadline_ms=400)
+    last.support, started_s = lambda question: None, time.monotonic()
+    assert (await bench.ask()).unfinished == ["d"]
+    assert time.monotonic() - started_s >= 0.4
+
+
+@scenario
+async def test_p6_a_silent_node_that_sends_no_receipts_is_unfinished_and_never_absent(bench):
+    await with_receipts(bench, deadline_ms=100)
+    bench.connect("d").stalled = []
+    assert (await bench.ask()).unfinished == ["d"]
+
+
+@scenario
+async def test_p1_a_batch_that_left_late_because_the_hub_stood_still_is_sent_again(bench):
+    bench.epoch = make_epoch(deadline_ms=200)
+    *_, last = [bench.connect(name, receipts=True) for name in NAMES]
+    last.stalled, answer = [], bench.ask()
+    await until(lambda: last.stalled)
+    last.stalled = None  # as a node drops what has expired
+    time.sleep(0.3)  # noqa: ASYNC251
+    assert (await answer).missing == []
+
+
+@scenario
+async def test_load_on_slow_scorers_is_shed_before_any_node_sees_it(bench):
+    nodes = await with_receipts(bench, deadline_ms=20_000)
+    for node in nodes:
+        node.capacity = Capacity(0, 1, 2_000_000)
+    await bench.ask()
+    outcomes = await asyncio.gather(
+        *(bench.ask("burst") for _ in range(50)), return_exceptions=True
+    )
+    refused = [each.problem.code for each in outcomes if isinstance(each, HubRefusal)]
+    assert set(refused) == {"overloaded"}
+    assert 4 <= nodes[0].asked.count("burst") == 50 - len(refused) <= 6
+
+
+@scenario
+async def test_p2_too_many_busy_nodes_mean_overloaded_and_too_many_down_do_not(bench):
+    nodes = await with_receipts(bench)
+    for intake, code in (("busy", "overloaded"), ("declined", "too_many_missing")):
+        for node in nodes[:2]:
+            node.intake, node.support = intake, lambda question: "failed"
+        with pytest.raises(HubRefusal) as refusal:
+            await bench.ask()
+        assert refusal.value.problem.code == code
 
 
 @scenario

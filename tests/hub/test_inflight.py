@@ -50,8 +50,6 @@ def test_one_stall_leaves_the_door_open_but_a_growing_queue_narrows_it():
         for entered_s, done_s in [(0, 0.01), *entries]:
             window.enter()
             window.leave(entered_s, done_s, 0.4)
-        assert window.is_strained(2)
-        assert not window.is_strained(10)
         room = 0
         while not window.full:
             window.enter()

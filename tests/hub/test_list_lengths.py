@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from concordance.epoch.lengths import length_bands
 from concordance.epoch.record import Calibration
-from concordance.epoch.rule import EpochRule
+from concordance.epoch.rule import EpochRule, Responses
 from concordance.hub.answering.candidates import choices_in
 from concordance.hub.calibration.questions import questions_for
 from concordance.hub.calibration.report import report_on
@@ -39,6 +39,10 @@ def test_p1_a_few_long_lists_do_not_license_long_lists(format_version):
         choices_in(epoch, [f"name {n}" for n in range(51)])
 
 
+def is_exact(rule, record, length):
+    return rule.decision(Responses([bytes(2 * length)] * len(record.members)), length).exact
+
+
 def test_p1_a_length_with_135_lists_is_covered_by_itself():
     dice = np.random.default_rng(1)
     calibration = calibration_with(dice, {20: 2000, 400: 135})
@@ -51,7 +55,7 @@ def test_p1_a_length_with_135_lists_is_covered_by_itself():
     banded = EpochRule(record, calibration)
     assert coverage(EpochRule(replace(record, bands=()), calibration)) < 0.9
     assert coverage(banded) >= 0.95
-    assert (banded.is_exact(20), banded.is_exact(21)) == (True, False)
+    assert [is_exact(banded, record, length) for length in (20, 21)] == [True, False]
 
 
 def test_all_135_lists_of_a_length_go_to_its_cutoffs():

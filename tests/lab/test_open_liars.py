@@ -5,7 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from concordance.epoch.record import Calibration, CalibrationQuestion, ScoredQuestion
-from concordance.epoch.rule import EpochRule
+from concordance.epoch.rule import EpochRule, Responses
 from concordance.lab.compare.rules import GroupRule
 from concordance.lab.compare.trial import measure
 from concordance.lab.liars.band import Band
@@ -88,7 +88,9 @@ def test_a_swamp_swells_not_excluded_more_than_a_flood_does():
         rule = epoch_after(band, KNOWN)
         assert rule.can_exclude("rare")
         sets = [(each, rule.decide(each, len(CATALOGUE))) for each in sent(band, FEW)]
-        sizes[lie] = np.mean([len(rule.not_excluded(replies, kept)) for replies, kept in sets])
+        sizes[lie] = np.mean(
+            [len(rule.not_excluded(Responses(replies), kept)) for replies, kept in sets]
+        )
     assert sizes["swamp"] > 2 * sizes["flood:stratum"]
 
 
@@ -97,7 +99,7 @@ def test_each_alarming_liar_gets_two_rare_conditions_shown():
     rule = epoch_after(band, KNOWN)
     for replies in sent(band, FEW):
         kept = rule.decide(replies, len(CATALOGUE))
-        flagged = {place for place, backed in rule.not_excluded(replies, kept) if backed}
+        flagged = {place for place, backed in rule.not_excluded(Responses(replies), kept) if backed}
         named = {place for liar in LIARS for place, _ in pairs(replies[liar])}
         assert len(named) == 2 * len(LIARS) and named <= {*CATALOGUE.strata["rare"]}
         assert named <= flagged | {place for place, _ in kept}

@@ -139,14 +139,10 @@ def test_a_slow_scorer_reports_its_room_and_declines_unread_what_it_could_not_fi
             hub.ask("held", deadline_ms=2_000)
         release.set()
         receipts = [each for each in hub.heard if type(each) is Receipt][1:]
-        idle_room, taken = (
-            receipts[0].capacity.idle_room,
-            [r.intake for r in receipts].count("taken"),
-        )
-        assert 1 <= idle_room <= taken <= 40
-        assert [each.capacity.room for each in receipts[:taken]] == [
-            idle_room - held for held in range(taken)
-        ]
+        taken = [each.intake for each in receipts].count("taken")
+        assert 1 <= taken <= 40
+        assert [each.capacity.held for each in receipts[:taken]] == list(range(taken))
+        assert receipts[0].capacity.rate_per_s <= 20
         assert {each.intake for each in receipts[taken:]} == {"busy"}
 
     asyncio.run(run())

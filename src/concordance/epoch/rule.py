@@ -1,7 +1,8 @@
 """The rule that an epoch's record describes: its table, and floors for strata and long lists."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from operator import itemgetter
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -9,7 +10,7 @@ from numpy.typing import NDArray
 from concordance.epoch.record import Calibration, CalibrationQuestion, EpochRecord, ScoredQuestion
 from concordance.merge.cutoffs import DEFAULT_THREADS
 from concordance.merge.rank import fewest_questions, rank
-from concordance.merge.rule import Rule, answer_support
+from concordance.merge.rule import Decision, Rule, answer_support
 from concordance.merge.scaling import UNIT
 from concordance.merge.sparse import gather
 
@@ -17,6 +18,14 @@ Replies = Sequence[bytes | None]  # by member: dense over a list, or sparse over
 Kept = list[tuple[int, int]]  # each candidate's index and assured support, best first
 
 _BACKING = UNIT // 2
+
+
+class Responses(NamedTuple):
+    """All that a set depends on, beside its epoch. Any other member with no reply was absent."""
+
+    replies: Replies
+    unfinished: Sequence[int] = ()
+    quarantined: Sequence[int] = ()
 
 
 def support_for_answers(questions: Sequence[ScoredQuestion], power: int) -> NDArray[np.uint16]:
@@ -60,6 +69,7 @@ class EpochRule:
         support = support_for_answers(cutoff + calibration.extra, record.power)
         self._table = self._rule(support[:, : len(cutoff)], record.rank, table=True)
         self.smallest_cutoff = self._table.smallest_cutoff
+        self.smallest_with_spare = self._table.smallest_with_spare
         self.exact = self._table.exact
         self.checksum = self._table.checksum
 
@@ -74,7 +84,7 @@ class EpochRule:
         answers = [each.asked.answer for each in cutoff + calibration.extra]
         strata = self._catalogue.strata if self._catalogue else {}
         self._stratum_floors = {
-            stratum: (places, self._floors(support[:, np.isin(answers, places)]))
+            stratum: (frozenset(places), self._floors(support[:, np.isin(answers, places)]))
             for stratum, places in strata.items()
         }
 
@@ -83,21 +93,21 @@ class EpochRule:
         _, floors = self._stratum_floors[stratum]
         return floors is not None and floors.smallest_cutoff > 0
 
-    def is_exact(self, candidates: int) -> bool:
-        """Whether the set for a list of this length is the table's, and the table is exact."""
-        return self.exact and self._floors_for_length(candidates) is None
-
     def decide(self, replies: Replies, candidates: int) -> Kept:
-        """The set. In an open epoch, `candidates` is the size of the catalogue."""
-        if self._catalogue is not None:
-            return self._decide_open(self._table, replies, range(candidates))
-        kept = self._table.decide(replies, candidates)
-        if floors := self._floors_for_length(candidates):
-            kept = sorted({*kept, *floors.decide(replies, candidates)})
-            kept.sort(key=itemgetter(1), reverse=True)
-        return kept
+        """The set alone, where every missing member is absent."""
+        return self.decision(Responses(replies), candidates).kept
 
-    def not_excluded(self, replies: Replies, kept: Kept) -> list[tuple[int, bool]]:
+    def decision(self, responses: Responses, candidates: int) -> Decision:
+        """In an open epoch, `candidates` is the size of the catalogue."""
+        if self._catalogue is not None:
+            return self._decide_open(self._table, responses, range(candidates))
+        replies, statuses = responses.replies, (responses.unfinished, responses.quarantined)
+        decision = self._table.decision(replies, candidates, *statuses)
+        if floors := self._floors_for_length(candidates):
+            return _union(decision, floors.decision(replies, candidates, *statuses))
+        return decision
+
+    def not_excluded(self, responses: Responses, kept: Kept) -> list[tuple[int, bool]]:
         """The strata's conditions that are not `kept`, but that their own floors can't rule out.
 
         Each comes with whether it is backed, and the backed ones come first.
@@ -107,25 +117,29 @@ class EpochRule:
             if floors is None:
                 places.update(stratum)
             else:
-                decided = self._decide_open(floors, replies, stratum)
-                places.update(set(stratum).intersection(place for place, _ in decided))
+                decided = self._decide_open(floors, responses, stratum).kept
+                places.update(stratum.intersection(place for place, _ in decided))
         places.difference_update(place for place, _ in kept)
-        backed = places & self._backed(replies) if places else set()
+        backed = places & self._backed(responses.replies) if places else set()
         return [(at, True) for at in sorted(backed)] + [
             (at, False) for at in sorted(places - backed)
         ]
 
-    def _decide_open(self, rule: Rule, replies: Replies, wanted: Sequence[int]) -> Kept:
+    def _decide_open(self, rule: Rule, responses: Responses, wanted: Iterable[int]) -> Decision:
         """All that nobody named have the same support, so one column of zeros decides for them."""
         assert self._catalogue is not None
         unnamed = len(self._catalogue)
-        places, dense = gather(replies, [unnamed])
-        kept = [(places[at], assured) for at, assured in rule.decide(dense, len(places))]
+        places, dense = gather(responses.replies, [unnamed])
+        decision = rule.decision(dense, len(places), responses.unfinished, responses.quarantined)
+        kept = [(places[at], assured) for at, assured in decision.kept]
+        precautions = frozenset(places[at] for at in decision.precautions)
         if kept and kept[-1][0] == unnamed:
-            named = set(places)
-            kept = sorted(kept[:-1] + [(place, 0) for place in wanted if place not in named])
+            others = frozenset(wanted).difference(places)
+            kept = sorted(kept[:-1] + [(place, 0) for place in others])
             kept.sort(key=itemgetter(1), reverse=True)
-        return kept
+            if unnamed in precautions:
+                precautions = precautions - {unnamed} | others
+        return Decision(kept, precautions, decision.exact, decision.liars_tolerated)
 
     def _backed(self, replies: Replies) -> set[int]:
         counted = [each for seat, each in enumerate(replies) if each and seat not in self._muted]
@@ -151,6 +165,15 @@ class EpochRule:
             power=record.power,
             muted=self._muted,
             strict=record.strict,
+            spare=record.spare,
             table=table,
             threads=self._threads,
         )
+
+
+def _union(first: Decision, second: Decision) -> Decision:
+    kept = sorted({*first.kept, *second.kept})
+    kept.sort(key=itemgetter(1), reverse=True)
+    firm = {at for each in (first, second) for at, _ in each.kept if at not in each.precautions}
+    precautions = (first.precautions | second.precautions) - firm
+    return Decision(kept, precautions, False, first.liars_tolerated)

@@ -179,7 +179,7 @@ class HubLinks:
         left_s, is_live = (batch.deadline_ms - queued_ms) / 1000, batch.epoch > CALIBRATION
         scorer = self._scorer_for(batch)
         fenced = is_live and not (batch.epoch == self._pin.number and self._agrees(channel))
-        intake: Intake = "declined"
+        intake: Intake = "declined" if left_s > 0 else "expired"
         capacity = None
         if scorer is not None and not fenced and left_s > 0:
             intake, capacity = self._consider(scorer, batch.deadline_ms / 1000, left_s)

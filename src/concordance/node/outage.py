@@ -3,7 +3,7 @@
 A node whose scorer is down declines questions unread, and the hub then gives it a spare place. That
 is only sound if declining has nothing to do with what is asked, so failed questions are no evidence
 by themselves. After a failure, the scorer is given the last few questions that it did score. It is
-down from when all of those have failed too, until one passes.
+down once all of those have failed too and the trouble has lasted, and until any question passes.
 """
 
 import asyncio
@@ -22,6 +22,9 @@ from concordance.node.scorer import OpenScorer
 log = logging.getLogger(__name__)
 
 _QUESTIONS_KEPT = 4
+# Coming back takes a check, so a moment's trouble must not count as an outage.
+_LASTED_S = 1.0
+_LASTED_FAILURES = 5
 _CHECK_EVERY_S = 0.1
 _PAUSE_SHARE = 0.05  # of an outage so far, so that a long one is checked less often
 _LONGEST_PAUSE_S = 2.0
@@ -47,19 +50,25 @@ class Outages:
         self._submit = submit
         self._scored: deque[tuple[str, list[str]]] = deque(maxlen=_QUESTIONS_KEPT)
         self._checking: set[str] = set()  # fingerprints
-        self._down_since_s: dict[str, float] = {}
+        self._down_since_s: dict[str, float] = {}  # since when every check has failed
+        self._failures_in_a_row = 0
 
     def is_down(self, scorer: OpenScorer) -> bool:
-        return scorer.fingerprint in self._down_since_s
+        since_s = self._down_since_s.get(scorer.fingerprint)
+        return since_s is not None and (
+            self._failures_in_a_row >= _LASTED_FAILURES or time.monotonic() - since_s >= _LASTED_S
+        )
 
     def succeeded(self, job: Job) -> None:
         self._scored.append((job.question, job.candidates))
-        if self.is_down(job.scorer):
+        self._failures_in_a_row = 0
+        if job.scorer.fingerprint in self._down_since_s:
             del self._down_since_s[job.scorer.fingerprint]
             log.info("the scorer works again")
 
     def failed(self, job: Job) -> None:
         fingerprint, channel, failed_list = job.scorer.fingerprint, job.channel, job.candidates
+        self._failures_in_a_row += type(job) is not Check
         if not self._scored or fingerprint in self._checking:
             return
         self._checking.add(fingerprint)
@@ -87,7 +96,7 @@ class Outages:
     def _mark_down(self, fingerprint: str) -> float:
         """Returns how long to wait before the next check."""
         if fingerprint not in self._down_since_s:
-            log.error("the scorer is down, so questions are declined unread until it is back")
+            log.error("the scorer is down, and while that lasts, questions are declined unread")
             self._down_since_s[fingerprint] = time.monotonic()
         down_s = time.monotonic() - self._down_since_s[fingerprint]
         return min(_CHECK_EVERY_S + _PAUSE_SHARE * down_s, _LONGEST_PAUSE_S)

@@ -7,6 +7,7 @@ scorer can't bear does not fail the others.
 
 import asyncio
 import logging
+import math
 import statistics
 import threading
 import time
@@ -31,7 +32,6 @@ log = logging.getLogger(__name__)
 _MAX_QUEUED = 4_096
 _INLINE_TURN_S = 0.003  # the longest that receipts wait behind an inline scorer
 _CALLS_TIMED = 15
-_QUEUEING_SHARE = 0.5  # of the time that a call leaves before the deadline
 _LAST_REPLIES_S = 0.02  # lets them leave before the links are cut
 _RETRIES = 7  # of one question on its own
 # Repeated calls are earned mostly by successes, so a scorer that is down is not asked the more.
@@ -79,24 +79,19 @@ class Workers:
     def consider(
         self, scorer: OpenScorer, deadline_s: float, left_s: float
     ) -> tuple[Intake, Capacity | None]:
-        """Whether to take a batch, and how much room there is. It never sees the questions."""
+        """Whether to take a batch, and how busy the scorer is. It never sees the questions."""
         if self._outages.is_down(scorer) or self._is_stuck(deadline_s):
             return "declined", None
         if scorer.inline or not self._call_times_s:
             return "taken", None
-        call_s = statistics.median_high(self._call_times_s)
-        at_once = self._config.concurrency * (
-            self._config.batch_size if scorer.takes_batches else 1
+        config = self._config
+        capacity = Capacity(
+            len(self._queue) + sum(len(call.jobs) for call, _ in self._running.values()),
+            config.concurrency * min(config.batch_size if scorer.takes_batches else 1, _MAX_QUEUED),
+            math.ceil(statistics.median_high(self._call_times_s) * 1e6) or 1,
         )
-        each_s = max(call_s / at_once, 1e-6)
-
-        def room_within(wait_s: float) -> int:
-            return min(at_once + int(max(wait_s, 0) / each_s), _MAX_QUEUED)
-
-        held = len(self._queue) + sum(len(call.jobs) for call, _ in self._running.values())
-        idle_room = room_within(_QUEUEING_SHARE * (deadline_s - call_s))
-        capacity = Capacity(idle_room - held, idle_room, int(min(each_s, deadline_s) * 1e6) or 1)
-        return "taken" if held < room_within(left_s - call_s) else "busy", capacity
+        fits = capacity.held + 1 <= min(capacity.finishes_by(left_s), _MAX_QUEUED)
+        return "taken" if fits else "busy", capacity
 
     def submit(self, job: Job) -> None:
         queue = self._backlog if job.is_backlog else self._queue

@@ -165,15 +165,25 @@ class CataloguePiece(Message, tag=10):
 
 
 class Capacity(Struct, frozen=True, array_like=True, gc=False):
-    """How many more questions a node's scorer could finish well within their deadline."""
+    """How busy a node's scorer is, and how fast."""
 
-    room: Annotated[int, Meta(ge=-(1 << 20), le=1 << 20)]  # just before the receipt's batch
-    idle_room: Annotated[int, Meta(ge=1, le=1 << 20)]
-    each_us: Annotated[int, Meta(ge=1, le=1 << 30)]  # the time in which it gains room for one
+    held: Annotated[int, Meta(ge=0, le=1 << 30)]  # questions, just before the receipt's batch
+    at_once: Annotated[int, Meta(ge=1, le=1 << 30)]  # that it can be scoring
+    call_us: Annotated[int, Meta(ge=1, le=1 << 40)]  # how long one call usually takes
+
+    @property
+    def rate_per_s(self) -> float:
+        return self.at_once * 1e6 / self.call_us
+
+    def finishes_by(self, time_s: float, queueing_share: float = 1) -> float:
+        """How many it could finish in time, if they queue for this share of the time to spare."""
+        spare_s = max(time_s - self.call_us / 1e6, 0)
+        return self.at_once + queueing_share * spare_s * self.rate_per_s
 
 
-# Taken: it will now read the batch. Otherwise it never will, and if busy, only for lack of time.
-Intake = Literal["taken", "declined", "busy"]
+# Only a batch that is taken will be read. A busy node could not have finished it in time, and an
+# expired batch was past its deadline when it came.
+Intake = Literal["taken", "declined", "busy", "expired"]
 
 
 class Receipt(Message, tag=16):

@@ -10,7 +10,7 @@ from concordance.cli.terminal import say, say_json, say_table
 from concordance.errors import ConcordanceError
 
 if TYPE_CHECKING:
-    from concordance.wire.api import NotExcluded
+    from concordance.wire.api import Answer, Explanation, KeptCandidate, NotExcluded
 
 _SUPPORTERS_SHOWN = 6
 
@@ -38,7 +38,7 @@ def ask(
     if as_json:
         return say_json(answer)
     if answer.answers:
-        rows = [(f"{kept.assured_support:.3f}", kept.text) for kept in answer.answers]
+        rows = [(_assured(kept), kept.text) for kept in answer.answers]
         say_table([("Assured support", "Candidate"), *rows])
     else:
         say("The set is empty: no candidate has enough support. This is not a refusal.")
@@ -47,7 +47,7 @@ def ask(
     say(f"Sets hold the right answer on at least {answer.coverage * 100:g}% of questions,")
     say("if it is among the candidates or in the catalogue. The order carries no guarantee.")
     say(f"Epoch {answer.epoch}, answer {answer.answer_id}")
-    _say_absent(answer.missing, answer.muted)
+    _say_uncounted(answer)
     return None
 
 
@@ -72,9 +72,9 @@ def explain(
         say(f"Answer {entry.answer_id}, given to {entry.caller} at {time:%Y-%m-%d %H:%M:%S} UTC")
         verdict = "equals" if explanation.matches else "DIFFERS FROM"
         say(f"Epoch {entry.epoch}. The recomputed set {verdict} the recorded one.")
-        _say_absent(explanation.missing, explanation.muted)
+        _say_uncounted(explanation)
         say()
-        assured = {kept.text: f"{kept.assured_support:.3f}" for kept in explanation.answers}
+        assured = {kept.text: _assured(kept) for kept in explanation.answers}
         supporters = explanation.supporters
         dropped = [text for text in supporters if supporters[text] and text not in assured]
         dropped.sort(key=lambda text: -sum(supporters[text].values()))
@@ -103,7 +103,17 @@ def _strongest(support: dict[str, int]) -> str:
     return f"{shown} and {rest} more" if rest > 0 else shown
 
 
-def _say_absent(missing: list[str], muted: list[str]) -> None:
-    for label, names in (("Missing", missing), ("Muted", muted)):
+def _assured(kept: "KeptCandidate") -> str:
+    return f"{kept.assured_support:.3f}" + (", precaution" if kept.precaution else "")
+
+
+def _say_uncounted(answer: "Answer | Explanation") -> None:
+    for label, names in (("Missing", answer.missing), ("Muted", answer.muted)):
         if names:
             say(f"{label}: {', '.join(names)}")
+    if answer.unfinished:
+        say(f"Took the question and gave no scores: {', '.join(answer.unfinished)}")
+    if any(kept.precaution for kept in answer.answers):
+        say("A precaution is kept only because the missing nodes might have supported it.")
+    if answer.missing and answer.liars_tolerated is not None:
+        say(f"The guarantee holds if at most {answer.liars_tolerated} of the other nodes lied.")

@@ -38,6 +38,12 @@ def calibrate(
         bool | None, typer.Option(help="Hold under any silence, at the price of larger sets.")
     ] = None,
     budget: Annotated[int | None, typer.Option(help="Nodes that may lie or be missing.")] = None,
+    spare: Annotated[
+        int | None,
+        typer.Option(
+            help="Absent nodes that cost no budget. At first 3/8 of it; 0: the plain rule."
+        ),
+    ] = None,
     deadline_ms: Annotated[int | None, typer.Option(help="How long a hub waits for nodes.")] = None,
     candidates: Annotated[
         Path | None, typer.Option(metavar="FILE", help="A default list, one on each line.")
@@ -72,6 +78,7 @@ def calibrate(
         own_lists=own_lists,
         extra_questions=read_questions(extra, None).questions if extra else None,
         budget=budget,
+        spare=spare,
         deadline_ms=deadline_ms,
         strict=strict,
         force=force,
@@ -118,6 +125,7 @@ def _say_report(report: "CalibrationReport") -> None:
         [
             ("Questions", f"{report.questions:,}, with {report.set_aside:,} set aside for tuning"),
             ("Rule", f"budget {report.budget}, rank {report.rank}, power {report.power}"),
+            ("Spare places", f"{report.spare}, for absent nodes"),
             ("Smallest cutoff", f"{report.smallest_cutoff:,}"),
             ("Expected set size", "unknown" if size is None else f"{size:.1f}"),
         ]

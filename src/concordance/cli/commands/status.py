@@ -59,6 +59,8 @@ def _say_epoch(view: "Status") -> None:
         say(f"Open, with a catalogue of {epoch.conditions:,} conditions: questions need no list")
     over = ": questions are refused" if view.budget_in_use > epoch.budget else ""
     say(f"Budget in use: {view.budget_in_use} of {epoch.budget}{over}")
+    if epoch.spare and not epoch.strict:
+        say(f"With up to {epoch.spare} nodes absent, sets still hold against {epoch.budget} liars")
     say(f"Automatic muting is {'on' if view.automatic_muting else 'off'}")
 
 

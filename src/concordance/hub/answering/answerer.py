@@ -4,9 +4,10 @@ import random
 import time
 from array import array
 from collections import Counter
-from collections.abc import Callable, Sequence, Set
+from collections.abc import Callable, Sequence
 from functools import partial
 
+from concordance.epoch.rule import Responses
 from concordance.hub.answering.audit import Audit
 from concordance.hub.answering.candidates import (
     Choices,
@@ -52,43 +53,47 @@ class Answerer:
         self._limit = InflightLimit(smallest=8, first=1_024, largest=4_096, queueing_share=0.3)
         self._in_progress = 0
         self._suggestions = Suggestions()
-        self._late_when_calm: Set[str] = frozenset()
         self._observers = observers  # each gets every live question's closed tally
         self.unanswered: Counter[str] = Counter()  # by node: questions without a valid reply
 
     def admit(self) -> None:
-        """Shed load before spending anything on it."""
-        if self._limit.full or self._fanout.congested or self._in_progress >= _MAX_IN_PROGRESS:
-            raise HubRefusal(
-                "overloaded", "this hub has as many questions as it can answer in time"
-            )
+        """Shed load before spending anything on it, and never after a node has seen the question.
+
+        A later refusal for load would let liars choose, by timing, which questions are answered.
+        """
+        no_room = not self._limit.empty and self._fanout.room.is_full(time.monotonic())
+        is_full = self._limit.full or self._in_progress >= _MAX_IN_PROGRESS
+        if no_room or is_full or self._fanout.congested:
+            raise _overloaded()
 
     async def answer(self, request: AskRequest, caller: str) -> Answer:
         if request.question.isspace():
             raise HubRefusal("invalid_request", "the question is blank")
         self._in_progress += 1
         try:
-            attempts = 0
-            objection: HubRefusal | None
-            while True:
+            for attempt in range(1, _MAX_ATTEMPTS + 1):
                 epoch = await self._epoch(request.min_epoch or 0)
                 choices = choices_in(epoch, request.candidates)
-                self.admit()
+                if attempt == 1:
+                    self._take_room(epoch)
                 observe, bans = partial(self._observe, epoch, request.question), self._links.bans
                 tally = await self._fanout.ask(
                     epoch.panel, request.question, choices.asked, self._limit, observe
                 )
                 await self._links.wait_for_orders()  # the replies may have shown newer ones
-                if bans != self._links.bans:
-                    objection = HubRefusal("epoch_not_ready", "nodes kept being cut off meanwhile")
-                elif not (objection := self._objection(epoch, tally)):
+                if bans == self._links.bans and not self._was_caught_by_switch(epoch, tally):
                     return self._decide(epoch, request, caller, choices, tally)
-                if (attempts := attempts + 1) == _MAX_ATTEMPTS:
-                    raise objection
+            raise HubRefusal("epoch_not_ready", "the epoch or the orders kept changing meanwhile")
         except UnknownCondition as unknown:
             raise await self._suggestions.refusal(unknown) from None
         finally:
             self._in_progress -= 1
+
+    def _take_room(self, epoch: PreparedEpoch) -> None:
+        self.admit()
+        # With nothing out, one question goes anyway: its receipts bring fresh figures.
+        if not self._fanout.room.admit(time.monotonic(), epoch.panel, anyway=self._limit.empty):
+            raise _overloaded()
 
     async def _epoch(self, at_least: int) -> PreparedEpoch:
         epoch = self._epochs.current(at_least) or await self._epochs.wait_for(at_least)
@@ -102,30 +107,22 @@ class Answerer:
         for observer in self._observers:
             observer(epoch, question, tally)
 
-    def _objection(self, epoch: PreparedEpoch, tally: Tally) -> HubRefusal | None:
-        """The hub's own doing must not spend the budget on honest nodes.
-
-        Returns a reason to ask again, and raises where asking again would add to an overload.
-        """
-        if self._epochs.current() is not epoch and (tally.has_gaps or not tally.answerable):
-            return HubRefusal("epoch_not_ready", "the epoch kept changing while this was asked")
-        newly_late = not tally.late <= self._late_when_calm
-        if newly_late and tally.hub_stalled:
-            return HubRefusal("overloaded", "this hub kept stalling while the nodes were asked")
-        if not self._limit.is_strained(time.monotonic()):
-            self._late_when_calm = tally.late
-        # With a quick quorum the node is a straggler, and the queue is not to blame.
-        elif newly_late and tally.quorum_ms > tally.panel.deadline_ms / 2:
-            raise HubRefusal("overloaded", "the load made nodes miss the deadline")
-        return None
+    def _was_caught_by_switch(self, epoch: PreparedEpoch, tally: Tally) -> bool:
+        """Nodes that have pinned a newer epoch decline. That must not spend the budget."""
+        if self._epochs.current() is epoch:
+            return False
+        if not tally.answerable:
+            return True
+        return len(epoch.missing(tally.responses().replies)) > epoch.panel.spare
 
     def _decide(
         self, epoch: PreparedEpoch, request: AskRequest, caller: str, choices: Choices, tally: Tally
     ) -> Answer:
         if not tally.answerable:
             raise _refusal(tally)
-        kept = epoch.rule.decide(tally.replies, tally.candidates)
-        not_excluded = epoch.rule.not_excluded(tally.replies, kept)
+        responses = tally.responses()
+        decision = epoch.rule.decision(responses, tally.candidates)
+        not_excluded = epoch.rule.not_excluded(responses, decision.kept)
         time_ms = time.time_ns() // 1_000_000
         answer_id = f"{self._name}-{time_ms:x}-{random.getrandbits(40):010x}"
         if self._audit is not None:
@@ -138,23 +135,31 @@ class Answerer:
                     epoch.summary.digest,
                     self._audit.hash_question(request.question),
                     choices.asked,
-                    tally.replies.copy(),  # a muted node's may still come in
-                    [index for index, _ in kept],
+                    list(responses.replies),
+                    [index for index, _ in decision.kept],
                     None if choices.asked or choices.named is None else sorted(choices.named),
                     len(not_excluded),
+                    list(responses.unfinished),
+                    list(responses.quarantined),
                 )
             )
         return Answer(
             answer_id,
             epoch.record.number,
             round(1 - epoch.record.alpha, 12),
-            epoch.rule.is_exact(tally.candidates),
-            describe_kept(epoch, choices, kept),
-            epoch.missing(tally.replies) if tally.has_gaps else [],
+            decision.exact,
+            describe_kept(epoch, choices, decision),
+            epoch.missing(responses.replies) if None in responses.replies else [],
             epoch.summary.muted,
-            _trace(choices, tally) if request.trace else None,
+            _trace(choices, tally, responses) if request.trace else None,
             describe_not_excluded(epoch, choices, not_excluded),
+            [epoch.panel.names[seat] for seat in responses.unfinished],
+            decision.liars_tolerated,
         )
+
+
+def _overloaded() -> HubRefusal:
+    return HubRefusal("overloaded", "this hub has as many questions as it can answer in time")
 
 
 def _refusal(tally: Tally) -> HubRefusal:
@@ -166,18 +171,24 @@ def _refusal(tally: Tally) -> HubRefusal:
     # A refusal can come early. Nodes that still had time to reply are then not the cause.
     certain = [name for name in missing if name not in tally.pending]
     missing = certain if len(certain) > panel.budget else missing
+    if len(set(missing) - tally.roll.busy) <= panel.budget:
+        return HubRefusal("overloaded", "the nodes have more questions than they can score in time")
     detail = f"{len(missing)} of {len(panel.names)} nodes are missing; the budget is {panel.budget}"
     return HubRefusal("too_many_missing", detail, epoch=panel.epoch, missing=missing)
 
 
-def _trace(choices: Choices, tally: Tally) -> Trace:
-    candidates, replies = choices.asked, tally.replies
+def _trace(choices: Choices, tally: Tally, responses: Responses) -> Trace:
+    candidates, replies = choices.asked, responses.replies
     if (catalogue := tally.panel.catalogue) is not None:
         places, replies = gather(replies, [])
         candidates = [catalogue.texts[place] for place in places]
-    trace = Trace(candidates, {}, {})
-    for name, reply, wait_ms in zip(tally.panel.names, replies, tally.waits_ms, strict=True):
+    names = tally.panel.names
+    trace = Trace(candidates, {}, {}, dict.fromkeys(names, "absent"))
+    trace.statuses |= {names[seat]: "unfinished" for seat in responses.unfinished}
+    trace.statuses |= {names[seat]: "quarantined" for seat in responses.quarantined}
+    for name, reply, wait_ms in zip(names, replies, tally.waits_ms, strict=True):
         if reply is not None and wait_ms is not None:
+            trace.statuses[name] = "replied"
             trace.support[name] = array("H", reply).tolist()
             trace.waits_ms[name] = round(wait_ms, 2)
     return trace

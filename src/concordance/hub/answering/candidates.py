@@ -8,9 +8,9 @@ from typing import NamedTuple
 
 from rapidfuzz import fuzz, process
 
-from concordance.epoch.rule import Kept
 from concordance.hub.epochs.prepared import PreparedEpoch
 from concordance.hub.refusal import HubRefusal
+from concordance.merge.rule import Decision
 from concordance.wire.api import Candidate, KeptCandidate, NotExcluded
 from concordance.wire.bucket import Bucket
 from concordance.wire.catalogue import Catalogue, Condition, fold, without_respellings
@@ -54,11 +54,15 @@ def choices_in(epoch: PreparedEpoch, given: Given | None) -> Choices:
     return choices
 
 
-def describe_kept(epoch: PreparedEpoch, choices: Choices, kept: Kept) -> list[KeptCandidate]:
+def describe_kept(
+    epoch: PreparedEpoch, choices: Choices, decision: Decision
+) -> list[KeptCandidate]:
     """Turn what the rule decided into what the caller sees."""
     return [
-        KeptCandidate(each.text, epoch.assured_share(assured), each.id)
-        for index, assured in kept
+        KeptCandidate(
+            each.text, epoch.assured_share(assured), each.id, index in decision.precautions
+        )
+        for index, assured in decision.kept
         for each in _names(epoch, choices, index)
     ]
 

@@ -1,5 +1,6 @@
 """Computes an audited answer again, in its own epoch, and shows who supported what."""
 
+from concordance.epoch.rule import Responses
 from concordance.hub.answering.candidates import Choices, describe_kept, describe_not_excluded
 from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.epochs.prepared import PreparedEpoch
@@ -17,11 +18,12 @@ async def explain(epochs: Epochs, entry: AuditEntry) -> Explanation:
     if epoch.summary.digest != entry.epoch_digest:
         raise HubRefusal("conflict", f"this replica's epoch {entry.epoch} has another digest")
     tally = _replayed(epoch, entry)
+    responses = Responses(entry.replies, entry.unfinished, entry.quarantined)
     try:
-        kept = epoch.rule.decide(entry.replies, tally.candidates)
+        decision = epoch.rule.decision(responses, tally.candidates)
     except RuleError as error:
         raise HubRefusal("invalid_request", str(error)) from error
-    not_excluded = epoch.rule.not_excluded(entry.replies, kept)
+    not_excluded = epoch.rule.not_excluded(responses, decision.kept)
     choices, texts = Choices(entry.candidates), entry.candidates
     if (catalogue := epoch.calibration.catalogue) is not None:
         texts = catalogue.texts
@@ -39,13 +41,15 @@ async def explain(epochs: Epochs, entry: AuditEntry) -> Explanation:
             supporters.setdefault(texts[index], {})[name] = support
     return Explanation(
         entry,
-        matches=([index for index, _ in kept], len(not_excluded))
+        matches=([index for index, _ in decision.kept], len(not_excluded))
         == (entry.kept, entry.not_excluded),
-        answers=describe_kept(epoch, choices, kept),
+        answers=describe_kept(epoch, choices, decision),
         supporters=supporters,
         missing=epoch.missing(entry.replies),
         muted=epoch.summary.muted,
         not_excluded=describe_not_excluded(epoch, choices, not_excluded),
+        unfinished=[epoch.panel.names[seat] for seat in entry.unfinished],
+        liars_tolerated=decision.liars_tolerated,
     )
 
 
@@ -57,4 +61,9 @@ def _replayed(epoch: PreparedEpoch, entry: AuditEntry) -> Tally:
         tally.take(name, reply, confirmed=True, wait_ms=0)
     if not 0 < tally.candidates <= MAX_CONDITIONS or tally.replies != entry.replies:
         raise HubRefusal("invalid_request", "the entry holds a reply that no hub would have taken")
+    silent = {seat for seat, reply in enumerate(entry.replies) if reply is None}
+    if not silent.issuperset(entry.unfinished + entry.quarantined):
+        raise HubRefusal(
+            "invalid_request", "the entry gives a status to a node that is not missing"
+        )
     return tally

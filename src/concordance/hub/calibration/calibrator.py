@@ -29,7 +29,7 @@ from concordance.hub.orders.standing import StandingOrders
 from concordance.hub.refusal import HubRefusal
 from concordance.hub.worker import Worker
 from concordance.merge.errors import RuleError
-from concordance.merge.limits import check_size, default_budget
+from concordance.merge.limits import check_size, check_spare, default_budget, default_spare
 from concordance.merge.rank import rank
 from concordance.wire.api import CalibrationReport, CalibrationRequest, Progress
 
@@ -85,6 +85,7 @@ class Calibrator:
             and previous
             and stored
             and outline.strict == previous.strict
+            and request.spare in (None, previous.spare)
             and questions.are_those_of(stored)
             and not differs_from(panel, previous)
         ):
@@ -139,6 +140,7 @@ class Calibrator:
             muted=(),
             calibration_digest=b"",
             bands=bands,
+            spare=_spare(request, previous, panel.budget),
         )
 
     async def _conclude(
@@ -167,6 +169,21 @@ class Calibrator:
             reports[-1].outcome = "acknowledged" if acknowledged else "saved"
             log.info("epoch %d is %s", record.number, reports[-1].outcome)
         return reports[-1]
+
+
+def _spare(request: CalibrationRequest, previous: EpochRecord | None, budget: int) -> int:
+    """A number that the operator chose stays. The default follows the budget."""
+    spare = default_spare(budget)
+    if request.spare is not None:
+        spare = request.spare
+    elif (
+        previous
+        and previous.format_version > 1
+        and previous.spare != default_spare(previous.budget)
+    ):
+        spare = min(previous.spare, budget)
+    check_spare(spare, budget)
+    return spare
 
 
 async def _tuned(

@@ -33,6 +33,7 @@ def report_on(draft: EpochRecord, calibration: Calibration, rule: EpochRule) -> 
         set_aside=len(calibration.set_aside),
         rank=draft.rank,
         budget=draft.budget,
+        spare=draft.spare,
         power=draft.power,
         exact=rule.exact,
         smallest_cutoff=rule.smallest_cutoff,
@@ -48,8 +49,20 @@ def report_on(draft: EpochRecord, calibration: Calibration, rule: EpochRule) -> 
                 draft.members, answered_shares(scored), support, strict=True
             )
         ],
-        notes=[*_notes_on_lengths(draft, calibration), *_notes_on_strata(draft, calibration, rule)],
+        notes=[
+            *_notes_on_spare(draft, rule),
+            *_notes_on_lengths(draft, calibration),
+            *_notes_on_strata(draft, calibration, rule),
+        ],
     )
+
+
+def _notes_on_spare(draft: EpochRecord, rule: EpochRule) -> Iterator[str]:
+    if rule.smallest_with_spare <= 0 < rule.smallest_cutoff:
+        yield (
+            f"with {draft.spare} nodes absent, sets may hold every candidate: too many answers are "
+            f"known to only {draft.budget + draft.spare} hospitals or fewer"
+        )
 
 
 def _notes_on_lengths(draft: EpochRecord, calibration: Calibration) -> Iterator[str]:

@@ -29,6 +29,7 @@ class PreparedEpoch:
             frozenset(self.summary.muted),
             replay_key(record),
             calibration.catalogue,
+            0 if record.strict else record.spare,  # a strict rule pays dearly for any missing node
         )
         # The fewest honest nodes whose support can count, times the support that each has.
         self._assured_unit = UNIT * (len(record.members) - len(record.muted) - record.budget)

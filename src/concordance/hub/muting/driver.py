@@ -5,7 +5,6 @@ Each change is an epoch derived from the active one, and saved through the major
 
 import asyncio
 import logging
-import math
 import random
 import time
 from collections.abc import Callable
@@ -164,10 +163,7 @@ def _lineage(record: EpochRecord) -> object:
 
 def _observation(closed: _Closed) -> Observation:
     tally = closed.tally
-    waits_ms = [
-        (math.inf if name in tally.pending else math.nan) if wait_ms is None else wait_ms
-        for name, wait_ms in zip(tally.panel.names, tally.waits_ms, strict=True)
-    ]
+    waits_ms = tally.costs_ms()
     if tally.panel.catalogue is None:
         return Observation(closed.key, tally.candidates, tally.replies, waits_ms)
     places, replies = gather(tally.replies, [0])  # so that there is always a candidate

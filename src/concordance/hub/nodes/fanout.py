@@ -6,7 +6,7 @@ Questions that arrive together leave together: one encoding, one write a node an
 import asyncio
 import itertools
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 import msgspec
 
@@ -14,7 +14,9 @@ from concordance.hub.nodes.batching import Batching
 from concordance.hub.nodes.flights import Flight, Flights
 from concordance.hub.nodes.inflight import InflightLimit
 from concordance.hub.nodes.links import NodeLinks
+from concordance.hub.nodes.roll_call import RollCall
 from concordance.hub.nodes.tally import Panel, Tally
+from concordance.hub.nodes.waits import Wait
 from concordance.wire.api import MAX_REQUEST_BYTES
 from concordance.wire.channel import WITH_NODE
 from concordance.wire.messages import Question, Questions
@@ -38,6 +40,7 @@ class Fanout:
         self._unsent_bytes = 0
         self._send_is_due = False
         self._batching = Batching()
+        self.room = flights.waits.room
 
     @property
     def congested(self) -> bool:
@@ -78,29 +81,43 @@ class Fanout:
             self._send(panel, batch)
 
     def _send(self, panel: Panel, batch: list[Flight]) -> None:
-        present = self._links.present(panel)
-        now_s = time.monotonic()
+        present, waits = self._links.present(panel), self._flights.waits
+        channels = {
+            name: link.channel
+            for name, link in present.items()
+            if link.sends_receipts and name not in panel.muted
+        }
+        unasked = panel.seats.keys() - present.keys() - panel.muted
+        quarantined = unasked.intersection(self._links.quarantined)
+        roll, now_s = RollCall(panel.spare, channels, unasked - quarantined), time.monotonic()
         for flight in batch:
             flight.sent_s = now_s
-            flight.tally.ask(present)
+            flight.tally.ask(present, roll, quarantined)
         if batch[0].tally.settled:  # too few are there, so spare them the work
             for flight in batch:
                 self._flights.close(flight)
             return
         questions = msgspec.Raw(_encode([flight.encoded for flight in batch]))
         support_bytes = sum(flight.tally.largest_reply_bytes for flight in batch)
-        sent_ms = int(now_s * 1000)
-        for name, link in present.items():
-            fingerprint = panel.fingerprints[panel.seats[name]]
-            link.channel.allow(len(batch), support_bytes)
-            link.channel.send_now(
-                Questions(
-                    panel.epoch,
-                    fingerprint,
-                    sent_ms,
-                    panel.deadline_ms,
-                    questions,
-                    panel.catalogue_digest,
-                )
+        number, messages = next(waits.numbers), len(batch) + 1
+
+        def write(names: Iterable[str]) -> None:
+            terms = (
+                int(time.monotonic() * 1000),
+                panel.deadline_ms,
+                questions,
+                panel.catalogue_digest,
             )
-        self._flights.start_deadline(batch)
+            for name in names:
+                channel, fingerprint = present[name].channel, panel.fingerprints[panel.seats[name]]
+                receipt = number if name in channels else 0
+                channel.allow(messages, support_bytes)
+                channel.send_now(Questions(panel.epoch, fingerprint, *terms, receipt))
+
+        write(present)
+        tallies = {flight.id: flight.tally for flight in batch}
+        admitted_before = waits.room.admitted - (len(batch) if panel.epoch > 0 else 0)
+        wait = Wait(number, panel, roll, channels, tallies, write, admitted_before)
+        for flight in batch:
+            flight.wait = wait
+        waits.start(wait)

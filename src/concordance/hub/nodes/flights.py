@@ -3,20 +3,17 @@
 import asyncio
 import logging
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from dataclasses import dataclass
 
 import msgspec
 
 from concordance.hub.nodes.inflight import InflightLimit
 from concordance.hub.nodes.tally import Tally
-from concordance.wire.messages import Decline, FromNode, Reply
+from concordance.hub.nodes.waits import Wait, Waits
+from concordance.wire.messages import Decline, FromNode, Receipt, Reply
 
 log = logging.getLogger(__name__)
-
-# When a deadline passes, the loop gets this long to read what has already arrived.
-_LAST_READ_S = 0.001
-_STALL_SHARE = 0.25  # of the deadline
 
 
 @dataclass(slots=True)
@@ -27,31 +24,25 @@ class Flight:
     encoded: msgspec.Raw
     tally: Tally
     result: asyncio.Future[Tally]
-    limit: InflightLimit | None  # until the question has its quorum
+    limit: InflightLimit | None  # until the question is nearly done
     on_closed: Callable[[Tally], None] | None
     sent_s: float = 0.0
+    wait: Wait | None = None  # once it is sent
 
 
 class Flights:
     """Feeds the nodes' replies to the tallies, and closes each at its deadline at the latest."""
 
     def __init__(self) -> None:
-        self._loop = asyncio.get_running_loop()
         self._by_id: dict[int, Flight] = {}
         self.waiting_bytes = 0  # of the questions that count against a limit
+        self.waits = Waits(self._look_again)
 
     def add(self, flight: Flight) -> None:
         self._by_id[flight.id] = flight
         if flight.limit is not None:
             flight.limit.enter()
             self.waiting_bytes += len(flight.encoded)
-
-    def start_deadline(self, batch: Sequence[Flight]) -> None:
-        """Call it once the batch has been written to every link."""
-        first = batch[0]
-        sending_s = time.monotonic() - first.sent_s
-        left_s = max(first.tally.panel.deadline_ms / 1000 - sending_s, 0)
-        self._loop.call_later(left_s, self._pass_deadline, [each.id for each in batch], sending_s)
 
     def take_replies(self, name: str, batch: list[FromNode]) -> None:
         now_s = time.monotonic()
@@ -61,6 +52,8 @@ class Flights:
             elif type(message) is Decline:
                 support, confirmed = None, False
             else:
+                if type(message) is Receipt:
+                    self.waits.take_receipt(name, message, now_s)
                 continue
             flight = self._by_id.get(message.id)
             if flight is not None and flight.tally.take(
@@ -70,11 +63,12 @@ class Flights:
 
     def close(self, flight: Flight) -> None:
         del self._by_id[flight.id]
+        if flight.wait is not None:
+            self.waits.drop(flight.wait, flight.id)
         if flight.limit is not None:
             flight.limit.abandon()
             self.waiting_bytes -= len(flight.encoded)
-        if not flight.result.done():
-            flight.result.set_result(flight.tally)
+        self._settle(flight, time.monotonic())
         if flight.on_closed is not None:
             try:
                 flight.on_closed(flight.tally)
@@ -83,24 +77,19 @@ class Flights:
 
     def _advance(self, flight: Flight, now_s: float) -> None:
         tally = flight.tally
-        if flight.limit is not None and tally.has_quorum:
+        if flight.limit is not None and tally.is_nearly_done:
             flight.limit.leave(flight.sent_s, now_s, tally.panel.deadline_ms / 1000)
             flight.limit = None
             self.waiting_bytes -= len(flight.encoded)
-        if not tally.pending:
+        if not tally.pending or tally.expired:
             self.close(flight)
         elif not flight.result.done() and tally.settled:
-            flight.result.set_result(tally)
+            self._settle(flight, now_s)
 
-    def _pass_deadline(self, ids: list[int], sending_s: float) -> None:
-        if any(number in self._by_id for number in ids):
-            self._loop.call_later(_LAST_READ_S, self._expire, ids, sending_s)
+    def _look_again(self, question: int) -> None:
+        self._advance(self._by_id[question], time.monotonic())
 
-    def _expire(self, ids: list[int], sending_s: float) -> None:
-        now_s = time.monotonic()
-        for number in ids:
-            if flight := self._by_id.get(number):
-                deadline_s = flight.tally.panel.deadline_ms / 1000
-                overdue_s = now_s - flight.sent_s - deadline_s
-                flight.tally.expire(max(sending_s, overdue_s) > _STALL_SHARE * deadline_s)
-                self.close(flight)
+    def _settle(self, flight: Flight, now_s: float) -> None:
+        if not flight.result.done():
+            flight.tally.note_settled((now_s - flight.sent_s) * 1000)
+            flight.result.set_result(flight.tally)

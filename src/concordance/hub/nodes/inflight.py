@@ -1,8 +1,8 @@
-"""Limits how many questions may wait for a quorum, so that load never makes honest nodes late.
+"""Limits how many questions may be out at once, so that load never makes honest nodes late.
 
-The signal is the time that a question takes to get its first K - A replies, above the least such
+The signal is the time that a question takes to get nearly all its replies, above the least such
 time seen lately. The least time stands for distance and scoring, and the rest for queueing, in
-the hub or in the nodes. Up to A nodes that stall cannot raise it.
+the hub or in the nodes. As many bad nodes as the epoch tolerates cannot raise it.
 """
 
 import math
@@ -10,13 +10,12 @@ import math
 from concordance.hub.waiting import Changes
 
 _MEMORY_S = 10.0
-_STRAIN_S = 3.0
 _SHRINK = 0.7
 _SLOW_STREAK = 16  # fewer slow questions in a row may be chance
 
 
 class InflightLimit:
-    """A count of the questions that lack a quorum, and a limit that shrinks when they queue."""
+    """A count of the questions that are out, and a limit that shrinks when they queue."""
 
     def __init__(self, *, smallest: int, first: int, largest: int, queueing_share: float) -> None:
         """`queueing_share` is the part of the deadline that queueing may take."""
@@ -27,7 +26,7 @@ class InflightLimit:
         self._inside = 0
         self._least_s = self._earlier_least_s = math.inf
         self._forget_at_s = 0.0
-        self._shrunk_s = self._queued_s = -math.inf
+        self._shrunk_s = -math.inf
         self._slow_streak = 0
         self._slow_since_s = 0.0
         self.room = Changes()  # notified when a question leaves a full limit
@@ -36,9 +35,9 @@ class InflightLimit:
     def full(self) -> bool:
         return self._inside >= self._limit
 
-    def is_strained(self, now_s: float) -> bool:
-        """Whether questions have been queueing of late."""
-        return now_s - self._queued_s < _STRAIN_S
+    @property
+    def empty(self) -> bool:
+        return not self._inside
 
     def enter(self) -> None:
         self._inside += 1
@@ -57,8 +56,6 @@ class InflightLimit:
             self._limit = min(self._largest, self._limit + step)
         elif self._is_standing_queue(entered_s, allowed_s):
             self._shrink(now_s)
-        if self._slow_streak >= _SLOW_STREAK:
-            self._queued_s = now_s
         self._release(was_full)
 
     def _release(self, was_full: bool) -> None:

@@ -47,6 +47,7 @@ class Link:
     activation: Activation | None = None  # verified
     confirmed: bool = False
     fingerprints: tuple[str, ...] = ()
+    sends_receipts: bool = False
     # Each fingerprint and catalogue digest that it is ready for. None: it can't score catalogues.
     prepared: frozenset[tuple[str, bytes]] | None = None
     wanted: tuple[Preparation, ...] | None = None  # as it was last told
@@ -126,14 +127,15 @@ class NodeLinks:
             raise HubRefusal("epoch_not_ready", detail)
 
     async def wait_for_returning(self, panel: Panel) -> None:
-        """After this hub has lost its nodes, let the last of them dial in before asking.
+        """After this hub has lost its nodes, let them dial in before asking, all but the spare.
 
         Otherwise the first answers would spend the whole budget on honest nodes. Up to A nodes
         can't cause this wait, since it needs fewer than K - A links.
         """
         if self._fewest < panel.quorum <= len(self.by_name):
             left_s = self._last_opened_s + _RETURN_S - time.monotonic()
-            await self.changes.until(lambda: len(self.present(panel)) == len(panel.names), left_s)
+            wanted = len(panel.names) - panel.spare
+            await self.changes.until(lambda: len(self.present(panel)) >= wanted, left_s)
             self._fewest = len(self.by_name)
 
     def absence(
@@ -201,6 +203,7 @@ class NodeLinks:
         self.check_revocation(channel.peer)  # again: it may have held back its hello
         if name in self.by_name:
             self.by_name[name].channel.close("connected a second time")
+            self._flights.waits.forget(name)
         self.by_name[name] = Link(channel)
         self._last_opened_s = time.monotonic()
         self._log(name, f"connected, version {channel.version}")
@@ -226,6 +229,7 @@ class NodeLinks:
         self._endings[name] = str(channel.close_reason)
         if name in self.by_name and self.by_name[name].channel is channel:
             del self.by_name[name]
+            self._flights.waits.forget(name)
             self._pins.forget(name)
             self._fewest = min(self._fewest, len(self.by_name))
             self.changes.notify()
@@ -253,6 +257,7 @@ class NodeLinks:
             if self.shown is None or activation.number > self.shown.number:
                 self.shown = activation
         link.confirmed, link.fingerprints = standing.confirmed, standing.fingerprints
+        link.sends_receipts = standing.sends_receipts
         if link.channel.version == FIRST_VERSION:  # it pins no orders, and is taken at its word
             pin = OrdersPin(b"", EVERY_PROBE, link.pinned, link.confirmed)
             self._pins.take(link.channel.peer.name, pin)

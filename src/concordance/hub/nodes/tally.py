@@ -1,8 +1,9 @@
 """Collects the replies to one question. It knows no sockets or clocks.
 
-The hub waits for every unmuted node that it asked, never for the first K - A: eight liars and
-eight honest nodes not waited for would make sixteen. It waits for a muted node only while the
-replies in hand are too few to answer at all.
+The hub waits for every unmuted node that took the question, never for the first K - A: eight liars
+and eight honest nodes not waited for would make sixteen. It does not wait for a node that the roll
+call found absent, and does not use its reply. It waits for muted, absent and stalled nodes only
+while the replies in hand are too few to answer at all.
 """
 
 import math
@@ -10,9 +11,13 @@ from collections.abc import Iterable, Set
 from dataclasses import dataclass, field
 
 from concordance.epoch.fence import enough
+from concordance.epoch.rule import Responses
+from concordance.hub.nodes.roll_call import RollCall
 from concordance.merge.scaling import fits
 from concordance.merge.sparse import MOST_NAMED, PAIR_BYTES, fits_sparse
 from concordance.wire.catalogue import Catalogue
+
+_NO_ROLL = RollCall(0, (), ())
 
 
 @dataclass(eq=False)
@@ -27,12 +32,15 @@ class Panel:
     muted: frozenset[str] = frozenset()
     replay_key: bytes | None = None  # names the replay check that a node must pass to be asked
     catalogue: Catalogue | None = None  # with one, questions have no list and replies are sparse
+    spare: int = 0  # how many overdue nodes a question may go on without
     seats: dict[str, int] = field(init=False)
 
     def __post_init__(self) -> None:
         self.seats = {name: seat for seat, name in enumerate(self.names)}
         self.catalogue_digest = self.catalogue.digest if self.catalogue else b""
         self.quorum = len(self.names) - self.budget
+        self.tolerated = self.budget + self.spare  # bad nodes that must not count as load
+        self.nearly_all = len(self.names) - self.tolerated
 
 
 class Tally:
@@ -42,27 +50,35 @@ class Tally:
         self.panel = panel
         self.candidates = len(panel.catalogue) if panel.catalogue else candidates
         self._fits = _fits_open if panel.catalogue else fits
-        # By seat. A wait without a reply means that the node declined or sent a malformed one.
+        # By seat, absent nodes' too. A wait without a reply is a decline or a malformed reply.
         self.replies: list[bytes | None] = [None] * len(panel.names)
         self.waits_ms: list[float | None] = [None] * len(panel.names)
         self.pending: set[str] = set()  # asked, and not yet heard from
         self.expired = False  # whether the deadline ended it
-        self.hub_stalled = False  # if so, whether the hub itself stood still for part of the time
+        self.settled_ms = math.inf
         self.replied = 0
+        self.roll = _NO_ROLL
+        self._quarantined: Set[str] = frozenset()
+        self._excused: Set[str] = panel.muted  # and those that took the question and then stalled
         self._confirmed = 0
 
-    def ask(self, names: Iterable[str]) -> None:
-        self.pending = set(names)
+    def ask(
+        self, names: Iterable[str], roll: RollCall = _NO_ROLL, quarantined: Set[str] = frozenset()
+    ) -> None:
+        """A node that the roll doesn't await sends no receipts, so it counts as having sent one."""
+        self.pending, self.roll, self._quarantined = set(names), roll, quarantined
 
     def take(self, name: str, support: bytes | None, confirmed: bool, wait_ms: float) -> bool:
         """Only a node's first response counts. None is a response without scores.
 
-        Returns False if neither `has_quorum` nor `settled` can have changed, as with most replies.
+        Returns False if neither `is_nearly_done` nor `settled` can have changed, as is usual.
         """
-        pending, panel = self.pending, self.panel
+        pending, panel, roll = self.pending, self.panel, self.roll
         if name not in pending:
             return False
         pending.remove(name)
+        if not roll.closed:
+            roll.mark_gone(name)  # if it skipped its receipt, which no honest node does
         seat = panel.seats[name]
         self.waits_ms[seat] = wait_ms
         if support is None or not self._fits(support, self.candidates):
@@ -70,10 +86,18 @@ class Tally:
         self.replies[seat] = support
         self.replied += 1
         self._confirmed += confirmed
-        return self.replied == panel.quorum or len(pending) <= len(panel.muted)
+        unawaited = len(self._excused) + len(roll.absent)
+        return self.replied == panel.nearly_all or len(pending) <= unawaited
 
-    def expire(self, hub_stalled: bool) -> None:
-        self.expired, self.hub_stalled = True, hub_stalled
+    def stop_waiting_for(self, name: str) -> None:
+        """The node has stalled. It is unfinished, unless its reply still beats the answer."""
+        self._excused = self._excused | {name}
+
+    def expire(self) -> None:
+        self.expired = True
+
+    def note_settled(self, wait_ms: float) -> None:
+        self.settled_ms = wait_ms
 
     @property
     def largest_reply_bytes(self) -> int:
@@ -88,11 +112,9 @@ class Tally:
         return self.replied >= self.panel.quorum
 
     @property
-    def quorum_ms(self) -> float:
-        """How long the first K - A replies took."""
-        pairs = zip(self.replies, self.waits_ms, strict=True)
-        waits_ms = sorted(wait_ms or 0 for reply, wait_ms in pairs if reply is not None)
-        return waits_ms[self.panel.quorum - 1] if self.has_quorum else math.inf
+    def is_nearly_done(self) -> bool:
+        """Whether all but the tolerated number have replied. Bad nodes can't put that off."""
+        return self.replied >= self.panel.nearly_all
 
     @property
     def answerable(self) -> bool:
@@ -100,23 +122,62 @@ class Tally:
         return enough(self.replied, self._confirmed, len(self.replies), self.panel.budget)
 
     @property
+    def awaited(self) -> Set[str]:
+        return self.pending - self._excused - self.roll.absent
+
+    @property
     def settled(self) -> bool:
-        """Whether waiting longer could change neither the set nor a refusal."""
-        if not self.pending:
+        """Whether the hub should wait no longer. Once true, it stays so."""
+        if not self.pending or self.expired:
             return True
         if self.panel.epoch <= 0:
             return False  # calibration and replays want every reply that comes in time
-        hopeless = self.replied + len(self.pending) < self.panel.quorum
-        return hopeless or (self.pending <= self.panel.muted and self.answerable)
+        if self.replied + len(self.pending) < self.panel.quorum:
+            return True
+        if not (self.roll.closed and self.answerable) or self.awaited:
+            return False
+        # An absent node's reply is let in only once nobody else could make up the quorum.
+        on_time = self.replied - len(self._late_seats())
+        return on_time >= self.panel.quorum or self.pending <= self.roll.absent
 
-    @property
-    def late(self) -> Set[str]:
-        """The unmuted nodes that were asked, and let the deadline pass."""
-        return self.pending - self.panel.muted if self.expired else frozenset()
+    def responses(self) -> Responses:
+        """What the rule is to see. Call it once the tally is settled and answerable."""
+        replies = self.replies.copy()  # more may still come in
+        if not (self.has_gaps or self.roll.absent):
+            return Responses(replies)
+        for seat in self._late_seats()[: self.replied - self.panel.quorum]:
+            replies[seat] = None
+        quarantined = {self.panel.seats[name] for name in self._quarantined}
+        return Responses(replies, sorted(self.unfinished_seats()), sorted(quarantined))
+
+    def unfinished_seats(self) -> set[int]:
+        """Of the unmuted nodes that took the question, and have given no valid scores."""
+        names = set(self.without_reply()) - self.roll.absent - self.panel.muted - self._quarantined
+        return {self.panel.seats[name] for name in names}
+
+    def costs_ms(self) -> list[float]:
+        """By seat, how long each node held the answer up, or would have if it were not muted.
+
+        NaN if it was not asked. A node that widened the set by not finishing counts as never
+        replying, and one that was passed over counts only until the answer left.
+        """
+        unfinished = self.unfinished_seats() if self.has_gaps and self.panel.spare else ()
+        costs_ms = []
+        for seat, (name, wait_ms) in enumerate(zip(self.panel.names, self.waits_ms, strict=True)):
+            if wait_ms is None:
+                wait_ms = math.inf if name in self.pending else math.nan
+            if name in self.roll.absent:
+                wait_ms = min(wait_ms, self.settled_ms)
+            costs_ms.append(math.inf if seat in unfinished else wait_ms)
+        return costs_ms
 
     def without_reply(self) -> list[str]:
         pairs = zip(self.panel.names, self.replies, strict=True)
         return [name for name, reply in pairs if reply is None]
+
+    def _late_seats(self) -> list[int]:
+        seats = sorted(self.panel.seats[name] for name in self.roll.absent)
+        return [seat for seat in seats if self.replies[seat] is not None]
 
 
 def _fits_open(support: bytes, conditions: int) -> bool:

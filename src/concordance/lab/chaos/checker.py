@@ -1,9 +1,10 @@
-"""Judges a history against P1 to P5, and against doing nothing, which would keep them all."""
+"""Judges a history against P1 to P6, and against doing nothing, which would keep them all."""
 
 import math
 from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
+from functools import partial
 from itertools import accumulate, islice
 
 from msgspec import Struct
@@ -139,7 +140,8 @@ def _replicas_disagree(history: History) -> Iterator[str]:
         if answer.trace:
             counted = sorted(answer.trace.support.keys() - set(answer.muted))
             replies = hash(tuple((name, *answer.trace.support[name]) for name in counted))
-            other = first.setdefault((answer.epoch, call.question, replies), answer)
+            statuses = tuple(answer.trace.statuses.get(name) for name in answer.missing)
+            other = first.setdefault((answer.epoch, call.question, replies, statuses), answer)
             if other.answers != answer.answers:
                 yield f"{other.answer_id} and {answer.answer_id} differ on the same replies"
 
@@ -214,5 +216,9 @@ _TESTS: dict[str, tuple[Callable[[History], Iterator[str]], ...]] = {
     ),
     "P4 order": (_older_epochs_served, _library_went_back, _epochs_mixed),
     "P5 agreement": (_replicas_disagree, _sets_off_the_rule),
+    "P6 slack": (
+        partial(coverage.too_low, with_spare=True),
+        partial(coverage.honest_sets_dropped, with_spare=True),
+    ),
     "progress": (_too_little_done, _service_stayed_away),
 }

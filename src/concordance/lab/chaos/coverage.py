@@ -1,21 +1,25 @@
-"""The checker's two tests of P1: one on the answers' coverage, and one on each traced set."""
+"""The checker's two tests of coverage: one on the answers, and one on each traced set.
+
+Each judges P1 or, `with_spare`, the answers that are past P1's budget and within P6.
+"""
 
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Set
 
 import numpy as np
 
 from concordance.lab.chaos.history import History
 from concordance.lab.chaos.silence import Silences
 from concordance.merge.binomial import binomial_at_most
+from concordance.merge.scaling import UNIT
 from concordance.merge.sharpening import sharpen
-from concordance.wire.api import Answer, EpochDetail, Trace
+from concordance.wire.api import Answer, EpochDetail, EpochSummary, Trace
 
 PROMISED = 0.95
 _FALSE_ALARM_RISK = 0.001  # for a whole run whose true coverage is exactly what was promised
 
 
-def judged(history: History) -> dict[int, dict[int, bool]]:
+def judged(history: History, with_spare: bool = False) -> dict[int, dict[int, bool]]:
     """By epoch and then question: whether its first answer within the budget held the right one.
 
     A repeat is right or wrong every time, so it would only fake a larger sample.
@@ -25,10 +29,16 @@ def judged(history: History) -> dict[int, dict[int, bool]]:
         epoch = history.epochs.get(answer.epoch)
         if epoch is None or call.question in covered[answer.epoch]:
             continue
-        if len(silences.possible(call) | history.lies.keys()) <= epoch.summary.budget:
+        if _is_judged(epoch.summary, history.lies.keys(), silences.possible(call), with_spare):
             right = history.questions[call.question].answer
             covered[answer.epoch][call.question] = answer.holds(right)
     return {number: by_question for number, by_question in covered.items() if by_question}
+
+
+def _is_judged(epoch: EpochSummary, liars: Set[str], missing: Set[str], with_spare: bool) -> bool:
+    if len(liars | missing) <= epoch.budget:
+        return not with_spare
+    return with_spare and len(liars) <= epoch.budget and len(missing - liars) <= epoch.spare
 
 
 def pooled(by_epoch: dict[int, dict[int, bool]]) -> dict[int, bool]:
@@ -36,18 +46,18 @@ def pooled(by_epoch: dict[int, dict[int, bool]]) -> dict[int, bool]:
     return {q: hit for _, hits in sorted(by_epoch.items(), reverse=True) for q, hit in hits.items()}
 
 
-def too_low(history: History) -> Iterator[str]:
-    by_epoch = judged(history)
+def too_low(history: History, with_spare: bool = False) -> Iterator[str]:
+    by_epoch = judged(history, with_spare)
     samples = {f"epoch {number}": hits for number, hits in by_epoch.items()}
     samples["the run"] = pooled(by_epoch)
     for name, hits in samples.items():
         count, total = sum(hits.values()), len(hits)
         if binomial_at_most(count, total, PROMISED) < _FALSE_ALARM_RISK / len(samples):
-            yield f"{name} covered {count} of {total} distinct questions within the budget"
+            yield f"{name} covered {count} of {total} distinct questions within the promise"
 
 
-def honest_sets_dropped(history: History) -> Iterator[str]:
-    """The proof's own step: a set contains the set of the honest nodes that replied.
+def honest_sets_dropped(history: History, with_spare: bool = False) -> Iterator[str]:
+    """The proof's own step: a set contains the set of the honest nodes that were not absent.
 
     This needs no statistics, and shares no search code with the hub.
     """
@@ -56,15 +66,21 @@ def honest_sets_dropped(history: History) -> Iterator[str]:
         if answer.trace is None or (epoch := history.epochs.get(answer.epoch)) is None:
             continue
         summary = epoch.summary
-        unmuted = [name for name in summary.members if name not in summary.muted]
-        honest = [n for n in unmuted if n in answer.trace.support and n not in history.lies]
-        if len(unmuted) - len(honest) > summary.budget:
+        unmuted = set(summary.members) - set(summary.muted)
+        liars, missing = unmuted & history.lies.keys(), unmuted - answer.trace.support.keys()
+        quarantined = {name for name in missing if answer.trace.statuses.get(name) == "quarantined"}
+        if not _is_judged(summary, liars | quarantined, missing, with_spare):
             continue
-        seats = tuple(map(summary.members.index, honest))
+        honest = sorted(unmuted - liars - missing)
+        # They might have given any candidate all of their support.
+        unknown = missing - quarantined if summary.strict else set(answer.unfinished)
+        unknown = unknown - liars if summary.spare else set()
+        seats = tuple(sorted(map(summary.members.index, [*honest, *unknown])))
         if (key := (answer.epoch, seats)) not in cutoffs:
             totals = np.array(epoch.support)[list(seats)].sum(axis=0)
             cutoffs[key] = int(np.sort(totals)[summary.rank - 1])
-        if dropped := _dropped(answer, answer.trace, epoch, honest, cutoffs[key]):
+        needed = cutoffs[key] - UNIT * len(unknown)
+        if dropped := _dropped(answer, answer.trace, epoch, honest, needed):
             yield f"{answer.answer_id} lacks {dropped[0]!r}, which the honest nodes would keep"
 
 

@@ -15,6 +15,7 @@ from concordance.client.errors import Refusal, Unreachable
 from concordance.client.profile import Profile
 from concordance.lab.chaos.history import History, Recomputed, Sighting
 from concordance.lab.cluster.cluster import Cluster
+from concordance.measure.load.recheck import seats_with
 from concordance.wire.api import Answer, AuditEntry, EpochSummary, Trace
 
 _LOOK_EVERY_S = 0.25
@@ -96,8 +97,14 @@ def _as_entry(answer: Answer, trace: Trace, epoch: EpochSummary) -> AuditEntry:
     support = (trace.support.get(name) for name in epoch.members)
     replies = [None if each is None else array("H", each).tobytes() for each in support]
     kept = [trace.candidates.index(each.text) for each in answer.answers]
+    named = answer.answer_id, 0, "", answer.epoch, epoch.digest, ""
     return AuditEntry(
-        answer.answer_id, 0, "", answer.epoch, epoch.digest, "", trace.candidates, replies, kept
+        *named,
+        trace.candidates,
+        replies,
+        kept,
+        unfinished=seats_with("unfinished", trace, epoch),
+        quarantined=seats_with("quarantined", trace, epoch),
     )
 
 

@@ -12,7 +12,7 @@ import numpy as np
 
 from concordance.merge.rule import Rule
 from concordance.merge.sharpening import sharpen
-from concordance.wire.api import Answer, EpochDetail, EpochSummary
+from concordance.wire.api import Answer, EpochDetail, EpochSummary, ResponseStatus, Trace
 
 _MOST_EPOCHS = 3  # a table takes seconds to build
 
@@ -27,7 +27,7 @@ def recheck(
     checked, faults = 0, []
     for number in sorted(by_epoch, key=lambda each: -len(by_epoch[each]))[:_MOST_EPOCHS]:
         detail = fetch(number)
-        rule = _rule(detail)
+        rule = _rule(detail, any_missing=any(answer.missing for answer in by_epoch[number]))
         for answer in by_epoch[number]:
             checked += 1
             if fault := _fault(answer, detail.summary, rule):
@@ -35,7 +35,11 @@ def recheck(
     return checked, faults
 
 
-def _rule(detail: EpochDetail) -> Rule:
+def seats_with(status: ResponseStatus, trace: Trace, epoch: EpochSummary) -> list[int]:
+    return [seat for seat, name in enumerate(epoch.members) if trace.statuses.get(name) == status]
+
+
+def _rule(detail: EpochDetail, *, any_missing: bool) -> Rule:
     epoch = detail.summary
     return Rule(
         np.array(detail.support, np.uint16),
@@ -43,6 +47,7 @@ def _rule(detail: EpochDetail) -> Rule:
         rank=epoch.rank,
         muted=[epoch.members.index(name) for name in epoch.muted],
         strict=epoch.strict,
+        spare=epoch.spare if any_missing else 0,  # which changes no other set, and takes long
     )
 
 
@@ -59,10 +64,22 @@ def _fault(answer: Answer, epoch: EpochSummary, rule: Rule) -> str | None:
         None if name in absent else _sharpened(trace.support[name], epoch.power)
         for name in epoch.members
     ]
-    expected = [trace.candidates[index] for index, _ in rule.decide(replies, len(trace.candidates))]
+    unfinished = seats_with("unfinished", trace, epoch)
+    quarantined = seats_with("quarantined", trace, epoch)
+    if answer.unfinished != [epoch.members[seat] for seat in unfinished]:
+        return "its list of unfinished nodes is not its trace's"
+    decision = rule.decision(replies, len(trace.candidates), unfinished, quarantined)
+    expected = [trace.candidates[index] for index, _ in decision.kept]
     served = [kept.text for kept in answer.answers]
     if sorted(served) != sorted(expected):
         return f"it holds {len(served)} candidates, and is not the rule's set of {len(expected)}"
+    if answer.liars_tolerated is None:
+        return None  # a 0.1.0 hub says no more
+    precautions = {trace.candidates[index] for index in decision.precautions}
+    if {kept.text for kept in answer.answers if kept.precaution} != precautions:
+        return "its precautions are not the rule's"
+    if answer.liars_tolerated != decision.liars_tolerated:
+        return f"it tolerates {decision.liars_tolerated} liars, and says {answer.liars_tolerated}"
     return None
 
 

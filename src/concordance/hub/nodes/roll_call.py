@@ -1,0 +1,73 @@
+"""Decides which nodes are absent for one batch of questions. It knows no sockets or clocks.
+
+A node sends a receipt before it reads a batch, so the lack of one says nothing about the
+questions. Such a node is left out of every group, and the rule has `spare` places to make up for
+it. The danger is in the timing. If an overdue node were let back in whenever its scores beat the
+answer, liars could hurry or delay each answer, and so choose between two honest groups.
+
+So a node that misses its timer is *marked*, and its receipt unmarks it only while more nodes are
+marked than there are spare places, earliest receipt first. Let S be the honest nodes that miss
+their timers, which liars can't influence. Then, once the roll is closed:
+
+    either all of S is absent, or at least `spare` nodes are.
+
+Either way the rule's groups may leave out every liar and all of S. If S is larger than `spare`, the
+same holds for the `spare` of them whose receipts are last. That one group's set is in every answer.
+"""
+
+from collections import deque
+from collections.abc import Iterable
+
+
+class RollCall:
+    """The receipts for one batch, from the unmuted nodes that are not quarantined."""
+
+    def __init__(self, spare: int, awaited: Iterable[str], unreachable: Iterable[str]) -> None:
+        self._spare = spare
+        self._unmarked = set(awaited)  # with no receipt yet, and time left to send one
+        self._overdue: set[str] = set()  # marked, and may yet send a receipt
+        self._returned: deque[str] = deque()  # marked, and have sent one since
+        self.absent = set(unreachable)  # every marked node; final once the roll is closed
+        self.busy: set[str] = set()  # those that declined for lack of time
+        self.closed = not self._unmarked
+
+    def lacks_receipt(self, name: str) -> bool:
+        return name in self._unmarked or name in self._overdue
+
+    def lacking(self) -> set[str]:
+        return self._unmarked | self._overdue
+
+    def take_receipt(self, name: str) -> None:
+        if name in self._overdue:
+            self._overdue.remove(name)
+            self._returned.append(name)
+        self._unmarked.discard(name)
+        self._update()
+
+    def mark_overdue(self, name: str) -> None:
+        """The node has missed its timer, for this batch or for an earlier one."""
+        if name in self._unmarked:
+            self._unmarked.remove(name)
+            self._overdue.add(name)
+            self.absent.add(name)
+            self._update()
+
+    def mark_gone(self, name: str, *, busy: bool = False) -> None:
+        """No receipt will come: the node declined the batch unread, or its link has closed."""
+        if self.lacks_receipt(name):
+            self._unmarked.discard(name)
+            self._overdue.discard(name)
+            self.absent.add(name)
+            if busy:
+                self.busy.add(name)
+            self._update()
+
+    def pass_deadline(self) -> None:
+        for name in self.lacking():
+            self.mark_gone(name)
+
+    def _update(self) -> None:
+        while self._returned and len(self.absent) > self._spare:
+            self.absent.remove(self._returned.popleft())
+        fits = len(self.absent) <= self._spare
+        self.closed = not self._unmarked and (fits or not self._overdue)

@@ -1,0 +1,197 @@
+"""The wait for one question, on random schedules: liars never get to choose the honest group."""
+
+import math
+import random
+from dataclasses import dataclass
+
+import pytest
+
+from concordance.hub.nodes.roll_call import RollCall
+from concordance.hub.nodes.tally import Panel, Tally
+
+DEADLINE, NEVER, SUPPORT = 400, math.inf, bytes(2)
+
+
+@dataclass
+class Node:
+    """When each thing happens to one node. The timer is fixed before the question is sent."""
+
+    timer: float
+    receipt: float
+    response: float
+    scores: bool = True  # else its response is a failure
+    declines: bool = False  # its receipt says that it won't read the question
+    given_up: float = NEVER  # when the hub sees that it has stalled
+    asked: bool = True
+
+    @property
+    def takes(self):
+        return self.asked and not self.declines and self.receipt < DEADLINE
+
+    @property
+    def replies(self):
+        return self.takes and self.scores and self.response < DEADLINE
+
+
+def any_node(dice, trouble):
+    """With no `trouble` it replies before the deadline, though perhaps after its timer."""
+    receipt = dice.choice([dice.uniform(0, 12), dice.uniform(0, 12), dice.uniform(0, 390)])
+    response = dice.uniform(receipt, dice.choice([receipt + 2, 399]))
+    node = Node(dice.choice([0, 10, 10, 10, 10, 60]), receipt, response)
+    if dice.random() < 0.15:
+        node.given_up = dice.uniform(receipt, DEADLINE)
+    match trouble and dice.randrange(5):
+        case False:
+            pass
+        case 0:
+            node.asked = False
+        case 1:
+            node.declines, node.scores = True, False
+        case 2:
+            node.receipt = node.response = NEVER
+        case 3:
+            node.scores = False
+        case 4:
+            node.response = NEVER
+    return node
+
+
+def play(panel, nodes, roll_call=RollCall):
+    """Returns the tally and the time at which it settled."""
+    unmuted = {name: node for name, node in nodes.items() if name not in panel.muted}
+    asked = [name for name, node in nodes.items() if node.asked]
+    roll = roll_call(panel.spare, unmuted.keys() & asked, unmuted.keys() - asked)
+    tally, events = Tally(panel, 1), []
+    tally.ask(asked, roll)
+    for name in asked:
+        node = nodes[name]
+        events += [
+            (node.timer, roll.mark_overdue, (name,)),
+            (node.receipt, roll.mark_gone if node.declines else roll.take_receipt, (name,)),
+            (node.response, tally.take, (name, SUPPORT if node.scores else None, True, 0)),
+            (node.given_up, tally.stop_waiting_for, (name,)),
+        ]
+    for at, act, arguments in sorted(events, key=lambda event: event[0]):
+        if at < DEADLINE:
+            act(*arguments)
+            if tally.settled:
+                return tally, at
+    roll.pass_deadline()
+    tally.expire()
+    return tally, DEADLINE
+
+
+def honest_group(panel, honest):
+    """Chosen from the honest nodes' receipts alone, so by nothing that follows the question."""
+    unmuted = {name: node for name, node in honest.items() if name not in panel.muted}
+    never = {name for name, node in unmuted.items() if not node.takes}
+    overdue = [name for name, node in unmuted.items() if node.takes and node.receipt > node.timer]
+    last_first = sorted(overdue, key=lambda name: -honest[name].receipt)
+    return unmuted.keys() - never - set(last_first[: max(panel.spare - len(never), 0)])
+
+
+def has_group(panel, tally, group):
+    """Whether the rule's set must contain this group's. A full unit is as good as leaving out."""
+    replies, unfinished, _ = tally.responses()
+    unmuted = [seat for seat, name in enumerate(panel.names) if name not in panel.muted]
+    absent = {seat for seat in unmuted if replies[seat] is None and seat not in unfinished}
+    left_out = {seat for seat in unmuted if panel.names[seat] not in group} - set(unfinished)
+    assert replies.count(None) <= panel.budget
+    return absent <= left_out and len(left_out) <= panel.budget + min(panel.spare, len(absent))
+
+
+def schedules(size, budget, spare, count):
+    """Within P1 or P6: liars and missing nodes fit the budget, or the missing fit the spare."""
+    names = [f"node-{number:02}" for number in range(size)]
+    for seed in range(count):
+        dice = random.Random(seed)
+        liars = set(dice.sample(names, dice.choice([budget, budget, dice.randint(0, budget)])))
+        others = [name for name in names if name not in liars]
+        missing = dice.sample(others, dice.randint(0, max(spare, budget - len(liars))))
+        slow = dice.sample(others, dice.choice([0, 1, spare, spare + 1, len(others)]))
+        if 2 * spare > budget:  # nodes that are only overdue then count among the missing
+            slow = missing
+        honest = {
+            name: any_node(dice, name in missing) if name in missing + slow else Node(10, 1, 2)
+            for name in others
+        }
+        muted = frozenset(dice.sample(names, dice.choice([0, 0, 1, budget])))
+        silence = dice.choice([0, 0.3, 0.9])
+        lying = {name: any_node(dice, dice.random() < silence) for name in sorted(liars)}
+        yield (
+            seed,
+            Panel(1, names, [""] * size, budget, DEADLINE, muted, spare=spare),
+            honest,
+            lying,
+        )
+
+
+@pytest.mark.parametrize(
+    ("size", "budget", "spare", "count"),
+    [
+        (7, 2, 1, 4_000),
+        (13, 4, 2, 2_000),
+        (13, 4, 4, 1_000),
+        (40, 8, 3, 1_500),
+        pytest.param(13, 4, 2, 200_000, marks=pytest.mark.long),
+        pytest.param(40, 8, 3, 100_000, marks=pytest.mark.long),
+    ],
+)
+def test_p6_one_honest_group_stays_in_the_rule_whatever_liars_time(size, budget, spare, count):
+    let_in = 0
+    for seed, panel, honest, lying in schedules(size, budget, spare, count):
+        nodes = honest | lying
+        tally, _ = play(panel, nodes)
+        in_time = sum(node.replies for node in nodes.values())
+        assert tally.answerable == (in_time >= panel.quorum), f"P2, seed {seed}"
+        if tally.answerable:
+            assert has_group(panel, tally, honest_group(panel, honest)), f"seed {seed}"
+            used = tally.responses().replies
+            let_in += any(used[panel.seats[name]] for name in tally.roll.absent)
+    assert let_in
+
+
+def test_the_same_schedules_catch_a_wait_that_takes_overdue_nodes_back():
+    class Forgiving(RollCall):
+        def take_receipt(self, name):
+            self.absent.discard(name)
+            self._overdue.discard(name)
+            super().take_receipt(name)
+
+    outcomes = [
+        has_group(panel, tally, honest_group(panel, honest))
+        for _, panel, honest, lying in schedules(13, 4, 2, 300)
+        if (tally := play(panel, honest | lying, Forgiving)[0]).answerable
+    ]
+    assert not all(outcomes)
+
+
+def forty(spare=3, **odd):
+    names = [f"n{number}" for number in range(40)]
+    panel = Panel(1, names, [""] * 40, 8, DEADLINE, spare=spare)
+    tally, at = play(panel, dict.fromkeys(names, Node(10, 1, 2)) | odd)
+    replies, unfinished, _ = tally.responses()
+    return at, [seat for seat, reply in enumerate(replies) if reply is None], list(unfinished)
+
+
+def test_three_stalled_nodes_cost_the_timer_and_a_fourth_is_awaited():
+    stalled = {f"n{number}": Node(10, 100 + number, 105 + number) for number in range(4)}
+    assert forty(**stalled) == (105, [1, 2, 3], [])
+    del stalled["n0"]
+    assert forty(**stalled) == (10, [1, 2, 3], [])
+    assert forty(spare=0, **stalled) == (108, [], [])
+
+
+def test_an_absent_node_stays_absent_though_its_scores_beat_the_answer():
+    assert forty(n0=Node(10, 11, 12), n1=Node(10, 1, 300)) == (300, [0], [])
+
+
+def test_a_node_with_a_receipt_is_awaited_until_the_deadline_or_until_it_stalls():
+    assert forty(n0=Node(10, 1, NEVER)) == (DEADLINE, [0], [0])
+    assert forty(n0=Node(10, 1, NEVER, given_up=20)) == (20, [0], [0])
+
+
+def test_p2_a_late_reply_is_let_in_only_to_make_up_the_32():
+    failing = {f"n{number}": Node(10, 1, 2, scores=False) for number in range(7)}
+    late = {"n8": Node(10, 50, 51), "n9": Node(10, 60, 61)}
+    assert forty(**failing, **late) == (51, [*range(7), 9], [*range(7)])
