@@ -1,72 +1,97 @@
-# Silence: the default rule, the strict rule, and four tries at something between
+# Silence in the rule: spare places, and a full unit for unfinished nodes
 
-**Decision:** the default stays. No rule that is safe under any silence came near it in size, so the
-strict rule remains an epoch setting. That target is missed.
+**Decision:** an absent node gets one of 3 spare places, computed with certified floors and a witness
+for each answer. An unfinished node gets a full unit. Coverage holds in every case tried. Two size
+targets are missed: 95% of answers proved exact, and sets within 2.5 times the usual with 3
+unfinished. [waiting.md](waiting.md) has the hub's side.
+
+Cells are synthetic / Banking77 / CLINC150 / Phenopackets, with 40 nodes, budget 8, 2,000 calibration
+questions, power 2, nobody muted, and the 0.1.0 search scorer at a privacy floor of 1. Times are CPU
+times on a shared 32-core VM. Current figures are in [docs/silence.md](../docs/silence.md).
 
 ## The problem
 
-The default rule leaves a missing node out of every group. That is sound if silence ignores the
-question, or behaves as it did at calibration. An attacker who delays, for each question, the honest
-nodes that know the answer breaks it: with 8 such nodes, coverage falls to 80–90%. The strict rule
-gives a missing node a whole unit for every candidate. It always covers, but three units can exceed
-a cutoff, and then the set is everything.
+The plain rule leaves a missing node out and charges it to the budget. With 8 liars and 3 nodes
+missing, coverage was 89 / 88 / 92 / 78%. With no liars and the 3 best-informed nodes failing on each
+question, it was 95 / 94 / 95 / 92%. One of those is a normal day, and the other is inside P1's budget.
 
-## What was tried
+Version 0.1.0 looked for one rule that is safe under any silence, and found that **every such rule
+pays for random silence as if it were targeted** (`experiments/silence/rules.py`, at 87e40e9). With 3
+nodes silent at random, the strict rule gave 6.8 / 50 / 3.1 on the first three sets, and the best other
+3.7 / 9.2 / 2.5. Even a rule that was told who lies needed 3.4 / 6.2 / 1.8. The way out is to tell the
+two kinds apart, which a receipt does.
 
-| Rule | How it stays safe |
-|---|---|
-| Capped | The strict rule, on support capped at 256 or 128, so a missing node is worth less. It needs no new kernel. |
-| Trimmed | A group that leaves out b nodes has 8 − b of the budget to spare. Its score, at calibration and live, is its total without that many of its strongest nodes, which no silence can lower. |
-| Peeled | Such a group gets a cutoff for each count of strongest nodes removed. They share the rank: half for the plain total, and the rest evenly. Each takes its lowest questions from those left by the one before, so the joint miss rate is that of one cutoff with the whole rank. |
+## Absent nodes: floors or an exact method
 
-    python journal/experiments/silence/rules.py WORKLOAD 4
+With m absent, groups leave out 8 + m of 40. The table for m = 3 would have 3.5 billion entries.
 
-40 nodes, budget 8, power 1, nobody muted, 4 draws of 2,500 calibration questions. Coverage is on
-1,500 questions and size on 200. Cells are synthetic / Banking77 / CLINC150. Trimmed and peeled were
-run on about 200 promising groups and not on all, so their sizes are lower bounds.
+    python journal/experiments/silence/exact.py SCORES
 
-Coverage in percent, with liars that calibrate high and hide:
+| 3 absent | Mean size | Equal to the exact set, % | Cost |
+|---|---|---|---|
+| Exact: a table for each absent set | 2.92 / 4.97 / 1.84 / 8.25 | 100 | 1.4 core-s for each set |
+| Exact: floors, then a proof for each doubtful candidate | The same | 100 | Median 44 / 29 / 31 ms a candidate, and up to 0.2 s |
+| Flat floor, a hundredth of the work | 3.62 / 6.72 / 2.40 / 10.9 | 50 / 25 / 58 / 9 | 0.2 core-s an epoch |
+| Flat floor, a tenth | 3.38 / 5.91 / 2.13 / 8.25 | 65 / 45 / 76 / 100 | 0.7 |
+| **Flat floor, full work** | 3.13 / 5.23 / 1.87 / 8.25 | 82 / 78 / 97 / 100 | Up to 5 |
+| Four sloped floors, full work | The same | The same | Four times that |
 
-| | Default | Strict | Capped 256 | Trimmed | Peeled |
-|---|---|---|---|---|---|
-| 5 liars, 3 silent at random | 96.5 / 96.1 / 96.1 | 99.8 / 100 / 98.6 | 97.4 / 98.8 / 97.7 | 98.5 / 99.4 / 98.5 | 98.5 / 99.4 / 98.5 |
-| 5 liars, 3 confident, at calibration too | 97.1 / 96.9 / 96.8 | 99.9 / 100 / 99.2 | 97.8 / 99.3 / 98.4 | 98.7 / 99.4 / 98.8 | 98.7 / 99.4 / 98.8 |
-| 5 liars, 3 confident, only live | 96.5 / 95.2 / 95.6 | 99.8 / 100 / 98.3 | 97.5 / 98.7 / 97.5 | 98.6 / 99.2 / 98.1 | 98.6 / 99.2 / 98.1 |
-| 7 liars, 1 targeted | 95.3 / 94.3 / 95.2 | 97.2 / 96.4 / 96.3 | 96.3 / 96.2 / 96.1 | 96.5 / 96.0 / 96.2 | 96.5 / 96.0 / 96.2 |
-| 5 liars, 3 targeted | 93.8 / 90.3 / 93.1 | 98.9 / 100 / 96.6 | 96.4 / 96.2 / 96.2 | 96.5 / 96.2 / 96.2 | 96.5 / 96.4 / 96.2 |
-| 8 targeted | 89.7 / 79.5 / 87.8 | 100 / 100 / 100 | 96.6 / 100 / 96.0 | 96.4 / 96.3 / 96.0 | 96.5 / 97.0 / 96.1 |
+- **A table for each absent set** can't follow stalls of 50 ms. Using it only once it is cached would
+  make a set depend on which hub was asked, which breaks P5.
+- **A proof at question time** looked promising, since it knows the absent nodes and the candidate's
+  real support. But doubtful candidates are by definition close calls, and the proof's cost grows
+  steeply near the truth. At 300 questions a second it would need 1 to 3 cores.
+- **More planes** were my guess at what would close the gap. They changed nothing, because a doubtful
+  candidate has almost no support in the nodes that the lowest groups leave out. So the sloped floor
+  gets a tenth of the work, and stays for liars that calibrate high.
+- **A deeper table** is exact, and is used wherever it has at most 50 million entries. That covers
+  consortia of up to about 30, and one absent node with 8 muted.
 
-Mean set size, of 50:
+Each of three depths gets its own floors, since the floor for 11 left out is far too low for 9. An
+epoch now takes up to 14 core-seconds and not 3.5. More work would shrink Banking77's sets further,
+but muting waits for this build.
 
-| | Default | Strict | Capped 256 | Capped 128 | Trimmed | Peeled |
-|---|---|---|---|---|---|---|
-| Nobody missing | 3.2 / 3.9 / 1.7 | 3.2 / 3.9 / 1.7 | 3.4 / 4.6 / 1.9 | 3.7 / 5.0 / 2.0 | 3.0 / 4.3 / 1.6 | 3.0 / 4.0 / 1.6 |
-| 1 silent at random | 3.1 / 3.8 / 1.6 | 3.8 / 6.3 / 1.9 | 3.5 / 5.4 / 2.0 | 3.7 / 5.6 / 2.1 | 3.3 / 5.4 / 1.8 | 3.3 / 5.2 / 1.8 |
-| 3 silent at random | 3.0 / 3.5 / 1.6 | 6.8 / 50 / 3.1 | 3.8 / 8.2 / 2.3 | 3.9 / 7.5 / 2.4 | 3.7 / 9.2 / 2.4 | 3.7 / 9.2 / 2.5 |
-| 8 silent at random | 2.5 / 2.8 / 1.3 | 50 / 50 / 50 | 4.5 / 50 / 3.9 | 4.0 / 28.2 / 3.5 | 4.5 / 17.4 / 6.1 | 4.6 / 19.5 / 6.6 |
-| 5 hide, 3 confident | 2.9 / 3.7 / 1.6 | 6.9 / 50 / 4.2 | 3.8 / 8.5 / 2.6 | 4.0 / 8.0 / 2.8 | 3.8 / 9.8 / 2.8 | 3.8 / 9.8 / 2.8 |
-| 5 hide, 3 targeted | 2.7 / 3.0 / 1.4 | 5.7 / 50 / 2.4 | 3.6 / 6.6 / 2.1 | 3.8 / 6.3 / 2.2 | 3.7 / 7.9 / 2.1 | 3.7 / 8.1 / 2.1 |
-| 8 flood | 6.4 / 9.8 / 4.2 | 6.4 / 9.8 / 4.2 | 6.4 / 14.7 / 8.0 | 5.6 / 20.3 / 12.6 | 6.2 / 21.4 / 5.4 | 6.1 / 11.5 / 4.7 |
-| 8 flood after sly calibration | 8.0 / 13.6 / 6.3 | 8.0 / 13.6 / 6.3 | 9.4 / 19.6 / 11.3 | 7.3 / 26.1 / 17.1 | 8.4 / 36.6 / 11.2 | 8.2 / 17.7 / 7.2 |
-| 5 flood, 3 silent at random | 5.2 / 7.6 / 3.1 | 20.1 / 50 / 7.5 | 5.8 / 21.7 / 8.3 | 5.2 / 23.7 / 10.8 | 6.5 / 23.6 / 6.1 | 6.4 / 21.4 / 6.0 |
+**The witness** is a local search on the hardest 320 questions. It starts from the fitted slopes and
+swaps one node at a time, steered by a smoothed count of the questions near the cutoff. It costs some
+tens of microseconds, and stops at the first candidate that it can't prove. It proves 78 / 66 / 90 / 97%
+of answers with 3 absent, so most of the miss is the floors' and not the search's. Sets are 1.10 /
+1.15 / 1.09 / 0.96 times those with nobody missing, against a target of 1.15.
 
-"Confident" nodes are those with the highest support for any candidate. "Targeted" ones are those with
-the highest support for the right answer.
+## Unfinished nodes
 
-## What it showed
+**Nothing better than the full unit is free.** With 8 liars hiding and nobody missing, the served set
+is the honest group's own, and its cutoff already spends the whole rank. Any further test, applied
+only when nodes are unfinished, misses on some questions that the first test passes. Since an attacker
+picks the number of unfinished nodes for each question, the two miss rates add. So a better rule must
+*reserve* part of the rank, and every calm day pays for it. The full unit is the one rule whose misses
+are all among the plain rule's.
 
-- **Every safe rule pays for random silence as if it were targeted**, because the hub can't tell them
-  apart. The script's `told` column is a rule that knows who lies and how many will be silenced. With 3
-  nodes silent at random it still needs 3.4 / 6.2 / 1.8, and with 8, 4.6 / 17.3 / 6.1. So no cleverer
-  search over plain totals will remove the cost, and three hospitals down is an ordinary day. Only a
-  cap got under those figures, with 8 silent and on two data sets.
-- **A wrong guess, caught.** The first run priced one flood against the default rule and showed it to
-  all. Capped and trimmed then looked as small as the default under attack, and a peeled variant half
-  its size. With each rule's own prices, a cap makes a flood up to 3 times as large. It lowers every
-  cutoff, and takes nothing from liars who spread their unit thinly anyway.
-- **Peeled is the best of them.** With nobody missing it matches the default, and a flood adds up to
-  30%. It would need a second kernel, since trimmed totals aren't linear in the nodes, and it more than doubles
-  Banking77's sets whenever 3 nodes are down. For a consortium that must run strict it would be a
-  large gain, from 50 to about 9, and it is the design to build then.
-- **Confident nodes that were slow only live did less harm than feared:** at least 95.2% here. The
-  proof doesn't cover that case, so calibration still goes through the live path.
+    python journal/experiments/silence/unfinished.py SCORES 3
+
+All are tried on one pool of about 120 groups, so sizes are lower bounds. The number is the part of
+the rank of 71 that is reserved. Every row covered at least 96.2%.
+
+| Rule | Nobody missing | The best-informed fails | The best 3 fail |
+|---|---|---|---|
+| **Full unit** | 2.7 / 4.1 / 1.7 / 8.0 | 3.4 / 7.0 / 2.0 / 32 | 47 / 50 / 4.0 / 50 |
+| Peeled, 6 | 2.8 / 4.3 / 1.8 / 8.5 | 3.3 / 6.9 / 2.0 / 42 | 5.4 / 44 / 3.8 / 50 |
+| Peeled, 15 | 3.0 / 4.8 / 1.9 / 8.5 | 3.1 / 6.7 / 2.0 / 48 | 4.6 / 23 / 3.8 / 50 |
+| Peeled, 36 | 3.5 / 6.7 / 2.6 / 24 | 3.1 / 6.4 / 2.0 / 48 | 4.3 / 17 / 3.7 / 50 |
+| Second test capped at 128, 15 | 3.0 / 4.8 / 1.9 / 8.5 | 3.8 / 9.3 / 2.4 / 48 | 16 / 50 / 8.0 / 50 |
+| The same, on the questions that the first test passes | 3.0 / 4.8 / 1.9 / 8.5 | 3.4 / 6.7 / 2.1 / 26 | 4.4 / 20 / 3.4 / 50 |
+| That, capped at 64 | 3.0 / 4.8 / 1.9 / 8.5 | 3.5 / 6.7 / 2.1 / 26 | 4.7 / 19 / 3.5 / 50 |
+
+*Peeled* adds a cutoff for the total without its 1, 2 and 3 strongest nodes. The *capped second test*
+is new here. It asks a candidate to reach a second cutoff on support capped at 128, where an
+unfinished node is worth only 128. It is linear in the nodes, so I hoped that today's kernel would
+serve, and as a second test it can't swell a flood as capping alone does. With a plain union bound,
+which is all that today's kernel can do, it is worse than the full unit for one node. Set on the
+questions that the first test passes, it is the best of all, and needs a new kernel like the peeled rule.
+
+No rule met the target of 2.5 times on Banking77 or Phenopackets. The best cost 6–17% on every calm
+answer, and would do so under every attack. So the full unit ships, and the effort went into making
+unfinished nodes rare: retries in the node, declining unread when down or busy, and muting nodes that
+are often unfinished. If unfinished nodes turn out to be common, build the capped second test.
+
+Leaving unfinished nodes out, as 0.1.0 did, got no setting of its own. `--spare 0` does that, and the
+set without its precautions is the same thing.

@@ -2,6 +2,8 @@
 
 Usage: python journal/experiments/silence/rules.py WORKLOAD_OR_SCORES [DRAWS]
 
+Runs at 87e40e9.
+
 The default, strict and capped rules are exact. The trimmed and peeled rules would need a new
 kernel, so they are tried on a pool of groups that includes the honest one. Their coverage and sizes
 are therefore lower bounds. A flood is priced against each rule by bisection.

@@ -2,6 +2,8 @@
 
 Usage: python journal/experiments/silence/unfinished.py SCORES [DRAWS]
 
+Runs at cda541e or later.
+
 Only the full unit fits the product's kernel. So that all are judged alike, each is tried on the
 same pool of groups, which includes the honest one. Sizes are therefore lower bounds.
 
