@@ -110,9 +110,10 @@ def test_a_catalogue_or_a_default_list_stays_until_another_is_given(make_cluster
     catalogue = read_catalogue(cluster.workload / "catalogue.jsonl")
     ids = {each.text: each.id for each in catalogue}
     cases = [each for each in labelled(cluster, "calibration") if each.group != "rare"][:200]
-    files = {name: tmp_path / f"{name}.jsonl" for name in ("coded", "named", "listed")}
+    files = {name: tmp_path / f"{name}.jsonl" for name in ("coded", "mixed", "named", "listed")}
     for name, fields in {
         "coded": lambda each: {"answer": ids[each.answer]},
+        "mixed": lambda each: {"answer": ids[each.answer], "candidates": [each.answer]},
         "named": lambda each: {"answer": each.answer},
         "listed": lambda each: {
             "answer": each.answer,
@@ -132,6 +133,7 @@ def test_a_catalogue_or_a_default_list_stays_until_another_is_given(make_cluster
 
     opened, whole = (len(ids), 0), (0, len(ids))
     assert calibrated(files["coded"], "--catalogue", cluster.workload / "catalogue.jsonl") == opened
+    assert calibrated(files["mixed"]) == opened
     assert calibrated(files["listed"]) == opened
     assert calibrated("--candidates", tmp_path / "list.txt") == whole
     assert calibrated(files["named"]) == whole

@@ -12,6 +12,7 @@ from concordance.errors import ConcordanceError
 if TYPE_CHECKING:
     from concordance.client.blocking import Client
     from concordance.wire.api import CalibrationReport, CalibrationRequest
+    from concordance.wire.catalogue import Catalogue
 
 _HEADLINES = {
     "acknowledged": "Epoch {} is saved and active.",
@@ -76,7 +77,6 @@ def calibrate(
         default_candidates=read_candidates(candidates) if candidates else None,
         catalogue=read_catalogue(catalogue) if catalogue else None,
         own_lists=own_lists,
-        extra_questions=read_questions(extra, None).questions if extra else None,
         budget=budget,
         spare=spare,
         deadline_ms=deadline_ms,
@@ -88,8 +88,11 @@ def calibrate(
     request.rate_per_s = request.rate_per_s if rate is None else rate
     repeats = 0
     with Client.from_profile(profile) as client:
+        if extra:
+            _, conditions = _answers(request, client)
+            request.extra_questions = read_questions(extra, None, conditions).questions
         if file:
-            labelled = read_questions(file, _default_list(request, client))
+            labelled = read_questions(file, *_answers(request, client))
             request.questions, repeats = labelled.questions, labelled.repeats
         with progress("Calibrating") as show:
             report = client.calibrate(request, lambda now: show(now.done, now.total))
@@ -104,16 +107,20 @@ def calibrate(
         )
 
 
-def _default_list(request: "CalibrationRequest", client: "Client") -> list[str] | None:
-    """What a case with no candidates must find its answer in. None: the hub checks a catalogue."""
-    if request.default_candidates or request.own_lists:
-        return request.default_candidates or []
+def _answers(
+    request: "CalibrationRequest", client: "Client"
+) -> "tuple[list[str], Catalogue | None]":
+    """The default list or the catalogue in which a case must find its answer."""
+    from concordance.wire.catalogue import Catalogue
+
     if request.catalogue is not None:
-        return None
+        return [], Catalogue(request.catalogue)
+    if request.default_candidates or request.own_lists:
+        return request.default_candidates or [], None
     epoch = client.status().epoch
-    if epoch is None:
-        return []
-    return None if epoch.conditions else epoch.default_candidates
+    if epoch and epoch.conditions:
+        return [], Catalogue(client.catalogue())
+    return epoch.default_candidates if epoch else [], None
 
 
 def _say_report(report: "CalibrationReport") -> None:
