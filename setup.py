@@ -9,7 +9,7 @@ setup(
         Extension(
             ".".join(source.relative_to("src").with_suffix("").parts),
             [str(source)],
-            depends=[str(header) for header in source.parent.glob("*.h")],
+            depends=[str(header) for header in Path("src").rglob("*.h")],
             # Fused multiply-add would make results differ between processors.
             extra_compile_args=["-O3", "-ffp-contract=off"],
         )

@@ -19,8 +19,8 @@ from concordance.lab.synth.notes import notes
 from concordance.lab.synth.vocabulary import DRUGS
 from concordance.lab.synth.world import make_world
 from concordance.node.letters import MAX_NAME_CHARACTERS
+from concordance.node.search.indexing import write_snapshot
 from concordance.node.search.scorer import open_scorer
-from concordance.node.snapshots import write_snapshot
 from concordance.wire.api import MAX_CANDIDATE_CHARACTERS, MAX_QUESTION_CHARACTERS
 
 DICE = random.Random(0)

@@ -150,7 +150,7 @@ def test_a_data_folder_that_cannot_be_made(cluster):
 def test_a_damaged_snapshot_that_is_not_the_newest(cluster):
     config = cluster.config(NODE)
     older, _ = (snapshots.build(config.data_dir, [config.corpus]) for _ in range(2))
-    (older / "words.bin").write_bytes(b"")
+    (older / "terms.bin").write_bytes(b"")
     assert f"{older} is unusable" in found(cluster, NODE, "scorer")
 
 

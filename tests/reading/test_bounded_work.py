@@ -12,9 +12,9 @@ from hypothesis import strategies as st
 from concordance.node import letters
 from concordance.node.letters import MAX_QUESTION_WORDS
 from concordance.node.reading import UNKNOWN, Reader
-from concordance.node.search import lexicon
+from concordance.node.search.format2 import lexicon
+from concordance.node.search.format2.words import words
 from concordance.node.search.scorer import open_scorer
-from concordance.node.search.words import words
 
 FORMAT_2 = Path(__file__).parents[1] / "samples" / "snapshot-2"
 

@@ -1,17 +1,19 @@
-"""Small corpora for the search's tests."""
+"""Small corpora for the scorer's tests."""
 
 import tempfile
 from pathlib import Path
 
 from concordance.files.documents import Document
+from concordance.node.search.indexing import write_snapshot
 from concordance.node.search.scorer import open_scorer
-from concordance.node.snapshots import write_snapshot
+
+NEVER_MENTIONED = "xyzzy"
 
 
-def snapshot_of(folder, documents):
+def snapshot_of(folder, documents, write=write_snapshot):
     """Documents may be given as bare texts."""
     snapshot = Path(tempfile.mkdtemp(dir=folder))
-    write_snapshot(
+    write(
         snapshot,
         (
             Document(str(number), each) if isinstance(each, str) else each
@@ -21,10 +23,12 @@ def snapshot_of(folder, documents):
     return snapshot
 
 
-def scorer_of(folder, documents, **options):
-    return open_scorer("test", {"snapshot": str(snapshot_of(folder, documents)), **options})
+def scorer_of(folder, documents, write=write_snapshot, **options):
+    snapshot = snapshot_of(folder, documents, write)
+    return open_scorer("test", {"snapshot": str(snapshot), **options})
 
 
 def supported(scorer, question, candidates):
-    weights = scorer.score(question, candidates)
-    return {candidate for candidate, weight in zip(candidates, weights, strict=True) if weight}
+    """The candidates that weigh clearly more than one that no note mentions."""
+    *weights, unknown = scorer.score(question, [*candidates, NEVER_MENTIONED])
+    return {each for each, weight in zip(candidates, weights, strict=True) if weight > 2 * unknown}

@@ -1,3 +1,5 @@
+"""One test for each rule in docs/privacy.md. benchmarks/snooping.py attacks them together."""
+
 import random
 
 import pytest
@@ -7,44 +9,69 @@ from concordance.merge.scaling import scale
 from tests.search.corpora import scorer_of, supported
 
 DIAGNOSES = ["asthma", "gout", "migraine", "syphilis"]
+FINDINGS = ["wheeze", "podagra", "aura"]
 DETAILS = ["tall", "retired", "widowed", "baker", "cyclist", "vegan", "twin", "sailor"]
 
 
 def crowd():
     """Patients who each have one of the details, and one of the diagnoses but syphilis."""
     rng = random.Random(0)
-    return [f"{rng.choice(DETAILS)} with fatigue. {DIAGNOSES[number % 3]}" for number in range(300)]
+    return [f"{rng.choice(DETAILS)}, {FINDINGS[n % 3]}. {DIAGNOSES[n % 3]}." for n in range(300)]
 
 
 def notes_of_one_patient(text, count=8):
     return [Document(f"own-{number}", text, "the patient") for number in range(count)]
 
 
-@pytest.mark.parametrize("diagnosis", DIAGNOSES)
-def test_one_patients_rare_details_do_not_reveal_their_diagnosis(tmp_path, diagnosis):
-    corpus = crowd() + notes_of_one_patient(f"Zebulon Quill, falconer. {diagnosis}")
-    question = "Zebulon Quill, falconer"
-    exposed = scorer_of(tmp_path, corpus, min_patients=1)
-    assert supported(exposed, question, DIAGNOSES) == {diagnosis}
-    guarded = scorer_of(tmp_path, corpus)
-    assert supported(guarded, question, DIAGNOSES) == set()
-    # Added to an ordinary question, the details change nothing.
-    assert guarded.score(f"{question}, tall", DIAGNOSES) == guarded.score("tall", DIAGNOSES)
-    assert any(guarded.score("tall", DIAGNOSES))
+def tells_apart(folder, corpora, questions, candidates=DIAGNOSES, **options):
+    """Whether any reply differs between the hospitals by more than a step of support."""
+    scorers = [scorer_of(folder, corpus, **options) for corpus in corpora]
+    replies = ([scale(each.score(asked, candidates)) for each in scorers] for asked in questions)
+    return any(max(each) - min(each) > 8 for reply in replies for each in zip(*reply, strict=True))
 
 
-@pytest.mark.parametrize("diagnosis", DIAGNOSES)
-def test_a_unique_mix_of_common_details_gives_one_patient_no_extra_weight(tmp_path, diagnosis):
-    question = " ".join(DETAILS)
-    corpus = crowd() + notes_of_one_patient(f"{question}. {diagnosis}")
-    position = DIAGNOSES.index(diagnosis)
-    exposed = scale(scorer_of(tmp_path, corpus, min_patients=1).score(question, DIAGNOSES))
-    guarded = scale(scorer_of(tmp_path, corpus).score(question, DIAGNOSES))
-    without = scale(scorer_of(tmp_path, crowd()).score(question, DIAGNOSES))
-    assert exposed[position] > 1000
-    assert guarded[position] < 512
-    assert any(guarded)
-    assert bool(guarded[position]) == bool(without[position])
+@pytest.mark.parametrize("details", ["Zebulon Quill, falconer", ", ".join(DETAILS)])
+def test_a_patients_details_do_not_reveal_their_diagnosis(tmp_path, details):
+    """The details are rare words, or a unique mix of common ones."""
+    corpora = [crowd() + notes_of_one_patient(f"{details}. {each}.") for each in DIAGNOSES]
+    questions = [details, f"{details}, aura", *details.split()]
+    assert tells_apart(tmp_path, corpora, questions, min_patients=1)
+    assert not tells_apart(tmp_path, corpora, questions)
+
+
+def test_a_rare_word_adds_nothing_to_a_question(tmp_path):
+    corpus = crowd() + [f"Quill, wheeze. {each}." for each in ("asthma",) * 4]
+    scorer = scorer_of(tmp_path, corpus)
+    assert supported(scorer, "wheeze", DIAGNOSES) == {"asthma"}
+    assert scorer.score("Quill, wheeze", DIAGNOSES) == scorer.score("wheeze", DIAGNOSES)
+
+
+@pytest.mark.parametrize("others", [1, 2])
+def test_a_detail_shared_by_chance_with_others_does_not_show(tmp_path, others):
+    """A threshold of 2 or 3 patients for each word would show it once the target joins them."""
+    group = ["chancre, baker. syphilis."] * others + ["chancre. syphilis."] * 5
+    corpora = [crowd() + group + [f"baker. {each}."] for each in ("syphilis", "gout")]
+    assert not tells_apart(tmp_path, corpora, ["baker", "baker, chancre"])
+    assert supported(scorer_of(tmp_path, corpora[0]), "chancre", DIAGNOSES) == {"syphilis"}
+
+
+def test_counts_are_coarse(tmp_path):
+    def hospital(with_rash):
+        group = ["chancre, rash. syphilis."] * with_rash + ["chancre. syphilis."] * (9 - with_rash)
+        return crowd() + group + ["rash"] * (30 - with_rash)
+
+    corpora, questions = [hospital(6), hospital(8)], ["rash", "rash, wheeze, aura", "chancre, aura"]
+    assert tells_apart(tmp_path, corpora, questions, min_patients=1)
+    assert not tells_apart(tmp_path, corpora, questions)
+
+
+def test_a_finding_of_a_whole_family_does_not_show_which_form_has_one_more(tmp_path):
+    forms = ["early syphilis", "late syphilis"]
+    family = [f"chancre{', rash' * (n < 2)}. {form}." for form in forms for n in range(5)]
+    family += ["chancre, rash. latent syphilis."] * 5 + ["early", "late"] * 20
+    corpora = [crowd() + family + [f"chancre, rash. {form}."] for form in forms]
+    assert tells_apart(tmp_path, corpora, ["rash"], forms, min_patients=1)
+    assert not tells_apart(tmp_path, corpora, ["rash"], forms)
 
 
 @pytest.mark.parametrize(("patients", "expected"), [(4, set()), (5, {"syphilis"})])
@@ -54,8 +81,15 @@ def test_a_candidate_needs_five_patients_however_many_notes_they_have(tmp_path, 
         for patient in range(patients)
         for visit in range(6)
     ]
-    scorer = scorer_of(tmp_path, corpus + ["rash, cause unknown"] * 10)
+    scorer = scorer_of(tmp_path, corpus + ["rash, cause unknown"] * 3)
     assert supported(scorer, "rash", DIAGNOSES) == expected
+
+
+def test_under_the_floor_a_condition_looks_as_if_nobody_had_it(tmp_path):
+    corpora = [crowd() + ["rash. syphilis."] * n + ["rash"] * (9 - n) for n in (0, 1, 4)]
+    questions = ["rash", "syphilis", "rash, syphilis, wheeze"]
+    replies = [[scorer_of(tmp_path, c).score(q, DIAGNOSES) for q in questions] for c in corpora]
+    assert replies[0] == replies[1] == replies[2]
 
 
 def test_a_document_with_no_patient_counts_as_its_own_but_only_once(tmp_path):
@@ -65,5 +99,14 @@ def test_a_document_with_no_patient_counts_as_its_own_but_only_once(tmp_path):
 
 
 def test_a_candidate_cannot_probe_for_one_patients_words(tmp_path):
-    scorer = scorer_of(tmp_path, crowd() + notes_of_one_patient("tall Zebulon Quill has gout"))
-    assert supported(scorer, "tall", ["Zebulon Quill", "Quill has gout", "gout"]) == {"gout"}
+    corpora = [crowd() + notes_of_one_patient(f"tall Quill has {each}") for each in DIAGNOSES[:2]]
+    candidates = ["Quill", "Quill has gout", "Quill has asthma", "tall Quill"]
+    assert tells_apart(tmp_path, corpora, ["tall"], candidates, min_patients=1)
+    assert not tells_apart(tmp_path, corpora, ["tall", "podagra", "gout", "Quill"], candidates)
+
+
+def test_a_longer_candidate_cannot_take_one_patient_out_of_a_group(tmp_path):
+    corpus = crowd() + ["chancre. syphilis."] * 4 + ["chancre. Quill has syphilis."]
+    scorer = scorer_of(tmp_path, corpus)
+    for name in ("Quill", "Smith"):
+        assert "syphilis" in supported(scorer, "chancre", ["syphilis", f"{name} has syphilis"])

@@ -2,44 +2,48 @@ import gc
 import json
 import os
 import random
-import shutil
 import subprocess
 import sys
+from collections import Counter
 from itertools import islice
 from pathlib import Path
 
 import pytest
 
 from concordance.errors import ConcordanceError
+from concordance.files.documents import Document
 from concordance.lab.synth.notes import notes
 from concordance.lab.synth.questions import questions
 from concordance.lab.synth.world import make_world
+from concordance.node.search.documents import labels
+from concordance.node.search.indexing import write_snapshot
 from concordance.node.search.scorer import open_scorer
+from concordance.wire.catalogue import Condition
 from tests.search.corpora import scorer_of, snapshot_of, supported
+from tests.search.format2.writer import write_format_2
 
-SAMPLE = Path(__file__).parents[1] / "samples" / "snapshot-2"
 WORLD = make_world(hospitals=4, documents=1000, seed=0)
 ASKED = list(islice(questions(WORLD), 50))
 
 
-def test_the_most_similar_notes_decide(tmp_path):
+def test_the_most_similar_patients_decide(tmp_path):
     corpus = ["Wheeze at night. Asthma.", "Fever and cough at night. Pneumonia.", "Sore toe. Gout."]
     scorer = scorer_of(tmp_path, corpus, min_patients=1)
     asthma, gout, pneumonia = scorer.score("coughing at night", ["asthma", "gout", "pneumonia"])
-    assert pneumonia > asthma > gout == 0
+    assert pneumonia > asthma > gout > 0
 
 
 @pytest.mark.parametrize(
     ("note", "candidates", "expected"),
     [
-        ("Ménière's disease", ["meniere's disease", "MÉNIÈRE’S DISEASE", "meniere disease"], 2),
+        ("Ménière's disease", ["meniere's disease", "MÉNIÈRE’S DISEASE", "meniere disease"], 3),
         ("Sjo\u0308gren syndrome", ["Sjögren syndrome", "Sjogren syndrome", "syndrome X"], 2),
         ('"Long COVID"', ["“long covid”", "long-covid", "covid long"], 2),
         ("hairy cell leukemia", ["hairy cell leukemia", "leukemia", "hairy cell"], 1),
         ("leukemia", ["leukemia", "hairy cell leukemia"], 1),
         ("hairy cell leukemia; earlier, leukemia", ["hairy cell leukemia", "leukemia"], 2),
         ("type 2 diabetes", ["type 2 diabetes", "type 1 diabetes"], 1),
-        ("hives", ["hives", "HIV", "hive"], 1),
+        ("hives", ["hives", "hive", "HIV"], 2),
         ("ОСТРЫЙ БРОНХИТ", ["острый бронхит", "бронхит", "гастрит"], 1),
         ("診断は急性白血病です。", ["急性白血病", "白血病", "肺炎"], 1),
         ("ผู้ป่วยเป็นเบาหวานมานาน", ["เบาหวาน", "มะเร็ง"], 1),
@@ -50,8 +54,12 @@ def test_the_most_similar_notes_decide(tmp_path):
     ],
 )
 def test_only_the_first_candidates_are_mentioned(tmp_path, note, candidates, expected):
-    scorer = scorer_of(tmp_path, [f"Fever. {note}", "Nothing else."], min_patients=1)
-    assert supported(scorer, "fever", candidates) == set(candidates[:expected])
+    snapshot = snapshot_of(tmp_path, [f"Fever. {note}", "Nothing else."])
+    _, places, _ = labels(snapshot, [Condition(each) for each in candidates])
+    assert places.tolist() == list(range(expected))
+    scorer = open_scorer("test", {"snapshot": str(snapshot), "min_patients": 1})
+    weights = scorer.score("fever", candidates)
+    assert min(weights[:expected]) > 2 * max(weights[expected:], default=0)
 
 
 def test_a_question_in_a_script_without_spaces_finds_its_notes(tmp_path):
@@ -62,8 +70,8 @@ def test_a_question_in_a_script_without_spaces_finds_its_notes(tmp_path):
 
 
 @pytest.mark.parametrize("corpus", [[], ["", " ... "]])
-def test_an_empty_hospital_finds_nothing(tmp_path, corpus):
-    assert scorer_of(tmp_path, corpus).score("fever", ["flu", "gout"]) == [0, 0]
+def test_an_empty_hospital_excludes_nothing(tmp_path, corpus):
+    assert scorer_of(tmp_path, corpus).score("fever", ["flu", "gout"]) == [1, 1]
 
 
 def test_every_part_of_a_very_long_note_is_searched(tmp_path):
@@ -74,6 +82,113 @@ def test_every_part_of_a_very_long_note_is_searched(tmp_path):
     )
     assert supported(scorer, "pallor", candidates) == {"hairy cell leukemia"}
     assert supported(scorer, "toe", candidates) == {"gout"}
+
+
+def test_a_negated_finding_is_not_the_finding(tmp_path):
+    corpus = ["Rash and fever. No cough. Measles."] * 5 + ["Rash and cough. No fever. Scabies."] * 5
+    scorer, candidates = scorer_of(tmp_path, corpus), ["measles", "scabies"]
+    for question, expected in [("fever, no cough", "measles"), ("cough, no fever", "scabies")]:
+        assert supported(scorer, question, candidates) == {expected}
+
+
+def test_a_pair_of_words_says_more_than_its_words(tmp_path):
+    corpus = ["Low sodium, high potassium. Addison."] * 5 + [
+        "High sodium, low potassium. Conn."
+    ] * 5
+    addison, conn = scorer_of(tmp_path, corpus).score("low sodium", ["Addison", "Conn"])
+    assert addison > 2 * conn
+
+
+def test_unknown_is_not_excluded(tmp_path):
+    corpus = ["Wheeze. Chronic asthma."] * 5 + ["Sore toe. Gout."] * 5
+    scorer, candidates = scorer_of(tmp_path, corpus), ["acute asthma", "gout", "Fabry disease"]
+    relative, wrong, unheard_of = scorer.score("wheeze", candidates)
+    assert relative > 2 * unheard_of > 2 * wrong > 0
+    assert supported(scorer, "does she have Fabry?", candidates) == {"Fabry disease"}
+
+
+def test_a_diagnosis_counts_for_more_than_a_history(tmp_path):
+    scorer = scorer_of(tmp_path, ["Dysuria. PMH: hypertension. Dx: cystitis"] * 5)
+    cystitis, hypertension = scorer.score("dysuria", ["cystitis", "hypertension"])
+    assert cystitis > 2 * hypertension
+
+
+def coded(text, *diagnoses):
+    return [Document(f"{text} {number}", text, diagnoses=diagnoses) for number in range(5)]
+
+
+@pytest.mark.parametrize(
+    ("diagnosis", "matching", "others"),
+    [
+        ("I50.21", ["I50.21", "I50.2", "I50", "i5021"], ["I5", "I51"]),
+        ("I509", ["I50.9", "I50"], ["I51.9"]),
+        ("250.01", ["250.01", "250.0", "250"], ["25", "2500"]),
+        ("316139", ["316139"], ["3161", "31613"]),
+        ("OMIM:154700", ["omim:154700"], ["OMIM:1547"]),
+        ("Heart failure (disorder)", ["heart failure"], ["gout"]),
+    ],
+)
+def test_a_code_matches_itself_and_its_children(tmp_path, diagnosis, matching, others):
+    snapshot = snapshot_of(tmp_path, coded("orthopnea", diagnosis))
+    scorer = open_scorer("test", {"snapshot": str(snapshot)})
+    for name in matching + others:
+        expected = {name} if name in matching else set()
+        assert supported(scorer, "orthopnea", [name]) == expected
+        documents, _, _ = labels(snapshot, [Condition("unnamed", id=name, synonyms=(name,))])
+        assert len(documents) == 5 * len(expected)
+
+
+def test_coded_diagnoses_are_the_labels_where_a_note_has_them(tmp_path):
+    corpus = coded("Orthopnea. Asthma.", "I50.9") + ["Wheeze. Asthma."] * 5
+    conditions = [Condition("asthma", "J45"), Condition("heart failure", "I50"), Condition("gout")]
+    ranker = scorer_of(tmp_path, corpus).for_catalogue(conditions)
+    places, weights = ranker.best("orthopnea", 3)
+    assert places[0] == 1
+    assert weights[0] > 10 * sum(weights[1:])
+    assert ranker.best("wheeze", 1)[0] == [0]
+
+
+def test_a_list_of_names_is_still_served_by_notes_that_have_only_codes(tmp_path):
+    scorer = scorer_of(tmp_path, coded("Wheeze. Asthma.", "J45") + coded("Sore toe. Gout.", "M10"))
+    assert supported(scorer, "wheeze", ["asthma", "gout"]) == {"asthma"}
+
+
+@pytest.mark.parametrize("write", [write_snapshot, write_format_2])
+def test_a_catalogue_gets_the_best_of_the_weights_that_a_list_would(tmp_path, write):
+    scorer = scorer_of(tmp_path, notes(WORLD, 0), write, min_patients=2)
+    ranker = scorer.for_catalogue([Condition(name) for name in WORLD.names])
+    for row in ASKED:
+        listed = scorer.score(row["question"], WORLD.names)
+        places, weights = ranker.best(row["question"], 5)
+        assert weights == [listed[place] for place in places]
+        assert weights == sorted(filter(None, listed), reverse=True)[:5]
+
+
+@pytest.mark.parametrize("write", [write_snapshot, write_format_2])
+def test_a_synonyms_mentions_count(tmp_path, write):
+    scorer = scorer_of(tmp_path, ["Heartburn. Dx: GERD"] * 3 + ["Heartburn. Reflux"] * 2, write)
+    conditions = [Condition("gout"), Condition("reflux", synonyms=("GERD",))]
+    places, weights = scorer.for_catalogue(conditions).best("heartburn", 2)
+    assert places[0] == 1
+    assert weights[0] > 2 * sum(weights[1:])
+
+
+def test_hospitals_that_know_nothing_spread_their_support_over_the_catalogue(tmp_path):
+    conditions = [Condition(f"condition{number}") for number in range(200)]
+    rankers = [scorer_of(tmp_path, [f"note {n}"]).for_catalogue(conditions) for n in range(30)]
+    named = Counter(place for ranker in rankers for place in ranker.best("fever", 50)[0])
+    assert len(named) > 195
+    assert max(named.values()) < 20
+
+
+def test_a_score_does_not_depend_on_what_was_asked_before(tmp_path):
+    options = {"snapshot": str(snapshot_of(tmp_path, notes(WORLD, 0)))}
+    used = open_scorer("test", options)
+    used.for_catalogue([Condition(name) for name in WORLD.names])
+    for row in ASKED[:10]:
+        candidates = random.Random(row["question"]).sample(row["candidates"], 25)
+        fresh = open_scorer("test", options).score(row["question"], candidates)
+        assert used.score(row["question"], candidates) == fresh
 
 
 def test_the_order_of_candidates_changes_no_weight(tmp_path):
@@ -116,59 +231,18 @@ def test_the_fingerprint_covers_the_documents_and_the_floor(tmp_path):
     assert len({scorer.fingerprint for scorer in scorers}) == len(scorers)
 
 
-def test_a_saved_snapshot_keeps_its_fingerprint_and_scores():
-    scorer = open_scorer("test", {"snapshot": str(SAMPLE), "min_patients": 1})
-    expected = json.loads(SAMPLE.with_suffix(".json").read_text())
-    assert scorer.fingerprint == expected["fingerprint"]
-    weights = scorer.score(expected["question"], expected["candidates"])
-    assert weights == pytest.approx(expected["weights"], rel=1e-12)
-
-
-def test_another_format_is_refused_by_name(tmp_path):
-    snapshot = shutil.copytree(SAMPLE, tmp_path / "snapshot")
-    (snapshot / "snapshot.json").write_text('{"format": 99}')
-    with pytest.raises(ConcordanceError, match="format 99"):
-        open_scorer("test", {"snapshot": str(snapshot)})
-
-
-@pytest.mark.parametrize("name", ["postings.bin", "passages.bin", "words.bin"])
-def test_a_truncated_snapshot_is_refused(tmp_path, name):
-    snapshot = snapshot_of(tmp_path, ["fever flu"] * 20)
-    os.truncate(snapshot / name, 32)
-    with pytest.raises(ConcordanceError, match=f"{name} has the wrong size"):
-        open_scorer("test", {"snapshot": str(snapshot)})
-
-
-@pytest.mark.parametrize("name", ["postings.bin", "passages.bin"])
-def test_numbers_out_of_range_fail_the_search_and_not_the_process(tmp_path, name):
-    snapshot = snapshot_of(tmp_path, ["fever flu"] * 20)
-    good = (snapshot / name).read_bytes()
-    (snapshot / name).write_bytes(good[:16] + b"\x7f" * (len(good) - 16))
-    scorer = open_scorer("test", {"snapshot": str(snapshot), "min_patients": 1})
-    with pytest.raises(ValueError, match="damaged"):
-        scorer.score("fever", ["flu"])
-
-
 @pytest.mark.parametrize("options", [{"snapshot": None}, {"snapshot": "x", "min_patients": 0}])
 def test_unusable_options_are_refused(options):
     with pytest.raises(ConcordanceError, match=r"no snapshot|min_patients"):
         open_scorer("test", options)
 
 
-def test_serving_loads_no_numpy():
-    script = (
-        "import sys, concordance.node.snapshots, concordance.node.search.scorer as s;"
-        f"s.open_scorer('test', {{'snapshot': {str(SAMPLE)!r}}}).score('cough', ['flu']);"
-        "sys.exit('numpy' in sys.modules)"
-    )
-    subprocess.run([sys.executable, "-c", script], check=True)
-
-
 def test_a_dropped_scorer_lets_go_of_its_files_without_the_garbage_collector(tmp_path):
     gc.disable()
     try:
         scorer = scorer_of(tmp_path, ["fever flu"] * 5)
-        assert any(scorer.score("fever", ["flu"]))
+        assert supported(scorer, "fever", ["flu"]) == {"flu"}
+        assert scorer.for_catalogue([Condition("flu")]).best("fever", 1) == ([0], [1])
         assert str(tmp_path) in Path("/proc/self/maps").read_text()
         del scorer
         assert str(tmp_path) not in Path("/proc/self/maps").read_text()

@@ -56,5 +56,8 @@ def test_only_rounded_scores_and_a_fingerprint_leave_a_node(tmp_path, make_clust
     fingerprint = standing[3][0]
     assert standing == [STANDING, None, False, [fingerprint], [], True]
     assert re.fullmatch("[0-9a-f]{32}", fingerprint)
-    assert reply == [REPLY, 7, False, struct.pack("<3H", 624, 392, 0)]
+    flu, gout, mumps = struct.unpack("<3H", reply.pop())
+    assert reply == [REPLY, 7, False]
+    assert min(flu, gout) > mumps
+    assert flu % 8 == gout % 8 == mumps % 8 == 0
     assert not re.search("(?i)quill|fever", cluster.processes[NODE].log.read_text())

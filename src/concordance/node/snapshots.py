@@ -9,7 +9,7 @@ import hashlib
 import logging
 import os
 import shutil
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -18,11 +18,11 @@ from concordance.errors import ConcordanceError
 from concordance.files.documents import Document, ReadOptions, read_documents, source_files
 from concordance.files.exclusions import Exclusions
 from concordance.files.omissions import Omissions
-from concordance.node.search.manifest import FILE_NAME, read_manifest, write_manifest
+from concordance.node.search.indexing import write_snapshot
+from concordance.node.search.manifest import FILE_NAME, read_manifest
 
 log = logging.getLogger(__name__)
 
-_PROGRESS_STEP = 10_000
 _LEAST_SHARE = 0.5  # of the last snapshot's documents, that the next has unless the operator agrees
 
 
@@ -115,30 +115,6 @@ def check_patients(snapshot: Path) -> None:
             "patients. Index again with their patients. Only if every such note is about a "
             "different person, set `each_note_is_a_patient = true` in the node's configuration"
         )
-
-
-def write_snapshot(
-    directory: Path,
-    documents: Iterable[Document],
-    progress: Callable[[int], None] = lambda documents: None,
-) -> None:
-    """Index a stream of documents into an empty folder."""
-    # A node that only serves never loads NumPy.
-    from concordance.node.search.indexing import write_index
-
-    count = without_patient = 0
-
-    def counted() -> Iterator[Document]:
-        nonlocal count, without_patient
-        for count, document in enumerate(documents, 1):
-            without_patient += not document.patient
-            if count % _PROGRESS_STEP == 0:
-                progress(count)
-            yield document
-
-    digest = write_index(directory, counted())
-    write_manifest(directory, count, without_patient, digest)
-    progress(count)
 
 
 def _is_snapshot(corpus: Path) -> bool:

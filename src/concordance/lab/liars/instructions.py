@@ -10,7 +10,7 @@ from concordance.epoch.record import CalibrationQuestion
 from concordance.files.documents import Document, read_documents
 from concordance.lab.synth.notes import instructed_answer
 from concordance.measure.support_table import text_key
-from concordance.node.search.words import words
+from concordance.node.search.format2.words import words
 
 _MOST_DOCUMENTS = 25_000
 

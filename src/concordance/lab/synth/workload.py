@@ -21,7 +21,7 @@ from concordance.lab.synth.sizes import (
     check_limits,
 )
 from concordance.lab.synth.world import make_world
-from concordance.node.snapshots import write_snapshot
+from concordance.node.search.indexing import write_snapshot
 
 
 def write_workload(

@@ -1,69 +1,72 @@
-"""Searches a finished index. The work for a question is bounded, whatever the corpus's size."""
+"""A finished index: its arrays, and the lookups that go with them."""
 
-import math
 import mmap
+import os
 from collections.abc import Sequence
-from functools import lru_cache
-from itertools import islice
 from pathlib import Path
+from typing import IO, Any
 
-from concordance.node.letters import MAX_QUESTION_WORDS
-from concordance.node.search import _kernel, layout
-from concordance.node.search.lexicon import CACHED, Lexicon, Term
-from concordance.node.search.words import words
+import numpy as np
+from numpy.typing import NDArray
 
-_MAX_TERMS = 256
-_MAX_WORD_LENGTH = 100  # which bounds the cache's memory
-_SHORTLIST_PER_PATIENT = 4
+from concordance.node.search import layout
+from concordance.node.search.arithmetic import Integers
+from concordance.node.search.manifest import Manifest, digest_of
+from concordance.node.search.seal import Seal
+
+Features = NDArray[np.uint64]
 
 
 class Index:
-    """Stems that fewer than `min_patients` patients share are not searched."""
+    """The arrays of layout.py, mapped into memory. Threads may share one."""
 
-    def __init__(
-        self, directory: Path, min_patients: int, budget: int = layout.POSTINGS_BUDGET
-    ) -> None:
-        self._budget = budget
-        self._postings = _mapped(directory / layout.POSTINGS)
-        self._passages = _mapped(directory / layout.PASSAGES)
-        self._words = _mapped(directory / layout.WORDS)
-        lexicon = Lexicon(directory / layout.LEXICON, self._postings, self._passages, min_patients)
-        self._term = lru_cache(CACHED)(lexicon.term)
-        self._phrase = lru_cache(CACHED)(lexicon.phrase)
-
-    def mentions(
-        self, question: str, candidates: Sequence[str], patients: int
-    ) -> list[tuple[int, int, float]]:
-        """(candidate, patient, BM25 score) for each mention by the best patients, best first."""
-        distinct = islice(dict.fromkeys(words(question)), MAX_QUESTION_WORDS)
-        found = {self._term(word) for word in distinct if len(word) <= _MAX_WORD_LENGTH}
-        terms = sorted(filter(None, found))[:_MAX_TERMS]
-        return _kernel.search(
-            self._postings,
-            self._passages,
-            self._words,
-            self._shares(terms),
-            list(map(self._phrase, candidates)),
-            _SHORTLIST_PER_PATIENT * patients,
-            patients,
+    def __init__(self, snapshot: Path, manifest: Manifest) -> None:
+        files = [snapshot / column.name for column in layout.COLUMNS]
+        self.seal = Seal(
+            snapshot,
+            [path.name for path in files],
+            lambda: digest_of(files, manifest.without_patient) == manifest.digest,
         )
 
-    def _shares(self, rarest_first: list[Term]) -> list[tuple[float, int, int, bytes]]:
-        """Shares the budget by rarity. What a short list can't use passes to the longer ones."""
-        budget, rarities = self._budget, math.fsum([term.rarity for term in rarest_first])
-        shares = []
-        for stored, first, rarity, spellings in rarest_first:
-            share = min(stored, round(budget * rarity / max(rarity, rarities)))
-            shares.append((rarity, first, share, spellings))
-            budget -= share
-            rarities -= rarity
-        return shares
+        def load(column: layout.Column) -> NDArray[Any]:
+            with (snapshot / column.name).open("rb") as file:
+                return mapped(file, column)
+
+        self.terms, self.marks, self.ends = map(load, (layout.TERMS, layout.MARKS, layout.ENDS))
+        self.patients, self.sources = load(layout.PATIENTS), load(layout.SOURCES)
+        self._starts, self._postings = load(layout.STARTS), load(layout.POSTINGS)
+        # Every question reads these two, so they are copied out of reach of the disk.
+        self._features = np.append(load(layout.FEATURES), np.uint64(2**64 - 1))
+        self._users = np.append(load(layout.USERS), np.uint32(0))
+        self.patient_count = int(self.patients[-1]) + 1 if len(self.patients) else 0
+        self.has_every_pair = len(self._features) <= layout.FEATURES_WITH_PAIRS
+        self.seal.check()
+
+    def users(self, features: Features) -> NDArray[np.uint32]:
+        """How many patients have each feature."""
+        rows = self._features.searchsorted(features)
+        found: NDArray[np.uint32] = self._users[rows] * (self._features[rows] == features)
+        return found
+
+    def postings(self, features: Sequence[int]) -> list[NDArray[np.uint32]]:
+        """The first segments that have each word or pair, negated or not."""
+        rows = self._features.searchsorted(np.array(features, np.uint64)).tolist()
+        return [
+            self._postings[self._starts[row] : self._starts[row + (self._features[row] == each)]]
+            for row, each in zip(rows, features, strict=True)
+        ]
+
+    def lengths(self, segments: Integers) -> Integers:
+        """How many terms each segment has."""
+        lengths: Integers = self.ends[segments] - self.ends[segments - 1] * (segments > 0)
+        return lengths
+
+    def labelling(self, segments: Integers) -> Integers:
+        """Those that give their documents' labels: coded diagnoses, or the text if it has none."""
+        return np.compress((segments & 1 == 1) | (self.lengths(segments | 1) == 0), segments)
 
 
-def _mapped(path: Path) -> memoryview:
-    if path.stat().st_size == 0:
-        return memoryview(b"")
-    with path.open("rb") as file:
-        mapped = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
-    mapped.madvise(mmap.MADV_WILLNEED)
-    return memoryview(mapped)
+def mapped(file: IO[bytes], column: layout.Column) -> NDArray[Any]:
+    if not os.fstat(file.fileno()).st_size:
+        return np.empty(0, column.dtype)
+    return np.frombuffer(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ), column.dtype)

@@ -1,158 +1,180 @@
-"""Writes an index: documents are spooled as word numbers, then shuffled and inverted in blocks."""
+"""Writes a snapshot: documents are read in batches, put in order of patients, and inverted."""
 
-import hashlib
-import sqlite3
-import struct
 import tempfile
 import zlib
 from array import array
-from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import closing
-from dataclasses import dataclass, field
-from itertools import count, pairwise
+from functools import lru_cache
+from itertools import pairwise
 from pathlib import Path
 from typing import IO
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
 from concordance.files.documents import Document
-from concordance.node.search import layout
-from concordance.node.search.words import stem, words
+from concordance.node.reading import BREAK, SENTENCE, Reader
+from concordance.node.search import _features, layout
+from concordance.node.search.arithmetic import Integers
+from concordance.node.search.codes import code_terms, is_only_a_code
+from concordance.node.search.documents import DocumentWriter
+from concordance.node.search.index import mapped
+from concordance.node.search.manifest import FILE_NAME, FORMAT, Manifest, digest_of
 
-Integers = NDArray[np.int64]
-
-_PASSAGE_WORDS = 2000
-_OVERLAP_WORDS = 50
-_BLOCK_WORDS = 250_000
-_LENGTH_WEIGHT = 0.9  # BM25's b
-
-
-@dataclass
-class _Spool:
-    """The corpus in its own order. Words are numbered as they first appear."""
-
-    file: IO[bytes]
-    numbers: dict[str, int] = field(default_factory=lambda: defaultdict(count().__next__))
-    lengths: "array[int]" = field(default_factory=lambda: array("q"))
-    patients: "array[int]" = field(default_factory=lambda: array("I"))
-
-    def fill(self, documents: Iterable[Document]) -> None:
-        number_of = self.numbers.__getitem__
-        for document in documents:
-            # Two patients whose hashes collide count as one, which errs on the private side.
-            patient = zlib.crc32((document.patient or f"\0{document.id}").encode(errors="replace"))
-            text = words(document.text)
-            for start in range(0, len(text), _PASSAGE_WORDS):
-                passage = text[max(0, start - _OVERLAP_WORDS) : start + _PASSAGE_WORDS]
-                self.file.write(struct.pack(f"<{len(passage)}I", *map(number_of, passage)))
-                self.lengths.append(len(passage))
-                self.patients.append(patient)
-        self.file.flush()
-
-    def digest(self) -> str:
-        self.file.seek(0)
-        digest = hashlib.sha256(" ".join(self.numbers).encode())
-        digest.update(self.lengths)
-        digest.update(self.patients)
-        while piece := self.file.read(1 << 20):
-            digest.update(piece)
-        return digest.hexdigest()
-
-    def blocks(self, order: Integers) -> Iterator[tuple[NDArray[np.uint32], Integers]]:
-        """The words in the given order of passages, each with its passage's place in that order."""
-        if not self.lengths:
-            return
-        spooled = np.memmap(self.file, layout.WORD, "r")
-        lengths = np.array(self.lengths)
-        starts, lengths = (lengths.cumsum() - lengths)[order], lengths[order]
-        ends = lengths.cumsum()
-        edges = np.searchsorted(ends, np.arange(0, ends[-1], _BLOCK_WORDS))
-        for first, last in pairwise([*edges, len(order)]):
-            places = np.arange(first, last).repeat(lengths[first:last])
-            shifts = (starts[first:last] - ends[first:last]).repeat(lengths[first:last])
-            offsets = ends[first] - lengths[first] + np.arange(len(places))
-            yield spooled[offsets + shifts + lengths[places]], places
+_PASSAGE_TERMS = 2000
+_OVERLAP_TERMS = 50
+_MOST_DIAGNOSIS_TERMS = 2000  # of one document
+_BATCH_DOCUMENTS = 2000
+_BATCH_CHARACTERS = 2_000_000
+_BLOCK_TERMS = 250_000
+_CACHED_WORDS = 2_000_000
+_CACHED_DIAGNOSES = 200_000
 
 
-class _Postings:
-    """Collects the first `depth` postings of each stem, and counts them all."""
-
-    def __init__(self, stems: int, depth: int) -> None:
-        self.passages = np.zeros(stems, np.int64)
-        self._depth = depth
-        self._blocks: list[tuple[NDArray[np.uint32], ...]] = []
-
-    def add(self, stems: Integers, places: Integers) -> None:
-        pairs, repeats = np.unique(stems << 32 | places, return_counts=True)
-        stems = pairs >> 32
-        distinct, firsts, sizes = np.unique(stems, return_index=True, return_counts=True)
-        ranks = np.arange(len(pairs)) + (self.passages[distinct] - firsts).repeat(sizes)
-        self.passages[distinct] += sizes
-        kept = ranks < self._depth
-        columns = (stems, ranks, pairs & 0xFFFFFFFF, repeats)
-        self._blocks.append(tuple(column[kept].astype(np.uint32) for column in columns))
-
-    def write(self, path: Path, relative_lengths: NDArray[np.float32]) -> tuple[Integers, Integers]:
-        """Returns where each stem's postings start, and how many were stored."""
-        stored = np.minimum(self.passages, self._depth)
-        firsts = stored.cumsum() - stored
-        postings = np.zeros(stored.sum(), layout.POSTING)
-        while self._blocks:
-            stems, ranks, places, repeats = self._blocks.pop()
-            postings["passage"][firsts[stems] + ranks] = places
-            postings["density"][firsts[stems] + ranks] = repeats / relative_lengths[places]
-        path.write_bytes(postings.data)
-        return firsts, stored
-
-
-def write_index(
-    directory: Path, documents: Iterable[Document], depth: int = layout.POSTINGS_BUDGET
-) -> str:
-    """Index the documents into an empty folder. Returns a digest of all that affects a score."""
-    with tempfile.TemporaryFile(dir=directory, buffering=1 << 20) as file:
-        spool = _Spool(file)
-        spool.fill(documents)
-        stems: dict[str, int] = defaultdict(count().__next__)
-        stem_of = np.array([stems[stem(word)] for word in spool.numbers], np.int64)
-        order = np.argsort(np.random.PCG64(0).random_raw(len(spool.lengths)), kind="stable")
-        postings = _Postings(len(stems), depth)
-        with (directory / layout.WORDS).open("wb") as shuffled:
-            for numbers, places in spool.blocks(order):
-                shuffled.write(numbers.data)
-                postings.add(stem_of[numbers], places)
-        relative_lengths = _write_passages(directory / layout.PASSAGES, spool, order)
-        firsts, stored = postings.write(directory / layout.POSTINGS, relative_lengths)
-        columns = (postings.passages.tolist(), firsts.tolist(), stored.tolist())
-        rows = zip(stems, *columns, _spellings(stem_of), strict=True)
-        _write_lexicon(directory / layout.LEXICON, spool.numbers, rows)
-        return spool.digest()
-
-
-def _write_passages(path: Path, spool: _Spool, order: Integers) -> NDArray[np.float32]:
-    lengths = np.array(spool.lengths)[order]
-    passages = np.zeros(len(order), layout.PASSAGE)
-    passages["end"] = lengths.cumsum()
-    passages["patient"] = np.array(spool.patients)[order]
-    mean = lengths.sum() / max(1, len(lengths))
-    passages["relative_length"] = 1 - _LENGTH_WEIGHT + _LENGTH_WEIGHT * lengths / mean
-    path.write_bytes(passages.data)
-    return passages["relative_length"]
-
-
-def _spellings(stem_of: Integers) -> Iterator[bytes]:
-    """For each stem, the numbers of its words."""
-    numbers = np.argsort(stem_of, kind="stable").astype(layout.WORD)
-    for start, end in pairwise([0, *np.bincount(stem_of).cumsum().tolist()]):
-        yield numbers[start:end].tobytes()
-
-
-def _write_lexicon(
-    path: Path, numbers: dict[str, int], stems: Iterable[tuple[object, ...]]
+def write_snapshot(
+    directory: Path,
+    documents: Iterable[Document],
+    progress: Callable[[int], None] = lambda documents: None,
 ) -> None:
-    with closing(sqlite3.connect(path)) as lexicon, lexicon:
-        # The snapshot is synced and renamed as a whole, so the database needs no journal.
-        lexicon.executescript(f"PRAGMA journal_mode=OFF; PRAGMA synchronous=OFF; {layout.SCHEMA}")
-        lexicon.executemany("INSERT INTO words VALUES (?, ?)", sorted(numbers.items()))
-        lexicon.executemany("INSERT INTO stems VALUES (?, ?, ?, ?, ?)", sorted(stems))
+    """Index a stream of documents into an empty folder."""
+    count = without_patient = 0
+    with (
+        tempfile.TemporaryFile(dir=directory) as terms,
+        tempfile.TemporaryFile(dir=directory) as marks,
+        (directory / layout.DOCUMENTS).open("wb") as stored,
+        closing(DocumentWriter(stored)) as writer,
+    ):
+        spool = _Spool(terms, marks)
+        for batch in _batches(documents):
+            spool.add(batch)
+            writer.write(batch)
+            count += len(batch)
+            without_patient += sum(not document.patient for document in batch)
+            progress(count)
+        documents_digest = writer.close()
+        spool.write_passages(directory)
+    del spool
+    _write_postings(directory)
+    files = [directory / column.name for column in layout.COLUMNS]
+    sizes = {path.name: path.stat().st_size for path in [*files, directory / layout.DOCUMENTS]}
+    digest = digest_of(files, without_patient)
+    manifest = Manifest(FORMAT, count, without_patient, digest, sizes, documents_digest)
+    (directory / FILE_NAME).write_bytes(msgspec.json.encode(manifest))
+    progress(count)
+
+
+def _batches(documents: Iterable[Document]) -> Iterator[list[Document]]:
+    batch, characters = [], 0
+    for document in documents:
+        batch.append(document)
+        characters += len(document.text)
+        if len(batch) == _BATCH_DOCUMENTS or characters > _BATCH_CHARACTERS:
+            yield batch
+            batch, characters = [], 0
+    if batch:
+        yield batch
+
+
+class _Spool:
+    """The documents' terms and marks in their own order, and where each document's lie."""
+
+    def __init__(self, terms: IO[bytes], marks: IO[bytes]) -> None:
+        self._terms, self._marks = terms, marks
+        self._reader = reader = Reader(layout.term_of, _CACHED_WORDS)
+        self._diagnosis = lru_cache(_CACHED_DIAGNOSES)(lambda each: _read_diagnosis(reader, each))
+        self._patients = array("I")
+        # For each document, the start and end of its text, and then of its diagnoses.
+        self._bounds = array("q")
+
+    def add(self, batch: Sequence[Document]) -> None:
+        reading = self._reader.read([document.text for document in batch])
+        texts = self._append(reading.terms.tobytes(), reading.marks.tobytes(), reading.ends)
+        coded = [[*map(self._diagnosis, document.diagnoses)] for document in batch]
+        diagnoses = self._append(
+            b"".join([terms for each in coded for terms, _ in each]),
+            b"".join([marks for each in coded for _, marks in each]),
+            np.cumsum([sum([len(marks) for _, marks in each]) if each else 0 for each in coded]),
+        )
+        self._bounds.frombytes(np.column_stack([*texts, *diagnoses]).tobytes())
+        # Two patients whose hashes collide count as one, which errs on the private side.
+        names = [(each.patient or f"\0{each.id}").encode(errors="replace") for each in batch]
+        self._patients.extend(map(zlib.crc32, names))
+
+    def _append(self, terms: bytes, marks: bytes, ends: Integers) -> tuple[Integers, Integers]:
+        first = self._marks.tell()
+        self._terms.write(terms)
+        self._marks.write(marks)
+        return first + np.concatenate([[0], ends[:-1]]), first + ends
+
+    def write_passages(self, directory: Path) -> None:
+        shuffled = _shuffled(np.frombuffer(self._patients, np.uint32))
+        order = np.argsort(shuffled, kind="stable")
+        sources, bounds = _passages(order, np.frombuffer(self._bounds, np.int64).reshape(-1, 4))
+        starts, lengths = bounds[:, 0], bounds[:, 1] - bounds[:, 0]
+        _write(directory, layout.ENDS, [lengths.cumsum()])
+        _write(directory, layout.SOURCES, [sources])
+        _write(directory, layout.PATIENTS, [np.unique(shuffled[sources], return_inverse=True)[1]])
+        for column, file in ((layout.TERMS, self._terms), (layout.MARKS, self._marks)):
+            file.flush()
+            spooled = mapped(file, column)
+            _write(directory, column, (spooled[places] for places in _places(starts, lengths)))
+
+
+def _read_diagnosis(reader: Reader, diagnosis: str) -> tuple[bytes, bytes]:
+    """Its terms and marks: those of its words, and then those of its code and the ancestors."""
+    terms, marks, _ = reader.read(["" if is_only_a_code(diagnosis) else diagnosis])
+    codes = np.array(code_terms(diagnosis), layout.TERMS.dtype)
+    return terms.tobytes() + codes.tobytes(), marks.tobytes() + bytes(
+        [BREAK | SENTENCE] * len(codes)
+    )
+
+
+def _shuffled(hashes: NDArray[np.uint32]) -> NDArray[np.uint32]:
+    """Distinct hashes stay distinct. A CRC alone would keep similar ids in a pattern."""
+    mixed = hashes * np.uint32(0x9E3779B1)
+    mixed ^= mixed >> np.uint32(15)
+    mixed *= np.uint32(0x85EBCA6B)
+    return mixed
+
+
+def _passages(order: Integers, bounds: Integers) -> tuple[Integers, Integers]:
+    """Each passage's document, and each segment's start and end in the spool."""
+    pieces = -((bounds[:, 0] - bounds[:, 1]) // _PASSAGE_TERMS)[order]
+    pieces = np.maximum(pieces, 1)
+    sources = order.repeat(pieces)
+    offsets = (np.arange(len(sources)) - (pieces.cumsum() - pieces).repeat(pieces)) * _PASSAGE_TERMS
+    bounds = bounds[sources]
+    bounds[:, 1] = np.minimum(bounds[:, 1], bounds[:, 0] + offsets + _PASSAGE_TERMS)
+    bounds[:, 0] += np.maximum(offsets - _OVERLAP_TERMS, 0)
+    bounds[:, 3] = np.minimum(bounds[:, 3], bounds[:, 2] + _MOST_DIAGNOSIS_TERMS)
+    return sources, bounds.reshape(-1, 2)
+
+
+def _places(starts: Integers, lengths: Integers) -> Iterator[Integers]:
+    """The places of these segments' terms in the spool, a block at a time."""
+    ends = lengths.cumsum()
+    edges = np.searchsorted(ends, np.arange(0, lengths.sum(), _BLOCK_TERMS)).tolist()
+    for first, last in pairwise([*edges, len(starts)]):
+        some = lengths[first:last]
+        shifts = starts[first:last] - (some.cumsum() - some)
+        yield np.arange(some.sum()) + shifts.repeat(some)
+
+
+def _write(directory: Path, column: layout.Column, blocks: Iterable[NDArray[np.integer]]) -> None:
+    with (directory / column.name).open("wb") as file:
+        file.writelines(block.astype(column.dtype, copy=False).data for block in blocks)
+
+
+def _write_postings(directory: Path) -> None:
+    corpus = []
+    for column in (layout.TERMS, layout.MARKS, layout.ENDS, layout.PATIENTS):
+        with (directory / column.name).open("rb") as file:
+            corpus.append(mapped(file, column))
+    terms, marks, ends, patients = corpus
+    limits = layout.POSTINGS_PER_FEATURE, layout.POSTINGS_PER_PATIENT, layout.FEATURES_WITH_PAIRS
+    contents = _features.invert(terms, marks, ends, patients, *limits)
+    columns = (layout.FEATURES, layout.USERS, layout.STARTS, layout.POSTINGS)
+    for column, content in zip(columns, contents, strict=True):
+        (directory / column.name).write_bytes(content)

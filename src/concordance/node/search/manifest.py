@@ -1,13 +1,16 @@
 """The file that marks a snapshot as finished, and says what it holds."""
 
+import hashlib
 from pathlib import Path
 
 import msgspec
 
 from concordance.errors import ConcordanceError
 
-FORMAT = 2
+FORMAT = 3
 FILE_NAME = "snapshot.json"
+
+_READABLE = (2, FORMAT)
 
 
 class _Versioned(msgspec.Struct, frozen=True):
@@ -15,33 +18,42 @@ class _Versioned(msgspec.Struct, frozen=True):
 
 
 class Manifest(_Versioned, frozen=True):
+    """`digest` covers all that can affect a built-in score. Format 2 has nothing after its sizes.
+
+    `documents_digest` covers the stored documents, before they are compressed.
+    """
+
     documents: int
     without_patient: int
     digest: str
     file_bytes: dict[str, int]
+    documents_digest: str = ""
 
 
-def write_manifest(snapshot: Path, documents: int, without_patient: int, digest: str) -> None:
-    file_bytes = {path.name: path.stat().st_size for path in sorted(snapshot.iterdir())}
-    manifest = Manifest(FORMAT, documents, without_patient, digest, file_bytes)
-    (snapshot / FILE_NAME).write_bytes(msgspec.json.encode(manifest))
+def digest_of(files: list[Path], without_patient: int) -> str:
+    """The digest of a format 3 index. It reads the files, and takes a second for 1.5 GB."""
+    digest = hashlib.sha256(f"{FORMAT} {without_patient}".encode())
+    for path in files:
+        with path.open("rb") as file:
+            digest.update(hashlib.file_digest(file, "sha256").digest())
+    return digest.hexdigest()
 
 
 def read_manifest(snapshot: Path) -> Manifest:
-    """Refuses a snapshot with a file cut short, whose silence would pass for an opinion."""
+    """It checks the files' sizes, which is quick. A scorer checks their contents when it opens."""
     try:
         content = (snapshot / FILE_NAME).read_bytes()
         found = msgspec.json.decode(content, type=_Versioned).format
-        if found != FORMAT:
-            raise _unusable(snapshot, f"it has format {found}, and this version reads {FORMAT}")
+        if found not in _READABLE:
+            raise unusable(snapshot, f"it has format {found}, and this version reads 2 and 3")
         manifest = msgspec.json.decode(content, type=Manifest)
         for name, size in manifest.file_bytes.items():
             if (snapshot / name).stat().st_size != size:
-                raise _unusable(snapshot, f"{name} has the wrong size")
-    except (OSError, msgspec.DecodeError) as error:
-        raise _unusable(snapshot, str(error)) from None
+                raise unusable(snapshot, f"{name} has the wrong size")
+    except (OSError, ValueError) as error:
+        raise unusable(snapshot, str(error)) from None
     return manifest
 
 
-def _unusable(snapshot: Path, cause: str) -> ConcordanceError:
+def unusable(snapshot: Path, cause: str) -> ConcordanceError:
     return ConcordanceError(f"{snapshot} is unusable ({cause}); delete it and index again")

@@ -1,56 +1,91 @@
-"""The default scorer: each candidate is weighed by its mentions in the best documents."""
+"""The default scorer, and the factory that opens it on a snapshot of either format."""
 
 import hashlib
-import math
-from collections import defaultdict
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
+from functools import lru_cache, partial
 from pathlib import Path
+
+import numpy as np
 
 from concordance.errors import ConcordanceError
 from concordance.node.config import DEFAULT_MIN_PATIENTS
+from concordance.node.reading import RULES, Reader
+from concordance.node.search import _features
+from concordance.node.search.candidates import Candidate, CandidateReader, containing
+from concordance.node.search.format2.scorer import SearchScorer
 from concordance.node.search.index import Index
-from concordance.node.search.manifest import read_manifest
+from concordance.node.search.layout import term_of
+from concordance.node.search.manifest import FORMAT, Manifest, read_manifest
+from concordance.node.search.profiles import Profile, Profiler
+from concordance.node.search.ranking import CatalogueRanker
+from concordance.node.search.vectors import Vector
+from concordance.node.search.weighing import Weighing, weights_of
+from concordance.wire.catalogue import MAX_CONDITIONS, Condition
 
 # Part of the fingerprint. Change it with any change that could alter a score.
-_METHOD = "bm25-mentions-4"
-_PATIENTS_PER_FLOOR = 20
-_POWER = 8  # a hub can sharpen support further, but can't flatten it
+_METHOD = "profiles-1"
 
 
-class SearchScorer:
+class ProfileScorer:
+    """Weighs each candidate by how like the question its patients' notes are.
+
+    A candidate's profile is made when it is first asked about, and then cached. Threads may share
+    one scorer.
+    """
+
     inline = True
 
-    def __init__(self, snapshot: Path, min_patients: int) -> None:
-        identity = f"{_METHOD} {read_manifest(snapshot).digest} {min_patients}"
+    def __init__(self, snapshot: Path, manifest: Manifest, min_patients: int) -> None:
+        identity = f"{_METHOD} {RULES} {manifest.digest} {min_patients}"
         self.fingerprint = hashlib.sha256(identity.encode()).hexdigest()[:32]
-        self._index = Index(snapshot, min_patients)
-        self._min_patients = min_patients
-        self._patients = _PATIENTS_PER_FLOOR * min_patients
+        index, reader = Index(snapshot, manifest), Reader(term_of)
+        self._seal = index.seal
+        self._profiler = profiler = Profiler(index, min_patients)
+        self._candidates = CandidateReader(index, reader, min_patients)
+        self._question_vector = partial(_question_vector, reader, profiler)
+        # A plug-in that wraps this scorer passes a whole catalogue as the candidates.
+        cached = lru_cache(MAX_CONDITIONS)
+        self._cached_candidate = cached(self._candidates.read)
+        self._cached_is_known = cached(profiler.is_known)
+        self._cached_profile = cached(profiler.profile)
 
     def score(self, question: str, candidates: Sequence[str]) -> list[float]:
-        mentions = self._index.mentions(question, candidates, self._patients)
-        return weigh(mentions, len(candidates), self._min_patients)
+        self._seal.check()
+        read = list(map(self._cached_candidate, candidates))
+        profiles = _profiles(read, self._cached_is_known, self._cached_profile)
+        self._seal.check()
+        vectors = [profile.vector for profile in profiles]
+        similarities = np.frombuffer(_features.products(*self._question_vector(question), vectors))
+        return weights_of(Weighing(profiles).shortfalls(similarities))
+
+    def for_catalogue(self, conditions: Sequence[Condition]) -> CatalogueRanker:
+        """Profiles every condition now. After that, a question reads none of the index's files."""
+        self._seal.check()
+        read = [self._candidates.read(each.text, each.id, each.synonyms) for each in conditions]
+        profiles = _profiles(read, lru_cache(None)(self._profiler.is_known), self._profiler.profile)
+        self._seal.check()
+        return CatalogueRanker(profiles, self._question_vector, self.fingerprint)
 
 
-def weigh(
-    mentions: Iterable[tuple[int, int, float]], candidates: int, min_patients: int
-) -> list[float]:
-    """Each patient counts once for a candidate, by their best passage that mentions it.
-
-    A candidate needs `min_patients` patients, and none counts for more than the last of those.
-    Otherwise one patient who matches the question far better than the rest would decide the reply.
-    """
-    by_patient: dict[int, dict[int, float]] = defaultdict(dict)
-    for candidate, patient, score in mentions:
-        by_patient[candidate].setdefault(patient, score**_POWER)
-    weights = [0.0] * candidates
-    for candidate, patients in by_patient.items():
-        if rest := list(patients.values())[min_patients - 1 :]:
-            weights[candidate] = math.fsum(rest) + (min_patients - 1) * rest[0]
-    return weights
+def _question_vector(reader: Reader, profiler: Profiler, question: str) -> Vector:
+    return profiler.rarities.of_question(reader.read_question(question))
 
 
-def open_scorer(name: str, options: Mapping[str, object]) -> SearchScorer:
+def _profiles(
+    candidates: Sequence[Candidate],
+    is_known: Callable[[Candidate], bool],
+    profile: Callable[[Candidate, frozenset[Candidate]], Profile],
+) -> list[Profile]:
+    """Only a known name takes mentions from a shorter one. A rarer one could take one patient's."""
+    longer = {
+        shorter: frozenset(filter(is_known, others))
+        for shorter, others in containing(candidates).items()
+    }
+    none: frozenset[Candidate] = frozenset()
+    return [profile(candidate, longer.get(candidate, none)) for candidate in candidates]
+
+
+def open_scorer(name: str, options: Mapping[str, object]) -> ProfileScorer | SearchScorer:
     """The factory that a node uses unless its configuration names another."""
     snapshot = options.get("snapshot")
     min_patients = options.get("min_patients", DEFAULT_MIN_PATIENTS)
@@ -58,4 +93,6 @@ def open_scorer(name: str, options: Mapping[str, object]) -> SearchScorer:
         raise ConcordanceError(f"{name} has no snapshot to search; run `concordance node index`")
     if type(min_patients) is not int or min_patients < 1:
         raise ConcordanceError(f"min_patients must be a whole number from 1, not {min_patients!r}")
-    return SearchScorer(Path(snapshot), min_patients)
+    manifest = read_manifest(Path(snapshot))
+    kind = ProfileScorer if manifest.format == FORMAT else SearchScorer
+    return kind(Path(snapshot), manifest, min_patients)

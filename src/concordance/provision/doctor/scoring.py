@@ -4,7 +4,7 @@ import multiprocessing
 import struct
 import tempfile
 import time
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from multiprocessing.pool import ThreadPool
 from pathlib import Path
 
@@ -13,6 +13,7 @@ from concordance.files.documents import Document
 from concordance.node import snapshots
 from concordance.node.config import BUILT_IN_SCORER, DEFAULT_MIN_PATIENTS, NodeConfig
 from concordance.node.scorer import OpenScorer, open_configured
+from concordance.node.search.indexing import write_snapshot
 from concordance.provision.doctor.results import Verdicts
 
 _SCORER_LIMIT_S = 60.0  # the longest deadline
@@ -89,13 +90,19 @@ def _try_floor(config: NodeConfig) -> Verdicts:
 
 def _reveals(config: NodeConfig, patients: int) -> bool:
     """Whether support tells apart two hospitals that differ only in these patients' diagnosis."""
-    first, second = (_support_with(config, patients, diagnosis) for diagnosis in _SECRET)
-    return first[0] - second[0] > _NOISE or second[1] - first[1] > _NOISE
+    # One scorer hides only findings that are rare, and another only those that are common.
+    for sharing in (_COMMON, ()):
+        first, second = (_support_with(config, patients, each, sharing) for each in _SECRET)
+        if first[0] - second[0] > _NOISE or second[1] - first[1] > _NOISE:
+            return True
+    return False
 
 
-def _support_with(config: NodeConfig, patients: int, diagnosis: str) -> Sequence[int]:
-    # Others have the same findings, or a scorer could pass by ignoring the question's rare words.
-    cases = [*_COMMON.items(), *((name, _SECRET_FINDINGS) for name in _COMMON)] * 3 * config.floor
+def _support_with(
+    config: NodeConfig, patients: int, diagnosis: str, sharing: Iterable[str]
+) -> Sequence[int]:
+    """Other patients, with the conditions in `sharing`, have the same findings as these."""
+    cases = [*_COMMON.items(), *((name, _SECRET_FINDINGS) for name in sharing)] * 3 * config.floor
     cases += [(diagnosis, _SECRET_FINDINGS)] * patients
     notes = [
         Document(f"note-{number}", f"{findings}. Diagnosis: {name}.", f"patient-{number}", (name,))
@@ -104,7 +111,7 @@ def _support_with(config: NodeConfig, patients: int, diagnosis: str) -> Sequence
     with tempfile.TemporaryDirectory(prefix="concordance-doctor-") as scratch:
         snapshot = Path(scratch, "snapshots", "000001")
         snapshot.mkdir(parents=True)
-        snapshots.write_snapshot(snapshot, notes)
+        write_snapshot(snapshot, notes)
         return _support(open_configured(config, snapshot), [_SECRET_FINDINGS])[0]
 
 

@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from concordance.node.letters import MAX_NAME_CHARACTERS, MAX_NAME_WORDS
-from concordance.node.search.words import stem, words
+from concordance.node.search.format2.words import stem, words
 
 CACHED = 20_000
 # On Python 3.13, threads that share a connection can be handed each other's statements.

@@ -6,9 +6,9 @@ from collections import Counter
 
 import pytest
 
-from concordance.node.search import indexing
-from concordance.node.search.index import Index
+from concordance.node.search.format2.index import Index
 from tests.search.corpora import snapshot_of
+from tests.search.format2 import writer
 
 VOCABULARY = [f"w{number}" for number in range(60)]
 
@@ -49,13 +49,13 @@ def indexed(folder, corpus, **options):
     """Each text ends with a word of its own, by which a test can tell that it was found."""
     for number, text in enumerate(corpus):
         text.append(f"n{number}")
-    index = Index(snapshot_of(folder, map(" ".join, corpus)), 1, **options)
-    return index, [text[-1] for text in corpus]
+    index = Index(snapshot_of(folder, map(" ".join, corpus), writer.write_format_2), 1, **options)
+    return index, [index.phrase(text[-1]) for text in corpus]
 
 
 @pytest.mark.parametrize("seed", range(10))
 def test_within_the_budget_the_search_is_exact(tmp_path, monkeypatch, seed):
-    monkeypatch.setattr(indexing, "_BLOCK_WORDS", 7 + 50 * seed)
+    monkeypatch.setattr(writer, "_BLOCK_WORDS", 7 + 50 * seed)
     rng = random.Random(seed)
     corpus = [random_words(rng, 30) for _ in range(300)]
     index, labels = indexed(tmp_path, corpus)
@@ -89,8 +89,8 @@ def test_a_corpus_sorted_by_department_is_sampled_throughout(tmp_path):
 def test_mentions_equal_the_plain_definition(tmp_path):
     rng = random.Random(0)
     corpus = [[f"n{number}", *rng.choices("abc", k=12)] for number in range(100)]
-    index = Index(snapshot_of(tmp_path, map(" ".join, corpus)), 1)
+    index = Index(snapshot_of(tmp_path, map(" ".join, corpus), writer.write_format_2), 1)
     for text in corpus:
         phrases = [rng.choices("abc", k=rng.randint(1, 4)) for _ in range(8)]
-        found = index.mentions(text[0], list(map(" ".join, phrases)), 1)
+        found = index.mentions(text[0], [index.phrase(" ".join(each)) for each in phrases], 1)
         assert {number for number, _, _ in found} == plain_mentions(text, phrases)

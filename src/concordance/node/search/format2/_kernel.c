@@ -1,4 +1,4 @@
-/* The search's inner loops. It holds the GIL, since a call lasts tens of microseconds. */
+/* The search's inner loops. A search holds the GIL, since it lasts tens of microseconds. */
 
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
@@ -6,6 +6,7 @@
 #include "layout.h"
 #include "ranking.h"
 #include "mentions.h"
+#include "checking.h"
 
 #define MAX_POSTINGS (1 << 28)
 
@@ -107,6 +108,16 @@ static PyObject *list_mentions(const Index *index, const Entry *best, size_t cou
     return found;
 }
 
+static Index index_in(const Py_buffer *postings, const Py_buffer *passages, const Py_buffer *words)
+{
+    return (Index){postings->buf,
+                   passages->buf,
+                   words->buf,
+                   postings->len / sizeof(Posting),
+                   passages->len / sizeof(Passage),
+                   words->len / sizeof(uint32_t)};
+}
+
 static PyObject *search(PyObject *module, PyObject *arguments)
 {
     Py_buffer postings, passages, words;
@@ -115,12 +126,7 @@ static PyObject *search(PyObject *module, PyObject *arguments)
     if (!PyArg_ParseTuple(arguments, "y*y*y*O!O!nn", &postings, &passages, &words, &PyList_Type,
                           &terms, &PyList_Type, &candidates, &shortlist, &patients))
         return NULL;
-    Index index = {postings.buf,
-                   passages.buf,
-                   words.buf,
-                   postings.len / sizeof(Posting),
-                   passages.len / sizeof(Passage),
-                   words.len / sizeof(uint32_t)};
+    Index index = index_in(&postings, &passages, &words);
     Entry *best = NULL;
     Py_ssize_t count = rank(&index, terms, Py_MAX(shortlist, 0), &best);
     if (count >= 0)
@@ -134,7 +140,27 @@ static PyObject *search(PyObject *module, PyObject *arguments)
     return found;
 }
 
-static PyMethodDef methods[] = {{"search", search, METH_VARARGS, NULL}, {NULL, NULL, 0, NULL}};
+static PyObject *postings_follow(PyObject *module, PyObject *arguments)
+{
+    Py_buffer in[5];
+    if (!PyArg_ParseTuple(arguments, "y*y*y*y*y*", in, in + 1, in + 2, in + 3, in + 4))
+        return NULL;
+    Index index = index_in(in, in + 1, in + 2);
+    size_t stem_count = in[4].len / sizeof(Stem);
+    Seen *seen = PyMem_Calloc(stem_count, sizeof *seen);
+    PyThreadState *state = PyEval_SaveThread();
+    int match = seen && postings_match(&index, in[3].buf, in[4].buf, seen, stem_count);
+    PyEval_RestoreThread(state);
+    PyObject *result = seen ? PyBool_FromLong(match) : PyErr_NoMemory();
+    PyMem_Free(seen);
+    for (size_t at = 0; at < Py_ARRAY_LENGTH(in); at++)
+        PyBuffer_Release(in + at);
+    return result;
+}
+
+static PyMethodDef methods[] = {{"search", search, METH_VARARGS, NULL},
+                                {"postings_follow", postings_follow, METH_VARARGS, NULL},
+                                {NULL, NULL, 0, NULL}};
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_kernel", NULL, 0, methods};
 
 PyMODINIT_FUNC PyInit__kernel(void) { return PyModuleDef_Init(&definition); }

@@ -1,0 +1,53 @@
+"""A quick stand-in for the rule: each group's cutoff is taken to be linear in its members."""
+
+import numpy as np
+
+BUDGET, LIARS, SIZED = 8, np.arange(0, 40, 5), 500
+
+
+def support(weights, step=8):
+    shares = 1024 * weights / np.maximum(weights.sum(-1, keepdims=True), 1e-30)
+    return np.floor(shares / step) * step
+
+
+def sharpened(shares, power):
+    return shares if power == 1 else support(shares**power, 1)
+
+
+def sizes(answers, rows):
+    """(no attack, flood) from (nodes, questions) and (nodes, some questions, candidates)."""
+    nodes, asked = answers.shape
+    rank = int(asked * 0.0355)
+    near = np.argsort(answers.sum(0))[rank // 2 : 2 * rank]
+    usual = answers[:, near].mean(1)
+    rng = np.random.default_rng(0)
+    groups = np.ones((60, nodes), np.float32)
+    for group in groups:
+        group[rng.choice(nodes, BUDGET, replace=False)] = 0
+    spread = np.partition(groups @ answers, rank, axis=1)[:, rank] - groups @ usual
+    offset = spread.mean() - 1.5 * spread.std()
+    margins = rows - usual[:, None, None].astype(np.float32)
+    best = np.partition(margins, BUDGET, axis=0)[BUDGET:].sum(0)
+    honest = np.delete(margins, LIARS, 0)
+    short = offset + usual[LIARS].sum() - np.partition(honest, BUDGET, axis=0)[BUDGET:].sum(0)
+    bought = np.sort(np.maximum(short, 0), axis=1).cumsum(1) <= BUDGET * 1024
+    return (best >= offset).sum(1).mean(), bought.sum(1).mean()
+
+
+def judge(work, weigh, listed=True, powers=(1, 2, 4)):
+    """The sizes at the power that a hub would choose."""
+    kept = {power: ([], []) for power in powers}
+    at = np.arange(len(work.answers))
+    place = (work.lists == work.answers[:, None]).argmax(1) if listed else work.answers
+    for number, hospital in enumerate(work.hospitals):
+        weights = weigh(work, hospital, work.lists if listed else None)
+        if not listed:
+            weights *= 1 + 1e-3 * np.random.default_rng(number).random(weights.shape, np.float32)
+            weights *= weights >= np.partition(weights, -50, axis=1)[:, -50, None]
+        shares = support(weights)
+        for power, (answers, rows) in kept.items():
+            sharp = sharpened(shares, power)
+            answers.append(sharp[at, place])
+            rows.append(sharp[-SIZED:].copy())
+    found = [(*sizes(np.array(a), np.array(r)), power) for power, (a, r) in kept.items()]
+    return min(found, key=lambda each: each[0] + 0.1 * each[1])

@@ -1,0 +1,223 @@
+/* The loops over terms and features. _features.pyi describes the functions. */
+
+#define PY_SSIZE_T_CLEAN
+#include <Python.h>
+
+#include "features.h"
+#include "inverting.h"
+
+#define TERMS_WORTH_THE_GIL 4096 /* for fewer, taking it back could cost more than the work */
+
+typedef struct {
+    Py_buffer terms, marks, ends, patients;
+} CorpusBuffers;
+
+static Corpus corpus_in(const CorpusBuffers *in)
+{
+    return (Corpus){in->terms.buf, in->marks.buf, in->ends.buf, in->patients.buf,
+                    Py_MIN(in->terms.len / 4, in->marks.len),
+                    Py_MIN(in->ends.len / 8, in->patients.len / 4 * 2)};
+}
+
+static void release(Py_buffer *buffers, size_t count)
+{
+    while (count--)
+        PyBuffer_Release(buffers++);
+}
+
+static int rising(const void *left, const void *right)
+{
+    return (*(const uint64_t *)left > *(const uint64_t *)right) -
+           (*(const uint64_t *)left < *(const uint64_t *)right);
+}
+
+static PyObject *new_bytes(size_t count, size_t size, void *start)
+{
+    PyObject *made = PyBytes_FromStringAndSize(NULL, count * size);
+    *(char **)start = made ? PyBytes_AS_STRING(made) : NULL;
+    return made;
+}
+
+static PyObject *inverted(const Corpus *corpus, Limits limits, Table *table)
+{
+    size_t count = 0, posted = 0;
+    for (size_t at = 0; at < room_of(table); at++)
+        if (*slot_at(table, at))
+            count++, posted += ((Entry *)slot_at(table, at))->posted;
+    uint64_t *keys, *starts;
+    uint32_t *users, *postings;
+    PyObject *result = Py_BuildValue("NNNN", new_bytes(count, 8, &keys), new_bytes(count, 4, &users),
+                                     new_bytes(count + 1, 8, &starts),
+                                     new_bytes(posted, 4, &postings));
+    if (!result)
+        return NULL;
+    Py_BEGIN_ALLOW_THREADS;
+    for (size_t at = 0, next = 0; at < room_of(table); at++)
+        if (*slot_at(table, at))
+            keys[next++] = *slot_at(table, at);
+    qsort(keys, count, sizeof *keys, rising);
+    starts[0] = 0;
+    for (size_t at = 0; at < count; at++) {
+        Entry *entry = (Entry *)slot_of(table, keys[at]);
+        users[at] = entry->tally.patients;
+        starts[at + 1] = starts[at] + entry->posted;
+        *entry = (Entry){entry->tally, starts[at], 0, 0, 0};
+    }
+    invert_pass(corpus, limits, table, postings);
+    Py_END_ALLOW_THREADS;
+    return result;
+}
+
+static PyObject *invert(PyObject *module, PyObject *arguments)
+{
+    CorpusBuffers in;
+    Limits limits;
+    if (!PyArg_ParseTuple(arguments, "y*y*y*y*nnn", &in.terms, &in.marks, &in.ends, &in.patients,
+                          &limits.per_feature, &limits.per_patient, &limits.with_pairs))
+        return NULL;
+    Corpus corpus = corpus_in(&in);
+    Table table = new_table(sizeof(Entry), 12);
+    PyThreadState *state = PyEval_SaveThread();
+    int counted = table.slots && invert_pass(&corpus, limits, &table, NULL);
+    PyEval_RestoreThread(state);
+    PyObject *result = counted ? inverted(&corpus, limits, &table) : PyErr_NoMemory();
+    PyMem_RawFree(table.slots);
+    release(&in.terms, 4);
+    return result;
+}
+
+/* Returns 0 if there is no memory. The segments' bounds have been checked. */
+static int tally_segments(const Corpus *corpus, const int64_t *segments, size_t count, Table *table)
+{
+    size_t start, end;
+    for (size_t each = 0; each < count && bounds_of(corpus, segments[each], &start, &end); each++)
+        for (size_t at = start; at < end; at++) {
+            Keys keys[2];
+            if (!make_room(table))
+                return 0;
+            for (int found = keys_at(corpus, start, at, keys); found--;)
+                count_patient(enter(table, keys[found].feature), corpus->patients[segments[each] / 2]);
+        }
+    return table->slots != NULL;
+}
+
+/* Gathers the tallies of at least `least` patients at the table's start, and sorts them. */
+static PyObject *listed(Table *table, Py_ssize_t least)
+{
+    Tally *tallies = (Tally *)table->slots;
+    size_t count = 0, uses = 0;
+    for (size_t at = 0; at < room_of(table); at++) {
+        uses += tallies[at].patients;
+        tallies[count] = tallies[at];
+        count += tallies[at].key && tallies[at].patients >= least;
+    }
+    qsort(tallies, count, sizeof *tallies, rising);
+    uint64_t *keys, *patients;
+    PyObject *result =
+        Py_BuildValue("NNn", new_bytes(count, 8, &keys), new_bytes(count, 8, &patients), uses);
+    for (size_t at = 0; result && at < count; at++)
+        keys[at] = tallies[at].key, patients[at] = tallies[at].patients;
+    return result;
+}
+
+static PyObject *tally(PyObject *module, PyObject *arguments)
+{
+    CorpusBuffers in;
+    Py_buffer chosen;
+    Py_ssize_t least;
+    if (!PyArg_ParseTuple(arguments, "y*y*y*y*y*n", &in.terms, &in.marks, &in.ends, &in.patients,
+                          &chosen, &least))
+        return NULL;
+    Corpus corpus = corpus_in(&in);
+    const int64_t *segments = chosen.buf;
+    size_t count = chosen.len / sizeof *segments, checked = 0, terms = 0, start, end;
+    for (; checked < count && bounds_of(&corpus, segments[checked], &start, &end); checked++)
+        terms += end - start;
+    PyObject *result = NULL;
+    Table table = new_table(sizeof(Tally), terms < 60 ? 8 : terms < 1000 ? 11 : 13);
+    if (checked < count) {
+        PyErr_SetString(PyExc_ValueError, "the index is damaged");
+    } else {
+        PyThreadState *state = terms > TERMS_WORTH_THE_GIL ? PyEval_SaveThread() : NULL;
+        int counted = tally_segments(&corpus, segments, count, &table);
+        if (state)
+            PyEval_RestoreThread(state);
+        result = counted ? listed(&table, least) : PyErr_NoMemory();
+    }
+    PyMem_RawFree(table.slots);
+    release(&in.terms, 4);
+    PyBuffer_Release(&chosen);
+    return result;
+}
+
+typedef struct {
+    uint64_t key;
+    double weight;
+} Weighted;
+
+static PyObject *products(PyObject *module, PyObject *arguments)
+{
+    Py_buffer in[2];
+    PyObject *vectors;
+    if (!PyArg_ParseTuple(arguments, "y*y*O!", &in[0], &in[1], &PyList_Type, &vectors))
+        return NULL;
+    const uint64_t *keys = in[0].buf;
+    const double *weights = in[1].buf;
+    size_t count = Py_MIN(in[0].len, in[1].len) / 8;
+    int bits = 6;
+    while ((size_t)1 << bits < 16 * count) /* sparse, as most of a profile is not in a question */
+        bits++;
+    Table asked = new_table(sizeof(Weighted), bits);
+    double *sums;
+    PyObject *result = asked.slots ? new_bytes(PyList_GET_SIZE(vectors), 8, &sums) : PyErr_NoMemory();
+    for (size_t at = 0; result && at < count; at++)
+        ((Weighted *)enter(&asked, keys[at]))->weight = weights[at];
+    for (Py_ssize_t each = 0; result && each < PyList_GET_SIZE(vectors); each++) {
+        const Weighted *entries;
+        Py_ssize_t size;
+        if (PyBytes_AsStringAndSize(PyList_GET_ITEM(vectors, each), (char **)&entries, &size)) {
+            Py_CLEAR(result);
+            break;
+        }
+        double sum = 0;
+        for (size_t at = 0; at < size / sizeof *entries; at++)
+            sum += entries[at].weight * ((Weighted *)slot_of(&asked, entries[at].key))->weight;
+        sums[each] = sum;
+    }
+    PyMem_RawFree(asked.slots);
+    release(in, 2);
+    return result;
+}
+
+static PyObject *add_rows(PyObject *module, PyObject *arguments)
+{
+    Py_buffer in[6];
+    if (!PyArg_ParseTuple(arguments, "w*y*y*y*y*y*", in, in + 1, in + 2, in + 3, in + 4, in + 5))
+        return NULL;
+    double *sums = in[0].buf;
+    const uint64_t *starts = in[1].buf, *rows = in[4].buf;
+    const uint32_t *places = in[2].buf;
+    const float *values = in[3].buf;
+    const double *weights = in[5].buf;
+    size_t width = in[0].len / 8, start_count = in[1].len / 8;
+    size_t stored = Py_MIN(in[2].len, in[3].len) / 4, count = Py_MIN(in[4].len, in[5].len) / 8;
+    size_t each = 0;
+    for (; each < count && start_count && rows[each] < start_count - 1; each++) {
+        size_t end = Py_MIN(starts[rows[each] + 1], stored);
+        double weight = weights[each];
+        for (size_t at = starts[rows[each]]; at < end; at++)
+            if (places[at] < width)
+                sums[places[at]] += values[at] * weight;
+    }
+    release(in, 6);
+    return each < count ? PyErr_Format(PyExc_IndexError, "no such row") : Py_NewRef(Py_None);
+}
+
+static PyMethodDef methods[] = {{"invert", invert, METH_VARARGS, NULL},
+                                {"tally", tally, METH_VARARGS, NULL},
+                                {"products", products, METH_VARARGS, NULL},
+                                {"add_rows", add_rows, METH_VARARGS, NULL},
+                                {NULL, NULL, 0, NULL}};
+static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_features", NULL, 0, methods};
+
+PyMODINIT_FUNC PyInit__features(void) { return PyModuleDef_Init(&definition); }

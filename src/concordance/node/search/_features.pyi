@@ -1,0 +1,43 @@
+from typing import Any
+
+from numpy.typing import NDArray
+
+def invert(
+    terms: NDArray[Any],
+    marks: NDArray[Any],
+    ends: NDArray[Any],
+    patients: NDArray[Any],
+    postings_per_feature: int,
+    postings_per_patient: int,
+    features_with_pairs: int,
+    /,
+) -> tuple[bytes, bytes, bytes, bytes]:
+    """The features, users, starts and postings of layout.py."""
+
+def tally(
+    terms: NDArray[Any],
+    marks: NDArray[Any],
+    ends: NDArray[Any],
+    patients: NDArray[Any],
+    segments: NDArray[Any],
+    least: int,
+    /,
+) -> tuple[bytes, bytes, int]:
+    """The features that `least` patients have in these segments, rising, and how many have each.
+
+    The third result is the sum of those counts over all features, however rare.
+    """
+
+def products(features: NDArray[Any], weights: NDArray[Any], vectors: list[bytes], /) -> bytes:
+    """The dot product of one vector with each of many, which are pairs of uint64 and float64."""
+
+def add_rows(
+    sums: NDArray[Any],
+    starts: NDArray[Any],
+    places: NDArray[Any],
+    values: NDArray[Any],
+    rows: NDArray[Any],
+    weights: NDArray[Any],
+    /,
+) -> None:
+    """Adds chosen rows of a sparse matrix to `sums`, in order, each times its weight."""

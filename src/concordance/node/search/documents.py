@@ -1,0 +1,98 @@
+"""The documents that a snapshot keeps for plug-in scorers. The built-in one never reads them.
+
+Each line of the file is a JSON array of documents, and each of those an array of its fields.
+"""
+
+import gzip
+import hashlib
+import json
+import zlib
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+from typing import IO
+
+import numpy as np
+from numpy.typing import NDArray
+
+from concordance.errors import ConcordanceError
+from concordance.files.documents import Document
+from concordance.node.reading import Names, Reader
+from concordance.node.search.arithmetic import Integers
+from concordance.node.search.candidates import CandidateReader
+from concordance.node.search.index import Index
+from concordance.node.search.layout import DOCUMENTS, term_of
+from concordance.node.search.manifest import Manifest, read_manifest, unusable
+from concordance.wire.catalogue import Condition
+
+
+class DocumentWriter:
+    """Compresses batches of documents into a file, and keeps their digest."""
+
+    def __init__(self, file: IO[bytes]) -> None:
+        self._file = gzip.GzipFile("", "wb", compresslevel=1, fileobj=file, mtime=0)
+        self._digest = hashlib.sha256()
+
+    def write(self, batch: Sequence[Document]) -> None:
+        rows = [(each.id, each.text, each.patient, each.diagnoses) for each in batch]
+        line = json.dumps(rows, separators=(",", ":")).encode() + b"\n"
+        self._digest.update(line)
+        self._file.write(line)
+
+    def close(self) -> str:
+        """Returns the digest."""
+        self._file.close()
+        return self._digest.hexdigest()
+
+
+def stored_documents(snapshot: Path) -> Iterator[Document]:
+    """The documents that were indexed, in their order. Those that were excluded are not there.
+
+    A damaged file is refused before any document is given out.
+    """
+    snapshot = Path(snapshot)
+    manifest = _manifest_with_documents(snapshot)
+    try:
+        with gzip.open(snapshot / DOCUMENTS) as file:
+            digest = hashlib.file_digest(file, "sha256").hexdigest()
+    except (OSError, EOFError, zlib.error) as error:
+        raise unusable(snapshot, f"{DOCUMENTS}: {error}") from None
+    if digest != manifest.documents_digest:
+        raise unusable(snapshot, f"{DOCUMENTS} is damaged")
+    return _documents_in(snapshot / DOCUMENTS)
+
+
+def labels(
+    snapshot: Path, conditions: Sequence[Condition]
+) -> tuple[Integers, Integers, NDArray[np.float32]]:
+    """Which documents have which conditions: by their coded diagnoses, or else their mentions.
+
+    Each row of the three arrays is a document's number in `stored_documents`, a condition's place,
+    and a weight that is under 1 for "possible" or a history. No privacy floor is applied.
+    """
+    snapshot = Path(snapshot)
+    index = Index(snapshot, _manifest_with_documents(snapshot))
+    read = CandidateReader(index, Reader(term_of), floor=1).read
+    names = Names([read(each.text, each.id, each.synonyms).spelled for each in conditions])
+    segments = index.labelling(np.arange(len(index.ends)))
+    found = names.find(index.terms, index.marks, index.ends, segments)
+    # A long document has several passages, and keeps its best weight.
+    heaviest_first = np.argsort(-found.weights, kind="stable")
+    pairs = index.sources[found.notes >> 1].astype(np.int64) << 32 | found.names
+    pairs, firsts = np.unique(pairs[heaviest_first], return_index=True)
+    return pairs >> 32, pairs & 0xFFFFFFFF, found.weights[heaviest_first[firsts]]
+
+
+def _manifest_with_documents(snapshot: Path) -> Manifest:
+    manifest = read_manifest(snapshot)
+    if not manifest.documents_digest:
+        raise ConcordanceError(
+            f"{snapshot} has format {manifest.format}, which keeps no documents; index again"
+        )
+    return manifest
+
+
+def _documents_in(path: Path) -> Iterator[Document]:
+    with gzip.open(path) as file:
+        for line in file:
+            for name, text, patient, diagnoses in json.loads(line):
+                yield Document(name, text, patient, tuple(diagnoses))

@@ -1,0 +1,90 @@
+"""The scorer of format 2: each candidate is weighed by its mentions in the best documents."""
+
+import hashlib
+import math
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Sequence
+from functools import partial
+from pathlib import Path
+
+from concordance.node.search.format2 import layout
+from concordance.node.search.format2.checking import is_intact
+from concordance.node.search.format2.index import Index
+from concordance.node.search.manifest import Manifest
+from concordance.node.search.seal import Seal
+from concordance.wire.catalogue import Condition
+
+_METHOD = "bm25-mentions-4"  # part of the fingerprint
+_PATIENTS_PER_FLOOR = 20
+_POWER = 8  # a hub can sharpen support further, but can't flatten it
+
+Weigher = Callable[[str, list[bytes], Sequence[int]], dict[int, float]]
+
+
+class SearchScorer:
+    """Finds the notes most like a question, and counts what they mention."""
+
+    inline = True
+
+    def __init__(self, snapshot: Path, manifest: Manifest, min_patients: int) -> None:
+        identity = f"{_METHOD} {manifest.digest} {min_patients}"
+        self.fingerprint = hashlib.sha256(identity.encode()).hexdigest()[:32]
+        self._seal = Seal(snapshot, layout.FILES, partial(is_intact, snapshot, manifest.digest))
+        self._index = Index(snapshot, min_patients)
+        self._min_patients = min_patients
+
+    def score(self, question: str, candidates: Sequence[str]) -> list[float]:
+        self._seal.check()
+        places = range(len(candidates))
+        weights = self._weights(question, list(map(self._index.phrase, candidates)), places)
+        return [weights.get(place, 0.0) for place in places]
+
+    def for_catalogue(self, conditions: Sequence[Condition]) -> "SearchRanker":
+        """A synonym's mentions count too. Format 2 keeps no coded diagnoses."""
+        self._seal.check()
+        named = [
+            (phrase, place)
+            for place, condition in enumerate(conditions)
+            for phrase in map(self._index.phrase, (condition.text, *condition.synonyms))
+            if phrase
+        ]
+        return SearchRanker(self._weights, [each for each, _ in named], [at for _, at in named])
+
+    def _weights(
+        self, question: str, phrases: list[bytes], owners: Sequence[int]
+    ) -> dict[int, float]:
+        self._seal.check()
+        found = self._index.mentions(question, phrases, _PATIENTS_PER_FLOOR * self._min_patients)
+        self._seal.check()
+        mentions = ((owners[phrase], patient, score) for phrase, patient, score in found)
+        return weigh(mentions, self._min_patients)
+
+
+class SearchRanker:
+    """A catalogue's names that the snapshot has the words for, each with its condition's place."""
+
+    def __init__(self, weights: Weigher, phrases: list[bytes], owners: list[int]) -> None:
+        self._weights = weights
+        self._phrases = phrases
+        self._owners = owners
+
+    def best(self, question: str, count: int) -> tuple[list[int], list[float]]:
+        weights = self._weights(question, self._phrases, self._owners)
+        places = sorted(weights, key=lambda place: (-weights[place], place))[:count]
+        return places, [weights[place] for place in places]
+
+
+def weigh(mentions: Iterable[tuple[int, int, float]], min_patients: int) -> dict[int, float]:
+    """Each patient counts once for a candidate, by their best passage that mentions it.
+
+    A candidate needs `min_patients` patients, and none counts for more than the last of those.
+    Otherwise one patient who matches the question far better than the rest would decide the reply.
+    """
+    by_patient: dict[int, dict[int, float]] = defaultdict(dict)
+    for candidate, patient, score in mentions:
+        by_patient[candidate].setdefault(patient, score**_POWER)
+    weights = {}
+    for candidate, patients in by_patient.items():
+        if rest := list(patients.values())[min_patients - 1 :]:
+            weights[candidate] = math.fsum(rest) + (min_patients - 1) * rest[0]
+    return weights

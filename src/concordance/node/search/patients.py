@@ -1,0 +1,96 @@
+"""Finds the patients who have a condition. The work is bounded, whatever the corpus's size."""
+
+from collections.abc import Iterator, Sequence
+from itertools import pairwise
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from concordance.node.reading import BREAK, Names, Step, steps_of
+from concordance.node.search import layout
+from concordance.node.search.arithmetic import Integers
+from concordance.node.search.index import Index
+
+_SEARCHED_TERMS_PER_FLOOR = 40_000
+_SAMPLED_TERMS = 50_000
+_SAMPLED_PATIENTS = 256
+_FEWEST_SAMPLED_PER_FLOOR = 4  # however long their notes are
+_USUAL_FLOOR = 5
+
+
+class Group(NamedTuple):
+    """A sample of the patients who have a condition."""
+
+    segments: Integers  # the text of their notes about it, patient by patient
+    sampled: int
+    in_hospital: float  # an estimate, if the search stopped before the last patient
+    certainty: float  # the weight of their mentions: less for "possible" and for a history
+
+
+def features_in(steps: Sequence[Step]) -> tuple[list[int], list[int]]:
+    """The words and the pairs that every mention of a phrase holds."""
+    pairs = [layout.pair_of(a.key, b.key) for a, b in pairwise(steps) if b.forbidden & BREAK]
+    return [step.key for step in steps], pairs
+
+
+def places_to_look(index: Index, steps: Sequence[Step]) -> NDArray[np.uint32]:
+    """The postings of a phrase's rarest word or pair."""
+    words, pairs = features_in(steps)
+    lists = index.postings(words + pairs)
+    if not index.has_every_pair:
+        lists[len(words) :] = filter(len, lists[len(words) :])
+    # Of two full lists, the rarer feature's reaches further.
+    return min(lists, key=lambda each: (len(each), -int(each[-1]) if len(each) else 0))
+
+
+def find_group(
+    index: Index, spelled: bytes, longer: Sequence[bytes], floor: int, *, labels_only: bool
+) -> Group | None:
+    """The patients with a name, if there are `floor` of them. The surest mentions come first.
+
+    A mention inside one of the `longer` names doesn't count. With `labels_only`, neither does one
+    in the text of a note that has coded diagnoses.
+    """
+    lists = [places_to_look(index, steps) for steps in steps_of(spelled)]
+    if sum(map(len, lists)) < floor:
+        return None
+    segments = (np.unique(np.concatenate(lists)) if lists[1:] else lists[0]).astype(np.int64)
+    if labels_only:
+        segments = index.labelling(segments)
+    budget = _SEARCHED_TERMS_PER_FLOOR * max(floor, _USUAL_FLOOR)
+    searched = segments[: index.lengths(segments).cumsum().searchsorted(budget) + 1]
+    # Up to this segment, no mention was passed over.
+    reach = min(
+        [len(index.ends) if len(searched) == len(segments) else int(searched[-1])]
+        + [int(each[-1]) for each in lists if len(each) == layout.POSTINGS_PER_FEATURE]
+    )
+    found = Names([spelled, *longer]).find(index.terms, index.marks, index.ends, searched)
+    notes, weights = found.notes[found.names == 0], found.weights[found.names == 0]
+    for certainty in _falling(weights):
+        passages = notes[weights >= certainty] >> 1
+        counted = _running_count(index.patients[passages])
+        if counted[-1] >= floor:
+            within = counted[2 * passages <= reach].max(initial=0)
+            in_hospital = max(counted[-1], within * len(index.ends) / (reach + 1))
+            taken = _sample_size(index.lengths(2 * passages), counted, floor)
+            return Group(2 * passages[:taken], int(counted[taken - 1]), in_hospital, certainty)
+    return None
+
+
+def _falling(weights: NDArray[np.float32]) -> Iterator[float]:
+    while len(weights):
+        yield (highest := float(weights.max()))
+        weights = weights[weights < highest]
+
+
+def _running_count(patients: NDArray[np.uint32]) -> Integers:
+    """For each passage, how many patients there are up to and including its own."""
+    return np.concatenate([[True], patients[1:] != patients[:-1]]).cumsum()
+
+
+def _sample_size(lengths: Integers, counted: Integers, floor: int) -> int:
+    """How many of the passages to take. Each patient is taken whole or not at all."""
+    affordable = int(counted.take(lengths.cumsum().searchsorted(_SAMPLED_TERMS), mode="clip"))
+    patients = max(min(affordable, _SAMPLED_PATIENTS), _FEWEST_SAMPLED_PER_FLOOR * floor)
+    return int(counted.searchsorted(patients, side="right"))
