@@ -16,6 +16,7 @@ from concordance.wire.bucket import Bucket
 from concordance.wire.catalogue import Catalogue, Condition, fold, without_respellings
 
 _NEAREST = 3
+_SHORTLIST = 200
 _SHOWN_CHARACTERS = 100  # also of a name that is compared, since that is quadratic
 
 Given = Sequence[str | Candidate]
@@ -138,10 +139,9 @@ class Suggestions:
 
 
 def _nearest(catalogue: Catalogue, name: str) -> list[str]:
-    names = catalogue.names
-    [likeness] = process.cdist([fold(name)], names, scorer=fuzz.WRatio)
-    best = (-likeness).argsort(kind="stable")[: 10 * _NEAREST]
-    texts = dict.fromkeys(
-        catalogue.texts[place] for at in best for place in catalogue.find(names[at])
-    )
-    return list(texts)[:_NEAREST]
+    """A quick measure over every name makes a shortlist, for one that also sees parts of names."""
+    [likeness] = process.cdist([fold(name)], catalogue.names, scorer=fuzz.ratio)
+    shortlist = [catalogue.names[at] for at in (-likeness).argsort(kind="stable")[:_SHORTLIST]]
+    ranked = process.extract(fold(name), shortlist, scorer=fuzz.WRatio, limit=None)
+    places = dict.fromkeys(place for each, _, _ in ranked for place in catalogue.find(each))
+    return [catalogue.texts[place] for place in list(places)[:_NEAREST]]
