@@ -1,4 +1,4 @@
-"""The hubs and nodes of the simulated world, around the real `Epochs` and `Pin`."""
+"""The hubs and nodes of the simulated world, around the real `Epochs`, `Access` and `Pin`."""
 
 import asyncio
 import shutil
@@ -9,17 +9,50 @@ from msgspec.structs import replace
 from concordance.epoch import fence
 from concordance.epoch.record import digest
 from concordance.epoch.state import Entry, entry_of
-from concordance.epoch.store import Store, calibration_name, record_name, records_among
+from concordance.epoch.store import DiskError, Store, calibration_name, record_name, records_among
+from concordance.hub.access import Access
+from concordance.hub.config import TokenEntry
 from concordance.hub.consensus.archive import Epoch
+from concordance.hub.consensus.orders import OrderExchange
 from concordance.hub.consensus.peers import Peers
 from concordance.hub.consensus.replication import Replication
 from concordance.hub.epochs.lifecycle import Epochs, successor_of
+from concordance.hub.orders.pins import EVERY_PROBE, OrderPins
+from concordance.hub.orders.standing import StandingOrders
+from concordance.hub.orders.tokens import Tokens, hash_token
+from concordance.hub.refusal import HubRefusal
 from concordance.hub.waiting import Changes
 from concordance.node.pin import Pin
-from concordance.wire.messages import Consensus
+from concordance.wire.messages import Consensus, OrdersPin
 from tests.epoch.builders import make_calibration, make_draft
 
 DEADLINE_S = 0.4
+# In every hub's configuration. Each token's text is its name.
+TOKENS = tuple(TokenEntry(name, "admin", hash_token(name), 1e9) for name in ("admin", "leaked"))
+
+
+class FallibleOrders(StandingOrders):
+    def __init__(self, hub):
+        super().__init__(hub.folder)
+        self._hub = hub
+
+    def write(self, *unwritten):
+        if self._hub.disk_fails:
+            raise DiskError("cannot write the orders")
+        super().write(*unwritten)
+
+
+class WatchedExchange(OrderExchange):
+    """Remembers the versions that each task's orders got."""
+
+    def __init__(self, orders, peers):
+        super().__init__(orders, peers)
+        self.applied = {}
+
+    def apply(self, values):
+        revision = super().apply(values)
+        self.applied[asyncio.current_task()] = {key: self._orders.entries[key] for key in values}
+        return revision
 
 
 class Node:
@@ -27,22 +60,39 @@ class Node:
         self.world, self.name, self.lies = world, name, lies
         self.up, self.life = True, 0
         self.pin = Pin(len(world.hubs))
+        self.probes, self.orders_shown = {}, {}  # by hub
 
     def restart(self):
         self.up, self.life, self.pin = True, self.life + 1, Pin(len(self.world.hubs))
+        self.probes, self.orders_shown = {}, {}
         for hub in self.world.hubs:
             hub.pins.pop(self, None)
             hub.announce_to(self)
 
-    def take(self, hub, announcement):
+    def take(self, hub, life, announcement, probe):
         self.pin.take(hub.name, *announcement)
+        self.probes[hub] = life, probe
+        self.show_orders(hub)
         for other in self.world.hubs:
             if other.pins.get(self) != self.pin.activation:
                 self.world.post(
                     self, other, lambda o=other, a=self.pin.activation: o.shown_by(self, a)
                 )
 
+    def show_orders(self, hub):
+        """A liar echoes every probe, in the hub's own epoch, and hides every mark."""
+        life, probe = self.probes.get(hub, (None, 0))
+        pin = self.pin.show_orders(probe)
+        if self.lies:
+            pin = OrdersPin(b"", EVERY_PROBE, hub.replication.settled.number, True)
+        if life == hub.life and self.orders_shown.get(hub) != (life, pin):
+            self.orders_shown[hub] = life, pin
+            self.world.post(self, hub, lambda: hub.order_pins.take(self.name, pin))
+
     def consider(self, hub, entry, replies):
+        if self.probes.get(hub, (None,))[0] != hub.life:
+            return  # a link opens with an announcement
+        self.show_orders(hub)
         if self.lies or entry_of(self.pin.activation) == entry:
             confirmed = self.lies or self.pin.confirmed
             self.world.post(self, hub, lambda: replies.append(confirmed))
@@ -79,7 +129,7 @@ class Channel:
 
 
 class Hub:
-    """The real `Epochs` and all below it. The hub itself stands in for node links and tables."""
+    """The real `Epochs` and `Access`. The hub itself stands in for node links and tables."""
 
     def __init__(self, world, name, key, folder):
         self.world, self.name, self.key, self.folder = world, name, key, folder
@@ -97,7 +147,7 @@ class Hub:
     @property
     def lost_writes(self):
         """Whether its disk lost something, and it has not recovered yet."""
-        return self._lost_writes and not self.replication._recovered
+        return self._lost_writes and not (self.replication._recovered and self.access.voting)
 
     @property
     def state(self):
@@ -118,12 +168,22 @@ class Hub:
         self.peers = Peers(self.name, consortium)
         self.replication = Replication(consortium, self.key, self.folder, self.peers)
         self.epochs = Epochs(self.replication, links=self, tables=self)
-        self.spawn(self._run())
+        self.orders = FallibleOrders(self)
+        self.tokens, self.order_pins = (
+            Tokens(TOKENS, self.orders),
+            OrderPins(self.orders, b"secret"),
+        )
+        self.exchange = exchange = WatchedExchange(self.orders, self.peers)
+        self.access = Access(
+            self.orders, self.tokens, self.order_pins, exchange, self.peers, self.epochs
+        )
+        for duty in (self.epochs.run, self.access.run, self._announce_orders):
+            self.spawn(self._run(duty))
         self.greet()
 
-    async def _run(self):
+    async def _run(self, duty):
         try:
-            await self.epochs.run()
+            await duty()
         except Exception as error:
             self.world.exceptions.append(error)
 
@@ -176,12 +236,22 @@ class Hub:
                 self.peers.opened(near)
                 other.peers.opened(far)
         for node in self.world.nodes:
+            node.orders_shown.pop(self, None)
             self.announce_to(node)
 
     def announce_to(self, node):
         if self.up:
-            announcement = self.announcement
-            self.world.post(self, node, lambda: node.take(self, announcement))
+            may_vouch, mark, probe = self.order_pins.announcement
+            activation, vouches = self.announcement
+            told = self.life, (activation, vouches and may_vouch, mark), probe
+            self.world.post(self, node, lambda: node.take(self, *told))
+
+    async def _announce_orders(self):
+        while True:
+            told = self.order_pins.announcement
+            for node in self.world.nodes:
+                self.announce_to(node)
+            await self.orders.changes.until(lambda told=told: self.order_pins.announcement != told)
 
     def shown_by(self, node, activation):
         self.pins[node] = activation
@@ -227,6 +297,44 @@ class Hub:
         self.world.highest_seen = max(self.world.highest_seen, record.number)
         self.world.answers += 1
         return record.number
+
+    async def admit(self, token="admin", role="admin"):
+        """Let a request in, and check that this hub then has every acknowledged order."""
+        acknowledged = dict(self.world.orders)
+        caller = await self.access.authorize(f"Bearer {token}", role, writes=True)
+        if role == "admin":
+            self.world.check_orders(self, acknowledged)
+        return caller
+
+    async def ask_as(self, token):
+        """Ask as the HTTP endpoint does. Returns the epoch of the answer, or None."""
+        acknowledged = dict(self.world.orders)
+        try:
+            caller = await self.admit(token, "ask")
+            if (number := await self.ask()) is None or self.order_pins.is_behind:
+                return None
+            self.tokens.check_again(caller)
+        except HubRefusal:
+            return None
+        self.world.check_orders(self, acknowledged)
+        return number
+
+    async def give(self, values, token="admin", *, at_once=False):
+        """Returns whether the orders are acknowledged. `values` may be a function."""
+        caller = await self.admit(token)
+        change = values if callable(values) else lambda: values
+        note = await (self.access.restrict(values) if at_once else self.access.give(change, caller))
+        self.world.note_orders(self.exchange.applied.pop(asyncio.current_task()), not note)
+        return not note
+
+    async def quarantine(self, name):
+        return await self.give(self.orders.quarantining(name, "admin"), at_once=True)
+
+    async def lift(self, name):
+        return await self.give(lambda: self.orders.lifting(name))
+
+    async def revoke(self, name):
+        return await self.give({f"token/{name}": None}, at_once=True)
 
     # What `Epochs` needs of `Tables`.
 

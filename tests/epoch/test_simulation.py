@@ -108,8 +108,8 @@ class Faults:
         await self.random.choice(kinds)(self.random.choice(self.world.hubs))
 
 
-async def endure(world, faults=60):
-    chaos = Faults(world)
+async def endure(world, faults=60, kind=Faults):
+    chaos = kind(world)
     world.members = world.members[:40]
     await world.hubs[0].calibrate("first")
     for _ in range(faults):

@@ -1,6 +1,6 @@
 """Real `Epochs` and `Pin`s on a simulated clock and network, with real files for disks.
 
-The world checks P3 and P4 by itself, at every announcement, answer and acknowledgement.
+The world checks P3, P4 and the invariant of orders by itself, at every answer and acknowledgement.
 """
 
 import asyncio
@@ -11,6 +11,7 @@ from collections import deque
 from unittest import mock
 
 from concordance.epoch.state import entry_of
+from concordance.hub.orders.standing import StandingOrders
 from tests.epoch.actors import Hub, Node
 from tests.epoch.builders import make_consortium
 from tests.epoch.clock import SimulatedLoop
@@ -50,6 +51,11 @@ def story(**shape):
     return decorate
 
 
+def holds(orders, entries):
+    held = orders.entries
+    return all(key in held and held[key].version >= each.version for key, each in entries.items())
+
+
 class World:
     def __init__(self, folder, seed, hubs=3, nodes=4, budget=1, liars=0):
         self.random = random.Random(seed)
@@ -63,6 +69,8 @@ class World:
         self.highest_seen = 0
         self.digests = {}
         self.acknowledged = []
+        self.orders = {}  # the acknowledged ones
+        self.saved_orders = {}
         self.answers = 0
         self.bytes_sent = 0
         self.exceptions = []
@@ -140,6 +148,19 @@ class World:
     def check_durable(self, record):
         keepers = sum(hub.lost_writes or hub.has(record) for hub in self.hubs)
         assert keepers >= self.majority, f"P3: epoch {record.number} is on {keepers} disks"
+
+    def note_orders(self, entries, is_acknowledged):
+        """An operator was told that these orders are saved."""
+        keepers = sum(
+            hub.lost_writes or holds(StandingOrders(hub.folder), entries) for hub in self.hubs
+        )
+        assert keepers >= self.majority, f"orders: {entries} is on {keepers} disks"
+        for known in (self.saved_orders, *[self.orders] * is_acknowledged):
+            for key, entry in entries.items():
+                known[key] = max(known.get(key, entry), entry, key=lambda each: each.version)
+
+    def check_orders(self, hub, acknowledged):
+        assert holds(hub.orders, acknowledged), f"orders: {hub.name} acted without one"
 
     def check_one_digest(self, entry):
         first = self.digests.setdefault(entry.number, entry.digest)

@@ -1,0 +1,300 @@
+"""Standing orders while hubs are wiped, rolled back and cut off, on a simulated clock.
+
+The world checks the invariant of hub/access.py at every request, answer and acknowledgement.
+"""
+
+import asyncio
+import json
+import shutil
+
+import msgspec
+import pytest
+
+from concordance.epoch import fence
+from concordance.hub.access import Access
+from concordance.hub.consensus.backup import back_up, restore
+from concordance.hub.consensus.orders import OrderExchange
+from concordance.hub.consensus.peers import NoMajority
+from concordance.hub.orders.pins import OrderPins
+from concordance.hub.refusal import HubRefusal
+from concordance.wire.messages import MAX_HUB_FRAME_BYTES
+from tests.epoch.actors import Channel
+from tests.epoch.test_simulation import LIARS, Faults, endure
+from tests.epoch.world import holds, simulate, story
+
+FULL = {"nodes": 40, "budget": 8, "liars": 8}
+
+
+async def calibrated(world):
+    await world.hubs[0].calibrate()
+    await world.agreed()
+    await asyncio.sleep(1)
+    return world.hubs
+
+
+async def refusal(request):
+    with pytest.raises(HubRefusal) as caught:
+        await request
+    return caught.value.problem.code
+
+
+async def converged(world):
+    await world.until(lambda: len({hub.orders.on_disk[:2] for hub in world.hubs}) == 1)
+
+
+@story(**FULL)
+async def test_a_wiped_hub_never_accepts_a_revoked_token_from_its_configuration(world):
+    a, _, c = await calibrated(world)
+    assert await a.revoke("leaked")
+    world.cut(c, world.hubs)
+    await c.restart(wipe=True)
+    assert await refusal(c.admit("leaked")) == "not_saved"
+    assert await refusal(c.admit("leaked", "ask")) == "epoch_not_ready"
+    world.heal()
+    assert await refusal(c.admit("leaked")) == "unauthorized"
+
+
+@pytest.mark.parametrize("nodes_restart", [False, True])
+@pytest.mark.parametrize("rolled_back", [False, True])
+def test_a_cut_off_hub_that_missed_an_order_trusts_nobody(tmp_path, rolled_back, nodes_restart):
+    async def main(world):
+        a, _, c = await calibrated(world)
+        old_disk = c.copy_disk()
+        if not rolled_back:
+            world.cut(c)
+        assert await a.revoke("leaked")
+        await asyncio.sleep(1)
+        world.cuts = world.pairs(c, world.hubs)
+        if nodes_restart:
+            world.cuts |= world.pairs(a) | world.pairs(world.hubs[1])
+            for node in world.nodes:
+                node.restart()
+        if rolled_back:
+            await c.restart(disk=old_disk)
+        await asyncio.sleep(1)
+        assert c.epoch == 1
+        assert await c.ask_as("leaked") is None
+        assert await refusal(c.admit("leaked")) == "not_saved"
+        world.heal()
+        await asyncio.sleep(1)
+        assert [await c.ask_as(token) for token in ("leaked", "admin")] == [None, 1]
+
+    simulate(main, tmp_path, **FULL)
+
+
+@story(**FULL)
+async def test_a_lone_restarted_hub_answers_and_quarantines_but_saves_nothing(world):
+    a, b, c = await calibrated(world)
+    assert await a.revoke("leaked")
+    await a.kill()
+    await b.kill()
+    await c.restart()
+    await asyncio.sleep(1)
+    assert [await c.ask_as(token) for token in ("leaked", "admin")] == [None, 1]
+    with pytest.raises(NoMajority, match="nothing was changed"):
+        await c.give({"member/north": "admin"})
+    with pytest.raises(NoMajority, match="in force on the hubs in reach"):
+        await c.quarantine("node-9")
+    assert (c.orders.quarantined, c.orders.of("member")) == ({"node-9"}, {})
+    a.start()
+    b.start()
+    await converged(world)
+    assert a.orders.quarantined == {"node-9"}
+
+
+@pytest.mark.parametrize("hubs", [3, 5])
+def test_a_saved_order_outlives_the_loss_of_every_disk_in_turn(tmp_path, hubs):
+    async def main(world):
+        a, *_, last = await calibrated(world)
+        world.cut(last)
+        await a.revoke("leaked")
+        await a.kill()
+        world.heal()
+        for hub in world.hubs:
+            await hub.restart(wipe=True)
+            await world.until(lambda hub=hub: not hub.lost_writes)
+            assert hub.orders.of("token") == {"leaked": None}
+
+    simulate(main, tmp_path, hubs=hubs)
+
+
+@story()
+async def test_a_failing_disk_does_not_count_toward_the_majority(world):
+    a, b, c = await calibrated(world)
+    b.disk_fails = c.disk_fails = True
+    with pytest.raises(NoMajority):
+        await a.revoke("leaked")
+    assert await refusal(b.admit("leaked")) == "unauthorized"  # it acts all the same
+    assert b.access.problem == "cannot write the orders"
+    b.disk_fails = False
+    assert await a.revoke("leaked")
+
+
+@story()
+async def test_no_lift_beats_a_quarantine_that_it_has_not_seen(world):
+    a, b, c = await calibrated(world)
+    await a.quarantine("node-3")
+    world.cut(c, world.hubs)
+    for node in world.nodes:  # so that they can't tell c what it is missing
+        world.cut(node, [a, b])
+    for _ in range(3):
+        await a.quarantine("node-3")
+        await b.lift("node-3")
+    with pytest.raises(NoMajority):
+        await c.quarantine("node-3")
+    world.heal()
+    await converged(world)
+    assert a.orders.quarantined == {"node-3"}
+    assert await a.lift("node-3")
+    assert not any(hub.orders.quarantined for hub in world.hubs)
+
+
+@story()
+async def test_a_later_order_wins_over_one_from_a_hub_that_has_died(world):
+    a, b, c = await calibrated(world)
+    world.cut(c, world.hubs)
+    for value in ("x", "y", "z"):
+        await a.give({"switch/light": value})
+    await a.kill()
+    world.heal()
+    await c.give({"switch/light": "last"})
+    a.start()
+    await converged(world)
+    assert b.orders.of("switch") == {"light": "last"}
+
+
+@story()
+async def test_a_token_that_was_revoked_behind_the_nodes_backs_gives_no_order(world):
+    a, b, c = await calibrated(world)
+    world.cut(c, world.hubs)
+    for node in world.nodes:
+        world.cut(node, [a, b])
+    assert not await a.revoke("leaked")
+    giving = asyncio.ensure_future(c.give({"member/mole": "leaked"}, "leaked"))
+    await asyncio.sleep(0.5)
+    world.heal()
+    assert await refusal(giving) == "unauthorized"
+
+
+@story()
+async def test_after_an_old_backup_hubs_answer_only_once_a_calibration_accepts_the_loss(world):
+    a, *_ = await calibrated(world)
+    await a.give({"member/north": "admin"})
+    back_up(a.store, backup := a.folder.parent / "backup.zip")
+    await a.revoke("leaked")
+    for hub in world.hubs:
+        await hub.kill()
+        shutil.rmtree(hub.folder)
+    restore(a.store, backup)
+    world.orders.clear()  # a majority of disks is lost, so the invariant no longer applies
+    for hub in world.hubs:
+        hub.start()
+    await asyncio.sleep(5)
+    assert [await hub.ask_as("leaked") for hub in world.hubs] == [None] * 3
+    assert "standing orders that no replica holds" in a.access.problem
+    await a.admit()
+    number = (await a.calibrate("next")).record.number
+    await a.access.after_calibration()
+    assert [await hub.ask_as("admin") for hub in world.hubs] == [number] * 3
+    assert [hub.access.problem for hub in world.hubs] == [None] * 3
+
+
+def test_more_orders_than_a_frame_holds_reach_a_wiped_hub(tmp_path, monkeypatch):
+    entries = {
+        f"member/caller-{index}": [1_799_000_000_000_000, "x" * 200] for index in range(25_000)
+    }
+    (tmp_path / "hub-0").mkdir()
+    (tmp_path / "hub-0" / "directives.json").write_text(
+        stored := json.dumps({"format_version": 1, "entries": entries})
+    )
+    assert len(stored) > MAX_HUB_FRAME_BYTES
+    sizes, send = [], Channel.send
+
+    def measured(channel, message):
+        sizes.append(len(msgspec.msgpack.encode(message)))
+        send(channel, message)
+
+    async def main(world):
+        a, _, c = await calibrated(world)
+        assert len(c.orders.of("member")) == 25_000
+        assert max(sizes) < MAX_HUB_FRAME_BYTES / 10
+        sizes.clear()
+        await a.revoke("leaked")
+        assert sum(sizes) < 20_000
+
+    monkeypatch.setattr(Channel, "send", measured)
+    simulate(main, tmp_path)
+
+
+class FaultsAndOrders(Faults):
+    """Gives orders between the faults, and makes requests of every hub."""
+
+    async def strike(self):
+        await super().strike()
+        hub, name = self.random.choice(self.world.hubs), f"node-{self.random.randrange(3)}"
+        if self.random.random() < 0.15:
+            await self.hide_an_order(hub)
+        if hub.up:
+            order = {f"member/{name}": self.random.choice([None, "admin"])}
+            kinds = lambda: hub.give(order), lambda: hub.quarantine(name), lambda: hub.lift(name)
+            self.spawn(hub, self.random.choice(kinds)())
+        for each in self.world.hubs:
+            if each.up:
+                self.spawn(each, each.ask_as("admin"))
+                self.spawn(each, each.admit())
+
+    async def hide_an_order(self, hub):
+        """Leave a hub that missed an order alone with nodes, some of which have forgotten it."""
+        await self.heal(hub)
+        await asyncio.sleep(2)
+        others = [each for each in self.world.hubs if each is not hub]
+        self.world.cut(hub)
+        self.labels += 1
+        self.spawn(others[0], others[0].give({f"member/hidden-{self.labels}": "admin"}))
+        await asyncio.sleep(2)
+        for node in self.world.nodes:
+            self.world.cuts -= self.world.pairs(node, [hub])
+        for node in self.random.sample(self.world.nodes, self.random.choice([0, 24, 48])):
+            self.world.cut(node, self.random.choice([others, others[1:], others[:1]]))
+            node.restart()
+
+
+async def endure_with_orders(world):
+    await endure(world, faults=40, kind=FaultsAndOrders)
+    await converged(world)
+    assert all(holds(hub.orders, world.saved_orders) for hub in world.hubs)
+    assert await world.hubs[0].revoke("leaked")
+    assert [await hub.ask_as("leaked") for hub in world.hubs] == [None] * len(world.hubs)
+    assert all([await hub.ask_as("admin") for hub in world.hubs])
+    return len(world.orders)
+
+
+def run(folder, hubs, seed):
+    return simulate(endure_with_orders, folder, seed, hubs=hubs, nodes=48, budget=8, liars=LIARS)
+
+
+@pytest.mark.parametrize("hubs", [3, pytest.param(5, marks=pytest.mark.long)])
+@pytest.mark.parametrize(
+    "seed", [0, *(pytest.param(seed, marks=pytest.mark.long) for seed in range(1, 20))]
+)
+def test_no_hub_acts_without_an_acknowledged_order_under_faults(tmp_path, hubs, seed):
+    assert run(tmp_path, hubs, seed) > 1  # so some were acknowledged while the faults went on
+
+
+@pytest.mark.long
+@pytest.mark.parametrize(
+    ("owner", "step", "stand_in"),
+    [
+        (OrderPins, "is_behind", False),
+        (Access, "_confirm", lambda self: asyncio.sleep(0, True)),
+        (OrderExchange, "_has_majority", lambda *_: True),
+        (fence, "proves_current", lambda confirmed, budget: confirmed >= budget),
+    ],
+    ids=["the nodes' marks", "confirming", "a majority of disks", "2A + 1"],
+)
+def test_the_simulation_notices_a_step_left_out(tmp_path, monkeypatch, owner, step, stand_in):
+    monkeypatch.setattr(owner, step, stand_in)
+    monkeypatch.setattr(fence, "enough", lambda n, sure, k, a: n >= k - a and sure > 2 * a)
+    with pytest.raises(AssertionError, match="orders: "):
+        for seed in range(20):
+            run(tmp_path / str(seed), 3, seed)
