@@ -2,6 +2,7 @@
 
 import shutil
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from itertools import cycle
 
 import pytest
@@ -95,3 +96,33 @@ def test_a_calibration_under_way_does_not_undo_an_operators_mute_or_unmute(make_
         assert calibrating.result().outcome == "acknowledged"
         question = labelled(cluster)[0]
         assert (node in client.ask(question.question, question.candidates).muted) != lift
+
+
+@pytest.mark.parametrize("nodes_restart", [False, True])
+def test_p4_after_an_older_backup_calibrating_serves_a_client_that_saw_a_lost_epoch(
+    make_cluster, tmp_path, nodes_restart
+):
+    cluster = make_cluster()
+    config, backup, question = cluster.config_path("hub-0"), tmp_path / "zip", labelled(cluster)[0]
+    calibrate(cluster, 300)
+    concordance("hub", "backup", config, backup)
+    with Client.from_profile(cluster.profile) as client:
+        client.mute(cluster.nodes[0])
+        client.mute(cluster.nodes[0], lift=True)
+        assert client.ask(question.question, question.candidates).epoch == 3
+        cluster.kill(*cluster.hubs, *(cluster.nodes if nodes_restart else ()))
+        for hub in cluster.hubs:
+            shutil.rmtree(cluster.processes[hub].data_dir)
+        concordance("hub", "restore", config, backup)
+        cluster.restart(*cluster.hubs, *(cluster.nodes if nodes_restart else ()), wait=False)
+        for hub in cluster.hubs:
+            eventually(lambda hub=hub: counts_every_node(cluster, hub))
+        report = client.calibrate(CalibrationRequest(if_changed=True))  # on the stored questions
+        assert (report.outcome, report.epoch > 3) == ("acknowledged", True)
+        assert client.ask(question.question, question.candidates).epoch == report.epoch
+
+
+def counts_every_node(cluster, hub):
+    with suppress(OSError):
+        status = cluster.status(hub)
+        return status.voting and not any(node.missing for node in status.nodes)

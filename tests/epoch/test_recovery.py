@@ -2,9 +2,13 @@
 
 import asyncio
 import shutil
+from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
+from concordance.epoch.codec import calibration_digest
+from concordance.hub.consensus.archive import Epoch
 from concordance.hub.consensus.backup import back_up, restore
 from concordance.hub.consensus.peers import NoMajority
 from concordance.hub.refusal import HubRefusal
@@ -278,7 +282,11 @@ def test_p4_after_losing_every_disk_a_backup_is_served_only_if_current(tmp_path,
         await asyncio.sleep(5)
         for hub in world.hubs:
             assert await hub.ask() == (1 if backup_is_current else None)
-        assert (await a.calibrate("next")).record.number == (2 if backup_is_current else 3)
+        assert (await a.epochs.newest()).calibration == make_calibration("first")
+        if not backup_is_current:
+            with pytest.raises(HubRefusal, match="no replica within reach has epoch 2"):
+                await a.propose(lambda newest: asyncio.sleep(0, Epoch(*newest)))
+        assert (await a.calibrate("next")).record.number > 2
 
     simulate(main, tmp_path)
 
@@ -293,3 +301,46 @@ async def test_a_wiped_replica_that_hears_from_nodes_first_serves_once_it_has_th
     await asyncio.sleep(0.1)
     world.heal()
     await world.until(lambda: c.epoch == 1, timeout_s=c.table_s + 0.3)
+
+
+@story()
+async def test_p4_no_number_is_used_again_after_a_restore_though_nodes_forgot_it_too(world):
+    a = world.hubs[0]
+    first = await a.calibrate("first")
+    await asyncio.sleep(1)
+    back_up(a.store, backup := a.folder.parent / "backup.zip")
+    for disaster in range(2):
+        for label in ("second", "third"):
+            lost = await a.calibrate(f"{label} {disaster}")
+        for hub in world.hubs:
+            await hub.kill()
+            shutil.rmtree(hub.folder)
+        for node in world.nodes:
+            node.restart()
+        with mock.patch("time.time", return_value=1_800_000_000 + 60 * disaster):
+            restore(a.store, backup)
+        for hub in world.hubs:
+            hub.start()
+        assert await world.agreed() == first.record
+        assert a.epochs.may_have_followed(first.record)
+        assert (await a.calibrate("next")).record.number > lost.record.number
+
+
+@story()
+async def test_a_change_is_not_made_from_an_older_epoch_while_the_newest_is_out_of_reach(world):
+    a, _, c = world.hubs
+    await a.calibrate("first")
+    await world.agreed()
+    world.cut(c, world.hubs)
+    await a.derive(a.epochs.active, power=2)
+    await world.until(lambda: c.state.written.number == 2)  # from the nodes
+
+    async def recalibrate(newest):
+        calibration = make_calibration("second")
+        digest = calibration_digest(calibration)
+        return Epoch(replace(newest.record, calibration_digest=digest), calibration)
+
+    calibrating = c.spawn(c.propose(recalibrate))
+    await asyncio.sleep(1)
+    world.heal()
+    assert (await calibrating).record.power == 2

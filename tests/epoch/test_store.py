@@ -5,6 +5,7 @@ import os
 import resource
 import shutil
 import stat
+import tracemalloc
 import zipfile
 from pathlib import Path
 
@@ -123,7 +124,8 @@ def test_format_1_is_still_served(tmp_path, source):
 
 
 @pytest.mark.parametrize("step", [29, pytest.param(3, marks=pytest.mark.long)])
-def test_a_cut_or_flipped_backup_is_refused_or_restored_whole(store, tmp_path, step):
+def test_a_cut_or_flipped_backup_is_refused_or_restored_whole(store, tmp_path, step, monkeypatch):
+    monkeypatch.setattr("time.time", lambda: 1_800_000_000)  # a restore reads the clock
     whole, path = BACKUP.read_bytes(), tmp_path / "backup.zip"
     reference = Store(tmp_path / "reference", "test")
     restore(reference, BACKUP)
@@ -152,6 +154,28 @@ def test_a_file_that_is_no_backup_is_refused(store, tmp_path):
         archive.writestr("notes.txt", "text")
     with pytest.raises(Damaged, match="not a hub's backup"):
         restore(store, tmp_path / "other.zip")
+
+
+@pytest.mark.parametrize("lies_about_size", [False, True])
+@pytest.mark.parametrize("name", ["state", "orders.json"])
+def test_a_backup_that_unpacks_to_too_much_is_refused_in_little_memory(
+    store, tmp_path, name, lies_about_size
+):
+    path = tmp_path / "backup.zip"
+    with zipfile.ZipFile(BACKUP) as sound, zipfile.ZipFile(path, "w", 8, compresslevel=1) as bomb:
+        for each in sound.namelist():
+            with bomb.open(each, "w") as member:
+                member.writelines([b" " * 2**20] * 257 if each == name else [sound.read(each)])
+        if lies_about_size:
+            bomb.getinfo(name).file_size = 100
+        bomb.comment = sound.comment
+    tracemalloc.start()
+    try:
+        with pytest.raises(Damaged, match="CRC" if lies_about_size else "more than its limit"):
+            restore(store, path)
+        assert tracemalloc.get_traced_memory()[1] < 2**20
+    finally:
+        tracemalloc.stop()
 
 
 def test_a_backup_names_damaged_history_and_refuses_a_damaged_active_epoch(store, tmp_path):

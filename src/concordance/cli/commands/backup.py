@@ -36,6 +36,8 @@ def restore_hub(config: Config, file: File) -> None:
         f"Restored the epochs up to {restored.backup_epoch}. "
         f"This replica is at epoch {restored.epoch}, and catches up when it starts."
     )
+    if restored.epoch == restored.backup_epoch:
+        say("If later epochs were lost, check the tokens and quarantines, and then calibrate.")
 
 
 def _store(config: Path) -> "Store":

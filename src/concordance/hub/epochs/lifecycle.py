@@ -165,9 +165,15 @@ class Epochs:
         raise HubRefusal("epoch_not_ready", f"{detail}: {self.problem}" if self.problem else detail)
 
     async def newest(self) -> Epoch | None:
-        """The highest epoch that was written, which may not be saved yet."""
-        written = self._replication.state.written
-        return await self._read(written) if written.number else None
+        """The highest epoch that was written, saved or not. If that is lost, the one before."""
+        for entry in self._archive.back_from(self._replication.state.written):
+            if epoch := await self._read(entry):
+                return epoch
+        return None
+
+    def may_have_followed(self, record: EpochRecord) -> bool:
+        """Whether a later epoch may have existed, even if no replica has it now."""
+        return self._replication.state.promise.number > record.number
 
     async def load(self, number: int) -> Epoch:
         """Any saved epoch, copied from another replica if this disk lacks it."""
@@ -206,9 +212,14 @@ class Epochs:
     async def _save(self, change: Change) -> tuple[EpochRecord, bool]:
         own: Epoch | None = None  # the last attempt, if it was written and then outbid
         for attempt in range(_MAX_ATTEMPTS):
-            written, newest = self._replication.state.written, await self.newest()
+            written, known = self._replication.state.written, self._replication.settled.number
+            newest = await self.newest()
             repeats_own = own and newest and newest.record == own.record
             draft = own if own and repeats_own else await change(newest)
+            if newest and newest.record.number < known and draft.calibration is newest.calibration:
+                # Only a new calibration may follow a lost epoch. This would revive an older one.
+                detail = f"no replica within reach has epoch {known}; calibrate again"
+                raise HubRefusal("epoch_not_ready", detail)
             if draft is newest and not repeats_own:
                 if await self._replication.wait_until_saved(written):
                     return draft.record, False
@@ -216,7 +227,7 @@ class Epochs:
                 async with self._saving:
                     if written != self._replication.state.written:
                         continue
-                    if attempted := await self._write(draft, written):
+                    if attempted := await self._write(draft, written, newest):
                         entry, own = attempted
                         if await self._replication.wait_until_saved(entry):
                             return own.record, True
@@ -224,11 +235,15 @@ class Epochs:
             await asyncio.sleep(self._replication.jitter(backoff_s))
         raise HubRefusal("not_saved", f"other epochs came first {_MAX_ATTEMPTS} times; try again")
 
-    async def _write(self, draft: Epoch, parent: Entry) -> tuple[Entry, Epoch] | None:
+    async def _write(
+        self, draft: Epoch, parent: Entry, seen: Epoch | None
+    ) -> tuple[Entry, Epoch] | None:
         """One try under one number. None if another hub's number or record came first."""
         number = await self._replication.reserve()
         if not number or self._replication.state.written != parent:
             return None
+        if (newest := await self.newest()) and newest.record != (seen and seen.record):
+            return None  # it seemed lost, and the majority has just supplied it
         record = await self._number(draft.record, number, parent)
         entry = await self._archive.write(record, draft.calibration)
         if not self._replication.offer(entry):
