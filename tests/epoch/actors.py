@@ -166,9 +166,9 @@ class Hub:
             self.world.consortium,
         )
         self.peers = Peers(self.name, consortium)
-        self.replication = Replication(consortium, self.key, self.folder, self.peers)
-        self.epochs = Epochs(self.replication, links=self, tables=self)
         self.orders = FallibleOrders(self)
+        self.replication = Replication(consortium, self.key, self.folder, self.peers, self.orders)
+        self.epochs = Epochs(self.replication, links=self, tables=self)
         self.tokens, self.order_pins = (
             Tokens(TOKENS, self.orders),
             OrderPins(self.orders, b"secret"),
@@ -332,6 +332,9 @@ class Hub:
 
     async def lift(self, name):
         return await self.give(lambda: self.orders.lifting(name))
+
+    async def prune(self, keep):
+        await self.give({"switch/pruned-before": str(await self.epochs.first_to_keep(keep))})
 
     async def revoke(self, name):
         return await self.give({f"token/{name}": None}, at_once=True)

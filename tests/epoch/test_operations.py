@@ -126,3 +126,16 @@ def counts_every_node(cluster, hub):
     with suppress(OSError):
         status = cluster.status(hub)
         return status.voting and not any(node.missing for node in status.nodes)
+
+
+def test_prune_frees_every_replicas_disk_and_keeps_the_epoch_in_use(make_cluster):
+    cluster = make_cluster()
+    for questions in (300, 350, 400):
+        calibrate(cluster, questions)
+    cluster.kill("hub-2")
+    assert "epoch 3" in concordance("prune", "--keep", 1, "--profile", cluster.profile).stdout
+    cluster.restart("hub-2")
+    for hub in cluster.hubs:
+        folder = cluster.processes[hub].data_dir / "epochs"
+        eventually(lambda folder=folder: len(list(folder.glob("calibration-*"))) == 1)
+        assert epoch_served(cluster, hub) == 3

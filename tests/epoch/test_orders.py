@@ -194,7 +194,7 @@ async def test_after_an_old_backup_hubs_answer_only_once_a_calibration_accepts_t
     assert "standing orders that no replica holds" in a.access.problem
     await a.admit()
     number = (await a.calibrate("next")).record.number
-    await a.access.after_calibration()
+    await a.access.after_calibration(accepts_loss=True)
     assert [await hub.ask_as("admin") for hub in world.hubs] == [number] * 3
     assert [hub.access.problem for hub in world.hubs] == [None] * 3
 

@@ -167,6 +167,11 @@ class AsyncClient:
     async def set_automatic_muting(self, on: bool) -> api.Done:
         return await self._act("PUT" if on else "DELETE", "/v1/automatic-muting")
 
+    async def prune(self, keep: int) -> api.Done:
+        """Deletes all but the last `keep` calibrations from every hub, for good."""
+        call = Request("POST", "/v1/prunings", self._admin_token, _encode(api.PruningRequest(keep)))
+        return _decode(await self._hubs.once(await self._choose(), call), api.Done)
+
     async def add_member(self, name: str) -> api.Done:
         return await self._act("PUT", f"/v1/members/{_segment(name)}")
 

@@ -139,6 +139,13 @@ class Store:
             if not name.endswith(checksum.hexdigest()):
                 raise Damaged(f"the contents of {name} do not match its digest")
 
+    def retire(self, name: str) -> Path:
+        """Take a blob out of the store at once. Deleting the path returned may take longer."""
+        try:
+            return (self.folder / name).replace(self.folder / f"{name}{DRAFT_SUFFIX}")
+        except OSError as error:
+            raise DiskError(f"cannot delete {self.folder / name}: {error.strerror}") from error
+
     def read(self, name: str) -> bytes | None:
         """A blob, or None if it is absent, unreadable or damaged."""
         try:

@@ -134,10 +134,10 @@ class Access:
         await self._read_majority(outcome)
         return await self._save(self._exchange.apply(values), outcome)
 
-    async def after_calibration(self) -> None:
-        """Have any new members pin the orders. A calibration also accepts that some were lost."""
+    async def after_calibration(self, *, accepts_loss: bool) -> None:
+        """Have any new members pin the orders. Answers resume once a loss is accepted."""
         revision = len(self._orders.log)
-        if self._lost > self._orders.mark:
+        if accepts_loss and self._lost > self._orders.mark:
             revision = self._exchange.outrank(self._lost)
         try:
             await self._save(revision, "the members have not pinned the standing orders")

@@ -67,7 +67,7 @@ class Hub:
         drift = DriftCheck(links, fanout)
         peers = Peers(config.name, config.consortium)
         signing_key = read_signing_key(config)
-        replication = Replication(config.consortium, signing_key, config.data_dir, peers)
+        replication = Replication(config.consortium, signing_key, config.data_dir, peers, orders)
         epochs = Epochs(replication, links, Tables(drift))
         access = Access(orders, tokens, pins, OrderExchange(orders, peers), peers, epochs)
         audit = Audit(config.audit, secret, config.data_dir) if config.audit else None

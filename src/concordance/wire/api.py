@@ -282,6 +282,12 @@ class Done(Struct):
     message: str
 
 
+class PruningRequest(Struct, forbid_unknown_fields=True):
+    """POST /v1/prunings."""
+
+    keep: Annotated[int, Meta(ge=1, le=1_000_000)]  # calibrations, counting the one in use
+
+
 class TokenRequest(Struct, forbid_unknown_fields=True, omit_defaults=True):
     """POST /v1/tokens."""
 

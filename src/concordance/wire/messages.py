@@ -109,7 +109,9 @@ class Consensus(Message, tag=6):
 
 
 class Order(Struct, frozen=True, array_like=True):
-    version: int
+    """A standing order. Of two for the same key, the higher version wins."""
+
+    version: Annotated[int, Meta(ge=0, le=1 << 62)]
     value: str | None  # None: withdrawn
 
 

@@ -84,6 +84,7 @@ class Calibrator:
             request.if_changed
             and previous
             and stored
+            and not self._epochs.may_have_followed(previous)
             and outline.strict == previous.strict
             and request.spare in (None, previous.spare)
             and questions.are_those_of(stored)

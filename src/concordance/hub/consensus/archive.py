@@ -18,6 +18,9 @@ from concordance.epoch.state import Entry
 from concordance.epoch.store import DiskError, calibration_name, record_name, records_among
 from concordance.hub.consensus.blobs import Blobs
 from concordance.hub.consensus.peers import Peers
+from concordance.hub.orders.standing import StandingOrders
+
+PRUNED_BEFORE = "pruned-before"  # a switch, whose value is an epoch's number
 
 
 class Epoch(NamedTuple):
@@ -30,10 +33,16 @@ class Epoch(NamedTuple):
 class Archive:
     """Reads and writes epochs. What this disk lacks is read from any linked replica."""
 
-    def __init__(self, blobs: Blobs, peers: Peers) -> None:
+    def __init__(self, blobs: Blobs, peers: Peers, orders: StandingOrders) -> None:
         self._blobs = blobs
         self._peers = peers
+        self._orders = orders
         self._calibrations: dict[Entry, str] = {}  # the blob that each record read so far names
+
+    @property
+    def pruned_before(self) -> int:
+        """No replica keeps a calibration that only epochs below this number use."""
+        return int(self._orders.of("switch").get(PRUNED_BEFORE) or 0)
 
     def holds(self, entry: Entry) -> bool:
         held = self._blobs.held
@@ -50,10 +59,9 @@ class Archive:
     async def write(self, record: EpochRecord, calibration: Calibration) -> Entry:
         """Put an epoch on disk. Parts that are already there cost nothing."""
         entry = Entry(record.number, digest(record))
-        name = calibration_name(record.calibration_digest)
+        name = self._calibrations[entry] = calibration_name(record.calibration_digest)
         await self._blobs.write(name, encode_calibration(calibration))
         await self._blobs.write(record_name(entry), [encode_record(record)])
-        self._calibrations[entry] = name
         return entry
 
     async def record(self, entry: Entry) -> EpochRecord | None:
@@ -79,6 +87,31 @@ class Archive:
         """Find out whether this disk has a sound copy of the epoch."""
         if await self._record(entry, ()):
             await self._blobs.check(self._calibrations[entry])
+
+    async def oldest_of_last(self, calibrations: int, up_to: int) -> int:
+        """The first epoch that uses one of the last few calibrations up to an epoch."""
+        await self._read_every_record()
+        names, oldest = set(), up_to
+        for entry in reversed(self.entries()):
+            if entry.number <= up_to:
+                names.add(self._calibrations[entry])
+                if len(names) > calibrations:
+                    break
+                oldest = entry.number
+        return oldest
+
+    async def pruned(self, settled: int) -> set[str]:
+        """The calibrations to do without. A replica that lags keeps its own `settled` epoch's."""
+        if not (first_kept := min(self.pruned_before, settled)):
+            return set()
+        await self._read_every_record()
+        kept = {name for entry, name in self._calibrations.items() if entry.number >= first_kept}
+        return set(self._calibrations.values()) - kept
+
+    async def _read_every_record(self) -> None:
+        while unread := set(self.entries()) - self._calibrations.keys():
+            for entry in sorted(unread):
+                await self._record(entry, ())
 
     async def _record(self, entry: Entry, peers: Sequence[str]) -> EpochRecord | None:
         if (data := await self._blobs.read(record_name(entry), peers)) is None:

@@ -94,6 +94,17 @@ class Blobs:
         self._inventory = None
         self._changes.notify()
 
+    async def delete(self, names: Iterable[str]) -> None:
+        """They are gone before this first waits, so a write of the same name meanwhile is safe."""
+        paths = []
+        for name in self.held.intersection(names):
+            self.held.remove(name)
+            self._inventory = None
+            paths.append(self._store.retire(name))
+        self._changes.notify()
+        for path in paths:
+            await asyncio.to_thread(path.unlink, missing_ok=True)
+
     async def read(self, name: str, peers: Sequence[str] = ()) -> bytes | None:
         """A sound copy from this disk, which is first repaired from `peers` if need be."""
         for _ in range(2):
@@ -191,6 +202,8 @@ class Blobs:
                 return
 
     def _disown(self, name: str) -> None:
+        if name not in self.held:
+            return  # it was deleted while it was being read
         log.warning("%s is damaged or gone; it will be copied from another replica", name)
         self.held.discard(name)
         self._inventory = None

@@ -1,4 +1,4 @@
-"""Makes this disk hold every blob that any other replica holds.
+"""Makes this disk hold every blob that any other replica holds, except pruned calibrations.
 
 Each message between replicas carries the sender's inventory, a checksum of its blobs' names. While
 that differs from ours, we ask for the names and copy what we lack.
@@ -6,9 +6,11 @@ that differs from ours, we ask for the names and copy what we lack.
 
 import asyncio
 import logging
-from collections.abc import Iterable
 
+from concordance.epoch.protocol import Replica
+from concordance.epoch.state import entry_of
 from concordance.epoch.store import DiskError
+from concordance.hub.consensus.archive import Archive
 from concordance.hub.consensus.blobs import RETRY_S, Blobs
 from concordance.hub.waiting import Changes
 
@@ -18,10 +20,16 @@ log = logging.getLogger(__name__)
 class Mirror:
     """Remembers each other replica's inventory, and copies from those that differ."""
 
-    def __init__(self, peers: Iterable[str], blobs: Blobs, changes: Changes) -> None:
-        self._inventories: dict[str, bytes | None] = dict.fromkeys(peers)
+    def __init__(self, replica: Replica, blobs: Blobs, archive: Archive, changes: Changes) -> None:
+        self._inventories: dict[str, bytes | None] = dict.fromkeys(sorted(replica.unheard))
+        self._replica = replica
         self._blobs = blobs
+        self._archive = archive
         self._changes = changes
+
+    @property
+    def _settled(self) -> int:
+        return entry_of(self._replica.state.settled).number
 
     def note_inventory(self, peer: str, inventory: bytes) -> None:
         self._inventories[peer] = inventory
@@ -51,10 +59,33 @@ class Mirror:
     async def _copy(self, peer: str) -> bool:
         if (names := await self._blobs.names_at(peer)) is None:
             return False
-        # Records first: they are small, and each names the calibration that a reader needs.
-        missing = sorted(names - self._blobs.held, reverse=True)
+        # Records first: they say which calibrations are pruned.
+        missing = names - self._blobs.held
+        records = {name for name in missing if name.startswith("record-")}
         try:
-            return all([await self._blobs.fetch(name, [peer]) for name in missing])
+            has_records = await self._fetch(records, peer)
+            pruned = await self._archive.pruned(self._settled)
+            return await self._fetch(missing - records - pruned, peer) and has_records
         except DiskError as error:
             log.error("cannot copy past epochs from %s: %s", peer, error)
             return False
+
+    async def _fetch(self, names: set[str], peer: str) -> bool:
+        return all([await self._blobs.fetch(name, [peer]) for name in sorted(names, reverse=True)])
+
+    async def prune(self) -> None:
+        """Delete pruned calibrations, however they came to be on this disk, until cancelled."""
+
+        def situation() -> object:
+            return self._archive.pruned_before, self._settled, self._blobs.inventory
+
+        while True:
+            done = situation()
+            try:
+                if pruned := await self._archive.pruned(self._settled) & self._blobs.held:
+                    log.info("deleting %d pruned calibrations", len(pruned))
+                    await self._blobs.delete(pruned)
+            except (DiskError, OSError) as error:
+                log.error("cannot prune: %s", error)
+            while situation() == done:
+                await self._changes.next()

@@ -25,6 +25,7 @@ from concordance.hub.consensus.archive import Archive
 from concordance.hub.consensus.blobs import RETRY_S, Blobs, Piece, Pull
 from concordance.hub.consensus.mirror import Mirror
 from concordance.hub.consensus.peers import MAJORITY_S, NoMajority, Peers
+from concordance.hub.orders.standing import StandingOrders
 from concordance.hub.refusal import HubRefusal
 from concordance.hub.waiting import Changes
 from concordance.wire.activation import Activation, sign
@@ -53,7 +54,12 @@ class Replication:
     """One replica's part in the protocol. Inside `open_disk`, call `run` and read `rounds`."""
 
     def __init__(
-        self, consortium: Consortium, signing_key: Ed25519PrivateKey, data_dir: Path, peers: Peers
+        self,
+        consortium: Consortium,
+        signing_key: Ed25519PrivateKey,
+        data_dir: Path,
+        peers: Peers,
+        orders: StandingOrders,
     ) -> None:
         self.voting = False  # recovered, and all that it recovered is on disk
         self.changes = Changes()  # notified at least every `_RESEND_S`
@@ -67,8 +73,8 @@ class Replication:
         self._replica = Replica(peers.own_name, replicas, secrets.token_hex(16), self._on_disk)
         self._random = random.Random(self._replica.run)
         self._blobs = Blobs(self._store, peers, self.changes)
-        self.archive = Archive(self._blobs, peers)
-        self._mirror = Mirror(peers.names, self._blobs, self.changes)
+        self.archive = Archive(self._blobs, peers, orders)
+        self._mirror = Mirror(self._replica, self._blobs, self.archive, self.changes)
         self._recovered = False
         self._disk_error: DiskError | None = None
         self._tables = dict.fromkeys(replicas, 0)  # each replica's highest epoch with a table
@@ -209,6 +215,7 @@ class Replication:
             tasks.create_task(self._receive())
             tasks.create_task(self._blobs.supply())
             tasks.create_task(self._blobs.scrub())
+            tasks.create_task(self._mirror.prune())
             for peer in self._peers.names:
                 tasks.create_task(self._catch_up(peer))
                 tasks.create_task(self._mirror.follow(peer))

@@ -189,6 +189,8 @@ class Epochs:
             for entry in found():
                 if stored := await self._read(entry):
                     return stored
+        if number < self._archive.pruned_before:
+            raise HubRefusal("not_found", f"the calibration of epoch {number} was pruned")
         raise HubRefusal("not_found", f"no replica within reach has epoch {number}")
 
     async def rule(self, record: EpochRecord, calibration: Calibration) -> EpochRule:
@@ -408,6 +410,12 @@ class Epochs:
     def _in_memory(self) -> list[Epoch]:
         active = [Epoch(self.active.record, self.active.calibration)] if self.active else []
         return [*active, *self._loaded.values()]
+
+    async def first_to_keep(self, calibrations: int) -> int:
+        """The epoch before which to prune, so as to keep the last few calibrations."""
+        if not (self.voting and (epoch := self.current())):
+            raise HubRefusal("epoch_not_ready", "only a hub that votes and serves can prune")
+        return await self._archive.oldest_of_last(calibrations, epoch.record.number)
 
     async def _repair(self) -> None:
         """Rewrite from memory any current epoch whose files were damaged."""

@@ -52,6 +52,9 @@ _OPERATIONS = {
         api.CalibrationRequest, ("calibration_failed", *_NEW_EPOCH)),
     "epoch": _Operation(
         "get", "/v1/epochs/{number}", "An epoch's settings and support", api.EpochDetail),
+    "prune": _Operation(
+        "post", "/v1/prunings", "Delete old calibrations", body=api.PruningRequest,
+        codes=("conflict",)),
     "record": _Operation("get", "/v1/epochs/{number}/record", "An epoch's record", None),
     "calibration": _Operation(
         "get", "/v1/epochs/{number}/calibration", "An epoch's questions and replies", None),

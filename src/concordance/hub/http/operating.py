@@ -9,6 +9,7 @@ from concordance.epoch.record import Calibration, EpochRecord, encode_record
 from concordance.epoch.rule import support_for_answers
 from concordance.hub.answering.explaining import explain
 from concordance.hub.config import TokenEntry
+from concordance.hub.consensus.archive import PRUNED_BEFORE
 from concordance.hub.consensus.peers import NoMajority
 from concordance.hub.epochs.prepared import summarise
 from concordance.hub.http.bodies import Request, Response, as_json, read_body
@@ -37,8 +38,21 @@ class Operating:
         asked = await read_body(request, api.CalibrationRequest, api.MAX_CALIBRATION_BYTES)
         report = await self._hub.calibrator.calibrate(asked, request.caller.has_left)
         if report.outcome == "acknowledged":
-            await self._access.after_calibration()
+            # One that a timer started is not the operator's word.
+            await self._access.after_calibration(accepts_loss=not asked.if_changed)
         return as_json(report)
+
+    async def prune(self, request: Request, caller: TokenEntry) -> Response:
+        keep = (await read_body(request, api.PruningRequest)).keep
+        self._hub.peers.require_upgraded("would keep its calibrations, and block others' recovery")
+        first = await self._hub.epochs.first_to_keep(keep)
+
+        def change() -> Values:
+            known = int(self._hub.orders.of("switch").get(PRUNED_BEFORE) or 0)
+            return {key_of("switch", PRUNED_BEFORE): str(max(first, known))}
+
+        await self._access.give(change, caller)
+        return _done(caller, f"every replica deletes the calibrations from before epoch {first}")
 
     async def epoch(self, request: Request, caller: TokenEntry) -> Response:
         record, calibration = await self._epoch(request)

@@ -53,6 +53,7 @@ class Routes:
             route("GET", "/openapi.json", "ask", _openapi),
             *(_route("GET", path, page_file) for path in PAGE_FILES),
             route("POST", "/v1/calibrations", "admin", operating.calibrate),
+            route("POST", "/v1/prunings", "admin", operating.prune),
             route("GET", "/v1/epochs/{number}", "admin", operating.epoch),
             route("GET", "/v1/epochs/{number}/record", "admin", operating.record),
             route("GET", "/v1/epochs/{number}/calibration", "admin", operating.calibration),

@@ -1,0 +1,20 @@
+"""`concordance prune`."""
+
+from typing import Annotated
+
+import typer
+
+from concordance.cli.app import ProfileOption, app
+from concordance.cli.terminal import say
+
+
+@app.command()
+def prune(
+    keep: Annotated[int, typer.Option(min=1, help="How many to keep, counting the one in use.")],
+    profile: ProfileOption = None,
+) -> None:
+    """Delete old calibrations from every hub. Answers in their epochs can't be explained again."""
+    from concordance.client.blocking import Client
+
+    with Client.from_profile(profile) as client:
+        say(client.prune(keep).message)
