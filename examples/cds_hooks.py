@@ -136,7 +136,10 @@ async def card_for(client, question, wait_s=WAIT_S):
         f"the conditions that the consortium lists. Epoch {answer.epoch}."
     )
     summary = f"Diagnoses to consider: {len(answer.answers)}"
-    return card(summary, as_list(answer.answers), note, *not_excluded)
+    supported = as_list(each for each in answer.answers if not each.precaution)
+    if precautions := as_list(each for each in answer.answers if each.precaution):
+        precautions = f"Kept as a precaution, since hospitals did not finish:\n\n{precautions}"
+    return card(summary, supported, precautions, note, *not_excluded)
 
 
 async def cards_for(client, bundle, wait_s=WAIT_S):

@@ -189,6 +189,18 @@ def test_what_is_not_excluded_is_shown_apart_from_the_set():
     with_service(test)
 
 
+def test_a_precaution_counts_in_the_set_and_is_listed_last():
+    async def test(ehr, cards, hubs):
+        for hub in hubs:
+            hub.reply.answers = [KeptCandidate("a", 0, precaution=True), KeptCandidate("b", 0.5)]
+        [card] = await cards(bundle_of({}))
+        assert card["summary"] == "Diagnoses to consider: 2"
+        supported, rest = card["detail"].split("Kept as a precaution")
+        assert supported.strip() == "- b" and "- a" in rest
+
+    with_service(test)
+
+
 def test_paused_hubs_get_a_card_before_the_client_gives_up():
     async def test(ehr, cards, hubs):
         for hub in hubs:

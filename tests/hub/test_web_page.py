@@ -77,6 +77,14 @@ def test_a_very_large_set_is_explained_and_its_texts_stay_text(page):
     expect(page.locator("#budget .used")).to_have_count(1)
 
 
+def test_a_precaution_is_marked_and_explained(page):
+    answers = [{"text": text, "assured_support": 0, "precaution": text == "b"} for text in "ab"]
+    reply_with(page, 200, answer_id="a", epoch=1, exact=True, answers=answers, missing=[], muted=[])
+    ask(page, "q", ["a", "b"])
+    expect(page.locator("#kept td:first-child")).to_have_text(["a", "b (precaution)"])
+    expect(page.locator("#notice")).to_contain_text("Kept only as a precaution: 1")
+
+
 def test_an_open_epoch_needs_no_list_and_shows_what_is_not_excluded_apart(browser, make_cluster):
     cluster = make_cluster(hubs=1)
     unseen = Condition("<i>Quincke</i>", stratum="unheard of")

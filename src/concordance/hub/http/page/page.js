@@ -134,14 +134,24 @@ function showNotExcluded(conditions) {
   show("unbacked-title", `${unbacked.length}${backed.length ? " more" : ""} with no real support`);
 }
 
-function row({ text, assured_support: support }) {
+function row({ text, assured_support: support, precaution }) {
   const bar = element("div", "bar");
   bar.style.width = percent(support);
-  const cells = [element("bdi", "", text), element("div", "track", bar), support.toFixed(2)];
+  const name = element("span", "", element("bdi", "", text));
+  if (precaution) name.append(element("span", "hint", " (precaution)"));
+  const cells = [name, element("div", "track", bar), support.toFixed(2)];
   return element("tr", "", ...cells.map((content) => element("td", "", content)));
 }
 
-function explainSize(kept, asked) {
+function explainSize(answers, asked) {
+  const kept = answers.length;
+  const precautions = answers.filter(({ precaution }) => precaution).length;
+  if (precautions) {
+    return (
+      `Kept only as a precaution: ${precautions}. Some hospitals took the question and did not ` +
+      "finish it, and might have supported those candidates. The guarantee counts them too."
+    );
+  }
   if (kept === 0) {
     return (
       "The hospitals replied, but no candidate had enough support. The right answer may be absent " +
@@ -163,7 +173,7 @@ function showAnswer(answer, asked) {
   const inexact = answer.exact ? "" : " · may be larger than the exact set";
   showResult({
     headline: kept ? `${kept} of ${asked} candidates to consider` : "The set is empty",
-    notice: explainSize(kept, asked),
+    notice: explainSize(answer.answers, asked),
     kept: answer.answers,
     notExcluded: answer.not_excluded,
     footnote: `Epoch ${answer.epoch} · answer ${answer.answer_id}${inexact}`,
