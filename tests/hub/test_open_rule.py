@@ -84,7 +84,8 @@ def test_with_too_few_cases_or_a_zero_floor_the_whole_stratum_is_not_excluded(ca
     extra = rare_cases(dice, cases, knowers)
     calibration = Calibration(common_cases(dice, 200), (), catalogue=CATALOGUE, extra=extra)
     rule = EpochRule(record_for(calibration), calibration)
-    replies = [pack_sparse([3], [1])] * 6 + [pack_sparse([3, COMMON + 5], [1, 1])]
+    replies = [pack_sparse([3], [1])] * 4 + [pack_sparse([COMMON + 5, COMMON + 6], [6, 5])] * 2
+    replies.append(b"")
     others = rule.not_excluded(Responses(replies), rule.decide(replies, SIZE))
     assert not rule.can_exclude("rare")
     assert others[0] == (COMMON + 5, True)

@@ -17,8 +17,6 @@ from concordance.merge.sparse import gather
 Replies = Sequence[bytes | None]  # by member: dense over a list, or sparse over a catalogue
 Kept = list[tuple[int, int]]  # each candidate's index and assured support, best first
 
-_BACKING = UNIT // 2
-
 
 class Responses(NamedTuple):
     """All that a set depends on, beside its epoch. Any other member with no reply was absent."""
@@ -142,9 +140,10 @@ class EpochRule:
         return Decision(kept, precautions, decision.exact, decision.liars_tolerated)
 
     def _backed(self, replies: Replies) -> set[int]:
+        """The conditions whose support adds up to a whole node's. Each liar can buy only one."""
         counted = [each for seat, each in enumerate(replies) if each and seat not in self._muted]
         named = np.frombuffer(b"".join(counted), "<u2").reshape(-1, 2)
-        return set(named[named[:, 1] >= _BACKING, 0].tolist())
+        return set(np.flatnonzero(np.bincount(named[:, 0], named[:, 1]) >= UNIT).tolist())
 
     def _floors_for_length(self, candidates: int) -> Rule | None:
         return next((floors for most, floors in self._band_floors if candidates <= most), None)
