@@ -19,17 +19,17 @@ def admitted(room, now_s):
 
 def test_a_burst_is_admitted_only_as_far_as_slow_scorers_can_finish_it_in_good_time():
     room = room_with([Capacity(0, 1, 10_000)] * 40)
-    assert admitted(room, 0) == 20
+    assert admitted(room, 0) == 16
     assert room.is_full(0)
     assert admitted(room, 0.1) == 10
 
 
 def test_questions_from_other_hubs_take_up_room():
-    assert admitted(room_with([Capacity(15, 1, 10_000)] * 40), 0) == 5
+    assert admitted(room_with([Capacity(15, 1, 10_000)] * 40), 0) == 1
 
 
 def test_the_tolerated_nodes_can_neither_shut_the_door_nor_hold_it_open():
     swamped, idle = Capacity(10**6, 1, 10**9), Capacity(0, 10**6, 1)
     assert admitted(room_with([swamped] * 11), 0) == 1_000
-    assert admitted(room_with([swamped] * 11 + [Capacity(0, 1, 10_000)] * 29), 0) == 20
-    assert admitted(room_with([idle] * 11 + [Capacity(0, 1, 10_000)] * 29), 0) == 20
+    assert admitted(room_with([swamped] * 11 + [Capacity(0, 1, 10_000)] * 29), 0) == 16
+    assert admitted(room_with([idle] * 11 + [Capacity(0, 1, 10_000)] * 29), 0) == 16

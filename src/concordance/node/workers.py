@@ -32,6 +32,8 @@ log = logging.getLogger(__name__)
 _MAX_QUEUED = 4_096
 _INLINE_TURN_S = 0.003  # the longest that receipts wait behind an inline scorer
 _CALLS_TIMED = 15
+# Of the time that a call leaves. Hubs admit less, so only the slowest nodes get this far.
+_QUEUEING_SHARE = 0.7
 _LAST_REPLIES_S = 0.02  # lets them leave before the links are cut
 _RETRIES = 7  # of one question on its own
 # Repeated calls are earned mostly by successes, so a scorer that is down is not asked the more.
@@ -90,7 +92,7 @@ class Workers:
             config.concurrency * min(config.batch_size if scorer.takes_batches else 1, _MAX_QUEUED),
             math.ceil(statistics.median_high(self._call_times_s) * 1e6) or 1,
         )
-        fits = capacity.held + 1 <= min(capacity.finishes_by(left_s), _MAX_QUEUED)
+        fits = capacity.held + 1 <= min(capacity.finishes_by(left_s, _QUEUEING_SHARE), _MAX_QUEUED)
         return "taken" if fits else "busy", capacity
 
     def submit(self, job: Job) -> None:

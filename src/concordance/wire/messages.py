@@ -177,7 +177,7 @@ class Capacity(Struct, frozen=True, array_like=True, gc=False):
     def rate_per_s(self) -> float:
         return self.at_once * 1e6 / self.call_us
 
-    def finishes_by(self, time_s: float, queueing_share: float = 1) -> float:
+    def finishes_by(self, time_s: float, queueing_share: float) -> float:
         """How many it could finish in time, if they queue for this share of the time to spare."""
         spare_s = max(time_s - self.call_us / 1e6, 0)
         return self.at_once + queueing_share * spare_s * self.rate_per_s

@@ -11,7 +11,7 @@ from concordance.hub.nodes.tally import Panel
 from concordance.wire.bucket import Bucket
 from concordance.wire.messages import Capacity
 
-_QUEUEING_SHARE = 0.5  # of the time that a call of the scorer leaves before the deadline
+_QUEUEING_SHARE = 0.4  # of the time that a call of the scorer leaves before the deadline
 
 
 class _Report(NamedTuple):
