@@ -81,7 +81,7 @@ def test_p3_a_wiped_replica_recovers_20000_questions_over_its_real_links(make_cl
 def test_a_calibration_under_way_does_not_undo_an_operators_mute_or_unmute(make_cluster, lift):
     cluster = make_cluster()
     node = cluster.nodes[0]
-    calibrate(cluster)
+    calibrate(cluster, 300)  # too few for the calibration itself to mute a node
 
     def is_scored():
         progress = [cluster.status(hub).calibrating for hub in cluster.hubs]
@@ -90,7 +90,7 @@ def test_a_calibration_under_way_does_not_undo_an_operators_mute_or_unmute(make_
     with Client.from_profile(cluster.profile) as client, ThreadPoolExecutor() as threads:
         if lift:
             client.mute(node)
-        calibrating = threads.submit(calibrate, cluster, 600)
+        calibrating = threads.submit(calibrate, cluster, 400)
         eventually(is_scored)  # it now works on a draft, from the epoch that it has just read
         client.mute(node, lift=lift)
         assert calibrating.result().outcome == "acknowledged"
