@@ -147,7 +147,7 @@ async def test_load_on_slow_scorers_is_shed_before_any_node_sees_it(bench):
     )
     refused = [each.problem.code for each in outcomes if isinstance(each, HubRefusal)]
     assert set(refused) == {"overloaded"}
-    assert 4 <= nodes[0].asked.count("burst") == 50 - len(refused) <= 6
+    assert 3 <= nodes[0].asked.count("burst") == 50 - len(refused) <= 4
 
 
 @scenario
