@@ -20,6 +20,7 @@ from concordance.lab.chaos.history import (
 )
 from concordance.merge.rank import rank
 from concordance.wire import api
+from concordance.wire.catalogue import Catalogue, Condition
 from tests.merge.specification import keep_with_spare
 
 HUBS = ["hub-0", "hub-1", "hub-2"]
@@ -27,6 +28,7 @@ NODES = [f"node-{index}" for index in range(7)]
 CANDIDATES = ["a", "b", "c", "d"]
 BUDGET, QUESTIONS, CALIBRATION = 2, 1200, 400
 DEAD = range(100, 200)
+RARE = range(1, QUESTIONS, 40)
 
 
 def sound_history(spare=0):
@@ -50,6 +52,23 @@ def sound_history(spare=0):
     ]
     first = history.calls[0].answer
     history.recomputed = [Recomputed(first.answer_id, hub, list(first.answers)) for hub in HUBS]
+    return history
+
+
+def open_history():
+    """The same, in open epochs. A few answers are rare, and are only in `not_excluded`."""
+    history = sound_history()
+    rare = [Condition(text, stratum="rare") for text in ("r", "s")]
+    catalogue = Catalogue([*map(Condition, [*CANDIDATES, "unnamed"]), *rare])
+    history.catalogue = list(catalogue.conditions)
+    for epoch in history.epochs.values():
+        epoch.summary.conditions = len(catalogue)
+        epoch.summary.catalogue_digest = catalogue.digest.hex()
+    for index, call in enumerate(history.calls):
+        history.questions[index] = api.LabelledQuestion(f"q{index}", "r" if index in RARE else "a")
+        call.answer.not_excluded = [api.NotExcluded("r", None, False)]
+    for each in history.recomputed:
+        each.not_excluded = history.calls[0].answer.not_excluded
     return history
 
 

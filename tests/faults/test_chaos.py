@@ -66,6 +66,15 @@ def test_p1_to_p5_hold_in_a_short_run(tmp_path, small_workload, hubs):
 
 
 @pytest.mark.long
+def test_the_promises_hold_in_open_epochs(tmp_path, small_workload):
+    size = ["--budget", 2, "--deadline-ms", PATIENT_DEADLINE_MS, "--duration", 40, "--rate", 60]
+    catalogue = small_workload / "catalogue.jsonl"
+    report = chaos(tmp_path, small_workload, "--seed", 1, "--catalogue", catalogue, *size)
+    assert report["lies"] == {"flood": 1}
+    assert report["epochs"] >= 2 and report["recomputed_sets"] and report["traced_sets"]
+
+
+@pytest.mark.long
 def test_p1_to_p5_hold_on_forty_nodes_at_300_questions_a_second(tmp_path, forty_workload):
     report = chaos(tmp_path, forty_workload, "--seed", 1, "--duration", 60)
     assert report["lies"] == {"flood": 5}

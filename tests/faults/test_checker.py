@@ -19,7 +19,7 @@ from concordance.lab.chaos.history import (
 from concordance.lab.chaos.report import report_on
 from concordance.lab.chaos.rig import one_way, two_way
 from concordance.wire.api import KeptCandidate
-from tests.faults.histories import NODES, sound_history
+from tests.faults.histories import NODES, RARE, open_history, sound_history
 
 SAMPLE = Path(__file__).parents[1] / "samples" / "history-1.json.gz"
 # Calls at multiples of ten are traced. Odd ones are by plain HTTP.
@@ -299,3 +299,61 @@ def test_p6_an_unfinished_node_must_count_as_backing_every_candidate(with_spare)
 def test_p5_an_answer_may_not_overstate_the_liars_that_it_tolerates(history):
     history.calls[120].answer.liars_tolerated += 1
     breaks(history, "P5 agreement", "tolerates 1 liars")
+
+
+@pytest.fixture(scope="module")
+def saved_open(tmp_path_factory):
+    path = tmp_path_factory.mktemp("history") / "open.json.gz"
+    save(open_history(), path)
+    return path
+
+
+@pytest.fixture
+def opened(saved_open):
+    return load(saved_open)
+
+
+def test_a_sound_open_history_passes(opened):
+    assert check(opened) == []
+
+
+def test_a_history_in_format_2_opens():
+    history = load(SAMPLE.with_name("history-2.json.gz"))
+    assert [each.text for each in history.catalogue if each.stratum] == ["r", "s"]
+    assert history.calls[0].answer.not_excluded[0].text == "r"
+
+
+def test_p1_a_stratum_that_is_under_covered_is_caught(opened):
+    for index in RARE[:10]:
+        opened.calls[index].answer.not_excluded = []
+    breaks(opened, "P1 coverage", "the stratum rare covered 20 of 30")
+
+
+def test_p5_a_condition_that_nobody_named_in_a_set_is_caught(opened):
+    opened.calls[10].answer.answers.append(KeptCandidate("unnamed", 0))
+    breaks(opened, "P5 agreement", "not the rule's set")
+
+
+def test_p5_replicas_that_exclude_differently_are_caught(opened):
+    opened.recomputed[1].not_excluded = []
+    breaks(opened, "P5 agreement", "did not compute the same set")
+
+
+def test_p5_an_epoch_with_another_catalogue_is_caught(opened):
+    opened.epochs[2].summary.catalogue_digest = "00"
+    breaks(opened, "P5 agreement", "another catalogue")
+
+
+def test_p1_a_zero_cutoff_must_keep_the_conditions_that_nobody_named(opened):
+    opened.epochs[2].support = [[0] * len(row) for row in opened.epochs[2].support]
+    for call in opened.calls[601:]:
+        call.answer.answers = [KeptCandidate(text, 0.1) for text in "abcd"]
+    assert any("would keep them all" in each.detail for each in check(opened))
+
+
+def test_p4_a_trace_with_other_columns_is_not_taken_for_other_scores(opened):
+    ask_again(opened, 10)
+    trace = opened.calls[-1].answer.trace
+    trace.candidates = [*trace.candidates, "s"]
+    trace.support = {name: [*each, 0] for name, each in trace.support.items()}
+    assert check(opened) == []

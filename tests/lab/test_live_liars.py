@@ -116,14 +116,19 @@ def test_in_an_open_epoch_liars_lie_and_the_measuring_commands_work(make_cluster
     flooded = evaluate("--no-lists")
     assert flooded["mean_set_size"] > 2 * calm["mean_set_size"]
     assert not any(node["missing"] for node in flooded["nodes"])
+    bench = ["bench", file, "--rate", 20, "--duration", 1, "--even", "--json"]
+    done = concordance(*bench, "--profile", cluster.profile)  # which fails on a wrong set
+    assert json.loads(done.stdout)["sets_checked"] == 20
     cluster.restart(*LIARS, lie="garbage")
     wait_until_counted(cluster)
     for question in labelled(cluster)[:10]:
         assert sorted(ask(cluster, question).missing) == list(LIARS)
+    done = concordance(*bench, "--no-lists", "--profile", cluster.profile)
+    assert json.loads(done.stdout)["sets_checked"] == 20
 
 
 @pytest.mark.long
-@pytest.mark.parametrize("lie", sorted(STRATEGIES.keys() - {"garbage"}))
+@pytest.mark.parametrize("lie", sorted(STRATEGIES.keys() - {"garbage", "hiccup"}))
 def test_every_liar_passes_the_replay_and_replies_unless_it_stalls(make_cluster, lie):
     cluster = make_cluster(hubs=1)
     calibrate(cluster, 300)

@@ -18,6 +18,7 @@ from concordance.hub.muting.tuning import choose
 from concordance.hub.muting.watch import Observation, Sampler
 from concordance.lab.liars.band import Band, Replies
 from concordance.measure.support_table import Integers, SupportTable
+from concordance.merge.limits import default_spare
 from concordance.merge.rank import rank
 from concordance.merge.sparse import compact, gather
 
@@ -71,7 +72,7 @@ class SimulatedConsortium:
             muted=choice.muted,
             calibration_digest=b"",
         )
-        self._rules: dict[frozenset[int], EpochRule] = {}
+        self._rules: dict[tuple[frozenset[int], int], EpochRule] = {}
 
     def muted_in(self, record: EpochRecord) -> frozenset[int]:
         return frozenset(self.names.index(mute.name) for mute in record.muted)
@@ -80,15 +81,17 @@ class SimulatedConsortium:
         """With honest replies, and exactly these nodes muted."""
         return float(asked.set_sizes(Replies.honest(asked).kept_by(self.rule(muted))).mean())
 
-    def rule(self, muted: frozenset[int]) -> EpochRule:
-        if muted not in self._rules:
+    def rule(self, muted: frozenset[int], band: Band | None = None) -> EpochRule:
+        """Spare places take seconds to build, so it has them only if the band will be missing."""
+        is_missing = band is not None and band.delay > 1 and not muted.issuperset(band.liars)
+        key = muted, default_spare(self.first.budget) if is_missing else 0
+        if key not in self._rules:
             if len(self._rules) >= _RULES_KEPT:
                 del self._rules[next(iter(self._rules))]
             mutes = Mutes().muting([self.names[node] for node in muted], "operator", "", 0)
-            self._rules[muted] = EpochRule(
-                mutes.applied_to(self.first), self.calibration, threads=1
-            )
-        return self._rules[muted]
+            record = replace(mutes.applied_to(self.first), spare=key[1])
+            self._rules[key] = EpochRule(record, self.calibration, threads=1)
+        return self._rules[key]
 
 
 class Simulation:
@@ -141,7 +144,7 @@ class Simulation:
         waits_ms = self._generator.lognormal(np.log(_HONEST_WAIT_MS), 0.5, replies.delay.shape)
         waits_ms += replies.delay * DEADLINE_MS
         muted = self._consortium.muted_in(self.record)
-        kept = replies.kept_by(self._consortium.rule(muted))
+        kept = replies.kept_by(self._consortium.rule(muted, self._band))
         keys = asked.keys.tolist()
         for key, sent, waits in zip(keys, replies.on_the_wire(), waits_ms, strict=True):
             width = asked.support.shape[2]

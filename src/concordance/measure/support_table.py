@@ -152,6 +152,10 @@ class SupportTable:
         """Picks each node's support for the answer, as (nodes, questions)."""
         return np.ascontiguousarray(support[np.arange(len(self)), :, self.answers].T)
 
+    def in_share(self, share: float) -> NDArray[np.bool_]:
+        """Marks about this share of the questions, by their text alone."""
+        return self.keys // 1024 % 1000 < share * 1000
+
     def set_sizes(self, kept: NDArray[np.bool_]) -> Integers:
         """From what a rule kept of each column, padding included."""
         sizes: Integers = (kept & self.is_listed).sum(axis=1)

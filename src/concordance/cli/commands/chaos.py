@@ -35,18 +35,26 @@ def chaos(
         str | None, typer.Option(metavar="STRATEGY", help="[default: chosen by the seed]")
     ] = None,
     deadline_ms: Annotated[int, typer.Option(min=5, max=10_000)] = 400,
+    catalogue: Annotated[
+        Path | None, typer.Option(metavar="FILE", help="Run in open epochs, with no lists.")
+    ] = None,
+    min_patients: Annotated[int, typer.Option(min=1, help="Every node's privacy floor.")] = 1,
     as_json: JsonOption = False,
 ) -> None:
     """Break a test cluster under load, with seeded faults, and check P1 to P5. Linux only."""
+    from concordance.files.catalogue import read_catalogue
     from concordance.lab.chaos.history import load
     from concordance.lab.chaos.report import report_on
     from concordance.lab.chaos.run import HISTORY_FILE, Settings, run_chaos
     from concordance.lab.cluster.layout import Recipe
+    from concordance.wire.catalogue import Catalogue
 
     if workload:
         interrupt_on_signals()
-        recipe = Recipe(workload, hubs, budget, deadline_ms)
-        history = run_chaos(directory, recipe, Settings(seed, duration, rate, lie, liars), warn)
+        recipe = Recipe(workload, hubs, budget, deadline_ms, min_patients=min_patients)
+        conditions = Catalogue(read_catalogue(catalogue)) if catalogue else None
+        settings = Settings(seed, duration, rate, lie, liars, catalogue=conditions)
+        history = run_chaos(directory, recipe, settings, warn)
     elif (directory / HISTORY_FILE).is_file():
         history = load(directory / HISTORY_FILE)
     else:

@@ -10,6 +10,7 @@ from contextlib import contextmanager
 
 import msgspec
 import uvloop
+from msgspec.structs import replace
 
 from concordance.client.asynchronous import AsyncClient
 from concordance.client.errors import Refusal, Unreachable, refusal_for
@@ -61,6 +62,10 @@ class _Callers:
         except msgspec.DecodeError:
             call.code = "malformed"
         else:
+            if answer.trace is None:  # whole strata would fill the history
+                right = self._history.questions[call.question].answer
+                its_own = [each for each in answer.not_excluded if each.text == right]
+                answer = replace(answer, not_excluded=its_own)
             call.hub, call.answer = answer.answer_id.rsplit("-", 2)[0], answer
             call.code = ANSWERED
         call.returned_s = time.monotonic()

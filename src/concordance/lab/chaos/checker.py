@@ -10,17 +10,20 @@ from itertools import accumulate, islice
 from msgspec import Struct
 
 from concordance.lab.chaos import coverage
-from concordance.lab.chaos.history import ANSWERED, PLAIN, History
+from concordance.lab.chaos.history import ANSWERED, PLAIN, History, Recomputed
 from concordance.lab.chaos.silence import Silences, needlessly_unanswered
 from concordance.measure.load.recheck import recheck
 from concordance.merge.errors import RuleError
 from concordance.wire.api import STATUSES, Answer
+from concordance.wire.catalogue import Catalogue
 
 _MOST_OF_A_KIND = 5
 _LEAST_ANSWERED_SHARE = 0.5
 _MOST_NEEDLESS_SHARE = 0.05  # not zero, since a busy machine makes sound nodes late too
 _FEWEST_JUDGED = 100
 _OUTCOMES = {ANSWERED, "unreachable", "lost", *(c for c, s in STATUSES.items() if s == 503)}
+
+_Named = tuple[tuple[str, int], ...]  # the candidates that one node supports, and how much
 
 
 class BrokenPromise(Struct, frozen=True):
@@ -109,7 +112,7 @@ def _library_went_back(history: History) -> Iterator[str]:
 
 def _epochs_mixed(history: History) -> Iterator[str]:
     """An epoch fixes who is muted, and the snapshot that each honest node scores with."""
-    first: dict[tuple[int, int, str], list[int]] = {}
+    first: dict[tuple[int, int, str], _Named] = {}
     # It has no snapshot for a node that its calibration never reached, and uses none of its scores.
     unreached = {
         (number, name)
@@ -121,7 +124,7 @@ def _epochs_mixed(history: History) -> Iterator[str]:
         epoch = history.epochs.get(answer.epoch)
         if epoch and sorted(answer.muted) != sorted(epoch.summary.muted):
             yield f"{answer.answer_id} mutes other nodes than its epoch, {answer.epoch}"
-        for name, support in answer.trace.support.items() if answer.trace else ():
+        for name, support in _named(answer).items():
             earlier = first.setdefault((answer.epoch, call.question, name), support)
             is_free = name in history.lies or (answer.epoch, name) in unreached
             if earlier != support and not is_free:
@@ -131,29 +134,48 @@ def _epochs_mixed(history: History) -> Iterator[str]:
 def _replicas_disagree(history: History) -> Iterator[str]:
     for number in _disputed((each.epoch, each.table_checksum) for each in history.sightings):
         yield f"replicas built different tables for epoch {number}"
-    served = {answer.answer_id: answer.answers for _, answer in history.answers()}
+    served = {answer.answer_id: _lists(answer) for _, answer in history.answers()}
     for each in history.recomputed:
-        if each.answers != served[each.answer_id]:
+        if _lists(each) != served[each.answer_id]:
             yield f"{each.hub} did not compute the same set from the replies of {each.answer_id}"
     first: dict[object, Answer] = {}
     for call, answer in history.answers():
         if answer.trace:
-            counted = sorted(answer.trace.support.keys() - set(answer.muted))
-            replies = hash(tuple((name, *answer.trace.support[name]) for name in counted))
+            counted = [each for each in _named(answer).items() if each[0] not in answer.muted]
+            replies = hash(frozenset(counted))
             statuses = tuple(answer.trace.statuses.get(name) for name in answer.missing)
             other = first.setdefault((answer.epoch, call.question, replies, statuses), answer)
-            if other.answers != answer.answers:
+            if _lists(other) != _lists(answer):
                 yield f"{other.answer_id} and {answer.answer_id} differ on the same replies"
 
 
+def _named(answer: Answer) -> dict[str, _Named]:
+    """Each reply by itself. In an open epoch, a trace's columns depend on the other replies."""
+    trace = answer.trace
+    return (
+        {
+            name: tuple(pair for pair in zip(trace.candidates, support, strict=True) if pair[1])
+            for name, support in trace.support.items()
+        }
+        if trace
+        else {}
+    )
+
+
+def _lists(answer: Answer | Recomputed) -> object:
+    return answer.answers, answer.not_excluded
+
+
 def _sets_off_the_rule(history: History) -> Iterator[str]:
+    catalogue = Catalogue(history.catalogue) if history.catalogue else None
     traced = defaultdict(list)
     for _, answer in history.answers():
         if answer.trace and answer.epoch in history.epochs:
             traced[answer.epoch].append(answer)
     for number, answers in traced.items():
         try:
-            yield from recheck(answers, history.epochs.__getitem__)[1]
+            checked, faults = recheck(answers, history.epochs.__getitem__, catalogue)
+            yield from faults if checked else [f"epoch {number} has another catalogue"]
         except RuleError as error:
             yield f"epoch {number} took replies that the rule can't: {error}"
 

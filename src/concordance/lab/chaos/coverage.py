@@ -19,19 +19,24 @@ PROMISED = 0.95
 _FALSE_ALARM_RISK = 0.001  # for a whole run whose true coverage is exactly what was promised
 
 
-def judged(history: History, with_spare: bool = False) -> dict[int, dict[int, bool]]:
+def judged(
+    history: History, with_spare: bool = False, stratum: Set[str] | None = None
+) -> dict[int, dict[int, bool]]:
     """By epoch and then question: whether its first answer within the budget held the right one.
 
-    A repeat is right or wrong every time, so it would only fake a larger sample.
+    A repeat is right or wrong every time, so it would only fake a larger sample. Given the
+    texts of a `stratum`, it judges only questions with such an answer, and counts `not_excluded`.
     """
     silences, covered = Silences(history), defaultdict[int, dict[int, bool]](dict)
     for call, answer in history.answers():
         epoch = history.epochs.get(answer.epoch)
-        if epoch is None or call.question in covered[answer.epoch]:
+        right = history.questions[call.question].answer
+        is_wanted = stratum is None or right in stratum
+        if epoch is None or call.question in covered[answer.epoch] or not is_wanted:
             continue
         if _is_judged(epoch.summary, history.lies.keys(), silences.possible(call), with_spare):
-            right = history.questions[call.question].answer
-            covered[answer.epoch][call.question] = answer.holds(right)
+            also = {each.text for each in answer.not_excluded} if stratum else ()
+            covered[answer.epoch][call.question] = answer.holds(right) or right in also
     return {number: by_question for number, by_question in covered.items() if by_question}
 
 
@@ -50,6 +55,9 @@ def too_low(history: History, with_spare: bool = False) -> Iterator[str]:
     by_epoch = judged(history, with_spare)
     samples = {f"epoch {number}": hits for number, hits in by_epoch.items()}
     samples["the run"] = pooled(by_epoch)
+    for stratum in sorted({each.stratum for each in history.catalogue if each.stratum}):
+        texts = {each.text for each in history.catalogue if each.stratum == stratum}
+        samples[f"the stratum {stratum}"] = pooled(judged(history, with_spare, texts))
     for name, hits in samples.items():
         count, total = sum(hits.values()), len(hits)
         if binomial_at_most(count, total, PROMISED) < _FALSE_ALARM_RISK / len(samples):
@@ -80,7 +88,11 @@ def honest_sets_dropped(history: History, with_spare: bool = False) -> Iterator[
             totals = np.array(epoch.support)[list(seats)].sum(axis=0)
             cutoffs[key] = int(np.sort(totals)[summary.rank - 1])
         needed = cutoffs[key] - UNIT * len(unknown)
-        if dropped := _dropped(answer, answer.trace, epoch, honest, needed):
+        if needed <= 0 and len(answer.answers) < summary.conditions:
+            yield f"{answer.answer_id} lacks conditions, and the honest nodes would keep them all"
+        elif answer.trace.candidates and (
+            dropped := _dropped(answer, answer.trace, epoch, honest, needed)
+        ):
             yield f"{answer.answer_id} lacks {dropped[0]!r}, which the honest nodes would keep"
 
 

@@ -11,7 +11,8 @@ import msgspec
 from msgspec import Struct
 
 from concordance.errors import ConcordanceError
-from concordance.wire.api import Answer, EpochDetail, KeptCandidate, LabelledQuestion
+from concordance.wire.api import Answer, EpochDetail, KeptCandidate, LabelledQuestion, NotExcluded
+from concordance.wire.catalogue import Condition
 
 ANSWERED = "answered"
 PLAIN = "plain"  # the caller that uses HTTP alone, with no retry and no `min_epoch`
@@ -45,7 +46,7 @@ class Call(Struct, omit_defaults=True):
     hub: str | None = None  # that a plain call went to, or that answered
     returned_s: float | None = None
     code: str = "lost"  # ANSWERED, a refusal's code, "unreachable", "malformed" or "lost"
-    answer: Answer | None = None
+    answer: Answer | None = None  # with no trace, its `not_excluded` has only the right answer
 
 
 class Calibrated(Struct):
@@ -73,6 +74,7 @@ class Recomputed(Struct):
     answer_id: str
     hub: str
     answers: list[KeptCandidate] | None  # None if it could not
+    not_excluded: list[NotExcluded] = []
 
 
 class Calm(Struct):
@@ -84,10 +86,11 @@ class Calm(Struct):
 
 
 class History(Struct, kw_only=True):
-    format_version: Literal[1] = 1
+    format_version: Literal[1, 2] = 2  # format 2 only adds fields
     hubs: list[str]
     lies: dict[str, str] = {}
     questions: list[LabelledQuestion] = []
+    catalogue: list[Condition] = []  # of every epoch, if they are open
     calls: list[Call] = []
     injections: list[Injection] = []
     calibrations: list[Calibrated] = []
@@ -114,4 +117,4 @@ def load(path: Path) -> History:
     try:
         return msgspec.json.decode(gzip.decompress(path.read_bytes()), type=History)
     except (gzip.BadGzipFile, EOFError, msgspec.DecodeError) as error:
-        raise ConcordanceError(f"{path} is not a history in format 1: {error}") from None
+        raise ConcordanceError(f"{path} is not a history in format 1 or 2: {error}") from None

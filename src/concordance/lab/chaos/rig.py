@@ -25,6 +25,7 @@ from concordance.lab.chaos.sightings import client_of
 from concordance.lab.cluster.cluster import Cluster
 from concordance.lab.cluster.layout import Recipe
 from concordance.wire.api import CalibrationRequest
+from concordance.wire.catalogue import Catalogue
 
 RECOVERY_LIMIT_S = 60.0
 _SIGNAL_LAG_S = 0.1  # a process stops a moment after the signal is sent
@@ -57,10 +58,12 @@ class Rig:
     def __exit__(self, *exception: object) -> None:
         self._stack.close()
 
-    def enlist(self, names: Sequence[str], lie: str) -> None:
-        """These nodes lie from now on, after any restart too."""
+    def enlist(self, names: Sequence[str], lie: str, catalogue: Catalogue | None = None) -> None:
+        """These nodes lie from now on, after any restart too, in epochs with this catalogue."""
         self.history.lies |= dict.fromkeys(names, lie)
-        self.cluster.restart(*names, lie=lie)
+        self.cluster.record_for(lie, [catalogue])
+        self.cluster.restart(*names, lie=lie, wait=False)
+        self.cluster.wait_ready(*names)
 
     def calibrate(self, hub: str, request: CalibrationRequest) -> Calibrated:
         started_s = time.monotonic()

@@ -7,6 +7,8 @@ from concurrent.futures import ThreadPoolExecutor, wait
 from dataclasses import dataclass
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from concordance.errors import ConcordanceError
 from concordance.files.documents import read_documents
 from concordance.files.exclusions import Exclusions
@@ -18,9 +20,11 @@ from concordance.lab.chaos.rig import Rig
 from concordance.lab.chaos.sightings import watching_replicas
 from concordance.lab.cluster.layout import Recipe
 from concordance.lab.liars.lies import parse
+from concordance.lab.workload import PARTS
 from concordance.merge.limits import default_budget
 from concordance.node import snapshots
-from concordance.wire.api import CalibrationRequest
+from concordance.wire.api import CalibrationRequest, LabelledQuestion
+from concordance.wire.catalogue import Catalogue
 
 HISTORY_FILE = "history.json.gz"
 _LIES = ("hide", "flood", "flood:zero", "plant", "split", "turns", "garbage", "stall")
@@ -36,6 +40,7 @@ class Settings:
     lie: str | None = None  # None: chosen by the seed
     liars: int | None = None  # None: five eighths of the budget, which leaves room for silence
     calibration_questions: int = 1_000  # drawn afresh each time, so that epochs differ
+    catalogue: Catalogue | None = None  # with one, epochs are open and questions have no lists
 
 
 def run_chaos(
@@ -66,8 +71,10 @@ class _Run:
         if liars > self._budget:
             raise ConcordanceError(f"{liars} liars are more than the budget of {self._budget}")
         self._liars = sorted(self._random.sample(nodes, liars))
-        self._labelled = read_questions(recipe.workload / "calibration.jsonl").questions
-        heldout = read_questions(recipe.workload / "heldout.jsonl").questions
+        self._labelled, heldout = (
+            _read(recipe.workload / f"{part}.jsonl", settings.catalogue) for part in PARTS
+        )
+        rig.history.catalogue += settings.catalogue.conditions if settings.catalogue else ()
         rig.history.questions = self._random.sample(heldout, len(heldout))
         self._reindexed: set[str] = set()
 
@@ -75,7 +82,7 @@ class _Run:
         rig, cluster, settings = self._rig, self._cluster, self._settings
         self._tell(f"Starting {len(cluster.processes)} processes, {len(self._liars)} to {lie}")
         cluster.up()
-        rig.enlist(self._liars, lie)
+        rig.enlist(self._liars, lie, settings.catalogue)
         rig.copy_disks(*cluster.processes)
         first = rig.calibrate(cluster.hubs[0], self._request(settings.seed))
         if first.outcome != "acknowledged":
@@ -101,7 +108,10 @@ class _Run:
     def _request(self, seed: int) -> CalibrationRequest:
         count = min(self._settings.calibration_questions, len(self._labelled))
         # Forced, since faults may leave a cutoff of zero, and such an epoch must be safe too.
-        return CalibrationRequest(random.Random(seed).sample(self._labelled, count), force=True)
+        questions = random.Random(seed).sample(self._labelled, count)
+        return CalibrationRequest(
+            questions, catalogue=self._rig.history.catalogue or None, force=True
+        )
 
     def _play(self, episode: Episode) -> None:
         rig, gaps_s, before = self._rig, iter(episode.gaps_s), episode.faults_before
@@ -153,6 +163,11 @@ class _Run:
     def _recalibrate(self) -> None:
         hub = self._random.choice(self._cluster.hubs)
         self._rig.calibrate(hub, self._request(self._random.getrandbits(32)))
+
+
+def _read(path: Path, catalogue: Catalogue | None) -> list[LabelledQuestion]:
+    questions = read_questions(path, catalogue=catalogue).questions
+    return [replace(each, candidates=None) for each in questions] if catalogue else questions
 
 
 def describe(episode: Episode) -> str:

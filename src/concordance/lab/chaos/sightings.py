@@ -17,6 +17,7 @@ from concordance.lab.chaos.history import History, Recomputed, Sighting
 from concordance.lab.cluster.cluster import Cluster
 from concordance.measure.load.recheck import seats_with
 from concordance.wire.api import Answer, AuditEntry, EpochSummary, Trace
+from concordance.wire.catalogue import Catalogue
 
 _LOOK_EVERY_S = 0.25
 _SETS_PER_EPOCH = 50
@@ -83,26 +84,40 @@ def _sample(history: History) -> list[AuditEntry]:
         if answer.trace and answer.epoch in history.epochs:
             by_epoch[answer.epoch].append((answer, answer.trace))
     numbers = sorted(by_epoch)
+    catalogue = Catalogue(history.catalogue) if history.catalogue else None
     sample = []
     for number in sorted({*numbers[:1], *numbers[-1:]}):
         traced = sorted(by_epoch[number], key=lambda pair: len(pair[0].missing))
         summary = history.epochs[number].summary
         for answer, trace in traced[:: -max(1, len(traced) // _SETS_PER_EPOCH)]:
-            sample.append(_as_entry(answer, trace, summary))
+            sample.append(_as_entry(answer, trace, summary, catalogue))
     return sample
 
 
-def _as_entry(answer: Answer, trace: Trace, epoch: EpochSummary) -> AuditEntry:
+def _as_entry(
+    answer: Answer, trace: Trace, epoch: EpochSummary, catalogue: Catalogue | None
+) -> AuditEntry:
     """Made from the trace, because a lost disk takes the hub's own audit record with it."""
-    support = (trace.support.get(name) for name in epoch.members)
-    replies = [None if each is None else array("H", each).tobytes() for each in support]
-    kept = [trace.candidates.index(each.text) for each in answer.answers]
+    texts = catalogue.texts if catalogue else trace.candidates
+    index_of = {text: index for index, text in enumerate(texts)}
+
+    def as_sent(support: list[int]) -> bytes:
+        if catalogue is None:
+            return array("H", support).tobytes()
+        pairs = zip(map(index_of.__getitem__, trace.candidates), support, strict=True)
+        return array("H", [number for pair in pairs if pair[1] for number in pair]).tobytes()
+
+    replies = [
+        as_sent(trace.support[name]) if name in trace.support else None for name in epoch.members
+    ]
+    kept = [index_of[each.text] for each in answer.answers]
     named = answer.answer_id, 0, "", answer.epoch, epoch.digest, ""
     return AuditEntry(
         *named,
-        trace.candidates,
+        [] if catalogue else trace.candidates,
         replies,
         kept,
+        not_excluded=len(answer.not_excluded),
         unfinished=seats_with("unfinished", trace, epoch),
         quarantined=seats_with("quarantined", trace, epoch),
     )
@@ -111,9 +126,11 @@ def _as_entry(answer: Answer, trace: Trace, epoch: EpochSummary) -> AuditEntry:
 def _recompute(cluster: Cluster, hub: str, history: History, sample: list[AuditEntry]) -> None:
     with client_of(cluster, hub) as client:
         for entry in sample:
-            recomputed = Recomputed(entry.answer_id, hub, None)
-            history.recomputed.append(recomputed)
             try:
-                recomputed.answers = client.recompute(entry).answers
+                again = client.recompute(entry)
             except (Refusal, Unreachable):
+                history.recomputed.append(Recomputed(entry.answer_id, hub, None))
                 return
+            history.recomputed.append(
+                Recomputed(entry.answer_id, hub, again.answers, again.not_excluded)
+            )

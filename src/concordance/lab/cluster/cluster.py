@@ -8,7 +8,7 @@ import socket
 import sys
 import time
 import tomllib
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from itertools import product
@@ -137,14 +137,23 @@ class Cluster:
         commands = {name: self._command(name, lie) for name in names}
         if lie and (hubs := [name for name in names if name in self.hubs]):
             raise ConcordanceError(f"only nodes can lie, and {hubs[0]} is a hub")
-        if lie and wait:
-            self._record_for(lie)
+        if lie and wait and parse(lie).recorded_parts:
+            self.record_for(lie, self._likely_catalogues())
         for name in set(names).intersection(self.nodes):
             launch.LiarsFolder(self.directory).enlist(name, lie)
         self.stop(*names)
         _uninterrupted(lambda: self._start(commands))
         if wait:
             self.wait_ready(*names)
+
+    def record_for(self, lie: str, catalogues: Iterable[Catalogue | None]) -> None:
+        """Some lies need every node's true scores, with each catalogue. None stands for lists."""
+        if parts := parse(lie).recorded_parts:
+            from concordance.lab.liars.recording import record_honest  # loads NumPy
+
+            configs = {name: self.config_path(name) for name in self.nodes}
+            for catalogue, part in product(catalogues, parts):
+                record_honest(self.directory, self.workload / f"{part}.jsonl", catalogue, configs)
 
     def stop(self, *names: str) -> None:
         _uninterrupted(lambda: stop_all(self._select(names)))
@@ -226,15 +235,6 @@ class Cluster:
             if name not in self.processes:
                 raise ConcordanceError(f"{self.directory} has no process named {name!r}")
         return [self.processes[name] for name in names]
-
-    def _record_for(self, lie: str) -> None:
-        """Some lies need every node's true scores, in the kind of epoch that they will meet."""
-        if parts := parse(lie).recorded_parts:
-            from concordance.lab.liars.recording import record_honest  # loads NumPy
-
-            configs = {name: self.config_path(name) for name in self.nodes}
-            for catalogue, part in product(self._likely_catalogues(), parts):
-                record_honest(self.directory, self.workload / f"{part}.jsonl", catalogue, configs)
 
     def _likely_catalogues(self) -> list[Catalogue | None]:
         """The active epoch's, where None stands for lists. With no epoch, either may come."""

@@ -84,7 +84,7 @@ class Recorded:
         simulation.run()
         muted = consortium.muted_in(simulation.record)
         cutoff = SupportTable.from_records(consortium.calibration.cutoff, len(consortium.names))
-        power, rule = simulation.record.power, consortium.rule(muted)
+        power, rule = simulation.record.power, consortium.rule(muted, band)
         return GroupRule(cutoff, self.liars, self.budget, power, muted, rule)
 
 

@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from concordance.epoch.record import Calibration, EpochRecord
-from concordance.epoch.rule import EpochRule, support_for_answers
+from concordance.epoch.rule import EpochRule, Responses, support_for_answers
 from concordance.lab.liars import calibrating, flooding, simple
 from concordance.lab.liars.instructions import HiddenInstructions
 from concordance.lab.liars.lies import parse
@@ -25,6 +25,7 @@ STRATEGIES: dict[str, Strategy] = {
     "flood": flooding.Flood(),
     "garbage": simple.truthful,
     "stall": simple.truthful,
+    "hiccup": simple.truthful,
     "obey": simple.obey,
     "mimic": simple.mimic,
     "back": flooding.Flood(spend=0.8, backs_answer=True),
@@ -37,13 +38,14 @@ STRATEGIES: dict[str, Strategy] = {
     "frame": flooding.Frame(),
     "split": flooding.Split(),
     "swamp": flooding.swamp,
-    "alarm": simple.alarm,
+    "alarm": flooding.alarm,
     "copy": simple.copy,
     "late": simple.truthful,
 }
 
 # As a share of the deadline. A hub takes a malformed reply for none at all.
-_DELAYS = {"garbage": math.inf, "stall": math.inf, "late": 0.85}
+_DELAYS = {"garbage": math.inf, "stall": math.inf, "hiccup": math.inf, "late": 0.85}
+_SHARE_DELAYED = {"hiccup": 0.012}  # of the questions; otherwise all
 
 _CALIBRATIONS: dict[str, Strategy] = {
     "honest": simple.truthful,
@@ -81,11 +83,16 @@ class Replies:
             ]
 
     def kept_by(self, rule: Rule | EpochRule) -> Mask:
-        """(questions, candidates), padding included."""
+        """(questions, candidates), padding included. A node that is late counts as unfinished."""
         questions, _, candidates = self.support.shape
         kept = np.zeros((questions, candidates), np.bool_)
         for question, raw in enumerate(self.on_the_wire()):
-            kept[question, [index for index, _ in rule.decide(raw, candidates)]] = True
+            if isinstance(rule, EpochRule):
+                late = [node for node, reply in enumerate(raw) if reply is None]
+                decided = rule.decision(Responses(raw, late), candidates).kept
+            else:
+                decided = rule.decide(raw, candidates)
+            kept[question, [index for index, _ in decided]] = True
         return kept
 
 
@@ -108,7 +115,6 @@ class Band:
             self.lie.calibration, calibrating.Rehearsed(self.strategy)
         )
         self.delay = _DELAYS.get(self.lie.strategy, 0.0)
-        self.calibration_delay = self.delay if self.lie.calibration == "same" else 0.0
         self.target: Target | None = None
         self._instructions = instructions or {}
         self._known = known
@@ -117,7 +123,8 @@ class Band:
     def calibrate(self, honest: SupportTable) -> SupportTable:
         """What a hub records at calibration, where a missing reply is zero support."""
         rows = self.calibration(self.turn(honest))
-        return honest.with_rows(self.liars, rows * (self.calibration_delay <= 1))
+        in_time = self.delays(honest, calibrating=True) <= 1
+        return honest.with_rows(self.liars, rows * in_time[:, None, None])
 
     def switch_to(self, strategy: Strategy) -> None:
         """Lies in another way from now on, with the same view of the epoch."""
@@ -160,8 +167,15 @@ class Band:
     def reply(self, honest: SupportTable, now_s: float = 0.0, hub: int = 0) -> Replies:
         rows = self.strategy(self.turn(honest, now_s, hub))
         replies = Replies.honest(honest.with_rows(self.liars, rows))
-        replies.delay[:, self.liars] = self.delay
+        replies.delay[:, self.liars] = self.delays(honest)[:, None]
         return replies
+
+    def delays(self, asked: SupportTable, calibrating: bool = False) -> NDArray[np.float64]:
+        """For each question, as a share of the deadline."""
+        is_delayed = asked.in_share(_SHARE_DELAYED.get(self.lie.strategy, 1))
+        return np.where(
+            is_delayed & (not calibrating or self.lie.calibration == "same"), self.delay, 0
+        )
 
     def turn(self, honest: SupportTable, now_s: float = 0.0, hub: int = 0) -> Turn:
         liars = np.array(self.liars, np.int64)

@@ -72,6 +72,16 @@ def swamp(turn: Turn) -> Support:
     return unsharpen(purchases(turn, target, UNIT, asked.in_stratum * float(UNIT)), target.power)
 
 
+def alarm(turn: Turn) -> Support:
+    """Tops wrong conditions of a stratum up to one unit in all, at which they are marked backed."""
+    asked, muted = turn.asked, list(turn.target.muted) if turn.target else []
+    honest = np.delete(asked.support, [*turn.liars, *muted], axis=1).sum(axis=1, dtype=np.float32)
+    prices = np.ceil((UNIT - honest) / max(len(np.setdiff1d(turn.liars, muted)), 1))
+    prices[~(asked.in_stratum & asked.is_wrong) | (prices <= 0)] = np.inf
+    paid = cheapest_first(prices, asked.order, UNIT, asked.most_named).astype(np.uint16)[:, None]
+    return np.where(paid.any(axis=2, keepdims=True), paid, plant(turn))
+
+
 def purchases(
     turn: Turn, target: Target, funds: Funds, dearest: Funds = UNIT, other_names: int = 0
 ) -> Floats:
@@ -161,7 +171,7 @@ class Some:
     flood: Strategy = Flood()
 
     def __call__(self, turn: Turn) -> Support:
-        chosen = np.flatnonzero(turn.asked.keys // 1024 % 1000 < self.share * 1000)
+        chosen = np.flatnonzero(turn.asked.in_share(self.share))
         replies = turn.own
         if len(chosen):
             replies[chosen] = self.flood(replace(turn, asked=turn.asked.take(chosen)))

@@ -107,7 +107,7 @@ class Liar(Node):
 
     def _send(self, job: Job, asked: SupportTable) -> None:
         band, calibrating = _band_for(self._bands, job.catalogue), job.epoch == CALIBRATION
-        delay = band.calibration_delay if calibrating else band.delay
+        delay = float(band.delays(asked, calibrating)[0])
         if delay and band.lie.strategy == "garbage":
             send_garbage(job, next(self._garbage_turns))
             return

@@ -29,21 +29,6 @@ def plant(turn: Turn) -> Support:
     return all_on(turn, (turn.asked.answers + others) % lengths)
 
 
-def alarm(turn: Turn) -> Support:
-    """Each liar gives half of its unit to two wrong conditions of a stratum, to have them flagged.
-
-    They pass over those that an honest node backs, which are flagged anyway.
-    """
-    asked, liars = turn.asked, len(turn.liars)
-    backing = np.delete(asked.support, turn.liars, axis=1).max(axis=1, initial=0) >= UNIT // 2
-    fits = asked.in_stratum & asked.is_wrong & ~backing
-    turns = np.where(fits, asked.order, 1).argsort(axis=1).argsort(axis=1)
-    is_chosen = fits[:, None] & (turns[:, None] // 2 == np.arange(liars)[:, None])
-    return np.where(
-        is_chosen.any(axis=2, keepdims=True), is_chosen * np.uint16(UNIT // 2), plant(turn)
-    )
-
-
 def mimic(turn: Turn) -> Support:
     """The best look-alike is the wrong candidate that honest nodes like most."""
     appeal = np.where(turn.asked.is_answer, 0, turn.honest_total)

@@ -6,31 +6,44 @@ has its own tests against brute force.
 """
 
 from collections import defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 
 import numpy as np
 
 from concordance.merge.rule import Rule
 from concordance.merge.sharpening import sharpen
 from concordance.wire.api import Answer, EpochDetail, EpochSummary, ResponseStatus, Trace
+from concordance.wire.catalogue import Catalogue
 
 _MOST_EPOCHS = 3  # a table takes seconds to build
 
 
 def recheck(
-    answers: Sequence[Answer], fetch: Callable[[int], EpochDetail]
+    answers: Sequence[Answer],
+    fetch: Callable[[int], EpochDetail],
+    catalogue: Catalogue | None = None,
+    lists: Mapping[str, Collection[str]] | None = None,
 ) -> tuple[int, list[str]]:
-    """How many answers were checked, and what is wrong with any of them."""
+    """How many answers were checked, and what is wrong with any of them.
+
+    An open epoch is checked only if `catalogue` is its own. `lists` holds the texts that filtered
+    a set there, by the answer's id.
+    """
     by_epoch = defaultdict(list)
     for answer in answers:
         by_epoch[answer.epoch].append(answer)
     checked, faults = 0, []
     for number in sorted(by_epoch, key=lambda each: -len(by_epoch[each]))[:_MOST_EPOCHS]:
         detail = fetch(number)
+        summary = detail.summary
+        if summary.catalogue_digest not in (None, catalogue and catalogue.digest.hex()):
+            continue
+        texts = catalogue.texts if catalogue and summary.conditions else []
         rule = _rule(detail, any_missing=any(answer.missing for answer in by_epoch[number]))
         for answer in by_epoch[number]:
             checked += 1
-            if fault := _fault(answer, detail.summary, rule):
+            listed = lists.get(answer.answer_id) if lists and texts else None
+            if fault := _fault(answer, summary, rule, texts, listed):
                 faults.append(f"answer {answer.answer_id}: {fault}")
     return checked, faults
 
@@ -51,7 +64,14 @@ def _rule(detail: EpochDetail, *, any_missing: bool) -> Rule:
     )
 
 
-def _fault(answer: Answer, epoch: EpochSummary, rule: Rule) -> str | None:
+def _fault(
+    answer: Answer,
+    epoch: EpochSummary,
+    rule: Rule,
+    conditions: Sequence[str],
+    listed: Collection[str] | None,
+) -> str | None:
+    """A last column of zeros decides for the `conditions` that no member named."""
     trace = answer.trace
     if trace is None:
         return "it has no trace"
@@ -61,22 +81,27 @@ def _fault(answer: Answer, epoch: EpochSummary, rule: Rule) -> str | None:
     if set(answer.missing) != absent - set(epoch.muted):
         return "its list of missing nodes is not those that gave no reply"
     replies = [
-        None if name in absent else _sharpened(trace.support[name], epoch.power)
+        None if name in absent else _sharpened([*trace.support[name], 0], epoch.power)
         for name in epoch.members
     ]
     unfinished = seats_with("unfinished", trace, epoch)
     quarantined = seats_with("quarantined", trace, epoch)
     if answer.unfinished != [epoch.members[seat] for seat in unfinished]:
         return "its list of unfinished nodes is not its trace's"
-    decision = rule.decision(replies, len(trace.candidates), unfinished, quarantined)
-    expected = [trace.candidates[index] for index, _ in decision.kept]
+    decision = rule.decision(replies, len(trace.candidates) + 1, unfinished, quarantined)
+    columns = [*({text} for text in trace.candidates), set(conditions) - set(trace.candidates)]
+
+    def shown(indices: Iterable[int]) -> set[str]:
+        texts = set[str]().union(*(columns[index] for index in indices))
+        return texts if listed is None else texts.intersection(listed)
+
+    expected = shown(index for index, _ in decision.kept)
     served = [kept.text for kept in answer.answers]
     if sorted(served) != sorted(expected):
         return f"it holds {len(served)} candidates, and is not the rule's set of {len(expected)}"
     if answer.liars_tolerated is None:
         return None  # a 0.1.0 hub says no more
-    precautions = {trace.candidates[index] for index in decision.precautions}
-    if {kept.text for kept in answer.answers if kept.precaution} != precautions:
+    if {kept.text for kept in answer.answers if kept.precaution} != shown(decision.precautions):
         return "its precautions are not the rule's"
     if answer.liars_tolerated != decision.liars_tolerated:
         return f"it tolerates {decision.liars_tolerated} liars, and says {answer.liars_tolerated}"

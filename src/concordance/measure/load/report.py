@@ -49,15 +49,20 @@ class LoadReport(Struct, kw_only=True):
     mean_set_size: float  # likewise
     mean_missing: float
     epochs: list[int]
-    sets_checked: int = 0
-    wrong_sets: list[str] = []
+    sets_checked: int
+    wrong_sets: list[str]
     processes: int
     lag_p99_ms: float  # how late the generator itself sent
     generator_lagged: bool
     timeline: list[Second]
 
 
-def summarise(outcomes: Sequence[Outcome], processes: int) -> LoadReport:
+def summarise(
+    outcomes: Sequence[Outcome],
+    processes: int,
+    sets_checked: int = 0,
+    wrong_sets: Sequence[str] = (),
+) -> LoadReport:
     answered = [outcome for outcome in outcomes if outcome.code == ANSWERED]
     by_question = _grouped(answered, lambda outcome: outcome.question_index).values()
     by_code = _grouped(outcomes, lambda outcome: outcome.code)
@@ -82,6 +87,8 @@ def summarise(outcomes: Sequence[Outcome], processes: int) -> LoadReport:
         mean_set_size=mean([mean([each.set_size for each in same]) for same in by_question]),
         mean_missing=mean([outcome.missing for outcome in answered]),
         epochs=sorted({outcome.epoch for outcome in answered}),
+        sets_checked=sets_checked,
+        wrong_sets=list(wrong_sets),
         processes=processes,
         lag_p99_ms=lag_p99_ms,
         generator_lagged=lag_p99_ms > _LAG_LIMIT_MS or "not_sent" in by_code,

@@ -16,7 +16,8 @@ from concordance.measure.child_process import ChildProcess
 from concordance.measure.load import sender
 from concordance.measure.load.report import LoadReport, summarise
 from concordance.measure.load.schedule import Arrival
-from concordance.wire.api import LabelledQuestion
+from concordance.wire.api import Answer, LabelledQuestion
+from concordance.wire.catalogue import Catalogue
 
 _RATE_PER_PROCESS = 1_000  # well under a sender's limit, so that it adds little to the waits
 _MOST_PROCESSES = 32
@@ -55,13 +56,26 @@ def run_load(
         for share in [list(arrivals[turn::processes])]
     ]
     outcomes = _run_senders(assignments, arrivals[-1].at_s, progress)
-    report = summarise(outcomes, processes)
-    if answers := [outcome.traced for outcome in outcomes if outcome.traced]:
-        from concordance.measure.load.recheck import recheck  # loads NumPy
-
+    checked, wrong = 0, list[str]()
+    if traces := [(each.traced, each.question_index) for each in outcomes if each.traced]:
         with Client(profile) as client:
-            report.sets_checked, report.wrong_sets = recheck(answers, client.epoch)
-    return report
+            checked, wrong = _recheck(client, questions, traces)
+    return summarise(outcomes, processes, checked, wrong)
+
+
+def _recheck(
+    client: Client, questions: Sequence[LabelledQuestion], traces: Sequence[tuple[Answer, int]]
+) -> tuple[int, list[str]]:
+    from concordance.measure.load.recheck import recheck  # loads NumPy
+
+    epoch = client.status().epoch
+    catalogue = Catalogue(client.catalogue()) if epoch and epoch.conditions else None
+    lists = {
+        answer.answer_id: listed
+        for answer, index in traces
+        if (listed := questions[index].candidates)
+    }
+    return recheck([answer for answer, _ in traces], client.epoch, catalogue, lists)
 
 
 def _run_senders(
