@@ -37,7 +37,7 @@ class Wait:
     sent_s: float = 0.0
     timers_s: Mapping[str, float] = field(default_factory=dict)
     restarts: int = 0
-    wake: asyncio.TimerHandle | None = None
+    wake: asyncio.Handle | None = None
 
 
 class Waits:
@@ -97,16 +97,20 @@ class Waits:
             self._changed(question)
 
     def _start_clock(self, wait: Wait) -> None:
-        wait.sent_s = time.monotonic()
-        self._look_at(wait, wait.sent_s + _interval_s(wait))
+        """Writes leave at the end of the loop's turn, and only then does a node's time begin."""
 
-    def _look_at(self, wait: Wait, due_s: float) -> None:
+        def begin() -> None:
+            queued_s, wait.sent_s = wait.sent_s, time.monotonic()
+            self._look_at(wait, wait.sent_s + _interval_s(wait), wait.sent_s - queued_s)
+
+        wait.sent_s = time.monotonic()
+        wait.wake = self._loop.call_soon(begin)
+
+    def _look_at(self, wait: Wait, due_s: float, held_up_s: float = 0) -> None:
         def read_first() -> None:
-            now_s = time.monotonic()
-            as_of_s = max(now_s, due_s)  # the loop's timers are rounded to a millisecond
-            wait.wake = self._loop.call_later(
-                _LAST_READ_S, self._look, wait, as_of_s, now_s - due_s
-            )
+            now_s = max(time.monotonic(), due_s)  # the loop's timers are rounded to a millisecond
+            late_s = held_up_s + now_s - due_s
+            wait.wake = self._loop.call_later(_LAST_READ_S, self._look, wait, now_s, late_s)
 
         wait.wake = self._loop.call_later(max(due_s - time.monotonic(), 0), read_first)
 
