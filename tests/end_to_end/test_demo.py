@@ -22,9 +22,10 @@ def test_p1_the_demo_covers_where_averaging_fails_and_can_be_kept(tmp_path):
         assert float(coverage) >= 95 > float(averaging)
         assert "Refused with too_many_missing" in output
         assert f"{cluster.urls['hub-0']}/#token={cluster.token}" in output
+        assert cluster.config(cluster.nodes[0]).min_patients == 5
         first = labelled(cluster)[0]
         with Client.from_profile(cluster.profile) as client:
-            assert client.ask(first.question, first.candidates).missing == []
+            assert client.ask(first.question).missing == []
 
 
 @pytest.mark.parametrize(

@@ -10,19 +10,23 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import numpy as np
+from msgspec.structs import replace
 
 from concordance.client.blocking import Client
 from concordance.client.errors import TooManyMissing
 from concordance.errors import ConcordanceError
+from concordance.files.catalogue import read_catalogue
 from concordance.files.questions import read_questions
 from concordance.lab.cluster.cluster import Cluster
 from concordance.lab.cluster.layout import Recipe
 from concordance.lab.synth.sizes import DEFAULT_DOCUMENTS
 from concordance.lab.synth.workload import write_workload
+from concordance.lab.workload import CATALOGUE
 from concordance.measure.evaluation.asking import evaluate
 from concordance.measure.load.run import run_load
 from concordance.measure.load.schedule import Traffic, schedule
 from concordance.merge.sharpening import sharpen
+from concordance.node.config import DEFAULT_MIN_PATIENTS
 from concordance.wire.api import Answer, CalibrationRequest, EpochDetail, LabelledQuestion
 
 Progress = Callable[[str], AbstractContextManager[Callable[[int, int], None]]]
@@ -65,13 +69,12 @@ def _run_in(
 ) -> None:
     workload = directory / "workload"
     say(f"Writing notes for {size.hospitals} hospitals, about {size.documents:,} each.")
-    write_workload(
-        workload, size.hospitals, size.documents, heldout=size.heldout_questions, plain=True
-    )
-    recipe = Recipe(workload, budget=size.budget)
+    write_workload(workload, size.hospitals, size.documents, heldout=size.heldout_questions)
+    recipe = Recipe(workload, budget=size.budget, min_patients=DEFAULT_MIN_PATIENTS)
     with ExitStack() as stopping:
         cluster = stopping.enter_context(Cluster.create(directory / "cluster", recipe))
         say(f"Starting {len(cluster.hubs)} hubs and {size.hospitals} nodes, a process each.")
+        say(f"The privacy floor is {recipe.min_patients} patients, as in production.")
         cluster.up()
         with Client.from_profile(cluster.profile) as client:
             _Steps(size, cluster, client, say, progress).tell(keep)
@@ -95,7 +98,13 @@ class _Steps:
         self._client = client
         self._say = say
         self._progress = progress
-        self._heldout = read_questions(cluster.workload / "heldout.jsonl").questions
+        self._catalogue = read_catalogue(cluster.workload / CATALOGUE)
+        self._heldout = self._read("heldout")
+
+    def _read(self, part: str) -> list[LabelledQuestion]:
+        """The questions alone, without the lists that the workload gives them."""
+        labelled = read_questions(self._cluster.workload / f"{part}.jsonl").questions
+        return [replace(each, candidates=None) for each in labelled]
 
     def tell(self, keep: bool) -> None:
         budget, nodes = self._size.budget, self._cluster.nodes
@@ -114,13 +123,14 @@ class _Steps:
             self._hand_over(nodes[: budget + 1])
 
     def _calibrate(self) -> EpochDetail:
-        labelled = read_questions(self._cluster.workload / "calibration.jsonl").questions
-        questions = labelled[: self._size.calibration_questions]
-        self._say(f"Calibrating on {len(questions):,} labelled questions.")
+        questions = self._read("calibration")[: self._size.calibration_questions]
+        request = CalibrationRequest(questions=questions, catalogue=self._catalogue)
+        self._say(
+            f"Calibrating on {len(questions):,} labelled questions, "
+            f"with a catalogue of {len(self._catalogue):,} conditions."
+        )
         with self._progress("Calibrating") as show:
-            report = self._client.calibrate(
-                CalibrationRequest(questions=questions), lambda now: show(now.done, now.total)
-            )
+            report = self._client.calibrate(request, lambda now: show(now.done, now.total))
         if report.outcome != "acknowledged" or report.epoch is None:
             raise ConcordanceError("too few nodes took up the new epoch")
         self._say(f"Epoch {report.epoch} is saved on a majority of hubs, and pinned by the nodes.")
@@ -128,13 +138,19 @@ class _Steps:
 
     def _ask_one(self) -> None:
         asked = self._heldout[0]
-        answer = self._client.ask(asked.question, asked.candidates)
-        self._say(f"\nQuestion: {asked.question}")
-        self._say(f"Kept {len(answer.answers)} of {len(asked.candidates or ())} candidates:")
+        answer = self._client.ask(asked.question)
+        self._say(f"\nA question, with no list of candidates: {asked.question}")
+        self._say(f"Kept {len(answer.answers)} of {len(self._catalogue):,} conditions:")
         for kept in answer.answers[:_SHOWN_ANSWERS]:
             self._say(f"  {kept.text:30} assured support {kept.assured_support:.2f}")
         if len(answer.answers) > _SHOWN_ANSWERS:
             self._say("  ...")
+        if answer.not_excluded:
+            backed = [each.text for each in answer.not_excluded if each.backed]
+            self._say(
+                f"{len(answer.not_excluded)} rare conditions can't be excluded. "
+                f"With real support: {', '.join(backed) or 'none'}."
+            )
         self._say(f"The right answer: {asked.answer}\n")
 
     def _measure(self, label: str, epoch: EpochDetail) -> str:
@@ -163,7 +179,7 @@ class _Steps:
         self._say(f"\nStopping {len(names)} nodes, one more than the budget, and asking again.")
         self._cluster.kill(*names)
         try:
-            self._client.ask(self._heldout[0].question, self._heldout[0].candidates)
+            self._client.ask(self._heldout[0].question)
         except TooManyMissing as refusal:
             self._say(f"Refused with {refusal}\n")
         else:
@@ -191,5 +207,5 @@ class _Averaging:
     def add(self, question: LabelledQuestion, answer: Answer) -> None:
         if trace := answer.trace:
             support = sharpen(np.array(list(trace.support.values()), np.uint16), self._power)
-            total = support[:, trace.candidates.index(question.answer)].sum()
+            total = support[:, [text == question.answer for text in trace.candidates]].sum()
             self.covered += bool(total >= self._cutoff)
