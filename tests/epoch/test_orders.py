@@ -194,7 +194,9 @@ async def test_after_an_old_backup_hubs_answer_only_once_a_calibration_accepts_t
     assert "standing orders that no replica holds" in a.access.problem
     await a.admit()
     number = (await a.calibrate("next")).record.number
-    await a.access.after_calibration(accepts_loss=True)
+    await a.access.after_calibration(accepts_loss=False)
+    assert await a.ask_as("admin") is None
+    assert "were lost" in (await a.access.after_calibration(accepts_loss=True))[0]
     assert [await hub.ask_as("admin") for hub in world.hubs] == [number] * 3
     assert [hub.access.problem for hub in world.hubs] == [None] * 3
 

@@ -3,17 +3,18 @@
 import http.client
 import json
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from concordance.client.errors import EpochNotReady, NotSaved
 from concordance.client.hubs import successes
-from concordance.lab.chaos.history import Fault
+from concordance.lab.chaos.history import PLAIN, Fault
 from concordance.lab.chaos.rig import two_way
 from concordance.lab.chaos.sightings import client_of
 from concordance.wire.api import TokenRequest
 from tests.clusters import concordance, eventually
-from tests.faults.trials import ask, new_epoch
+from tests.faults.trials import ask, load, more_calls, new_epoch
 
 pytestmark = pytest.mark.long
 
@@ -166,3 +167,19 @@ def test_a_token_expires_on_every_hub(make_rig):
     assert "UTC" in concordance("token", "list", *profile).stdout
     rig.inject(Fault("clock", tuple(cluster.hubs), shift_s=61))
     eventually(lambda: [call(cluster, hub, token) for hub in cluster.hubs] == [401] * 3)
+
+
+def test_a_burst_of_orders_costs_no_answer_and_no_node(make_rig):
+    rig = make_rig()
+    cluster = rig.cluster
+    new_epoch(rig)
+
+    def issue(index):
+        hub, body = cluster.hubs[index % 3], {"name": f"caller-{index}"}
+        return call(cluster, hub, cluster.admin_token, "POST", "/v1/tokens", body)
+
+    with load(rig, rate_per_s=100, callers=(PLAIN,)), ThreadPoolExecutor(12) as threads:
+        assert set(threads.map(issue, range(1500))) == {200}
+        more_calls(rig, 10)
+    assert {each.code for each in rig.history.calls} == {"answered"}
+    assert not any("sent far more" in cluster.processes[h].log.read_text() for h in cluster.hubs)

@@ -54,6 +54,7 @@ _LOST = (
     "nodes have seen standing orders that no replica holds, so a revocation or a quarantine may "
     "be lost; check `token list` and `status`, give such orders again, and then calibrate"
 )
+_LOSS_ACCEPTED = "some standing orders were lost: check `token list` and `status`"
 _NOT_PINNED = "; too few nodes have heard of it, so a hub that is cut off may not know"
 
 # The orders to give, worked out from those that the hub holds. It raises to give none.
@@ -134,15 +135,18 @@ class Access:
         await self._read_majority(outcome)
         return await self._save(self._exchange.apply(values), outcome)
 
-    async def after_calibration(self, *, accepts_loss: bool) -> None:
-        """Have any new members pin the orders. Answers resume once a loss is accepted."""
-        revision = len(self._orders.log)
-        if accepts_loss and self._lost > self._orders.mark:
-            revision = self._exchange.outrank(self._lost)
+    async def after_calibration(self, *, accepts_loss: bool) -> list[str]:
+        """Have any new members pin the orders. Returns notes for the calibration's report."""
+        notes, revision = [], len(self._orders.log)
+        if self._lost > self._orders.mark:
+            notes.append(_LOSS_ACCEPTED if accepts_loss else _LOST)
+            if accepts_loss:
+                revision = self._exchange.outrank(self._lost)
         try:
             await self._save(revision, "the members have not pinned the standing orders")
         except HubRefusal as refusal:
-            log.warning("%s", refusal)
+            notes.append(str(refusal))
+        return notes
 
     def _is_current(self) -> bool:
         """Whether this hub has confirmed its orders, and has seen no sign of newer ones since."""

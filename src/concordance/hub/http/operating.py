@@ -39,7 +39,7 @@ class Operating:
         report = await self._hub.calibrator.calibrate(asked, request.caller.has_left)
         if report.outcome == "acknowledged":
             # One that a timer started is not the operator's word.
-            await self._access.after_calibration(accepts_loss=not asked.if_changed)
+            report.notes += await self._access.after_calibration(accepts_loss=not asked.if_changed)
         return as_json(report)
 
     async def prune(self, request: Request, caller: TokenEntry) -> Response:

@@ -46,6 +46,7 @@ def alerts_of(hub: Services, status: Status) -> dict[str, str | None]:
     soon_s = time.time() + EXPIRY_WARNING_DAYS * 86_400
     expiring = [name for name, expires_s in expiries_of(hub, status).items() if expires_s < soon_s]
     spent = epoch is not None and status.budget_in_use >= max(epoch.record.budget, 1)
+    lagging = hub.epochs.problem, hub.access.problem
     raised = {
         "coverage_low": checks
         and checks.coverage_low
@@ -57,7 +58,7 @@ def alerts_of(hub: Services, status: Status) -> dict[str, str | None]:
         "budget_spent": spent
         and f"{status.budget_in_use} nodes are missing, which leaves no room for a liar",
         "replica_unreachable": away and ", ".join(away),
-        "replication": hub.epochs.problem or hub.access.problem,
+        "replication": "; ".join(dict.fromkeys(filter(None, lagging))),
         "muting": hub.muting.problem,
         "certificate_expiring": expiring
         and f"within {EXPIRY_WARNING_DAYS} days for {', '.join(expiring)}",
