@@ -70,6 +70,6 @@ have to agree on them, for an action that a person can simply look at and repeat
 The independent check found a retry storm. While no hub could serve the epoch, every waiting call asked
 every hub again for 10 s. Against mock hubs, 100 questions a second became 1,311 requests, and 300
 saturated the caller, which stayed late after the hubs were back. Now one waiting call looks every
-50 ms, and the rest follow, spread out, once any hub answers (`client/vigil.py`). The same 300 a second
+50 ms, and the rest follow, spread out, once any hub answers (`client/epoch_queue.py`). The same 300 a second
 made 574 to 1,064 requests a second, on a machine busy with other work. The longest wait was still
 15.4 s, against 19.9 s: the 10 s bounds when an attempt starts, not when it ends.

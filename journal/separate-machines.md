@@ -97,7 +97,7 @@ Shares answered in runs of 7 to 10 s, by clients that start cold at the full rat
 | 24, then one more every 15 ms while calls wait | 98% | 5% of 3,300 | not comparable: the generators fell out of step |
 | The same, but none for 1 s after a 503 | 96% | 67% of 4,200 | 88% |
 
-The last is `client/lanes.py`.
+The last is `ConnectionLimit` in `client/transport.py`.
 Limiting handshakes in flight still lets them take whatever time the hub has. A steady pace fails
 under real overload, because calls then wait for good, and so the pool grows for good. A fixed cap on
 the pool was not tried: it would hide overload in the client's queue, and limit a slow scorer's rate.

@@ -110,7 +110,8 @@ def test_javas_default_client_can_ask_over_plain_http(shared_cluster):
 
 
 def test_an_empty_set_is_an_answer_and_no_refusal(shared_cluster):
-    status, media_type, body = call(shared_cluster, {"question": "zzz", "candidates": ["qq", "xx"]})
+    unknown = {"question": "zzz", "candidates": [f"q{number}" for number in range(50)]}
+    status, media_type, body = call(shared_cluster, unknown)
     assert (status, media_type) == (200, "application/json")
     assert (body["answers"], body["missing"]) == ([], [])
 

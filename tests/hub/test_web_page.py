@@ -13,6 +13,7 @@ from tests.clusters import calibrate, labelled
 CHROMIUM = shutil.which("chromium") or shutil.which("chromium-browser")
 pytestmark = pytest.mark.skipif(not CHROMIUM, reason="there is no chromium on PATH")
 expect.set_options(timeout=30_000)
+UNKNOWN = [f"q{number}" for number in range(50)]  # they share the support, so none has enough
 
 
 @pytest.fixture(scope="module")
@@ -57,7 +58,7 @@ def test_it_shows_the_hubs_set_and_asks_for_no_older_epoch(page, shared_cluster)
     expect(page.locator("#footnote")).to_contain_text(f"Epoch {answer.epoch}")
     expect(page.locator("#budget-text")).to_have_text("Budget in use: 0 of 2")
     with page.expect_request("**/v1/answers") as sent:
-        ask(page, "zzz", ["qq", "xx"])
+        ask(page, "zzz", UNKNOWN)
     assert sent.value.post_data_json["min_epoch"] == answer.epoch
     expect(page.locator("#headline")).to_have_text("The set is empty")
     expect(page.locator("#notice")).to_contain_text("The hospitals replied")
@@ -128,8 +129,8 @@ def test_refusals_are_explained_in_plain_words(page):
 def test_a_wrong_token_can_be_typed_again(page, shared_cluster):
     page.goto(f"{shared_cluster.urls['hub-0']}/#token=wrong")
     expect(page.get_by_label("Access token")).to_be_visible()
-    ask(page, "zzz", ["qq", "xx"])
+    ask(page, "zzz", UNKNOWN)
     expect(page.locator("#notice")).to_contain_text("does not know this token")
     page.get_by_label("Access token").fill(shared_cluster.token)
-    ask(page, "zzz", ["qq", "xx"])
+    ask(page, "zzz", UNKNOWN)
     expect(page.locator("#headline")).to_have_text("The set is empty")
