@@ -1,5 +1,8 @@
 # Load must not spend the budget
 
+Points 4 and 5 below refused questions after nodes had seen them, which let liars choose what was
+answered. [waiting.md](waiting.md) has what replaced them.
+
 ## The problem
 
 The hub cannot tell a late honest node from a silent liar. With 8 liars, one honest node that is late

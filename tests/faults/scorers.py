@@ -11,7 +11,7 @@ BATCH_DEPENDENT = "tests.faults.scorers:BatchDependent"
 
 
 def script(cluster, name, **settings):
-    """`delay_s`, on the questions in `only` if given; `drifted`; `raises`. None changes its
+    """`delay_s` and `raises`, on the questions in `only` if given; `drifted`. None changes its
     fingerprint.
     """
     draft = cluster.processes[name].data_dir / "script.draft"
@@ -28,9 +28,9 @@ class Scripted:
 
     def score(self, question, candidates):
         settings = self._settings()
-        if settings.get("raises"):
-            raise RuntimeError(f"cannot score {question}")
         if "only" not in settings or question in settings["only"]:
+            if settings.get("raises"):
+                raise RuntimeError(f"cannot score {question}")
             time.sleep(settings.get("delay_s", 0))
         weights = list(self._scorer.score(question, candidates))
         return weights[::-1] if settings.get("drifted") else weights

@@ -1,9 +1,13 @@
-"""P1 and P2 when honest nodes are slow, on 40 nodes. The liars bury the right answer."""
+"""P1, P2 and P6 when honest nodes are slow, on 40 nodes. The liars bury the right answer."""
+
+import random
+import time
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from concordance.lab.chaos.history import Fault
 from concordance.lab.scoring import score_workload
 from tests.clusters import PATIENT_DEADLINE_MS
 from tests.faults.scorers import FACTORY, script
@@ -37,14 +41,17 @@ def best_informed(cluster, honest, count):
     return best
 
 
-def test_p1_six_fast_liars_do_not_displace_fourteen_slower_honest_nodes(make_rig):
+@pytest.mark.parametrize("spare", [0, 3])
+def test_p1_six_fast_liars_do_not_displace_fourteen_slower_honest_nodes(make_rig, spare):
     rig, honest = scripted_rig(make_rig, liars=6, concurrency=64)
-    new_epoch(rig, count=CALIBRATION)
+    new_epoch(rig, count=CALIBRATION, spare=spare)
     for name in honest[:14]:  # only now, so that the cutoffs make no allowance for them
         script(rig.cluster, name, delay_s=0.06)
     with load(rig, 150, LIBRARY):
         calls = more_calls(rig, HELDOUT)
-    assert all(call.answer and not call.answer.missing for call in calls)
+    assert {call.code for call in calls} == {"answered"}
+    assert {call.answer.liars_tolerated for call in calls} == {8}
+    assert spare or not any(call.answer.missing for call in calls)
     assert coverage(rig, calls) >= 0.95
 
 
@@ -87,3 +94,47 @@ def test_p1_p2_load_that_half_the_scorers_cannot_keep_up_with_is_refused(make_ri
     assert len(refused) > HELDOUT / 5
     assert set(refused) <= {"too_many_missing", "overloaded"}
     assert coverage(rig, calls) >= 0.95
+
+
+def test_p6_eight_liars_and_three_honest_nodes_stalled_and_then_dead(make_rig):
+    rig, honest = scripted_rig(make_rig, liars=8, concurrency=1)
+    new_epoch(rig, count=CALIBRATION)
+    draw = random.Random(0)
+    with load(rig, 150, LIBRARY):
+        while len(rig.history.calls) < HELDOUT:
+            with rig.during(Fault("pause", tuple(draw.sample(honest, 3)))):
+                time.sleep(draw.uniform(0, 1.5))
+        stalled = list(rig.history.calls)
+        with rig.during(Fault("kill", tuple(honest[:3]))):
+            dead = more_calls(rig, HELDOUT)
+    for calls in (stalled, dead):
+        assert {call.code for call in calls} == {"answered"}
+        assert sum(bool(call.answer.missing) for call in calls) > 0.9 * len(calls)
+        assert coverage(rig, calls) >= 0.95
+
+
+@pytest.mark.parametrize(("liars", "failing"), [(7, 1), (0, 8)])
+def test_p1_the_best_informed_nodes_begin_to_fail_after_calibration(make_rig, liars, failing):
+    rig, honest = scripted_rig(make_rig, liars=liars, concurrency=1)
+    new_epoch(rig, count=CALIBRATION)
+    best = best_informed(rig.cluster, honest, failing)
+    for name in honest:
+        only = [each.question for each in rig.history.questions if name in best[each.question]]
+        script(rig.cluster, name, raises=True, only=dict.fromkeys(only))
+    with load(rig, 150, LIBRARY):
+        calls = more_calls(rig, HELDOUT)
+    assert {call.code for call in calls} == {"answered"}
+    assert coverage(rig, calls) >= 0.95
+
+
+def test_p6_liars_that_only_vary_their_timing_get_nothing_refused(make_rig):
+    rig, honest = scripted_rig(make_rig, liars=0, concurrency=1024)
+    new_epoch(rig, count=CALIBRATION)
+    deadline_s = PATIENT_DEADLINE_MS / 1000
+    chosen = dict.fromkeys(each.question for each in rig.history.questions[100:])
+    for name in honest[:8]:
+        script(rig.cluster, name, delay_s=OVERRUN_S, only=chosen)
+    script(rig.cluster, honest[8], delay_s=0.625 * deadline_s)
+    with load(rig, 150, LIBRARY):
+        calls = more_calls(rig, HELDOUT)
+    assert {call.code for call in calls} == {"answered"}

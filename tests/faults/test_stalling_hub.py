@@ -10,10 +10,11 @@ from tests.faults.trials import load, new_epoch
 
 
 @pytest.mark.long
-def test_p1_a_hub_paused_while_it_sends_answers_with_every_node_or_not_at_all(make_rig):
+@pytest.mark.parametrize("spare", [0, 1])
+def test_p1_a_hub_paused_while_it_sends_spends_no_budget_on_honest_nodes(make_rig, spare):
     """About one pause in fifty falls between the writes to two of the last nodes."""
     rig, draw = make_rig(hubs=1, deadline_ms=400), random.Random(0)
-    new_epoch(rig)
+    new_epoch(rig, spare=spare)
     with load(rig, 300, (PLAIN,)):
         for _ in range(200):
             rig.cluster.pause("hub-0")
@@ -22,4 +23,5 @@ def test_p1_a_hub_paused_while_it_sends_answers_with_every_node_or_not_at_all(ma
             time.sleep(draw.uniform(0.25, 0.35))
     answers = [answer for _, answer in rig.history.answers()]
     assert len(answers) > len(rig.history.calls) / 2
-    assert [answer.missing for answer in answers if answer.missing] == []
+    assert {answer.liars_tolerated for answer in answers} == {2}
+    assert spare or [answer.missing for answer in answers if answer.missing] == []

@@ -16,7 +16,7 @@ FORTY = pytest.param(40, marks=pytest.mark.long)
 LIBRARY = ("library-0", "library-1")
 
 
-def request(rig, draw=0, count=300):
+def request(rig, draw=0, count=300, spare=None):
     """Each draw is another stretch of the calibration file, and so gives other cutoffs.
 
     Among a few hundred questions, a handful that no hospital can answer would make a cutoff zero.
@@ -24,11 +24,11 @@ def request(rig, draw=0, count=300):
     questions = labelled(rig.cluster, "calibration")
     if count < len(questions):
         questions = [each for each in questions if each.group == "common"]
-    return CalibrationRequest(questions[draw * count :][:count])
+    return CalibrationRequest(questions[draw * count :][:count], spare=spare)
 
 
-def new_epoch(rig, hub="hub-0", draw=0, count=300):
-    calibrated = rig.calibrate(hub, request(rig, draw, count))
+def new_epoch(rig, hub="hub-0", draw=0, count=300, spare=None):
+    calibrated = rig.calibrate(hub, request(rig, draw, count, spare))
     assert calibrated.outcome == "acknowledged", calibrated
     return calibrated.epoch
 
@@ -46,7 +46,7 @@ def ask(rig, hub="hub-0", index=0, **options):
 
 @contextmanager
 def load(rig, rate_per_s=40, callers=MIXED):
-    """Runs the block under recorded load, then has the checker judge P1 to P5."""
+    """Runs the block under recorded load, then has the checker judge P1 to P6."""
     with (
         watching_replicas(rig.cluster, rig.history),
         calling(rig.cluster, rig.history, rate_per_s, callers),

@@ -195,3 +195,12 @@ def test_p2_a_late_reply_is_let_in_only_to_make_up_the_32():
     failing = {f"n{number}": Node(10, 1, 2, scores=False) for number in range(7)}
     late = {"n8": Node(10, 50, 51), "n9": Node(10, 60, 61)}
     assert forty(**failing, **late) == (51, [*range(7), 9], [*range(7)])
+
+
+def test_muting_is_told_that_an_unfinished_node_costs_much_and_one_passed_over_little():
+    names = [f"n{number}" for number in range(40)]
+    odd = {"n0": Node(10, NEVER, NEVER), "n1": Node(10, 1, 2, scores=False)}
+    panel = Panel(1, names, [""] * 40, 8, DEADLINE, spare=3)
+    tally, at = play(panel, dict.fromkeys(names, Node(10, 1, 2)) | odd)
+    tally.note_settled(at)
+    assert tally.costs_ms()[:3] == [10, NEVER, 0]

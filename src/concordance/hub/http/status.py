@@ -56,7 +56,7 @@ def alerts_of(hub: Services, status: Status) -> dict[str, str | None]:
         and "every spot-check question was used for calibration, or has no candidates",
         "lists_longer": epoch and hub.list_lengths.excess(epoch),
         "budget_spent": spent
-        and f"{status.budget_in_use} nodes are missing, which leaves no room for a liar",
+        and f"{status.budget_in_use} nodes are missing, and one more means refusals",
         "replica_unreachable": away and ", ".join(away),
         "replication": "; ".join(dict.fromkeys(filter(None, lagging))),
         "muting": hub.muting.problem,

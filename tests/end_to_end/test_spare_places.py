@@ -1,0 +1,50 @@
+"""Spare places as an operator and a caller see them, on 7 nodes with a budget of 2."""
+
+import pytest
+
+from concordance import Client
+from concordance.client.errors import CalibrationFailed
+from concordance.wire.api import CalibrationRequest
+from tests.clusters import calibrate, concordance, eventually, labelled
+from tests.end_to_end.switchable import FACTORY, switch
+
+
+def test_p5_p6_answers_show_each_status_and_explain_gives_the_same_set(make_cluster):
+    cluster = make_cluster(hubs=1, scorer=FACTORY)
+    assert calibrate(cluster).spare == 1
+    muted = cluster.status("hub-0").epoch.muted
+    away, other, *_ = (name for name in cluster.nodes if name not in muted)
+    asked = labelled(cluster)[0]
+
+    def statuses_and_tolerance():
+        answer = client.ask(asked.question, asked.candidates, trace=True)
+        explanation = client.explain(answer.answer_id)
+        assert explanation.matches
+        assert (explanation.answers, explanation.unfinished) == (answer.answers, answer.unfinished)
+        assert any(kept.precaution for kept in answer.answers) == bool(answer.unfinished)
+        return [answer.trace.statuses[name] for name in answer.missing], answer.liars_tolerated
+
+    with Client.from_profile(cluster.profile) as client:
+        cluster.kill(away)
+        eventually(lambda: cluster.status("hub-0").budget_in_use == 1)
+        assert statuses_and_tolerance() == (["absent"], 2)
+        switch(cluster, [other], "raise")
+        assert statuses_and_tolerance() == (["absent", "unfinished"], 2)
+        eventually(lambda: not client.ask(asked.question, asked.candidates).unfinished)
+        assert statuses_and_tolerance() == (["absent", "absent"], 1)  # its service is down
+        switch(cluster, [other], "honest")
+        concordance("quarantine", away, "--profile", cluster.profile)
+        eventually(lambda: client.ask(asked.question, asked.candidates).missing == [away])
+        assert statuses_and_tolerance() == (["quarantined"], 1)
+
+
+@pytest.mark.long
+def test_the_number_that_an_operator_chose_stays_and_the_default_follows_the_budget(make_cluster):
+    cluster = make_cluster(hubs=1)
+    calibrate(cluster)
+    concordance("calibrate", "--spare", "0", "--profile", cluster.profile)
+    with Client.from_profile(cluster.profile) as client:
+        requests = [{}, {"spare": 1}, {"budget": 1}, {"budget": 2}]
+        assert [client.calibrate(CalibrationRequest(**r)).spare for r in requests] == [0, 1, 0, 1]
+        with pytest.raises(CalibrationFailed, match="from 0 to the budget"):
+            client.calibrate(CalibrationRequest(spare=3))
