@@ -5,7 +5,7 @@ import scipy.sparse as sp
 from scipy.special import betainc
 
 DEFAULTS = dict(  # noqa: C408
-    model="cos", floor=5, least=3, chance=0.002, unseen=0.5, steps=2.0, first=2.0, root=0.5,
+    model="cos", floor=5, least=3, chance=0.002, lift=1.5, steps=2.0, first=2.0, root=0.5,
     idf=1.0, qidf=1.0, pair=0.5, negated=1.0, pivot=20.0, qpivot=5.0, norm=1.0, power=8.0,
     miss=0.1, bonus=0.02, unknown=0.003, prior=0.0, backoff=0.7, blend=0.0, wordidf=2.0, name=0.3,
     smooth=1.0, length=0.5, search=0.0, mixpivot=0.01, noise=0.0, namepivot=1.0, nameidf=1.0,
@@ -15,7 +15,7 @@ DEFAULTS = dict(  # noqa: C408
 
 def rarity(work, hospital, o):
     kind = np.where(work.is_pair, o["pair"], 1) * np.where(work.is_negated, o["negated"], 1)
-    idf = np.log((hospital.patients + 1) / (np.maximum(hospital.df, o["floor"] - 1) + 0.5))
+    idf = np.log((hospital.patients + 50) / (np.maximum(hospital.df, o["floor"]) + 0.5))
     return idf.astype(np.float32), kind.astype(np.float32)
 
 
@@ -35,7 +35,7 @@ def profiles(counts, sizes, own_terms, hospital, idf, kind, o):
     keep &= (hospital.df[n.col] >= o["floor"]) & (kind[n.col] > 0)
     row, col, used = n.row[keep], n.col[keep], n.data[keep]
     size = sizes[row]
-    elsewhere = (hospital.df[col] - used + o["unseen"]) / (hospital.patients - size + 1)
+    elsewhere = o["lift"] * (hospital.df[col] - used + 0.5) / (hospital.patients - size + 50)
     if o["chance"] < 1 and o["floor"] > 1:
         noise = np.random.default_rng(len(used)).random(len(used)) < o["noise"]
         others = np.maximum(used - 1 - noise, 1e-3)
@@ -84,7 +84,7 @@ def similarities(work, hospital, o):
     known = hospital.sizes >= o["floor"]
     if o["backoff"] or o["blend"]:
         sizes = hospital.word_sizes
-        rare = np.log((hospital.patients + 1) / (sizes + 0.5)) * (sizes >= o["floor"])
+        rare = np.log((hospital.patients + 50) / (sizes + 0.5)) * (sizes >= o["floor"])
         mix = work.name_words @ sp.diags(rare ** o["wordidf"] * (rare > 0)).astype(np.float32)
         mix = unit_rows(mix, 0) @ words
         mix = mix if o["model"] == "bayes" or o["mixpivot"] < 0 else unit_rows(mix, o["mixpivot"])

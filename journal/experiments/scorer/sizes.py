@@ -1,8 +1,13 @@
 """A quick stand-in for the rule: each group's cutoff is taken to be linear in its members."""
 
+import os
+
 import numpy as np
 
+from concordance import Merger
+
 BUDGET, LIARS, SIZED = 8, np.arange(0, 40, 5), 500
+DEVIATIONS = float(os.environ.get("DEVIATIONS", 3))
 
 
 def support(weights, step=8):
@@ -15,7 +20,7 @@ def sharpened(shares, power):
 
 
 def sizes(answers, rows):
-    """(no attack, flood) from (nodes, questions) and (nodes, some questions, candidates)."""
+    """(no attack, flood, smallest cutoff) from (nodes, questions) and (nodes, some questions, candidates)."""
     nodes, asked = answers.shape
     rank = int(asked * 0.0355)
     near = np.argsort(answers.sum(0))[rank // 2 : 2 * rank]
@@ -25,13 +30,23 @@ def sizes(answers, rows):
     for group in groups:
         group[rng.choice(nodes, BUDGET, replace=False)] = 0
     spread = np.partition(groups @ answers, rank, axis=1)[:, rank] - groups @ usual
-    offset = spread.mean() - 1.5 * spread.std()
+    offset = spread.mean() - DEVIATIONS * spread.std()
     margins = rows - usual[:, None, None].astype(np.float32)
     best = np.partition(margins, BUDGET, axis=0)[BUDGET:].sum(0)
     honest = np.delete(margins, LIARS, 0)
     short = offset + usual[LIARS].sum() - np.partition(honest, BUDGET, axis=0)[BUDGET:].sum(0)
     bought = np.sort(np.maximum(short, 0), axis=1).cumsum(1) <= BUDGET * 1024
-    return (best >= offset).sum(1).mean(), bought.sum(1).mean()
+    return (best >= offset).sum(1).mean(), bought.sum(1).mean(), offset + np.sort(usual)[:-BUDGET].sum()
+
+
+def exact_size(answers, rows):
+    merger = Merger(answers[:, :2000].astype(int), budget=BUDGET, threads=1)
+    return np.mean([merger.keep(each).sum() for each in rows.astype(int).swapaxes(0, 1)])
+
+
+def forecast(found):
+    size, _, cutoff, power = found
+    return (size + 0.1 * BUDGET * 1024 / max(cutoff, 1)) * {1: 1, 2: 1.04, 4: 1.08}[power]
 
 
 def judge(work, weigh, listed=True, powers=(1, 2, 4)):
@@ -50,4 +65,5 @@ def judge(work, weigh, listed=True, powers=(1, 2, 4)):
             answers.append(sharp[at, place])
             rows.append(sharp[-SIZED:].copy())
     found = [(*sizes(np.array(a), np.array(r)), power) for power, (a, r) in kept.items()]
-    return min(found, key=lambda each: each[0] + 0.1 * each[1])
+    size, flood, _, power = min(found, key=forecast)
+    return exact_size(*map(np.array, kept[power])) if "EXACT" in os.environ else size, flood, power
