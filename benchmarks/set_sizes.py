@@ -64,11 +64,11 @@ def sizes(records: list[ScoredQuestion], calibrating: int, catalogue: Catalogue 
     recorded = Recorded(calibration, heldout, budget, liars)
     consortium = recorded.consortium
     if consortium.rule(consortium.muted_in(consortium.first)).smallest_cutoff == 0:
-        return "refused | | "
+        return "refused | | | "
     rule = recorded.product(None, 0)
     coverage, size = measure(rule, None, heldout)
     _, flooded = measure(rule, Band("flood", liars, calibration), heldout)
-    return f"{coverage:.1%} | {size:.2f} | {flooded:.1f}"
+    return f"{coverage:.1%} | {size:.2f} | {flooded:.1f} | {consortium.first.power}"
 
 
 def start(pool: ProcessPoolExecutor, options, workload: Path) -> list:
@@ -101,7 +101,7 @@ def main() -> None:
     parser.add_argument("--scorer", default=BUILT_IN_SCORER, metavar="MODULE:FACTORY")
     parser.add_argument("--jobs", type=int, default=4)
     options = parser.parse_args()
-    print("workload | candidates | floor | coverage | mean size | under a flood")
+    print("workload | candidates | floor | coverage | mean size | under a flood | power")
     with ProcessPoolExecutor(options.jobs) as pool:
         rows = [row for workload in options.workloads for row in start(pool, options, workload)]
         for label, figures in rows:

@@ -36,7 +36,11 @@ def sizes(answers, rows):
     honest = np.delete(margins, LIARS, 0)
     short = offset + usual[LIARS].sum() - np.partition(honest, BUDGET, axis=0)[BUDGET:].sum(0)
     bought = np.sort(np.maximum(short, 0), axis=1).cumsum(1) <= BUDGET * 1024
-    return (best >= offset).sum(1).mean(), bought.sum(1).mean(), offset + np.sort(usual)[:-BUDGET].sum()
+    return (
+        (best >= offset).sum(1).mean(),
+        bought.sum(1).mean(),
+        offset + np.sort(usual)[:-BUDGET].sum(),
+    )
 
 
 def exact_size(answers, rows):

@@ -81,6 +81,13 @@ static int find_in_notes(Mentions *found, const Trie *names, const Py_buffer *te
         uint64_t start = note && note < stored ? end_of[note - 1] : 0;
         if (note >= stored || start > end_of[note] || end_of[note] > words)
             return PyErr_SetString(PyExc_ValueError, "the index is damaged"), -1;
+        if (notes->obj && at + 4 < notes->len / sizeof *chosen && chosen[at + 4] - 1 < stored) {
+            /* Chosen notes lie far apart, and waiting for each took most of the time. */
+            uint64_t later = Py_MIN(end_of[chosen[at + 4] - 1], words);
+            __builtin_prefetch((const uint8_t *)marks->buf + later);
+            for (size_t ahead = 0; ahead < 48 && later + ahead < words; ahead += 16)
+                __builtin_prefetch((const uint32_t *)terms->buf + later + ahead);
+        }
         if (find_in_note(found, names, note, (const uint32_t *)terms->buf + start,
                          (const uint8_t *)marks->buf + start, end_of[note] - start))
             return -1;

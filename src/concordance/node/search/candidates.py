@@ -3,7 +3,7 @@
 from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass
-from functools import lru_cache, partial
+from functools import partial
 
 import numpy as np
 
@@ -11,12 +11,13 @@ from concordance.node.reading import UNKNOWN, Reader, Step, packed, steps_of
 from concordance.node.search.codes import code_terms
 from concordance.node.search.index import Features, Index
 from concordance.node.search.layout import term_of
-from concordance.node.search.patients import features_in, places_to_look
+from concordance.node.search.patients import places_to_look
 from concordance.node.search.vectors import features_of
 
 _CACHED_WORDS = 20_000
 # Only the start of a long name, and the first few synonyms, are compared word by word.
 _WORDED_CHARACTERS = 120
+_WORDED_WORDS = 14
 _WORDED_NAMES = 8
 _LONGEST_INNER = 12
 
@@ -41,7 +42,6 @@ class CandidateReader:
         self._floor = floor
         # This one stops at a name's first word that the index lacks.
         self._speller = Reader(partial(_indexed_term, index), _CACHED_WORDS)
-        self._word = lru_cache(_CACHED_WORDS)(partial(_spelled_word, index, self._speller))
 
     def read(self, text: str, code: str | None = None, synonyms: Sequence[str] = ()) -> Candidate:
         names = [text, *synonyms]
@@ -50,27 +50,27 @@ class CandidateReader:
         spellings = [*steps_of(spelled), *([Step(lineage[0])] for lineage in lineages)]
         spellings = [steps for steps in spellings if len(places_to_look(self._index, steps))]
         phrases = [tuple(step.key for step in steps) for steps in spellings]
-        words = [self._word(word) for word in text[:_WORDED_CHARACTERS].split()]
-        ancestors = [packed([Step(term)]) for lineage in lineages for term in lineage[1:]]
-        parts = {*words, *((_users(self._index, each), each) for each in ancestors)}
+        terms, wordings = zip(*map(self._wording, names[:_WORDED_NAMES]), strict=True)
+        parts = [*{*terms[0], *(ancestor for lineage in lineages for ancestor in lineage[1:])}]
+        users = self._index.users(np.array(parts, np.uint64)).tolist()
+        rarest_first = sorted(zip(users, parts, strict=True))
         return Candidate(
             spelled=b"".join(dict.fromkeys(map(packed, spellings))),
-            wordings=tuple(map(self._wording, names[:_WORDED_NAMES])),
-            parts=tuple(part for users, part in sorted(parts) if users >= self._floor),
+            wordings=wordings,
+            parts=tuple(packed([Step(term)]) for n, term in rarest_first if n >= self._floor),
             phrases=frozenset(map(hash, phrases)),
             inner=frozenset(hash(run) for phrase in phrases for run in _runs_inside(phrase)),
         )
 
-    def _wording(self, name: str) -> Features:
-        """A word that must be in capitals, such as ALL, is left out: features have no case."""
-        name = name[:_WORDED_CHARACTERS]
-        features = features_of(self._reader.read([name]))
-        if not name.islower():
-            shouted = (word for word in name.split() if word.isupper())
-            for steps in steps_of(b"".join(map(self._reader.spell, shouted))):
-                for step in steps:
-                    features = features[features != step.key] if step.required else features
-        return features
+    def _wording(self, name: str) -> tuple[set[int], Features]:
+        """A name's terms and features, but for a word that needs its capitals, such as ALL."""
+        words = name[:_WORDED_CHARACTERS].split()[:_WORDED_WORDS]
+        reading = self._reader.read([" ".join(words)])
+        terms, features = set(reading.terms.tolist()), features_of(reading)
+        for steps in steps_of(b"".join(map(self._reader.spell, filter(str.isupper, words)))):
+            for term in (step.key for step in steps if step.required):
+                terms, features = terms - {term}, features[features != term]
+        return terms, features
 
 
 def containing(candidates: Sequence[Candidate]) -> dict[Candidate, list[Candidate]]:
@@ -96,14 +96,3 @@ def _runs_inside(phrase: tuple[int, ...]) -> list[tuple[int, ...]]:
 def _indexed_term(index: Index, stem: str) -> int:
     term = term_of(stem)
     return term if len(index.postings([term])[0]) else UNKNOWN
-
-
-def _spelled_word(index: Index, speller: Reader, word: str) -> tuple[int, bytes]:
-    spelled = speller.spell(word)
-    return _users(index, spelled), spelled
-
-
-def _users(index: Index, spelled: bytes) -> int:
-    """At most so many patients have this word, or these words if a hyphen joins them."""
-    each_spelling = (features_in(steps)[0] for steps in steps_of(spelled))
-    return sum(int(index.users(np.array(words, np.uint64)).min()) for words in each_spelling)

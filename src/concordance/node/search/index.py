@@ -40,6 +40,7 @@ class Index:
         self._users = np.append(load(layout.USERS), np.uint32(0))
         self.patient_count = int(self.patients[-1]) + 1 if len(self.patients) else 0
         self.has_every_pair = len(self._features) <= layout.FEATURES_WITH_PAIRS
+        self.has_codes = not np.array_equal(self.ends[::2], self.ends[1::2])
         self.seal.check()
 
     def users(self, features: Features) -> NDArray[np.uint32]:
@@ -51,8 +52,9 @@ class Index:
     def postings(self, features: Sequence[int]) -> list[NDArray[np.uint32]]:
         """The first segments that have each word or pair, negated or not."""
         rows = self._features.searchsorted(np.array(features, np.uint64)).tolist()
+        start, feature = self._starts.item, self._features.item
         return [
-            self._postings[self._starts[row] : self._starts[row + (self._features[row] == each)]]
+            self._postings[start(row) : start(row + (feature(row) == each))]
             for row, each in zip(rows, features, strict=True)
         ]
 
@@ -63,7 +65,15 @@ class Index:
 
     def labelling(self, segments: Integers) -> Integers:
         """Those that give their documents' labels: coded diagnoses, or the text if it has none."""
+        if not self.has_codes:
+            return segments
         return np.compress((segments & 1 == 1) | (self.lengths(segments | 1) == 0), segments)
+
+    def page_out(self) -> None:
+        """Takes the notes' pages out of this process's memory, until they are next read."""
+        for array in (self.terms, self.marks, self.ends, self.patients, self._postings):
+            if isinstance(array.base, memoryview) and isinstance(array.base.obj, mmap.mmap):
+                array.base.obj.madvise(mmap.MADV_DONTNEED)
 
 
 def mapped(file: IO[bytes], column: layout.Column) -> NDArray[Any]:

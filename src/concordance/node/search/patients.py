@@ -13,8 +13,9 @@ from concordance.node.search.arithmetic import Integers
 from concordance.node.search.index import Index
 
 _SEARCHED_TERMS_PER_FLOOR = 40_000
+_SEARCHED_FIRST = 320  # segments, which are often enough
 _SAMPLED_TERMS = 50_000
-_SAMPLED_PATIENTS = 256
+_SAMPLED_PATIENTS = 150
 _FEWEST_SAMPLED_PER_FLOOR = 4  # however long their notes are
 _USUAL_FLOOR = 5
 
@@ -28,15 +29,10 @@ class Group(NamedTuple):
     certainty: float  # the weight of their mentions: less for "possible" and for a history
 
 
-def features_in(steps: Sequence[Step]) -> tuple[list[int], list[int]]:
-    """The words and the pairs that every mention of a phrase holds."""
-    pairs = [layout.pair_of(a.key, b.key) for a, b in pairwise(steps) if b.forbidden & BREAK]
-    return [step.key for step in steps], pairs
-
-
 def places_to_look(index: Index, steps: Sequence[Step]) -> NDArray[np.uint32]:
     """The postings of a phrase's rarest word or pair."""
-    words, pairs = features_in(steps)
+    words = [step.key for step in steps]
+    pairs = [layout.pair_of(a.key, b.key) for a, b in pairwise(steps) if b.forbidden & BREAK]
     lists = index.postings(words + pairs)
     if not index.has_every_pair:
         lists[len(words) :] = filter(len, lists[len(words) :])
@@ -56,17 +52,15 @@ def find_group(
     if sum(map(len, lists)) < floor:
         return None
     segments = (np.unique(np.concatenate(lists)) if lists[1:] else lists[0]).astype(np.int64)
-    if labels_only:
-        segments = index.labelling(segments)
+    segments = index.labelling(segments) if labels_only else segments
     budget = _SEARCHED_TERMS_PER_FLOOR * max(floor, _USUAL_FLOOR)
-    searched = segments[: index.lengths(segments).cumsum().searchsorted(budget) + 1]
+    affordable = segments[: index.lengths(segments).cumsum().searchsorted(budget) + 1]
+    notes, weights, searched = _mentions(index, Names([spelled, *longer]), affordable, floor)
     # Up to this segment, no mention was passed over.
     reach = min(
-        [len(index.ends) if len(searched) == len(segments) else int(searched[-1])]
+        [len(index.ends) if searched == len(segments) else int(segments[searched - 1])]
         + [int(each[-1]) for each in lists if len(each) == layout.POSTINGS_PER_FEATURE]
     )
-    found = Names([spelled, *longer]).find(index.terms, index.marks, index.ends, searched)
-    notes, weights = found.notes[found.names == 0], found.weights[found.names == 0]
     for certainty in _falling(weights):
         passages = notes[weights >= certainty] >> 1
         counted = _running_count(index.patients[passages])
@@ -76,6 +70,22 @@ def find_group(
             taken = _sample_size(index.lengths(2 * passages), counted, floor)
             return Group(2 * passages[:taken], int(counted[taken - 1]), in_hospital, certainty)
     return None
+
+
+def _mentions(
+    index: Index, names: Names, segments: Integers, floor: int
+) -> tuple[Integers, NDArray[np.float32], int]:
+    """Where the first name is mentioned and how surely, and how many segments were searched."""
+    notes, weights, searched = np.empty(0, np.int64), np.empty(0, np.float32), 0
+    for some in (segments[:_SEARCHED_FIRST], segments[_SEARCHED_FIRST:]):
+        enough = max(_SAMPLED_PATIENTS, _FEWEST_SAMPLED_PER_FLOOR * floor)
+        if not len(some) or len(set(index.patients[notes[weights == 1] >> 1].tolist())) >= enough:
+            break
+        found = names.find(index.terms, index.marks, index.ends, some)
+        notes = np.concatenate([notes, found.notes[found.names == 0]])
+        weights = np.concatenate([weights, found.weights[found.names == 0]])
+        searched += len(some)
+    return notes, weights, searched
 
 
 def _falling(weights: NDArray[np.float32]) -> Iterator[float]:

@@ -1,0 +1,39 @@
+"""Weighs features by how few of the hospital's patients have them."""
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from concordance.node.reading import Reading
+from concordance.node.search.arithmetic import Floats, length, log
+from concordance.node.search.index import Features, Index
+from concordance.node.search.privacy import population
+from concordance.node.search.vectors import Vector, features_of
+
+_PAIR_WEIGHT = 0.7
+_QUESTION_PIVOT = 5.0
+
+
+class Rarities:
+    """Under the floor, all features look equally rare."""
+
+    def __init__(self, index: Index, floor: int) -> None:
+        self._index = index
+        self._floor = floor
+        self._patients = max(population(index), 2 * floor)
+
+    def of_count(self, users: ArrayLike) -> Floats:
+        return log(self._patients / (np.maximum(users, self._floor) + 0.5))
+
+    def of(self, features: Features) -> Vector:
+        return self._weighed(features, self._index.users(features))
+
+    def of_question(self, question: Reading) -> Vector:
+        """A feature under the floor can match a candidate's name, and has no other effect."""
+        features = features_of(question)
+        users = self._index.users(features)
+        vector = self._weighed(features, users)
+        return vector.times(1 / length(vector.weights[users >= self._floor], _QUESTION_PIVOT))
+
+    def _weighed(self, features: Features, users: ArrayLike) -> Vector:
+        is_pair = features >= 1 << 32
+        return Vector(features, self.of_count(users) * np.where(is_pair, _PAIR_WEIGHT, 1.0))
