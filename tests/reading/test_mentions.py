@@ -218,6 +218,7 @@ def test_spellings_of_one_name_match_each_other(one: str, other: str) -> None:
         ("asthma, chronic, pneumonia", "pneumonia", "chronic pneumonia"),
         ("HER2+ tumour", "HER2+ tumour", "HER2- tumour"),
         ("HER2- tumour", "HER2- tumour", "HER2+ tumour"),
+        ("her2- tumour", "HER2- tumour", "her2+ tumour"),
         ("ER+/PR- tumour", "PR-negative tumour", "PR+ tumour"),
         ("type 1 diabetes", "type I diabetes", "type II diabetes"),
         ("hepatic cyst", "hepatic cyst", "hepatitis"),

@@ -21,7 +21,7 @@ class Shape:
     ARTICLE = 16  # "a", which is also the letter in "hepatitis A"
     NEWLINE = 32
     INITIAL_DOT = 64  # after one letter or an abbreviation, so it may not end a sentence
-    EVERYDAY = 128  # a word that is spelled like an acronym
+    EVERYDAY = 128  # it may be either an everyday word or an acronym
 
 
 class Token(NamedTuple):
@@ -89,8 +89,9 @@ def tokens(chunk: str) -> Iterator[Token]:
     for found in _TOKEN.finditer(chunk):
         if word := found["word"] or found["unspaced"]:
             yield from _words(word)
-            if (sign := found["sign"]) and (sign == "+" or not word[1:].islower()):
-                yield Token(sign, Shape.WORD)
+            is_marker = not (word.isalpha() and word[1:].islower())  # HER2-, but not "gout- stable"
+            if found["sign"] == "+" or (found["sign"] and is_marker):
+                yield Token(found["sign"], Shape.WORD)
         elif found["ve"]:
             yield Token(_SIGNS[found["ve"]], Shape.WORD)
         elif found["query"]:
