@@ -17,7 +17,7 @@ from pathlib import Path
 from concordance.files.documents import MAX_DOCUMENT_CHARACTERS, Document
 from concordance.lab.synth.notes import notes
 from concordance.lab.synth.vocabulary import DRUGS
-from concordance.lab.synth.world import make_world
+from concordance.lab.synth.world import FINDINGS, make_world
 from concordance.node.letters import MAX_NAME_CHARACTERS
 from concordance.node.search.indexing import write_snapshot
 from concordance.node.search.scorer import open_scorer
@@ -62,6 +62,10 @@ def time_questions(snapshot: Path) -> None:
         for length in (MAX_CANDIDATE_CHARACTERS, MAX_NAME_CHARACTERS, 60):
             costs.append(cpu_ms(scorer.score, "fever", [text(length) for _ in range(50)]))
         print(f"  {name:26}", *(f"{cost:8.1f}" for cost in costs))
+    fresh = [" ".join(DICE.sample(FINDINGS, 2)) for _ in range(50)]
+    print(
+        f"  50 new candidates of words that the notes have: {cpu_ms(scorer.score, 'a', fresh):.1f}"
+    )
 
 
 def time_documents(folder: Path) -> None:

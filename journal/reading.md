@@ -118,3 +118,7 @@ CPU ms on a snapshot of format 2, from `benchmarks/costly_text.py`, one run each
 
 "After" for candidates is the worst of 1,000, 300 and 60 characters. A costly question is still 30 times an ordinary one, so
 a token's rate limit still matters. I bounded distinct words and not length, so that prose is read to its end.
+
+A later change showed that the fault is of a wider kind. When the scorer moved to profiles, 50 long candidates of
+unseen words cost 24 ms again, since each name was read word by word, twice. Fifty new names made of words that the
+notes have cost 115 ms, on 1.5 million notes. The benchmark has that case now. Run it after any change to the scorer.

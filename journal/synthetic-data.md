@@ -40,6 +40,14 @@ ignores negation loses nothing on them. The default notes now name look-alikes t
 conditions and relatives' conditions, and use synonyms and codes. On coded notes, the mentions that are read as
 present or possible all agree with the code. With contexts ignored, under half of mentions do.
 
+A live cluster of 40 hospitals and 4,000 notes, at a privacy floor of 5 with no attack, gave these mean sizes at
+2068de9. Coverage was 98.7% or more in each, on 1,500 questions and one seed.
+
+| Notes | Lists of 50 | No list |
+|---|---|---|
+| Plain | 3.8 | 4.2 |
+| Harder | 5.1 | 4.6 |
+
 - **The world is the same**, so the two kinds share a catalogue and differ only in how notes are written.
 - **Denied findings are informative**: they come from the disease's usual findings and its look-alikes' clues. Random
   ones would be noise that any scorer could ignore.
