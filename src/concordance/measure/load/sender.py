@@ -89,7 +89,7 @@ async def _send_all(assignment: Assignment, ask: Ask, start_s: float) -> list[Ou
         due_s = start_s + arrival.at_s
         await asyncio.sleep(0)  # a sender that is behind must still read replies
         # This waits for a time, not for a state: the loop's timers can fire a millisecond early.
-        while (early_s := due_s - time.monotonic()) > 0:
+        while (early_s := due_s - time.monotonic()) > 0:  # noqa: ASYNC110
             await asyncio.sleep(max(early_s, 0.001))  # the loop would spin on anything shorter
         outcome = Outcome(arrival.at_s, arrival.question_index, -1000 * early_s)
         outcomes.append(outcome)
