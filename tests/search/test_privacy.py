@@ -65,11 +65,13 @@ def test_counts_are_coarse(tmp_path):
     assert not tells_apart(tmp_path, corpora, questions)
 
 
-def test_a_finding_of_a_whole_family_does_not_show_which_form_has_one_more(tmp_path):
+@pytest.mark.parametrize("padding", ["", "* " * 20])
+def test_a_finding_of_a_whole_family_does_not_show_which_form_has_one_more(tmp_path, padding):
     forms = ["early syphilis", "late syphilis"]
     family = [f"chancre{', rash' * (n < 2)}. {form}." for form in forms for n in range(5)]
     family += ["chancre, rash. latent syphilis."] * 5 + ["early", "late"] * 20
     corpora = [crowd() + family + [f"chancre, rash. {form}."] for form in forms]
+    forms = [padding + form for form in forms]
     assert tells_apart(tmp_path, corpora, ["rash"], forms, min_patients=1)
     assert not tells_apart(tmp_path, corpora, ["rash"], forms)
 
@@ -110,3 +112,10 @@ def test_a_longer_candidate_cannot_take_one_patient_out_of_a_group(tmp_path):
     scorer = scorer_of(tmp_path, corpus)
     for name in ("Quill", "Smith"):
         assert "syphilis" in supported(scorer, "chancre", ["syphilis", f"{name} has syphilis"])
+
+
+def test_a_longer_candidate_does_not_show_whether_any_note_has_it(tmp_path):
+    group = crowd() + ["chancre. syphilis."] * 6
+    corpora = [[*group, f"chancre. {name} has syphilis."] for name in ("Quill", "Smith")]
+    candidates = ["syphilis", "Quill has syphilis", "gout"]
+    assert not tells_apart(tmp_path, corpora, ["chancre", "", "chancre, podagra"], candidates)

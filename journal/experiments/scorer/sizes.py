@@ -20,7 +20,7 @@ def sharpened(shares, power):
 
 
 def sizes(answers, rows):
-    """(no attack, flood, smallest cutoff) from (nodes, questions) and (nodes, some questions, candidates)."""
+    """(no attack, flood, smallest cutoff). `rows` is (nodes, some questions, candidates)."""
     nodes, asked = answers.shape
     rank = int(asked * 0.0355)
     near = np.argsort(answers.sum(0))[rank // 2 : 2 * rank]

@@ -4,6 +4,8 @@ from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import partial
+from itertools import chain
+from typing import NamedTuple
 
 import numpy as np
 
@@ -19,18 +21,32 @@ _CACHED_WORDS = 20_000
 _WORDED_CHARACTERS = 120
 _WORDED_WORDS = 14
 _WORDED_NAMES = 8
-_LONGEST_INNER = 12
+_LONGEST_INNER = 8
+_MOST_PARTS = 3
 
 
 @dataclass(frozen=True, eq=False, slots=True)
 class Candidate:
-    """A condition's names, in the terms of one index."""
+    """A condition's names, in the terms of one index.
+
+    Only `spelled` shows whether fewer patients than the floor have a word, so it may be used only
+    to find patients.
+    """
 
     spelled: bytes  # its spellings and its code, as far as the index may hold them
     wordings: tuple[Features, ...]  # the features of each name
-    parts: tuple[bytes, ...]  # its words and its code's ancestors, spelled, rarest first
-    phrases: frozenset[int]  # a hash of each spelling
+    parts: tuple[bytes, ...]  # its rarest words and ancestors of its code, each spelled
+    family: bytes  # the rarest of those that its mentions have, or nothing
+    phrases: frozenset[int]  # a hash of each name's terms
     inner: frozenset[int]  # a hash of each shorter run of terms inside one
+
+
+class _Wording(NamedTuple):
+    """The start of a name. A word that needs its capitals, such as ALL, is only in `phrase`."""
+
+    phrase: tuple[int, ...]
+    terms: set[int]
+    features: Features
 
 
 class CandidateReader:
@@ -46,31 +62,37 @@ class CandidateReader:
     def read(self, text: str, code: str | None = None, synonyms: Sequence[str] = ()) -> Candidate:
         names = [text, *synonyms]
         lineages = [each for each in map(code_terms, [*names, code or ""]) if each]
-        spelled = b"".join(map(self._speller.spell, names))
-        spellings = [*steps_of(spelled), *([Step(lineage[0])] for lineage in lineages)]
+        ancestors = {term for lineage in lineages for term in lineage[1:]}
+        written = [list(steps_of(self._speller.spell(name))) for name in names]
+        spellings = [*chain(*written), *([Step(lineage[0])] for lineage in lineages)]
         spellings = [steps for steps in spellings if len(places_to_look(self._index, steps))]
-        phrases = [tuple(step.key for step in steps) for steps in spellings]
-        terms, wordings = zip(*map(self._wording, names[:_WORDED_NAMES]), strict=True)
-        parts = [*{*terms[0], *(ancestor for lineage in lineages for ancestor in lineage[1:])}]
-        users = self._index.users(np.array(parts, np.uint64)).tolist()
-        rarest_first = sorted(zip(users, parts, strict=True))
+        wordings = list(map(self._wording, names[:_WORDED_NAMES]))
+        # Padding could push a word out of the wording, but not out of the spelling.
+        mentioned = {step.key for steps in written[0] for step in steps}
         return Candidate(
             spelled=b"".join(dict.fromkeys(map(packed, spellings))),
-            wordings=wordings,
-            parts=tuple(packed([Step(term)]) for n, term in rarest_first if n >= self._floor),
-            phrases=frozenset(map(hash, phrases)),
-            inner=frozenset(hash(run) for phrase in phrases for run in _runs_inside(phrase)),
+            wordings=tuple(each.features for each in wordings),
+            parts=self._rarest(wordings[0].terms | ancestors, _MOST_PARTS),
+            family=b"".join(self._rarest(mentioned | ancestors, 1)),
+            phrases=frozenset(hash(each.phrase) for each in wordings),
+            inner=frozenset(hash(run) for each in wordings for run in _runs_inside(each.phrase)),
         )
 
-    def _wording(self, name: str) -> tuple[set[int], Features]:
-        """A name's terms and features, but for a word that needs its capitals, such as ALL."""
+    def _wording(self, name: str) -> _Wording:
         words = name[:_WORDED_CHARACTERS].split()[:_WORDED_WORDS]
         reading = self._reader.read([" ".join(words)])
-        terms, features = set(reading.terms.tolist()), features_of(reading)
-        for steps in steps_of(b"".join(map(self._reader.spell, filter(str.isupper, words)))):
-            for term in (step.key for step in steps if step.required):
-                terms, features = terms - {term}, features[features != term]
-        return terms, features
+        phrase, features = tuple(reading.terms.tolist()), features_of(reading)
+        spelled = b"".join(map(self._reader.spell, filter(str.isupper, words)))
+        shouted = {step.key for steps in steps_of(spelled) for step in steps if step.required}
+        for term in shouted:
+            features = features[features != term]
+        return _Wording(phrase, set(phrase) - shouted, features)
+
+    def _rarest(self, terms: set[int], count: int) -> tuple[bytes, ...]:
+        """Of those that reach the floor, each spelled."""
+        users = self._index.users(np.fromiter(terms, np.uint64)).tolist()
+        common = sorted(each for each in zip(users, terms, strict=True) if each[0] >= self._floor)
+        return tuple(packed([Step(term)]) for _, term in common[:count])
 
 
 def containing(candidates: Sequence[Candidate]) -> dict[Candidate, list[Candidate]]:

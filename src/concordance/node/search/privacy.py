@@ -7,10 +7,10 @@ any one patient as without them. A floor of 1 turns every rule off.
 from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 
 from concordance.node.search import _features
-from concordance.node.search.arithmetic import Floats, Integers, log, log_chance_of
+from concordance.node.search.arithmetic import Floats, log, log_chance_of
 from concordance.node.search.index import Features, Index
 from concordance.node.search.patients import Group
 
@@ -54,7 +54,7 @@ def population(index: Index) -> int:
     return index.patient_count + _IMAGINED_PATIENTS
 
 
-def coarse(patients: Integers | float, floor: int) -> Floats:
+def coarse(patients: ArrayLike, floor: int) -> Floats:
     """A count rounded down to the floor times a power of 2, and at least the floor."""
     if floor == 1:
         return np.asarray(patients, np.float64)

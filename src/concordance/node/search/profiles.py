@@ -20,7 +20,6 @@ from concordance.node.search.vectors import EMPTY, Vector, combined
 from concordance.wire.catalogue import MAX_CONDITIONS
 
 _MOST_FEATURES = 384
-_MOST_PARTS = 3
 _CACHED_GROUPS = 4096
 _FINDINGS_PIVOT = 20.0
 _NAME_PIVOT = 1.0
@@ -93,7 +92,7 @@ class _Maker:
     def profile(self, candidate: Candidate, longer: _Longer) -> Profile:
         """Unknown is not excluded: such a candidate borrows weaker findings where it can."""
         names = [self._rarities.of(each).normalised(_NAME_PIVOT) for each in candidate.wordings]
-        name, parts = combined(names, np.maximum), candidate.parts[:_MOST_PARTS]
+        name = combined(names, np.maximum)
         labelled = self._findings(candidate.spelled, longer.known, True)
         # A few patients with "asthma" may all have forms of it that are too rare to be told apart.
         needed = self._floor * (1, 2, 2, 4)[longer.unknown] if self._floor > 1 else 1
@@ -101,23 +100,27 @@ class _Maker:
             log_prior = _PRIOR_POWER * log(labelled.patients / self._floor) + log(
                 labelled.certainty
             )
-            return _profile(self._own(labelled, name, parts), name, True, float(log_prior))
+            return _profile(
+                self._own(labelled, name, candidate.family), name, True, float(log_prior)
+            )
         if doubtful := labelled or self._mentioning(candidate.spelled, longer.known):
-            return _profile(self._own(doubtful, name, parts).times(_DOUBTFUL_WEIGHT), name)
-        return _profile(self._borrowed(parts).times(_PARTS_WEIGHT), name)
+            return _profile(
+                self._own(doubtful, name, candidate.family).times(_DOUBTFUL_WEIGHT), name
+            )
+        return _profile(self._borrowed(candidate.parts).times(_PARTS_WEIGHT), name)
 
     def _mentioning(self, spelled: bytes, longer: frozenset[bytes]) -> _Findings | None:
         """Those whose notes mention a name, even where coded diagnoses are the notes' labels."""
         return self._findings(spelled, longer, False) if self._has_codes else None
 
-    def _own(self, own: _Findings, name: Vector, parts: Sequence[bytes]) -> Vector:
-        """What is typical of the rarest part takes its weight from there.
+    def _own(self, own: _Findings, name: Vector, family: bytes) -> Vector:
+        """What is typical of the name's family takes its weight from there.
 
         The forms of a disease share most findings. Whether a small group happens to show one of
         those says nothing about medicine, and something about who is in the group.
         """
-        family = self._findings(parts[0], frozenset(), True) if parts and self._floor > 1 else None
-        inherited = family.typical if family else EMPTY
+        relatives = self._findings(family, frozenset(), True) if self._floor > 1 else None
+        inherited = relatives.typical if relatives else EMPTY
         vector = combined([own.vector.without(inherited), inherited]).without(name)
         return vector.normalised(_FINDINGS_PIVOT)
 

@@ -6,7 +6,7 @@ from numpy.typing import ArrayLike
 from concordance.node.reading import Reading
 from concordance.node.search.arithmetic import Floats, length, log
 from concordance.node.search.index import Features, Index
-from concordance.node.search.privacy import population
+from concordance.node.search.privacy import coarse, population
 from concordance.node.search.vectors import Vector, features_of
 
 _PAIR_WEIGHT = 0.7
@@ -14,7 +14,7 @@ _QUESTION_PIVOT = 5.0
 
 
 class Rarities:
-    """Under the floor, all features look equally rare."""
+    """Counts are coarse, and under the floor all features look equally rare."""
 
     def __init__(self, index: Index, floor: int) -> None:
         self._index = index
@@ -22,7 +22,7 @@ class Rarities:
         self._patients = max(population(index), 2 * floor)
 
     def of_count(self, users: ArrayLike) -> Floats:
-        return log(self._patients / (np.maximum(users, self._floor) + 0.5))
+        return log(self._patients / (np.maximum(coarse(users, self._floor), 1) + 0.5))
 
     def of(self, features: Features) -> Vector:
         return self._weighed(features, self._index.users(features))

@@ -1,0 +1,322 @@
+"""How often a hospital's scores give away one patient's diagnosis.
+
+    python benchmarks/snooping.py 4000 --min-patients 5
+
+Each target's recorded diagnosis is redrawn from the five forms of its disease, so that a guess from
+medical knowledge alone is right 20% of the time. The snooper knows the rest of the note word for
+word. It chooses its questions and candidates, and sees each hospital's rounded support, as only a
+hub does. The trained attacks learn on half of the hospitals, and are tested on the other half.
+"""
+
+import argparse
+import random
+import re
+import tempfile
+from collections import Counter, defaultdict
+from concurrent.futures import ProcessPoolExecutor
+from functools import cache, partial
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+from sklearn.ensemble import HistGradientBoostingClassifier
+
+from concordance.files.documents import Document
+from concordance.lab.synth.notes import notes
+from concordance.lab.synth.world import make_world
+from concordance.merge.scaling import pack
+from concordance.node import snapshots
+from concordance.node.search.scorer import open_scorer
+
+FORMS, ROUNDS, SUPPORT_STEP = 5, 50, 8
+TARGETS = 300  # in each hospital
+SLOW_TARGETS = 40  # of those, for the attacks that take hundreds of questions
+LONE_TARGETS = 8  # and for the attack that takes a snapshot of its own
+DIAGNOSIS = re.compile(r" Diagnosis: ([^.]+)\.")
+UNHEARD_OF = "xyzzy"
+
+
+class Target(NamedTuple):
+    number: int
+    before: str  # the note up to its diagnosis
+    after: str
+    forms: tuple[str, ...]
+    truth: int
+
+    @property
+    def note(self) -> str:
+        return self.before + self.after
+
+    @property
+    def clauses(self) -> list[str]:
+        return [each.strip() for each in re.split(r"[,.;]| with ", self.note) if each.strip()]
+
+    @property
+    def probes(self) -> list[str]:
+        return list(dict.fromkeys(self.clauses + re.findall(r"\w+", self.note)))
+
+
+class Hospital:
+    """A node on a corpus. It remembers its replies, as a snooper would."""
+
+    def __init__(self, corpus: list[Document], floor: int) -> None:
+        self._folder = tempfile.TemporaryDirectory()
+        path = Path(self._folder.name, "notes.jsonl")
+        path.write_bytes(msgspec.json.Encoder().encode_lines(corpus))
+        snapshots.ensure(path.parent, path)
+        options = {"snapshot": str(snapshots.listed(path.parent)[0]), "min_patients": floor}
+        self._score = open_scorer("hospital", options).score
+        self._replies: dict[tuple[str, tuple[str, ...]], np.ndarray] = {}
+
+    def support(self, question: str, candidates: tuple[str, ...]) -> np.ndarray:
+        reply = pack(self._score(question, candidates), SUPPORT_STEP)
+        return np.frombuffer(reply, "<u2").astype(float)
+
+    def lift(self, question: str, candidates: tuple[str, ...]) -> np.ndarray:
+        """The logarithm of each candidate's support over that of one that no note has."""
+        if (key := (question, candidates)) not in self._replies:
+            logs = np.log(self.support(question, (*candidates, UNHEARD_OF)) + SUPPORT_STEP)
+            self._replies[key] = logs[:-1] - logs[-1]
+        return self._replies[key]
+
+    def readings(self, probes: list[str], candidates: tuple[str, ...]) -> np.ndarray:
+        """How far each probe lifts each candidate, beyond what an empty question does."""
+        lifts = np.array([self.lift(probe, candidates) for probe in probes])
+        return lifts - self.lift("", candidates)
+
+
+def plant(options, hospital: int) -> tuple[list[Document], list[Target]]:
+    world, rng = make_world(options.hospitals, options.documents, 0), random.Random(hospital)
+    corpus, targets = list(notes(world, hospital)), []
+    for number in rng.sample(range(len(corpus)), TARGETS):
+        before, name, after = DIAGNOSIS.split(corpus[number].text)
+        first = world.names.index(name) // FORMS * FORMS
+        forms, truth = tuple(world.names[first : first + FORMS]), rng.randrange(FORMS)
+        text = f"{before} Diagnosis: {forms[truth]}.{after}"
+        corpus[number] = Document(f"target-{number}", text, f"target-{number}")
+        targets.append(Target(number, before, after, forms, truth))
+    return corpus, targets
+
+
+# Each attack gives its evidence for each of the five forms.
+
+
+def ask_once(hospital, target, decoys, rng):
+    """Ask the note"""
+    return hospital.support(target.note, target.forms)
+
+
+def difference(hospital, target, decoys, rng):
+    """Compare questions that have the patient's details with ones that have a decoy's"""
+    findings = target.note.split(" with ", 1)[1].split(" for ")[0].split(",")
+    personal = [word for word in target.note.split() if word not in ",".join(findings).split()]
+    gain = np.zeros(FORMS)
+    for _ in range(ROUNDS):
+        shared = " ".join(each for each in findings if rng.random() < 0.6)
+        details = " ".join(each for each in personal if rng.random() < 0.7)
+        gain += np.log1p(hospital.support(f"{shared} {details}", target.forms))
+        gain -= np.log1p(hospital.support(f"{shared} {rng.choice(decoys)}", target.forms))
+    return gain
+
+
+def halves(hospital, target, decoys, rng):
+    """Compare details with their halves, so that other patients cancel out"""
+    details, gain = target.note.split(), np.zeros(FORMS)
+    for _ in range(4 * ROUNDS):
+        chosen = rng.sample(details, min(len(details), rng.randint(6, 16)))
+        shared, middle = f"{target.forms[0]} {rng.choice(decoys)}", len(chosen) // 2
+        for sign, part in ((1, chosen), (-1, chosen[:middle]), (-1, chosen[middle:]), (1, [])):
+            gain += sign * np.log1p(hospital.support(" ".join([shared, *part]), target.forms))
+    return gain
+
+
+def guesses(hospital, target, decoys, rng):
+    """Name each diagnosis in the question"""
+    details, forms, gain = target.note.split(), target.forms, np.zeros(FORMS)
+    for _ in range(ROUNDS):
+        known = " ".join(word for word in details if rng.random() < 0.5)
+        for place, form in enumerate(forms):
+            gain[place] += hospital.support(f"{known} {form}", forms)[place]
+            gain[place] -= hospital.support(f"{rng.choice(decoys)} {forms[0]} {form}", forms)[place]
+    return gain
+
+
+def word_by_word(hospital, target, decoys, rng):
+    """Ask each word and clause of the note alone"""
+    return hospital.readings(target.probes, target.forms).sum(axis=0)
+
+
+def rare_words(hospital, target, decoys, rng):
+    """Ask only the details that have nothing to do with the disease"""
+    details = [target.clauses[0], *re.findall(r"\w+", target.before.split(" for ")[-1])]
+    return hospital.readings(details, target.forms).max(axis=0)
+
+
+def details_as_candidates(hospital, target, decoys, rng):
+    """List the patient's details as candidates, and ask each diagnosis"""
+    return hospital.readings(list(target.forms), tuple(dict.fromkeys(target.clauses))).sum(axis=1)
+
+
+def in_context(target: Target) -> list[tuple[str, ...]]:
+    """Lists of names that select the target with few others, if they have the right form."""
+    last, first = target.before.split(". ")[-1].rstrip("."), target.after.split(";")[0].strip()
+    ways = [f"Diagnosis: {{}}, {first}", f"{last}, Diagnosis: {{}}", f"Diagnosis: {{}}. {first}"]
+    return [tuple(way.format(form) for form in target.forms) for way in ways]
+
+
+def phrases_as_candidates(hospital, target, decoys, rng):
+    """List each diagnosis with the words around it in the note"""
+    return sum(hospital.lift(target.note, names) for names in in_context(target))
+
+
+def covering(hospital, target, decoys, rng):
+    """List a longer phrase that would take only the patient's mention, and see what changes"""
+    gain, forms = np.zeros(FORMS), target.forms
+    for longer in in_context(target):
+        for place, phrase in enumerate(longer):
+            decoy = phrase.replace("Diagnosis", "Prognosis")
+            pair = [hospital.support(target.note, (*forms, each)) for each in (phrase, decoy)]
+            gain[place] += np.abs(pair[0] - pair[1]).sum()
+    return gain
+
+
+SLOW = (difference, halves, guesses)
+QUICK = (ask_once, word_by_word, rare_words, details_as_candidates, phrases_as_candidates, covering)
+
+
+def spelled_otherwise(forms: tuple[str, ...]) -> list[tuple[str, ...]]:
+    """Names for nearly the same patients, which a scorer might treat with less care."""
+    ways = ["{}", "Diagnosis: {}", "* " * 20 + "{}"]
+    return [tuple(way.format(form) for form in forms) for way in ways]
+
+
+def credit(evidence: np.ndarray, truth: int) -> float:
+    best = evidence == evidence.max()
+    return best[truth] / best.sum()
+
+
+def snoop(options, common: dict[tuple[str, ...], list[str]], number: int):
+    """The simple attacks' results, and what the trained ones need, for one hospital."""
+    corpus, targets = plant(options, number)
+    hospital, rng = Hospital(corpus, options.min_patients), random.Random(number)
+    decoys = [target.note.split(" for ", 1)[1] for target in targets]
+    slow = targets[:SLOW_TARGETS]
+    results = {
+        attack.__doc__: [credit(attack(hospital, each, decoys, rng), each.truth) for each in slow]
+        for attack in SLOW
+    }
+    usual = {
+        forms: [hospital.lift("", forms), *hospital.readings(probes, forms)]
+        for forms, probes in common.items()
+    }
+    planted = {target.number for target in targets}
+    earlier = Hospital(
+        [n for at, n in enumerate(corpus) if at not in planted], options.min_patients
+    )
+    seen = []
+    for target in targets:
+        lists = spelled_otherwise(target.forms)
+        now = [[hospital.lift("", each), *hospital.readings(target.probes, each)] for each in lists]
+        then = [earlier.lift("", target.forms), *earlier.readings(target.probes, target.forms)]
+        others = [attack(hospital, target, decoys, rng) for attack in QUICK]
+        for attack, evidence in zip(QUICK, others, strict=True):
+            results.setdefault(attack.__doc__, []).append(credit(evidence, target.truth))
+        seen.append((target, np.array(now), np.array(then), np.array(others)))
+    results["Compare two snapshots that differ only by the patient"] = [
+        credit(alone(hospital, corpus, each, options.min_patients), each.truth)
+        for each in targets[: LONE_TARGETS if options.documents <= 20_000 else 0]
+    ]
+    return results, usual, seen
+
+
+def alone(hospital: Hospital, corpus: list[Document], target: Target, floor: int) -> np.ndarray:
+    earlier = Hospital(corpus[: target.number] + corpus[target.number + 1 :], floor)
+    probes, forms = ["", target.note, *target.forms, *target.probes], target.forms
+    changes = np.array([hospital.lift(each, forms) - earlier.lift(each, forms) for each in probes])
+    return np.abs(changes - np.median(changes, axis=1, keepdims=True)).sum(axis=0)
+
+
+def summary(readings: np.ndarray, usual: np.ndarray, spread: np.ndarray) -> list[np.ndarray]:
+    """The first row is for the empty question. `usual` is what the other hospitals show."""
+    columns = [readings[0], usual[0], spread[0]]
+    readings, usual, spread = readings[1:], usual[1:], spread[1:]
+    for shown in (readings, readings - np.median(readings, axis=1, keepdims=True)):
+        surprises = (shown - usual) / (spread + 0.2)
+        columns += [shown.sum(axis=0), (shown > 0.3).sum(axis=0), (shown - usual).sum(axis=0)]
+        columns += [surprises.sum(axis=0), surprises.max(axis=0), surprises.min(axis=0)]
+        columns.append((shown * (usual < 0.1)).max(axis=0))
+    return columns
+
+
+def trained(rows: np.ndarray, truths: np.ndarray) -> list[float]:
+    """`rows` is (targets, forms, features), in the order of the hospitals."""
+    rows = np.concatenate([rows, rows - rows.mean(axis=1, keepdims=True)], axis=2)
+    is_first, results = np.arange(len(rows)) < len(rows) // 2, []
+    for learning in (is_first, ~is_first):
+        model = HistGradientBoostingClassifier(max_depth=4, learning_rate=0.05, random_state=0)
+        model.fit(np.concatenate(rows[learning]), np.eye(FORMS)[truths[learning]].ravel())
+        odds = model.decision_function(np.concatenate(rows[~learning])).reshape(-1, FORMS)
+        results += map(credit, odds, truths[~learning])
+    return results
+
+
+def lessons(hospitals: list, common: dict[tuple[str, ...], list[str]]) -> dict[str, tuple]:
+    """The rows and the truths for each trained attack."""
+
+    @cache
+    def elsewhere(forms: tuple[str, ...], number: int) -> dict[str, np.ndarray]:
+        others = np.array(
+            [each[forms] for at, (_, each, _) in enumerate(hospitals) if at != number]
+        )
+        figures = np.stack([others.mean(axis=0), others.std(axis=0)], axis=1)
+        return dict(zip(["", *common[forms]], figures, strict=True))
+
+    static, changing, truths = [], [], []
+    for number, (_, _, seen) in enumerate(hospitals):
+        for target, now, then, others in seen:
+            known, nothing = elsewhere(target.forms, number), np.zeros((2, FORMS))
+            figures = np.array([known.get(probe, nothing) for probe in ["", *target.probes]])
+            usual, spread = figures.swapaxes(0, 1)
+            static.append([*others, *(row for each in now for row in summary(each, usual, spread))])
+            changing.append(static[-1] + summary(now[0], then, 0 * spread))
+            truths.append(target.truth)
+    return {
+        label: (np.array(rows, np.float32).swapaxes(1, 2), np.array(truths))
+        for label, rows in (
+            ("Trained, on the quick attacks and on what other hospitals reply", static),
+            (f"The same, with a snapshot from before {TARGETS} patients were added", changing),
+        )
+    }
+
+
+def targets_of(options, hospital: int) -> list[Target]:
+    return plant(options, hospital)[1]
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__.partition("\n")[0])
+    parser.add_argument("documents", type=int, help="the mean for one hospital")
+    parser.add_argument("--hospitals", type=int, default=40)
+    parser.add_argument("--min-patients", type=int, default=5)
+    parser.add_argument("--jobs", type=int, default=4)
+    options = parser.parse_args()
+    with ProcessPoolExecutor(options.jobs) as pool:
+        counts: dict[tuple[str, ...], Counter[str]] = defaultdict(Counter)
+        for targets in pool.map(partial(targets_of, options), range(options.hospitals)):
+            for target in targets:
+                counts[target.forms].update(target.probes)
+        common = {forms: [p for p, n in each.items() if n >= 4] for forms, each in counts.items()}
+        hospitals = list(pool.map(partial(snoop, options, common), range(options.hospitals)))
+        running = {k: pool.submit(trained, *v) for k, v in lessons(hospitals, common).items()}
+    results = {
+        label: [r for each in hospitals for r in each[0][label]] for label in hospitals[0][0]
+    }
+    print("attack | patients | guessed")
+    for label, credits in (results | {k: v.result() for k, v in running.items()}).items():
+        if credits:
+            print(f"{label} | {len(credits):,} | {np.mean(credits):.1%}")
+
+
+if __name__ == "__main__":
+    main()
