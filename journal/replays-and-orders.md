@@ -23,6 +23,8 @@ It is no defence against liars, who can see that a question is a replay.
 
 ## Standing orders
 
+This design was replaced: see [standing-orders.md](standing-orders.md).
+
 A quarantine has to work with no majority, and survive restarts. Tokens, revocations and the list of
 next members have the same shape, so they share one map in which the latest order for a name wins,
 and which hubs pass to each other.
