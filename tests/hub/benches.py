@@ -44,14 +44,14 @@ class PlayedNode:
                 )
             for question in msgspec.msgpack.decode(message.questions, type=list[Question]):
                 self.asked.append(question.text)
-                soon(self._reply, question)
+                soon(self.reply, question)
 
     def resume(self):
         backlog, self.stalled = self.stalled, None
         for message in backlog:
             self.send_now(message)
 
-    def _reply(self, question):
+    def reply(self, question):
         if support := self.support(question):
             failed = support == "failed"
             reply = Decline(question.id, support) if failed else Reply(question.id, True, support)

@@ -112,7 +112,13 @@ def node_with(scorer):
         find={FINGERPRINT: opened(scorer)}.get, fingerprints=(FINGERPRINT,), mark_in_use=str
     )
     workers = Workers(ScorerConfig())
-    return HubLinks(SimpleNamespace(hubs=[0, 1, 2]), versions, workers.consider, workers.submit)
+    return HubLinks(
+        SimpleNamespace(hubs=[0, 1, 2]),
+        versions,
+        workers.consider,
+        workers.submit,
+        workers.in_scorer,
+    )
 
 
 def in_loop(test):

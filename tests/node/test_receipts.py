@@ -25,7 +25,9 @@ class Hub:
         self.scorer = OpenScorer(SimpleNamespace(score=score, inline=inline), None, "f", 1, config)
         versions = SimpleNamespace(find=lambda _: self.scorer, fingerprints=())
         workers = Workers(config)
-        self.node = HubLinks(SimpleNamespace(hubs=[0]), versions, workers.consider, workers.submit)
+        self.node = HubLinks(
+            SimpleNamespace(hubs=[0]), versions, workers.consider, workers.submit, workers.in_scorer
+        )
         self.peer, self.version = SimpleNamespace(name="hub"), ""
         self.queued, self.heard, self.news, self.asked = [], [], asyncio.Event(), 0
         self.node.opened(self)
@@ -144,5 +146,28 @@ def test_a_slow_scorer_reports_its_room_and_declines_unread_what_it_could_not_fi
         assert [each.capacity.held for each in receipts[:taken]] == list(range(taken))
         assert receipts[0].capacity.rate_per_s <= 20
         assert {each.intake for each in receipts[taken:]} == {"busy"}
+
+    asyncio.run(run())
+
+
+@pytest.mark.parametrize("is_timed", [False, True])
+def test_p6_a_question_that_has_hung_the_scorer_never_finds_the_node_absent(is_timed):
+    """Liars can get a question refused, and the client library then asks another hub."""
+
+    async def run():
+        release = threading.Event()
+        hub = Hub(
+            lambda text, _: (release.wait() if text == "hard" else time.sleep(0.1), [1])[1] * 2
+        )
+        if is_timed:  # it then declines as busy, well before it counts as stuck
+            hub.ask()
+            await hub.until_all_answered()
+        hub.ask("hard", deadline_ms=100)
+        await asyncio.sleep(0.01 if is_timed else 0.2)
+        for text in ("another", "hard"):
+            hub.ask(text, deadline_ms=100)
+        release.set()
+        intakes = [each.intake for each in hub.heard if type(each) is Receipt][-2:]
+        assert intakes[0] != "taken" == intakes[1]
 
     asyncio.run(run())

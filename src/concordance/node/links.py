@@ -2,7 +2,7 @@
 
 import logging
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Set
 from dataclasses import dataclass, field
 
 import msgspec
@@ -84,11 +84,13 @@ class HubLinks:
         versions: ScorerVersions,
         consider: Consider,
         handle: Callable[[Job], None],
+        in_scorer: Callable[[OpenScorer], Set[str]],
     ) -> None:
         self._consortium = consortium
         self._versions = versions
         self._consider = consider
         self._handle = handle
+        self._in_scorer = in_scorer
         self._catalogues = Catalogues(versions.find, self._tell_standing)
         self._pin = Pin(len(consortium.hubs))
         self._links: dict[Channel, _Link] = {}
@@ -172,6 +174,11 @@ class HubLinks:
             self._catalogues.mark_in_use(preparation)
         return self._catalogues.scorer_for(preparation) if preparation else scorer
 
+    def _repeats_held(self, scorer: OpenScorer, batch: Questions) -> bool:
+        """A question that is holding the scorer up, asked again, must not find this node absent."""
+        held = self._in_scorer(scorer)
+        return bool(held) and any(each.text in held for each in _decode_questions(batch.questions))
+
     def _take_questions(self, channel: Channel, batch: Questions) -> None:
         """The receipt leaves first, so that neither it nor its timing depends on the questions."""
         now_s = time.monotonic()
@@ -184,7 +191,8 @@ class HubLinks:
         if scorer is not None and not fenced and left_s > 0:
             intake, capacity = self._consider(scorer, batch.deadline_ms / 1000, left_s)
             # Calibration has no use for absence, and its questions show that a scorer is back.
-            intake = intake if is_live else "taken"
+            if intake != "taken" and (not is_live or self._repeats_held(scorer, batch)):
+                intake = "taken"
         if batch.receipt:
             channel.send_now(Receipt(batch.receipt, intake, capacity))
         if left_s <= 0:

@@ -9,6 +9,7 @@ from concordance.node.links import HubLinks
 from concordance.node.scorer import OpenScorer
 from concordance.node.versions import ScorerVersions
 from concordance.node.workers import Workers
+from concordance.wire.channel import Handler
 from concordance.wire.dialling import keep_linked
 from concordance.wire.messages import Capacity, Intake
 from concordance.wire.tls import Credentials
@@ -43,15 +44,22 @@ class Node:
             return "declined", None
         return self._workers_for(scorer).consider(scorer, deadline_s, left_s)
 
+    def wrap(self, links: HubLinks) -> Handler:
+        """What the links' messages are given to. A subclass may stand in between."""
+        return links
+
     async def run(self, stopping: asyncio.Event) -> None:
         sys.setswitchinterval(_SWITCH_INTERVAL_S)
         config = self._config
-        links = HubLinks(config.consortium, self._versions, self.consider, self.handle)
+        links = HubLinks(
+            config.consortium, self._versions, self.consider, self.handle, self._in_scorer
+        )
+        handler = self.wrap(links)
         duties = [
             self._versions.run(links.versions_changed),
             self._follow_certificate(links),
             *(
-                keep_linked(hub, self._credentials, links, config.proxy)
+                keep_linked(hub, self._credentials, handler, config.proxy)
                 for hub in config.consortium.hubs
             ),
         ]
@@ -63,6 +71,9 @@ class Node:
                 await workers.drain()
             for task in tasks:
                 task.cancel()
+
+    def _in_scorer(self, scorer: OpenScorer) -> set[str]:
+        return self._workers_for(scorer).in_scorer(scorer)
 
     def _workers_for(self, scorer: OpenScorer) -> Workers:
         config = scorer.config

@@ -95,6 +95,11 @@ class Workers:
         fits = capacity.held + 1 <= min(capacity.finishes_by(left_s, _QUEUEING_SHARE), _MAX_QUEUED)
         return "taken" if fits else "busy", capacity
 
+    def in_scorer(self, scorer: OpenScorer) -> set[str]:
+        """The questions of this scorer's calls that are running now."""
+        jobs = (job for call, _ in self._running.values() for job in call.jobs)
+        return {job.question for job in jobs if job.scorer is scorer}
+
     def submit(self, job: Job) -> None:
         queue = self._backlog if job.is_backlog else self._queue
         if len(queue) >= _MAX_QUEUED:

@@ -14,7 +14,7 @@ from concordance.hub.nodes.batching import Batching
 from concordance.hub.nodes.flights import Flight, Flights
 from concordance.hub.nodes.inflight import InflightLimit
 from concordance.hub.nodes.links import NodeLinks
-from concordance.hub.nodes.roll_call import RollCall
+from concordance.hub.nodes.roll_call import RollCall, places_for_overdue
 from concordance.hub.nodes.tally import Panel, Tally
 from concordance.hub.nodes.waits import Wait
 from concordance.wire.api import MAX_REQUEST_BYTES
@@ -89,7 +89,8 @@ class Fanout:
         }
         unasked = panel.seats.keys() - present.keys() - panel.muted
         quarantined = unasked.intersection(self._links.quarantined)
-        roll, now_s = RollCall(panel.spare, channels, unasked - quarantined), time.monotonic()
+        places = places_for_overdue(panel.budget, panel.spare, len(quarantined))
+        roll, now_s = RollCall(places, channels, unasked - quarantined), time.monotonic()
         for flight in batch:
             flight.sent_s = now_s
             flight.tally.ask(present, roll, quarantined)

@@ -19,6 +19,16 @@ from collections import deque
 from collections.abc import Iterable
 
 
+def places_for_overdue(budget: int, spare: int, quarantined: int) -> int:
+    """How many nodes a roll call may pass over.
+
+    An absent node's reply is let in if nothing else makes up the quorum, and it then loses its
+    spare place. That is harmless only if it stands in for a liar that took the question. So the
+    nodes passed over must fit in the budget beside the quarantined ones and `spare` that fail.
+    """
+    return max(min(spare, budget - spare - quarantined), 0) if quarantined else spare
+
+
 class RollCall:
     """The receipts for one batch, from the unmuted nodes that are not quarantined."""
 

@@ -48,6 +48,7 @@ class Waits:
         self._loop = asyncio.get_running_loop()
         self._by_number: dict[int, Wait] = {}
         self._timers = ReceiptTimers()
+        self._next_probe_s: dict[str, float] = {}  # by node, however many questions it holds
         self.numbers = itertools.count(1)
         self.room = Room()
 
@@ -130,7 +131,7 @@ class Waits:
             return
         next_s = min(end_s, self._mark_overdue(wait, now_s))
         if wait.panel.spare and unsettled:
-            self._stop_waiting_for_stalled(wait, unsettled)
+            self._stop_waiting_for_stalled(wait, unsettled, now_s)
             next_s = min(next_s, now_s + _interval_s(wait))
         self._look_at(wait, next_s)
         self._tell(wait)
@@ -167,7 +168,7 @@ class Waits:
             if wait.roll.closed:
                 self._tell(wait)
 
-    def _stop_waiting_for_stalled(self, wait: Wait, unsettled: list[Tally]) -> None:
+    def _stop_waiting_for_stalled(self, wait: Wait, unsettled: list[Tally], now_s: float) -> None:
         """A node that has missed a later receipt has stalled. A probe asks for one if needed."""
         nearly_done = [tally for tally in unsettled if tally.is_nearly_done]
         probed = {}
@@ -176,7 +177,8 @@ class Waits:
             if channel.close_reason is not None or self._timers.overdue.get(name, 0) > wait.number:
                 for tally in nearly_done:
                     tally.stop_waiting_for(name)
-            elif not self._timers.owes_receipt(name):
+            elif now_s >= self._next_probe_s.get(name, 0) and not self._timers.owes_receipt(name):
+                self._next_probe_s[name] = now_s + _interval_s(wait)
                 probed[name] = channel
         if probed:
             number = next(self.numbers)
