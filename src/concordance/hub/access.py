@@ -58,7 +58,7 @@ _LOSS_ACCEPTED = "some standing orders were lost: check `token list` and `status
 _NOT_PINNED = "; too few nodes have heard of it, so a hub that is cut off may not know"
 
 # The orders to give, worked out from those that the hub holds. It raises to give none.
-Change = Callable[[], Values]
+OrdersChange = Callable[[], Values]
 
 
 class Access:
@@ -120,7 +120,7 @@ class Access:
             self._tokens.check_again(caller)
         return caller
 
-    async def give(self, change: Change, caller: TokenEntry) -> str:
+    async def give(self, change: OrdersChange, caller: TokenEntry) -> str:
         """Give orders through a majority. Returns words to add to the reply, if any are needed."""
         await self._read_majority("nothing was changed")
         self._tokens.check_again(caller)

@@ -38,7 +38,7 @@ _LEGACY_REPORT = OrdersReport(
 
 
 @dataclass
-class _Link:
+class _ReplicaLink:
     """What has passed over one connection to another replica."""
 
     channel: Channel
@@ -59,7 +59,7 @@ class OrderExchange:
         self.disk_error: DiskError | None = None
         self._orders = orders
         self._peers = peers
-        self._links: dict[str, _Link] = {}
+        self._links: dict[str, _ReplicaLink] = {}
         self._round = 0
 
     @property
@@ -129,12 +129,12 @@ class OrderExchange:
                 if link and link.channel is channel:
                     del self._links[name]
             elif message is None:
-                self._links[name] = _Link(channel)
+                self._links[name] = _ReplicaLink(channel)
             elif link:
                 self._take(link, message)
             self._orders.changes.notify()
 
-    def _take(self, link: _Link, message: Orders) -> None:
+    def _take(self, link: _ReplicaLink, message: Orders) -> None:
         orders, report = self._orders, message.report
         orders.merge(message.entries)
         if report is None:
@@ -148,7 +148,7 @@ class OrderExchange:
             link.answered = max(link.answered, report.heard if report.voting else 0)
         link.theirs = report
 
-    def _send(self, link: _Link) -> None:
+    def _send(self, link: _ReplicaLink) -> None:
         """Send the next page once the last was taken, and a report whenever it changes."""
         theirs, on_disk = link.theirs, self._orders.on_disk
         if link.is_legacy:
@@ -170,7 +170,7 @@ class OrderExchange:
             link.ours = report
             link.channel.send(Orders(page, report))
 
-    def _next_page(self, link: _Link) -> dict[str, Order]:
+    def _next_page(self, link: _ReplicaLink) -> dict[str, Order]:
         if keys := self._orders.log[link.sent : link.sent + PAGE_ORDERS]:
             link.sent, link.pages = link.sent + len(keys), link.pages + 1
         return {key: self._orders.entries[key] for key in keys}
