@@ -23,11 +23,9 @@ _MOST_FEATURES = 384
 _CACHED_GROUPS = 4096
 _FINDINGS_PIVOT = 20.0
 _NAME_PIVOT = 1.0
-_PARTS_PIVOT = 0.1
 # Beside a known candidate's findings, which weigh 1.
-_NAME_WEIGHT = 0.375
-_DOUBTFUL_WEIGHT = 0.7
-_PARTS_WEIGHT = 0.53
+_NAME_WEIGHT = 0.45
+_BORROWED_WEIGHT = 0.5
 _PRIOR_POWER = 0.2
 
 
@@ -52,7 +50,7 @@ class _Longer(NamedTuple):
     """The candidates beside one whose names contain its name."""
 
     known: frozenset[bytes] = frozenset()  # spelled
-    unknown: int = 0
+    any_unknown: bool = False
 
 
 class Profiler:
@@ -73,7 +71,7 @@ class Profiler:
         longer = {}
         for shorter, others in containing(candidates).items():
             known = [each.spelled for each in others if self._maker.is_known(each)]
-            longer[shorter] = _Longer(frozenset(known), min(len(others) - len(known), 3))
+            longer[shorter] = _Longer(frozenset(known), len(known) < len(others))
         return [profile(candidate, longer.get(candidate, alone)) for candidate in candidates]
 
 
@@ -95,7 +93,7 @@ class _Maker:
         name = combined(names, np.maximum)
         labelled = self._findings(candidate.spelled, longer.known, True)
         # A few patients with "asthma" may all have forms of it that are too rare to be told apart.
-        needed = self._floor * (1, 2, 2, 4)[longer.unknown] if self._floor > 1 else 1
+        needed = 2 * self._floor if longer.any_unknown and self._floor > 1 else self._floor
         if labelled and labelled.patients >= needed:
             log_prior = _PRIOR_POWER * log(labelled.patients / self._floor) + log(
                 labelled.certainty
@@ -105,9 +103,9 @@ class _Maker:
             )
         if doubtful := labelled or self._mentioning(candidate.spelled, longer.known):
             return _profile(
-                self._own(doubtful, name, candidate.family).times(_DOUBTFUL_WEIGHT), name
+                self._own(doubtful, name, candidate.family).times(_BORROWED_WEIGHT), name
             )
-        return _profile(self._borrowed(candidate.parts).times(_PARTS_WEIGHT), name)
+        return _profile(self._borrowed(candidate.parts).times(_BORROWED_WEIGHT), name)
 
     def _mentioning(self, spelled: bytes, longer: frozenset[bytes]) -> _Findings | None:
         """Those whose notes mention a name, even where coded diagnoses are the notes' labels."""
@@ -133,8 +131,8 @@ class _Maker:
         shares = rarities * np.sqrt(rarities)
         shares /= length(shares, 0) or 1
         vectors = [part.vector.normalised(_FINDINGS_PIVOT) for part in found]
-        mixed = combined(list(map(Vector.times, vectors, shares)))
-        return mixed.heaviest(_MOST_FEATURES).normalised(_PARTS_PIVOT)
+        mixed = combined(list(map(Vector.times, vectors, shares))).heaviest(_MOST_FEATURES)
+        return mixed.times(1 / max(1, length(mixed.weights, 0)))
 
 
 def _profile(findings: Vector, name: Vector, is_known: bool = False, prior: float = 0) -> Profile:

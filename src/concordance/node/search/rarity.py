@@ -10,7 +10,7 @@ from concordance.node.search.privacy import coarse, population
 from concordance.node.search.vectors import Vector, features_of
 
 _PAIR_WEIGHT = 0.7
-_QUESTION_PIVOT = 5.0
+_QUESTION_PIVOT = 10.0
 
 
 class Rarities:

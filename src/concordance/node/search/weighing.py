@@ -5,9 +5,9 @@ import numpy as np
 from concordance.node.search.arithmetic import Floats, Integers
 from concordance.node.search.profiles import Profile
 
-_SHARPNESS = 13.0  # a similarity higher by 1 multiplies the weight by e to this power
-_BENEFIT_OF_THE_DOUBT = 0.02  # added to the similarity of an unknown candidate
-_UNKNOWN_SHORTFALL = 4.6  # an unknown candidate gets at least e to minus this of the best weight
+_SHARPNESS = 12.0  # a similarity higher by 1 multiplies the weight by e to this power
+_BENEFIT_OF_THE_DOUBT = 0.04  # added to the similarity of an unknown candidate
+_UNKNOWN_SHORTFALL = 3.4  # an unknown candidate gets at least e to minus this of the best weight
 
 _LEVELS_PER_E = 64
 _WEIGHT_OF_SHORTFALL = np.cumprod([1.0] + [1 - 1 / _LEVELS_PER_E] * 40 * _LEVELS_PER_E)
