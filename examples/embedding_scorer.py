@@ -5,18 +5,19 @@ Install the `embeddings` extra, put this file on the node's PYTHONPATH, and add 
     [scorer]
     factory = "embedding_scorer:open_scorer"
 
-A candidate's weight grows with the likeness of the question to the notes of the patients who had
-it. For privacy, only the `min_patients`-th most alike of those patients counts. A candidate with
-fewer patients is judged by the likeness of its name, which says nothing about anyone.
+Each candidate is described by its name, and by the words that are typical of the patients who had
+it. Its weight grows with the likeness of that description to the question. No note is embedded,
+since anyone who knew a note could recognise its vector in the scores.
 
 Options, which go in `options = { ... }`:
 
     model       a Hugging Face repository, or a folder, with tokenizer.json and onnx/model.onnx
     sharpness   a weight is e to the power of this times the cosine
-    most_notes  a larger hospital is sampled evenly, since each note is embedded at each start
+    most_notes  a larger hospital is sampled evenly, since the notes' words are kept in memory
 """
 
 import hashlib
+from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from functools import cache, lru_cache
 from itertools import islice
@@ -30,16 +31,16 @@ from tokenizers import Tokenizer, Truncation
 
 from concordance.node.plugins import (
     Condition,
-    apply_floor,
+    PrivacyFloor,
     best_places,
     labels,
-    patient_numbers,
     stored_documents,
+    words,
 )
 
 # sentence-transformers/all-MiniLM-L6-v2, exported to ONNX so that it runs without PyTorch.
-DEFAULTS = {"model": "Xenova/all-MiniLM-L6-v2", "sharpness": 20, "most_notes": 10_000}
-MOST_TOKENS = 256  # the model reads no further into a note or a question
+DEFAULTS = {"model": "Xenova/all-MiniLM-L6-v2", "sharpness": 15, "most_notes": 100_000}
+MOST_TOKENS = 256  # the model reads no further into a text
 MOST_CHARACTERS = 16 * MOST_TOKENS
 REMEMBERED_TEXTS = 30_000
 
@@ -57,7 +58,7 @@ class Model:
         settings = onnxruntime.SessionOptions()
         settings.intra_op_num_threads = 1  # use more cores through `scorer.concurrency`
         self._session = onnxruntime.InferenceSession(network, settings)
-        # The next snapshot has mostly the same notes.
+        # The next snapshot gives mostly the same descriptions.
         self._remembered = lru_cache(REMEMBERED_TEXTS)(self._compute)
 
     def embed(self, text: str) -> np.ndarray:
@@ -77,72 +78,57 @@ class Model:
 open_model = cache(Model)  # one for all the snapshots
 
 
-class Evidence(NamedTuple):
-    """Some conditions' names as vectors, and a row for each note that is about one of them."""
+class Ranker(NamedTuple):
+    """Some conditions, each as the vector of its description."""
 
-    names: np.ndarray
-    notes: np.ndarray
-    places: np.ndarray
+    model: Model
+    vectors: np.ndarray
+    sharpness: float
+
+    def weights(self, question: str) -> np.ndarray:
+        return np.exp(self.sharpness * (self.vectors @ self.model.embed(question)))
+
+    def best(self, question: str, count: int) -> tuple[list[int], np.ndarray]:
+        weights = self.weights(question)
+        places = best_places(weights, count)
+        return places, weights[places]
 
 
 class EmbeddingScorer:
-    """The embedded notes of one snapshot."""
+    """The model, with the notes of one snapshot."""
 
     def __init__(
         self, snapshot: Path, min_patients: int, model: str, sharpness: float, most_notes: int
     ) -> None:
-        self._snapshot, self._min_patients, self._sharpness = snapshot, min_patients, sharpness
-        self._model = open_model(model)
-        count = sum(1 for _ in stored_documents(snapshot))
+        self._snapshot, self._model, self._sharpness = snapshot, open_model(model), sharpness
+        digest, count = hashlib.sha256(self._model.digest), 0
+        for note in stored_documents(snapshot):
+            digest.update(repr(note).encode())
+            count += 1
+        self.fingerprint = digest.hexdigest()  # the node adds the options itself
         self._stride = max(1, -(-count // most_notes))
-        notes = list(islice(stored_documents(snapshot), 0, None, self._stride))
-        self._patients = patient_numbers(notes)
-        self._vectors = np.array([self._model.embed(note.text) for note in notes])
-        self._evidence_for = lru_cache(20_000)(lambda text: self._evidence([Condition(text)]))
-        # The node adds the options to the fingerprint itself.
-        self.fingerprint = hashlib.sha256(self._model.digest + repr(notes).encode()).hexdigest()
+        sample = islice(stored_documents(snapshot), 0, None, self._stride)
+        self._floor = PrivacyFloor(sample, min_patients)
+        self._vector = lru_cache(REMEMBERED_TEXTS)(lambda text: self._vectors([Condition(text)]))
 
     def score(self, question: str, candidates: Sequence[str]) -> np.ndarray:
-        each = [self._evidence_for(text) for text in candidates]
-        evidence = Evidence(
-            np.concatenate([one.names for one in each]),
-            np.concatenate([one.notes for one in each]),
-            np.concatenate([one.places + place for place, one in enumerate(each)]),
-        )
-        return self.weigh(question, evidence)
+        vectors = np.concatenate([self._vector(text) for text in candidates])
+        return Ranker(self._model, vectors, self._sharpness).weights(question)
 
-    def for_catalogue(self, conditions: Sequence[Condition]) -> "Ranker":
-        return Ranker(self, self._evidence(conditions))
+    def for_catalogue(self, conditions: Sequence[Condition]) -> Ranker:
+        return Ranker(self._model, self._vectors(conditions), self._sharpness)
 
-    def weigh(self, question: str, evidence: Evidence) -> np.ndarray:
-        asked = self._model.embed(question)
-        likeness = self._vectors.reshape(-1, len(asked)) @ asked
-        by_notes = apply_floor(
-            evidence.places,
-            self._patients[evidence.notes],
-            np.exp(self._sharpness * likeness[evidence.notes]),
-            candidates=len(evidence.names),
-            min_patients=self._min_patients,
-        )
-        return np.where(by_notes > 0, by_notes, np.exp(self._sharpness * (evidence.names @ asked)))
-
-    def _evidence(self, conditions: Sequence[Condition]) -> Evidence:
-        documents, places, certainties = labels(self._snapshot, conditions)
-        used = (documents % self._stride == 0) & (certainties == 1)
-        names = np.array([self._model.embed(condition.text) for condition in conditions])
-        return Evidence(names, documents[used] // self._stride, places[used])
-
-
-class Ranker(NamedTuple):
-    """The scorer, prepared for one catalogue."""
-
-    scorer: EmbeddingScorer
-    evidence: Evidence
-
-    def best(self, question: str, count: int) -> tuple[list[int], np.ndarray]:
-        weights = self.scorer.weigh(question, self.evidence)
-        places = best_places(weights, count)
-        return places, weights[places]
+    def _vectors(self, conditions: Sequence[Condition]) -> np.ndarray:
+        notes = defaultdict(list)
+        for number, place, weight in zip(*labels(self._snapshot, conditions), strict=True):
+            if weight == 1 and number % self._stride == 0:
+                notes[place].append(number // self._stride)
+        vectors = []
+        for place, condition in enumerate(conditions):
+            named = words(condition.text)
+            typical = [word for word in self._floor.typical(notes[place]) if word not in named]
+            vectors.append(self._model.embed(" ".join([condition.text, *typical])))
+        return np.array(vectors)
 
 
 def open_scorer(name: str, options: Mapping[str, Any]) -> EmbeddingScorer:

@@ -3,34 +3,35 @@
 import json
 from pathlib import Path
 
-from hypothesis import given, settings
-from hypothesis import strategies as st
-
 from concordance.files.exclusions import Exclusions
 from concordance.node import snapshots
 from concordance.node.config import NodeConfig, ScorerConfig
-from concordance.node.plugins import Document, apply_floor, patient_numbers, stored_documents
+from concordance.node.plugins import Document, PrivacyFloor, stored_documents
 from concordance.provision.doctor.scoring import privacy_floor
 
-ROWS = st.lists(st.tuples(st.integers(0, 3), st.integers(0, 6), st.integers(1, 9)), max_size=40)
+OTHERS = [Document(f"other {number}", "Seen today.") for number in range(100)]
 
 
-@settings(derandomize=True, deadline=None)
-@given(ROWS, st.integers(1, 5))
-def test_a_weight_is_the_score_of_the_last_patient_that_the_floor_needs(rows, floor):
-    def expected(candidate):
-        own = [(patient, score) for place, patient, score in rows if place == candidate]
-        best = sorted(dict(sorted(own)).values(), reverse=True)
-        return best[floor - 1] if len(best) >= floor else 0
-
-    columns = [[row[column] for row in rows] for column in range(3)]
-    weights = apply_floor(*columns, candidates=5, min_patients=floor)
-    assert weights.tolist() == [expected(candidate) for candidate in range(5)]
+def typical(notes, floor=5, others=OTHERS):
+    documents = [Document(str(n), text, patient) for n, (patient, text) in enumerate(notes)]
+    return PrivacyFloor(documents + others, floor).typical(range(len(notes)))
 
 
-def test_notes_with_no_patient_are_never_taken_for_one_another_or_for_a_patient():
-    notes = [Document("1", "", patient) for patient in ("", "0", "ann", "", "ann")]
-    assert patient_numbers(notes).tolist() == [0, 1, 2, 3, 2]
+def test_a_word_needs_as_many_patients_as_the_floor_however_many_notes_have_it():
+    notes = [(patient, "Wheeze. Astronaut.") for patient in "abcd" * 5] + [("e", "WHEEZE")]
+    assert typical(notes) == ["wheeze"]
+    assert typical(notes, floor=4) == ["astronaut", "wheeze"]
+    assert typical(notes, floor=6) == typical([]) == []
+
+
+def test_each_note_with_no_patient_is_a_patient():
+    assert typical([("", "wheeze")] * 4 + [("0", "wheeze")]) == ["wheeze"]
+
+
+def test_a_word_that_reaches_the_floor_by_chance_is_left_out():
+    notes = [(str(n), "wheeze today" + " baker" * (n < 5)) for n in range(20)]
+    assert typical(notes) == ["wheeze"]
+    assert typical(notes[:10], others=[]) == ["baker", "today", "wheeze"]
 
 
 def test_an_excluded_patient_does_not_reach_a_plug_in(tmp_path):

@@ -31,7 +31,9 @@ HOSPITALS, TARGETS, DECOYS = 8, 250, 6
 def observe(factory, forms, corpus):
     rng, notes = random.Random(corpus.name), [json.loads(line) for line in corpus.open()]
     targets = []
-    for at in rng.sample([n for n, note in enumerate(notes) if LABEL.search(note["text"])], TARGETS):
+    for at in rng.sample(
+        [n for n, note in enumerate(notes) if LABEL.search(note["text"])], TARGETS
+    ):
         before, name, after = LABEL.split(notes[at]["text"], maxsplit=1)
         if len(five := forms[FORM.sub("", name)]) == 5:
             truth = rng.randrange(5)
@@ -79,7 +81,9 @@ if __name__ == "__main__":
         seen = list(pool.map(partial(observe, sys.argv[2], forms), corpora))
     right = []
     for number, (rows, truths) in enumerate(seen):
-        x, y = (np.concatenate(each) for each in zip(*seen[:number], *seen[number + 1 :], strict=True))
+        x, y = (
+            np.concatenate(each) for each in zip(*seen[:number], *seen[number + 1 :], strict=True)
+        )
         model = HistGradientBoostingClassifier(max_depth=4, learning_rate=0.05)
         model.fit(x.reshape(-1, x.shape[2]), y.ravel())
         odds = model.decision_function(rows.reshape(-1, rows.shape[2])).reshape(-1, 5)

@@ -16,6 +16,8 @@ import numpy as np
 from designs import FORM, LABEL, embed, lines
 from sklearn.ensemble import HistGradientBoostingClassifier
 
+from concordance.node.plugins import Document, PrivacyFloor
+
 FINEST = 0.0016  # the cosine that one step of support stands for, at a sharpness of 20
 
 
@@ -70,7 +72,9 @@ def credit(evidence, truth):
 def typical(texts, usual, total, share, lift):
     counts = Counter(word for text in texts for word in words(text))
     least = max(5, share * len(texts))
-    return {w for w, n in counts.items() if n >= least and n / len(texts) >= lift * usual[w] / total}
+    return {
+        w for w, n in counts.items() if n >= least and n / len(texts) >= lift * usual[w] / total
+    }
 
 
 def forms_in(folder):
@@ -86,15 +90,21 @@ def told_the_words(folder):
     for path in sorted(folder.glob("hospital-*.jsonl")):
         notes, targets = planted(path, forms, 300)
         patients, usual = by_condition(notes), Counter(w for n in notes for w in words(n["text"]))
+        floor = PrivacyFloor([Document(**note) for note in notes], 5, lambda d: words(d.text))
+        numbers = {note["text"]: number for number, note in enumerate(notes)}
         for guesses, five, truth in targets:
-            for rule in [(0, 0), (0, 5), (0.3, 5), (0.5, 10)]:
+            for rule in [(0, 0), (0, 5), (0.3, 5), (0.5, 10), "shipped"]:
                 row = []
                 for guess, form in zip(guesses, five, strict=True):
                     before, _, after = guess.partition(f"Diagnosis: {form}.")
                     row.append([])
                     for phrase in ("", f"{form}.{after[:12]}", f"{before[-12:]}Diagnosis: {form}"):
                         texts = [text for text in patients[form].values() if phrase in text]
-                        found = typical(texts, usual, len(notes), *rule) - words(f"{form} {phrase}")
+                        if rule == "shipped":
+                            found = set(floor.typical(map(numbers.get, texts)))
+                        else:
+                            found = typical(texts, usual, len(notes), *rule)
+                        found -= words(f"{form} {phrase}")
                         rare = [np.log(len(notes) / usual[word]) for word in words(guess) & found]
                         row[-1] += [len(found), len(rare), sum(rare), max(rare, default=0)]
                 rows[rule].append(np.hstack([row, row - np.mean(row, 0)]))
@@ -129,4 +139,6 @@ def exact_numbers(folder):
 if __name__ == "__main__":
     designs.cosines = cosines
     designs.DESIGNS = [(d, f) for f in (5, 1) for d in ("name and words", "words apart")]
-    {"numbers": exact_numbers, "words": told_the_words, "sizes": designs.sizes}[sys.argv[1]](Path(sys.argv[2]))
+    {"numbers": exact_numbers, "words": told_the_words, "sizes": designs.sizes}[sys.argv[1]](
+        Path(sys.argv[2])
+    )

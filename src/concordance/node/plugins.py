@@ -3,10 +3,10 @@
 These names are kept from release to release. docs/plug-ins.md shows how to use them.
 """
 
-from collections.abc import Hashable, Iterable
-
-import numpy as np
-from numpy.typing import ArrayLike, NDArray
+import re
+import sys
+from collections import Counter, defaultdict
+from collections.abc import Callable, Hashable, Iterable
 
 from concordance.files.documents import Document
 from concordance.node.scorer import best_places
@@ -16,43 +16,63 @@ from concordance.wire.catalogue import Condition
 __all__ = [
     "Condition",
     "Document",
-    "apply_floor",
+    "PrivacyFloor",
     "best_places",
     "labels",
-    "patient_numbers",
     "stored_documents",
+    "words",
 ]
 
-
-def patient_numbers(documents: Iterable[Document]) -> NDArray[np.int64]:
-    """A number for each document's patient. A document with none is a patient of its own."""
-    numbers: dict[Hashable, int] = {}
-    keys = (each.patient or place for place, each in enumerate(documents))
-    return np.fromiter((numbers.setdefault(key, len(numbers)) for key in keys), np.int64)
+# A feature that reaches the floor only by chance would point to each patient who has it.
+_LEAST_SHARE = 0.3
+_LEAST_LIFT = 5
 
 
-def apply_floor(
-    places: ArrayLike, patients: ArrayLike, scores: ArrayLike, *, candidates: int, min_patients: int
-) -> NDArray[np.float64]:
-    """Gives each candidate the score of its `min_patients`-th best patient, or 0 if it has fewer.
+def words(text: str) -> set[str]:
+    return set(re.findall(r"\w+", text.casefold()))
 
-    Each row of the three arrays is one piece of evidence: a candidate's place, a patient's number,
-    and a score that is not negative. A patient counts once, by their best score. However well one
-    patient matches the question, they can move a weight only as far as the next patient's score.
+
+class PrivacyFloor:
+    """Says what groups of patients have in common, and nothing about any one of them.
+
+    A score that is computed from one patient's note gives that patient away, even if it is only the
+    fifth best or part of an average: whoever knows the note can compute it too. So a plug-in should
+    score only what `typical` returns. `features` gives a document's words, phrases or codes.
     """
-    place, patient = np.asarray(places, np.int64), np.asarray(patients, np.int64)
-    score = np.asarray(scores, np.float64)
-    if not place.shape == patient.shape == score.shape or min_patients < 1:
-        raise ValueError("give one place, patient and score for each row, and a floor from 1")
-    weights = np.zeros(candidates)
-    if not len(place):
-        return weights
-    order = np.lexsort((-score, patient, place))
-    place, patient, score = place[order], patient[order], score[order]
-    is_best = np.append(True, (np.diff(place) != 0) | (np.diff(patient) != 0))
-    place, score = place[is_best], score[is_best]
-    score = score[np.lexsort((-score, place))]
-    named, first_rows, counts = np.unique(place, return_index=True, return_counts=True)
-    enough = counts >= min_patients
-    weights[named[enough]] = score[first_rows[enough] + min_patients - 1]
-    return weights
+
+    def __init__(
+        self,
+        documents: Iterable[Document],
+        min_patients: int,
+        features: Callable[[Document], Iterable[str]] = lambda document: words(document.text),
+    ) -> None:
+        self._min_patients = min_patients
+        # A document with no patient is a patient of its own.
+        self._documents: list[tuple[Hashable, tuple[str, ...]]] = [
+            (each.patient or number, tuple(map(sys.intern, features(each))))
+            for number, each in enumerate(documents)
+        ]
+        self._patients, self._counts = self._count(range(len(self._documents)))
+
+    def typical(self, numbers: Iterable[int]) -> list[str]:
+        """The features that mark out the documents with these numbers, in alphabetical order.
+
+        Each is shared by at least `min_patients` of their patients and by 30% of them, and is five
+        times as common among those patients as among the hospital's others.
+        """
+        patients, counts = self._count(numbers)
+        least, others = max(self._min_patients, _LEAST_SHARE * patients), self._patients - patients
+        return sorted(
+            feature
+            for feature, count in counts.items()
+            if count >= least
+            and count * max(others, 1) >= _LEAST_LIFT * (self._counts[feature] - count) * patients
+        )
+
+    def _count(self, numbers: Iterable[int]) -> tuple[int, Counter[str]]:
+        """How many patients these documents have, and how many of them have each feature."""
+        by_patient: dict[Hashable, set[str]] = defaultdict(set)
+        for number in numbers:
+            patient, features = self._documents[number]
+            by_patient[patient].update(features)
+        return len(by_patient), Counter(each for own in by_patient.values() for each in own)
