@@ -9,7 +9,7 @@ DEFAULTS = dict(  # noqa: C408
     idf=1.0, qidf=1.0, pair=0.5, negated=1.0, pivot=20.0, qpivot=5.0, norm=1.0, power=8.0,
     miss=0.1, bonus=0.02, unknown=0.003, prior=0.0, backoff=0.7, blend=0.0, wordidf=2.0, name=0.3,
     smooth=1.0, length=0.5, search=0.0, mixpivot=0.01, noise=0.0, namepivot=1.0, nameidf=1.0,
-    budget=0.0, cap=0.0, most=256, family=0.0, inherit=1.0,
+    budget=0.0, cap=0.0, most=256, ridge=0.0, family=0.0, inherit=1.0,
 )  # fmt: skip
 
 
@@ -56,6 +56,15 @@ def profiles(counts, sizes, own_terms, hospital, idf, kind, o):
     return sp.csr_matrix((values.astype(np.float32), (row, col)), counts.shape)
 
 
+def discriminating(work, hospital, weights, o):
+    """Ridge regression of each known condition against the rest, with no test for coincidences."""
+    asked = np.asarray(work.questions.sum(0))[0] > 0
+    notes = unit_rows(hospital.notes @ sp.diags(weights * asked * (hospital.df >= o["floor"])), 0)
+    labels = hospital.labels.toarray() * (hospital.sizes >= o["floor"])
+    kernel = (notes @ notes.T).toarray() + o["ridge"] * np.eye(notes.shape[0], dtype=np.float32)
+    return unit_rows(sp.csr_matrix((notes.T @ np.linalg.solve(kernel, labels)).T), 1e-6) * 30
+
+
 def own_profiles(work, hospital, idf, kind, o):
     """Terms that are typical of a name's rarest word take their weight from that word."""
     own = profiles(hospital.counts, hospital.sizes, work.name_terms, hospital, idf, kind, o)
@@ -68,6 +77,8 @@ def own_profiles(work, hospital, idf, kind, o):
         typical = known @ words.multiply(shares >= o["family"]).tocsr()[rarest]
         typical = typical - typical.multiply(work.name_terms)
         own = own - own.multiply(typical > 0) + o["inherit"] * typical
+    if o["ridge"]:
+        own = discriminating(work, hospital, idf * kind, o)
     if o["model"] == "bayes":
         return own, words
     return unit_rows(own, o["pivot"]), unit_rows(words, o["pivot"])
