@@ -15,6 +15,7 @@ from concordance.errors import ConcordanceError
 from concordance.merge.scaling import pack
 from concordance.merge.sparse import MOST_NAMED, pack_sparse
 from concordance.node.config import NodeConfig, ScorerConfig
+from concordance.node.search.scorer import ProfileScorer
 from concordance.node.snapshots import check_patients
 from concordance.wire.catalogue import Catalogue
 
@@ -76,6 +77,16 @@ class OpenScorer:
     @property
     def takes_batches(self) -> bool:
         return self.ranker is None and hasattr(self.scorer, "score_batch")
+
+    def is_prepared(self, candidates: Sequence[str]) -> bool:
+        """False if the built-in scorer has yet to profile some of these, which takes a while."""
+        if self.catalogue is None and type(self.scorer) is ProfileScorer:
+            return self.scorer.is_prepared(candidates)
+        return True
+
+    def prepare(self, candidates: Sequence[str]) -> None:
+        """Only for candidates that are not prepared. It is safe beside any other call."""
+        self.scorer.score("", candidates)
 
     def replies(self, requests: Sequence[Request]) -> list[bytes]:
         """What the node publishes for each request. Raises whatever the scorer does."""

@@ -23,6 +23,7 @@ from concordance.merge.errors import RuleError
 from concordance.node.config import ScorerConfig
 from concordance.node.job import Job
 from concordance.node.outage import Check, Outages
+from concordance.node.preparing import Preparer
 from concordance.node.scorer import BadWeights, OpenScorer
 from concordance.wire.bucket import Bucket
 from concordance.wire.messages import Capacity, Intake
@@ -71,6 +72,7 @@ class Workers:
         self._idle: list[_Inbox] = []
         self._call_times_s: deque[float] = deque(maxlen=_CALLS_TIMED)
         self._outages = Outages(self.submit)
+        self._preparer = Preparer(self._enqueue)
         self._dispatch_is_due = False
         self._all_done = asyncio.Event()
         self._all_done.set()
@@ -101,12 +103,18 @@ class Workers:
         return {job.question for job in jobs if job.scorer is scorer}
 
     def submit(self, job: Job) -> None:
+        if type(job) is not Check:
+            self._last_expiry_s = max(self._last_expiry_s, job.expires_s)
+        if job.scorer.is_prepared(job.candidates):
+            self._enqueue(job)
+        else:
+            self._preparer.add(job)
+
+    def _enqueue(self, job: Job) -> None:
         queue = self._backlog if job.is_backlog else self._queue
         if len(queue) >= _MAX_QUEUED:
             job.fail()
             return
-        if type(job) is not Check:
-            self._last_expiry_s = max(self._last_expiry_s, job.expires_s)
         queue.append(job)
         self._all_done.clear()
         self._dispatch_soon()  # once the rest of its batch is in, and every receipt has left
@@ -115,6 +123,7 @@ class Workers:
         """Wait until every job is finished or has expired."""
         with suppress(TimeoutError):
             async with asyncio.timeout(self._last_expiry_s - time.monotonic()):
+                await self._preparer.finished()
                 await self._all_done.wait()
         await asyncio.sleep(_LAST_REPLIES_S)
 

@@ -1,8 +1,10 @@
 """The default scorer, and the factory that opens it on a snapshot of either format."""
 
 import hashlib
+import threading
+from collections import OrderedDict
 from collections.abc import Mapping, Sequence
-from functools import lru_cache, partial
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -11,7 +13,7 @@ from concordance.errors import ConcordanceError
 from concordance.node.config import DEFAULT_MIN_PATIENTS
 from concordance.node.reading import RULES, Reader
 from concordance.node.search import _features
-from concordance.node.search.candidates import CandidateReader
+from concordance.node.search.candidates import Candidate, CandidateReader
 from concordance.node.search.format2.scorer import SearchScorer
 from concordance.node.search.index import Index
 from concordance.node.search.layout import term_of
@@ -44,15 +46,22 @@ class ProfileScorer:
         self._question_vector = partial(_question_vector, reader, rarities)
         self._profiler = Profiler(index, rarities, min_patients)
         self._read = CandidateReader(index, reader, min_patients).read
-        self._read_cached = lru_cache(MAX_CONDITIONS)(self._read)
+        self._profiled: OrderedDict[str, Candidate] = OrderedDict()  # the latest last
+        self._remembering = threading.Lock()
 
     def score(self, question: str, candidates: Sequence[str]) -> list[float]:
         self._index.seal.check()
-        profiles = self._profiler.profiles(list(map(self._read_cached, candidates)), keep=True)
+        read = [self._profiled.get(text) or self._read(text) for text in candidates]
+        profiles = self._profiler.profiles(read, keep=True)
         self._index.seal.check()
+        self._remember(candidates, read)
         vectors = [profile.vector for profile in profiles]
         similarities = np.frombuffer(_features.products(*self._question_vector(question), vectors))
         return weights_of(Weighing(profiles).shortfalls(similarities))
+
+    def is_prepared(self, candidates: Sequence[str]) -> bool:
+        """Whether it has scored these lately. Each of the others takes up to a millisecond."""
+        return all(map(self._profiled.__contains__, candidates))
 
     def for_catalogue(self, conditions: Sequence[Condition]) -> CatalogueRanker:
         """Profiles every condition now. After that, a question reads none of the index's files."""
@@ -62,6 +71,14 @@ class ProfileScorer:
         self._index.seal.check()
         self._index.page_out()
         return CatalogueRanker(profiles, self._question_vector, self.fingerprint)
+
+    def _remember(self, texts: Sequence[str], candidates: Sequence[Candidate]) -> None:
+        with self._remembering:
+            for text, candidate in zip(texts, candidates, strict=True):
+                self._profiled[text] = candidate
+                self._profiled.move_to_end(text)
+            while len(self._profiled) > MAX_CONDITIONS:
+                self._profiled.popitem(last=False)
 
 
 def _question_vector(reader: Reader, rarities: Rarities, question: str) -> Vector:
