@@ -12,11 +12,15 @@ from concordance.lab.chaos.history import (
     Calibrated,
     Call,
     Calm,
+    Evidence,
     Fault,
     History,
     Injection,
+    Ordered,
+    Played,
     Recomputed,
     Sighting,
+    TokenUse,
 )
 from concordance.merge.rank import rank
 from concordance.wire import api
@@ -28,6 +32,7 @@ NODES = [f"node-{index}" for index in range(7)]
 CANDIDATES = ["a", "b", "c", "d"]
 BUDGET, QUESTIONS, CALIBRATION = 2, 1200, 400
 DEAD = range(100, 200)
+FAILING, QUARANTINED = range(700, 800), range(1000, 1100)
 RARE = range(1, QUESTIONS, 40)
 
 
@@ -72,6 +77,26 @@ def open_history():
     return history
 
 
+def tricky_history():
+    """With a spare place, and liars that play tricks on a quarter of the questions.
+
+    Later node-1 fails on every question for a while, and then node-0 is quarantined.
+    """
+    history = sound_history(spare=1)
+    generator = np.random.default_rng(1)
+    for index in FAILING:
+        history.calls[index] = _call(history, index, generator, unfinished=[1])
+    for index in QUARANTINED:
+        history.calls[index] = _call(history, index, generator, quarantined=[0])
+    history.evidence = [Evidence(("node-1",), index % 4 == 1) for index in range(QUESTIONS)]
+    liars = tuple(history.lies)
+    history.tricks = [Played("dawdle", liars, 99, 200), Played("refuse", liars, 220, 500)]
+    history.injections.append(Injection(Fault("fail", count=1), 699.4, 699.5, 799.5, 799.7))
+    history.orders = [Ordered("quarantine", "node-0", 999.5, 1099.5), Ordered("revocation", "t", 9)]
+    history.token_uses = [TokenUse("t", "hub-0", 8, 200), TokenUse("t", "hub-0", 10, 401)]
+    return history
+
+
 def _epoch(number, generator, spare):
     summary = api.EpochSummary(
         number=number,
@@ -93,26 +118,30 @@ def _epoch(number, generator, spare):
     return api.EpochDetail(summary, generator.integers(0, 700, (len(NODES), CALIBRATION)).tolist())
 
 
-def _call(history, index, generator):
+def _call(history, index, generator, unfinished=(), quarantined=()):
     number, hub = 1 if index <= 600 else 2, HUBS[index // 2 % 3]
-    epoch, missing = history.epochs[number], [1] if index in DEAD else []
+    epoch, absent = history.epochs[number], [1] if index in DEAD else []
+    missing = [*absent, *unfinished, *quarantined]
+    statuses = {NODES[i]: "unfinished" for i in unfinished}
+    statuses |= {NODES[i]: "quarantined" for i in quarantined}
     support = generator.integers(0, (700, 300, 10, 10), (len(NODES), len(CANDIDATES)))
     support[list(map(NODES.index, history.lies))] = 0, 1024, 0, 0
     summary = epoch.summary
-    kept = keep_with_spare(
-        epoch.support, support, BUDGET, summary.rank, summary.spare, missing, [], []
-    )
+    terms = epoch.support, support, BUDGET, summary.rank, summary.spare
+    kept = keep_with_spare(*terms, absent, unfinished, quarantined)
+    firm = keep_with_spare(*terms, absent, [], [*unfinished, *quarantined])
     replies = {name: support[i].tolist() for i, name in enumerate(NODES) if i not in missing}
     answer = api.Answer(
         f"{hub}-{index:x}-0",
         number,
         0.95,
         True,
-        [api.KeptCandidate(text, 0.1) for text, k in zip(CANDIDATES, kept, strict=True) if k],
+        [api.KeptCandidate(CANDIDATES[i], 0.1, precaution=not firm[i]) for i in kept.nonzero()[0]],
         [NODES[i] for i in missing],
         [],
-        api.Trace(CANDIDATES, replies, {}) if index % 10 == 0 else None,
-        liars_tolerated=BUDGET - max(len(missing) - summary.spare, 0),
+        api.Trace(CANDIDATES, replies, {}, statuses) if index % 10 == 0 else None,
+        unfinished=[NODES[i] for i in unfinished],
+        liars_tolerated=BUDGET - max(len(absent) - summary.spare, 0) - len(quarantined),
     )
     caller = PLAIN if index % 2 else "library-0"
     return Call(caller, index, index, index, hub, index + 0.1, ANSWERED, answer)

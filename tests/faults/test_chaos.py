@@ -10,9 +10,10 @@ from typing import get_args
 
 import pytest
 
-from concordance.lab.chaos.history import Fault, FaultKind
+from concordance.lab.chaos.history import Fault, FaultKind, Trick
 from concordance.lab.chaos.plan import Planner
 from concordance.lab.chaos.rig import one_way
+from concordance.lab.chaos.slack_plan import SlackPlanner, Theme
 from concordance.lab.cluster.cluster import Cluster
 from concordance.lab.cluster.layout import PROCESSES_FILE
 from tests.clusters import PATIENT_DEADLINE_MS, concordance, eventually, node_status
@@ -46,6 +47,18 @@ def test_an_episode_loses_at_most_a_minority_of_hub_disks(hubs):
     assert max(lost) == (hubs - 1) // 2
 
 
+def test_a_dozen_episodes_for_p6_hold_every_trick_and_stalls_of_50_ms_to_2_s():
+    def dozen(seed):
+        return list(islice(SlackPlanner(seed, ["hub-0"], NODES, NODES[:8], 3).episodes(), 12))
+
+    assert dozen(1) == dozen(1) != dozen(2)
+    assert {each.trick for each in dozen(1)} == {None, *get_args(Trick)}
+    assert {each.theme for each in dozen(1)} == set(get_args(Theme))
+    stalls = [t for each in dozen(1) for t in each.faults if t.fault.kind in ("pause", "one-way")]
+    lengths_s = sorted(each.until_s - each.from_s for each in stalls)
+    assert 0.05 <= lengths_s[0] < 0.06 and 1.8 < lengths_s[-1] <= 2
+
+
 def chaos(directory, workload, *options):
     done = concordance("chaos", directory, "--workload", workload, "--json", *options, check=False)
     assert done.returncode == 0, done.stdout + done.stderr
@@ -62,6 +75,7 @@ def test_p1_to_p5_hold_in_a_short_run(tmp_path, small_workload, hubs):
     assert sum(report["faults"].values()) >= 2
     assert report["epochs"] >= 2
     assert report["mean_set_size"] < 25
+    assert report["orders"]["quarantine"] and report["orders"]["revocation"]
     assert json.loads(concordance("chaos", tmp_path, "--json").stdout) == report
 
 
@@ -79,6 +93,17 @@ def test_p1_to_p5_hold_on_forty_nodes_at_300_questions_a_second(tmp_path, forty_
     report = chaos(tmp_path, forty_workload, "--seed", 1, "--duration", 60)
     assert report["lies"] == {"flood": 5}
     assert report["judged_questions"] == 3000
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("is_open", [False, True])
+def test_p6_holds_under_stalls_failures_and_every_trick(tmp_path, small_workload, is_open):
+    size = ["--budget", 2, "--duration", 90, "--rate", 100]
+    catalogue = ["--catalogue", small_workload / "catalogue.jsonl"] * is_open
+    report = chaos(tmp_path, small_workload, "--slack", "--seed", 1, *size, *catalogue)
+    assert report["lies"] == {"hide": 2}
+    assert len(report["tricks"]) >= 5 and report["faults"]["fail"]
+    assert report["slack_questions"] > 500
 
 
 @pytest.mark.long

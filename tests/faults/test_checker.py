@@ -19,7 +19,7 @@ from concordance.lab.chaos.history import (
 from concordance.lab.chaos.report import report_on
 from concordance.lab.chaos.rig import one_way, two_way
 from concordance.wire.api import KeptCandidate
-from tests.faults.histories import NODES, RARE, open_history, sound_history
+from tests.faults.histories import FAILING, NODES, RARE, open_history, sound_history, tricky_history
 
 SAMPLE = Path(__file__).parents[1] / "samples" / "history-1.json.gz"
 # Calls at multiples of ten are traced. Odd ones are by plain HTTP.
@@ -299,6 +299,101 @@ def test_p6_an_unfinished_node_must_count_as_backing_every_candidate(with_spare)
 def test_p5_an_answer_may_not_overstate_the_liars_that_it_tolerates(history):
     history.calls[120].answer.liars_tolerated += 1
     breaks(history, "P5 agreement", "tolerates 1 liars")
+
+
+@pytest.fixture(scope="module")
+def saved_tricky(tmp_path_factory):
+    path = tmp_path_factory.mktemp("history") / "tricky.json.gz"
+    save(tricky_history(), path)
+    return path
+
+
+@pytest.fixture
+def tricky(saved_tricky):
+    return load(saved_tricky)
+
+
+def test_a_sound_history_with_tricks_failures_and_orders_passes(tricky):
+    assert check(tricky) == []
+    assert report_on(tricky).slack_questions == 210  # dead, recovering or failing
+
+
+def test_p6_low_coverage_is_judged_while_the_best_informed_nodes_fail(tricky):
+    hide_answer(tricky, [i for i in FAILING if i % 10][:30])
+    breaks(tricky, "P6 slack", "epoch 2 covered")
+
+
+def test_p6_is_not_judged_past_the_spare_places(tricky):
+    hide_answer(tricky, [i for i in FAILING if i % 10][:30])
+    tricky.injections.append(Injection(Fault("pause", ("node-3",)), 699, 800, 800, 800))
+    assert check(tricky) == []
+
+
+@pytest.mark.parametrize("trick", ["refuse", "dawdle"])
+def test_p6_counts_refused_questions_as_asked_only_if_liars_withheld_their_scores(tricky, trick):
+    tricky.tricks[0].trick = trick
+    hide_answer(tricky, range(102, 110))
+    refuse(tricky, range(120, 200))
+    low = [each for each in check(tricky) if "epoch 1 covered" in each.detail]
+    assert bool(low) == (trick == "dawdle")
+
+
+@pytest.mark.parametrize(
+    ("asked", "trick"), [(range(221, 300, 4), "refuse"), (range(101, 150, 4), "dawdle")]
+)
+def test_p6_liars_that_get_their_chosen_questions_refused(tricky, asked, trick):
+    refuse(tricky, asked, "overloaded")
+    breaks(tricky, "P6 slack", f"liars that {trick} got {len(asked)} of")
+
+
+def test_p6_refusals_that_fall_on_all_questions_alike_are_not_the_liars_choice(tricky):
+    refuse(tricky, range(221, 300, 2), "overloaded")
+    assert check(tricky) == []
+
+
+def test_p6_liars_may_get_questions_refused_once_an_honest_node_is_missing_too(tricky):
+    tricky.tricks[0].trick = "refuse"
+    refuse(tricky, range(101, 150, 4))
+    assert check(tricky) == []
+
+
+def test_p6_a_node_that_failed_on_the_question_and_is_called_absent(tricky):
+    for index in FAILING[1::2]:
+        tricky.calls[index].answer.unfinished = []
+    breaks(tricky, "P6 slack", "50 of 100 nodes that failed")
+
+
+def test_a_run_for_p6_that_never_uses_a_spare_place_is_no_pass(tricky):
+    tricky.injections.append(Injection(Fault("pause", ("node-3", "node-4")), 99, 800, 800, 800))
+    breaks(tricky, "progress", "within the spare places")
+
+
+@pytest.mark.parametrize("is_acknowledged", [True, False])
+def test_a_revoked_token_that_is_answered(tricky, is_acknowledged):
+    tricky.token_uses[1].status = 200
+    if is_acknowledged:
+        breaks(tricky, "standing orders", "hub-0 answered with the token t")
+    else:
+        tricky.orders[1].acknowledged_s = None
+        assert check(tricky) == []
+
+
+def test_a_quarantined_node_whose_scores_are_used(tricky):
+    tricky.calls[1001].answer.missing = []
+    breaks(tricky, "standing orders", "does not treat node-0 as quarantined")
+
+
+def test_a_quarantined_node_that_is_only_called_absent(tricky):
+    tricky.calls[1010].answer.trace.statuses["node-0"] = "absent"
+    assert "standing orders" in {each.promise for each in check(tricky)}
+
+
+def test_orders_that_were_never_put_to_the_test_are_no_pass(tricky):
+    tricky.token_uses[0].status = 503
+    breaks(tricky, "progress", "no token worked")
+    for order in tricky.orders:
+        order.acknowledged_s = None
+    breaks(tricky, "progress", "no standing order")
 
 
 @pytest.fixture(scope="module")

@@ -98,7 +98,7 @@ class HubLinks:
     def opened(self, channel: Channel) -> None:
         log.info("linked to %s, version %s", channel.peer.name, channel.version)
         self._links[channel] = _Link()
-        channel.send(self._standing())
+        channel.send(self.standing())
 
     def received(self, channel: Channel, batch: list[ToNode]) -> None:
         self._show_orders(channel)
@@ -128,13 +128,13 @@ class HubLinks:
         for channel in list(self._links):
             channel.close(reason)
 
-    def _standing(self) -> Standing:
+    def standing(self) -> Standing:
         pin, held = self._pin, (self._versions.fingerprints, self._catalogues.prepared)
         return Standing(pin.activation, pin.confirmed, *held, sends_receipts=True)
 
     def _tell_standing(self) -> None:
         for channel in self._links:
-            channel.send(self._standing())
+            channel.send(self.standing())
 
     def _show_orders(self, channel: Channel) -> None:
         """A hub that has missed a standing order learns so before it gets any reply."""
@@ -149,7 +149,7 @@ class HubLinks:
         activation = announcement.activation
         if activation is not None and not verify(activation, self._consortium):
             raise Violation("announced an activation that this consortium did not sign")
-        before = self._standing()
+        before = self.standing()
         self._pin.take(
             channel.peer.name, activation, announcement.vouches, announcement.orders_mark
         )
@@ -157,7 +157,7 @@ class HubLinks:
         self._links[channel].digest = activation.digest if activation else None
         if announcement.fingerprint and self._agrees(channel):
             self._versions.mark_in_use(announcement.fingerprint)
-        if self._standing() != before:
+        if self.standing() != before:
             log.info("pinned epoch %d, confirmed: %s", self._pin.number, self._pin.confirmed)
             self._tell_standing()
 

@@ -26,13 +26,21 @@ def chaos(
     seed: Annotated[int, typer.Option(min=0)] = 0,
     duration: Annotated[float, typer.Option(min=1, max=1800, help="Seconds of faults.")] = 180,
     rate: Annotated[float, typer.Option(min=10, max=1000, help="Questions a second.")] = 300,
+    slack: Annotated[
+        bool,
+        typer.Option(
+            "--slack", help="Test P6: stalls, failures and a whole budget of tricky liars."
+        ),
+    ] = False,
     hubs: Annotated[int, typer.Option(min=2, max=9)] = 3,
     budget: Annotated[int | None, typer.Option(help="[default: a fifth of the hospitals]")] = None,
     liars: Annotated[
-        int | None, typer.Option(min=0, help="[default: five eighths of the budget]")
+        int | None,
+        typer.Option(min=0, help="[default: five eighths of the budget; with --slack, all]"),
     ] = None,
     lie: Annotated[
-        str | None, typer.Option(metavar="STRATEGY", help="[default: chosen by the seed]")
+        str | None,
+        typer.Option(metavar="STRATEGY", help="[default: chosen by the seed; with --slack, hide]"),
     ] = None,
     deadline_ms: Annotated[int, typer.Option(min=5, max=10_000)] = 400,
     catalogue: Annotated[
@@ -41,7 +49,7 @@ def chaos(
     min_patients: Annotated[int, typer.Option(min=1, help="Every node's privacy floor.")] = 1,
     as_json: JsonOption = False,
 ) -> None:
-    """Break a test cluster under load, with seeded faults, and check P1 to P5. Linux only."""
+    """Break a test cluster under load, with seeded faults, and check P1 to P6. Linux only."""
     from concordance.files.catalogue import read_catalogue
     from concordance.lab.chaos.history import load
     from concordance.lab.chaos.report import report_on
@@ -53,7 +61,7 @@ def chaos(
         interrupt_on_signals()
         recipe = Recipe(workload, hubs, budget, deadline_ms, min_patients=min_patients)
         conditions = Catalogue(read_catalogue(catalogue)) if catalogue else None
-        settings = Settings(seed, duration, rate, lie, liars, catalogue=conditions)
+        settings = Settings(seed, duration, rate, lie, liars, catalogue=conditions, slack=slack)
         history = run_chaos(directory, recipe, settings, warn)
     elif (directory / HISTORY_FILE).is_file():
         history = load(directory / HISTORY_FILE)
@@ -70,11 +78,14 @@ def chaos(
 
 
 def _say_report(report: "ChaosReport") -> None:
+    slack = f"{report.slack_coverage:.1%} of {report.slack_questions:,} got no wrong set"
     say_table(
         [
             ("Duration", f"{report.duration_s:.0f} s"),
             ("Liars", _counts(report.lies)),
             ("Faults", _counts(report.faults)),
+            ("Tricks", _counts(report.tricks)),
+            ("Standing orders", _counts(report.orders)),
             ("Calibrations", _counts(report.calibrations)),
             ("Epochs served", str(report.epochs)),
             ("Client library", _counts(report.library_calls)),
@@ -82,6 +93,7 @@ def _say_report(report: "ChaosReport") -> None:
             ("Plain HTTP", _counts(report.plain_calls)),
             ("Sound node missing", f"in {report.short_of_sound_nodes:,} answers"),
             ("Coverage", f"{report.coverage:.1%} of {report.judged_questions:,} within the budget"),
+            ("In spare places", slack if report.slack_questions else "none"),
             ("Mean set size", f"{report.mean_set_size:.2f}"),
             (
                 "Sets checked",

@@ -1,16 +1,17 @@
-"""Judges a history against P1 to P6, and against doing nothing, which would keep them all."""
+"""Judges a history against P1 to P6 and its orders, and against doing nothing, which keeps them."""
 
 import math
 from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from functools import partial
+from http import HTTPStatus
 from itertools import accumulate, islice
 
 from msgspec import Struct
 
-from concordance.lab.chaos import coverage
-from concordance.lab.chaos.history import ANSWERED, PLAIN, History, Recomputed
+from concordance.lab.chaos import coverage, steering
+from concordance.lab.chaos.history import ANSWERED, PLAIN, History, Ordered, Recomputed
 from concordance.lab.chaos.silence import Silences, needlessly_unanswered
 from concordance.measure.load.recheck import recheck
 from concordance.merge.errors import RuleError
@@ -180,6 +181,27 @@ def _sets_off_the_rule(history: History) -> Iterator[str]:
             yield f"epoch {number} took replies that the rule can't: {error}"
 
 
+def _revoked_tokens_used(history: History) -> Iterator[str]:
+    revoked_s = {each.name: at_s for each, at_s in _acknowledged(history, "revocation")}
+    for use in history.token_uses:
+        if use.status == HTTPStatus.OK and use.sent_s > revoked_s.get(use.name, math.inf):
+            yield f"{use.hub} answered with the token {use.name}, after it was revoked"
+
+
+def _quarantined_nodes_used(history: History) -> Iterator[str]:
+    for order, from_s in _acknowledged(history, "quarantine"):
+        for call, answer in history.answers():
+            if from_s < call.sent_s and (call.returned_s or 0) < (order.lifted_s or math.inf):
+                status = answer.trace.statuses.get(order.name) if answer.trace else "quarantined"
+                is_left_out = order.name in answer.missing and status == "quarantined"
+                if not is_left_out and order.name not in answer.muted:
+                    yield f"{answer.answer_id} does not treat {order.name} as quarantined"
+
+
+def _acknowledged(history: History, kind: str) -> list[tuple[Ordered, float]]:
+    return [(o, o.acknowledged_s) for o in history.orders if o.kind == kind and o.acknowledged_s]
+
+
 def _too_little_done(history: History) -> Iterator[str]:
     calls = [call for call in history.calls if call.caller != PLAIN]
     answered = sum(call.code == ANSWERED for call in calls)
@@ -191,6 +213,12 @@ def _too_little_done(history: History) -> Iterator[str]:
         yield f"only {judged} distinct questions were answered within the budget"
     if not history.recomputed:
         yield "no set was recomputed on another replica"
+    if history.evidence and not coverage.judged(history, with_spare=True):
+        yield "no question was asked past the budget and within the spare places"
+    if history.orders and not any(each.acknowledged_s for each in history.orders):
+        yield "no standing order was acknowledged"
+    if history.orders and not any(use.status == HTTPStatus.OK for use in history.token_uses):
+        yield "no token worked before it was revoked"
 
 
 def _service_stayed_away(history: History) -> Iterator[str]:
@@ -241,6 +269,9 @@ _TESTS: dict[str, tuple[Callable[[History], Iterator[str]], ...]] = {
     "P6 slack": (
         partial(coverage.too_low, with_spare=True),
         partial(coverage.honest_sets_dropped, with_spare=True),
+        steering.refusals_chosen,
+        steering.failures_taken_for_absence,
     ),
+    "standing orders": (_revoked_tokens_used, _quarantined_nodes_used),
     "progress": (_too_little_done, _service_stayed_away),
 }

@@ -8,7 +8,7 @@ from collections.abc import Iterator, Set
 
 import numpy as np
 
-from concordance.lab.chaos.history import History
+from concordance.lab.chaos.history import WITHHOLDING, Call, History
 from concordance.lab.chaos.silence import Silences
 from concordance.merge.binomial import binomial_at_most
 from concordance.merge.scaling import UNIT
@@ -26,18 +26,29 @@ def judged(
 
     A repeat is right or wrong every time, so it would only fake a larger sample. Given the
     texts of a `stratum`, it judges only questions with such an answer, and counts `not_excluded`.
+    P6 speaks of the questions asked, so one that liars may have got refused counts as no miss.
     """
     silences, covered = Silences(history), defaultdict[int, dict[int, bool]](dict)
-    for call, answer in history.answers():
-        epoch = history.epochs.get(answer.epoch)
+    number = 0  # a refusal goes under the epoch of the answer before it
+    for call in history.calls:
+        if answer := call.answer:
+            number = answer.epoch
+        elif not (with_spare and _was_withheld(history, call)):
+            continue
+        epoch = history.epochs.get(number)
         right = history.questions[call.question].answer
         is_wanted = stratum is None or right in stratum
-        if epoch is None or call.question in covered[answer.epoch] or not is_wanted:
+        if epoch is None or call.question in covered[number] or not is_wanted:
             continue
         if _is_judged(epoch.summary, history.lies.keys(), silences.possible(call), with_spare):
-            also = {each.text for each in answer.not_excluded} if stratum else ()
-            covered[answer.epoch][call.question] = answer.holds(right) or right in also
+            also = {each.text for each in answer.not_excluded} if answer and stratum else ()
+            covered[number][call.question] = not answer or answer.holds(right) or right in also
     return {number: by_question for number, by_question in covered.items() if by_question}
+
+
+def _was_withheld(history: History, call: Call) -> bool:
+    played = history.trick_during(call) if call.code in ("too_many_missing", "overloaded") else None
+    return played is not None and played.trick in WITHHOLDING
 
 
 def _is_judged(epoch: EpochSummary, liars: Set[str], missing: Set[str], with_spare: bool) -> bool:

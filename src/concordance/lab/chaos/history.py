@@ -19,13 +19,40 @@ PLAIN = "plain"  # the caller that uses HTTP alone, with no retry and no `min_ep
 
 Cut = tuple[str, str]  # what the first process sends does not reach the second
 FaultKind = Literal["kill", "pause", "partition", "one-way", "wipe", "rollback", "clock"]
+# What liars do with the questions that they choose. See tricks.py.
+Trick = Literal["dawdle", "squat", "forge", "vanish", "refuse", "busy", "pose"]
+WITHHOLDING = ("vanish", "refuse", "busy", "pose")  # these send no scores, and the others late ones
+
+
+class Script(Struct, frozen=True):
+    """What one node does with some questions."""
+
+    act: Trick | Literal["fail"] | None = None
+    questions: frozenset[str] = frozenset()
+
+
+class Evidence(Struct, frozen=True, array_like=True):
+    """What a run knows of a question from the nodes' true scores."""
+
+    best_informed: tuple[str, ...] = ()  # honest nodes, by their support for its answer
+    is_chosen: bool = False  # by the liars, for their tricks
+
+
+class Played(Struct):
+    """These liars played the trick for the whole of this time."""
+
+    trick: Trick
+    names: tuple[str, ...]
+    started_s: float
+    ended_s: float
 
 
 class Fault(Struct, frozen=True, omit_defaults=True):
-    kind: FaultKind
+    kind: FaultKind | Literal["fail"]
     names: tuple[str, ...] = ()
     cuts: tuple[Cut, ...] = ()  # of a partition, in place of names
     shift_s: int = 0  # of a clock
+    count: int = 0  # of the best-informed nodes that fail on each question, in place of names
 
 
 class Injection(Struct):
@@ -56,6 +83,24 @@ class Calibrated(Struct):
     outcome: str  # the report's, or the error's code
     epoch: int | None
     detail: str = ""
+
+
+class Ordered(Struct):
+    """A standing order that the run gave."""
+
+    kind: Literal["revocation", "quarantine"]
+    name: str  # of the token or the node
+    acknowledged_s: float | None = None
+    lifted_s: float | None = None  # when the lift was sent
+
+
+class TokenUse(Struct, array_like=True):
+    """One question that was asked with a token that the run revokes."""
+
+    name: str
+    hub: str
+    sent_s: float
+    status: int
 
 
 class Sighting(Struct):
@@ -99,6 +144,13 @@ class History(Struct, kw_only=True):
     sightings: list[Sighting] = []
     kept: dict[str, list[int]] = {}  # the epochs that each replica could still show at the end
     recomputed: list[Recomputed] = []
+    evidence: list[Evidence] = []  # for each question, in a run that tests P6
+    tricks: list[Played] = []
+    orders: list[Ordered] = []
+    token_uses: list[TokenUse] = []
+
+    def trick_during(self, call: Call) -> Played | None:
+        return next((t for t in self.tricks if t.started_s < call.sent_s < t.ended_s), None)
 
     def answers(self) -> list[tuple[Call, Answer]]:
         return [(call, call.answer) for call in self.calls if call.answer]

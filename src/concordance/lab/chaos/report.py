@@ -16,6 +16,8 @@ class ChaosReport(Struct, kw_only=True):
     duration_s: float
     lies: dict[str, int]
     faults: dict[str, int]
+    tricks: dict[str, int]  # episodes of each
+    orders: dict[str, int]  # that were acknowledged
     calibrations: dict[str, int]  # by outcome
     epochs: int  # that answers were given in
     library_calls: dict[str, int]  # by outcome
@@ -24,6 +26,8 @@ class ChaosReport(Struct, kw_only=True):
     short_of_sound_nodes: int  # answers that list an honest node with no fault as missing
     judged_questions: int  # distinct, and answered within the budget
     coverage: float
+    slack_questions: int  # distinct, and asked past the budget but within the spare places
+    slack_coverage: float  # of those asked
     mean_set_size: float
     traced_sets: int
     recomputed_sets: int
@@ -34,12 +38,15 @@ class ChaosReport(Struct, kw_only=True):
 def report_on(history: History) -> ChaosReport:
     calls, answers = history.calls, [answer for _, answer in history.answers()]
     covered = list(coverage.pooled(coverage.judged(history)).values())
+    with_spare = list(coverage.pooled(coverage.judged(history, with_spare=True)).values())
     epochs = {answer.epoch for answer in answers}
     return ChaosReport(
         violations=check(history),
         duration_s=calls[-1].due_s - calls[0].due_s if calls else 0.0,
         lies=Counter(history.lies.values()),
         faults=Counter(each.fault.kind for each in history.injections),
+        tricks=Counter(each.trick for each in history.tricks),
+        orders=Counter(each.kind for each in history.orders if each.acknowledged_s),
         calibrations=Counter(each.outcome for each in history.calibrations),
         epochs=len(epochs),
         library_calls=Counter(call.code for call in calls if call.caller != PLAIN),
@@ -48,6 +55,8 @@ def report_on(history: History) -> ChaosReport:
         short_of_sound_nodes=len(short_of_sound_nodes(history)),
         judged_questions=len(covered),
         coverage=mean(covered),
+        slack_questions=len(with_spare),
+        slack_coverage=mean(with_spare),
         mean_set_size=mean([len(answer.answers) for answer in answers]),
         traced_sets=sum(answer.trace is not None for answer in answers),
         recomputed_sets=len(history.recomputed),

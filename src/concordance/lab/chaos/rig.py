@@ -19,8 +19,10 @@ from concordance.lab.chaos.history import (
     Fault,
     History,
     Injection,
+    Script,
 )
 from concordance.lab.chaos.network import Network
+from concordance.lab.chaos.scripts import ScriptFile
 from concordance.lab.chaos.sightings import client_of
 from concordance.lab.cluster.cluster import Cluster
 from concordance.lab.cluster.layout import Recipe
@@ -87,6 +89,10 @@ class Rig:
             finally:
                 self.cluster.resume(name)
 
+    def script(self, name: str, script: Script) -> None:
+        """Only a node that runs `scripted_node.py` follows it."""
+        ScriptFile(self.cluster.directory, name).write(script)
+
     def inject(self, fault: Fault) -> Injection:
         started_s = time.monotonic()
         match fault.kind:
@@ -97,6 +103,8 @@ class Rig:
             case "clock":
                 for name in fault.names:
                     self._clocks.shift(name, fault.shift_s)
+            case "fail":
+                self._fail(fault.count)
             case "kill" | "wipe" | "rollback":
                 self.cluster.kill(*fault.names)
                 if fault.kind != "kill":
@@ -105,8 +113,11 @@ class Rig:
         self.history.injections.append(injection)
         return injection
 
-    def mend(self, injection: Injection) -> None:
-        """Undo the fault, without waiting for anything to recover. A lost disk stays lost."""
+    def mend(self, injection: Injection, recovery_s: float | None = None) -> None:
+        """Undo the fault, without waiting for anything to recover. A lost disk stays lost.
+
+        The checker allows for it until the next `settle`, or else for `recovery_s` more.
+        """
         fault, injection.mended_s = injection.fault, time.monotonic()
         match fault.kind:
             case "pause":
@@ -116,8 +127,12 @@ class Rig:
             case "clock":
                 for name in fault.names:
                     self._clocks.shift(name, 0)
+            case "fail":
+                self._fail(0)
             case "kill" | "wipe" | "rollback":
                 self._start(fault.names)
+        if recovery_s is not None:
+            injection.ended_s = time.monotonic() + recovery_s
 
     @contextmanager
     def during(self, fault: Fault) -> Iterator[None]:
@@ -126,13 +141,13 @@ class Rig:
         yield
         self.mend(injection)
 
-    def settle(self) -> Calm:
+    def settle(self, excused: Collection[str] = ()) -> Calm:
         """Wait, with every fault mended and plain callers running, until service is whole again.
 
-        Every hub must vote and answer, in one epoch, and count each honest node.
+        Every hub must vote and answer, in one epoch, and count each honest node but the `excused`.
         """
         started_s, first_call = time.monotonic(), len(self.history.calls)
-        while (obstacle := next(self._obstacles(first_call, started_s), None)) and (
+        while (obstacle := next(self._obstacles(first_call, started_s, excused), None)) and (
             time.monotonic() < started_s + RECOVERY_LIMIT_S
         ):
             time.sleep(_POLL_S)
@@ -143,7 +158,9 @@ class Rig:
                 injection.ended_s = injection.ended_s or calm.ended_s
         return calm
 
-    def _obstacles(self, first_call: int, since_s: float) -> Iterator[str]:
+    def _obstacles(
+        self, first_call: int, since_s: float, excused: Collection[str]
+    ) -> Iterator[str]:
         for name, process in self.cluster.processes.items():
             if not process.running:
                 yield f"{name} has stopped by itself (see {process.log})"
@@ -158,7 +175,7 @@ class Rig:
             if not status.voting:
                 yield f"{hub} does not vote"
             for node in status.nodes:
-                if node.name not in self.history.lies and node.missing:
+                if node.name not in {*self.history.lies, *excused} and node.missing:
                     yield f"{hub} has {node.name} missing: {node.missing}"
         if len(epochs) > 1:
             yield "the hubs serve different epochs"
@@ -166,6 +183,14 @@ class Rig:
         recent = [call for call in self.history.calls[first_call:] if call.sent_s >= since_s]
         answering = {call.hub for call in recent if call.answer and call.caller == PLAIN}
         yield from (f"{hub} answers nothing" for hub in self.cluster.hubs if hub not in answering)
+
+    def _fail(self, count: int) -> None:
+        failing = defaultdict(set)
+        for asked, evidence in zip(self.history.questions, self.history.evidence, strict=True):
+            for name in evidence.best_informed[:count]:
+                failing[name].add(asked.question)
+        for name in set(self.cluster.nodes) - self.history.lies.keys():
+            self.script(name, Script("fail", frozenset(failing[name])))
 
     def _copy_of(self, name: str) -> Path:
         return self.cluster.directory / "copies" / name

@@ -1,5 +1,6 @@
 """One chaos run: start a cluster, enlist liars, and put it through episodes under load."""
 
+import math
 import random
 import time
 from collections.abc import Callable
@@ -13,15 +14,18 @@ from concordance.errors import ConcordanceError
 from concordance.files.documents import read_documents
 from concordance.files.exclusions import Exclusions
 from concordance.files.questions import read_questions
+from concordance.lab.chaos import slack
 from concordance.lab.chaos.callers import calling
 from concordance.lab.chaos.history import Fault, History, Injection, save
+from concordance.lab.chaos.orders import Operator
 from concordance.lab.chaos.plan import Episode, Planner
 from concordance.lab.chaos.rig import Rig
 from concordance.lab.chaos.sightings import watching_replicas
+from concordance.lab.chaos.slack_plan import SlackEpisode, SlackPlanner
 from concordance.lab.cluster.layout import Recipe
 from concordance.lab.liars.lies import parse
 from concordance.lab.workload import PARTS
-from concordance.merge.limits import default_budget
+from concordance.merge.limits import default_budget, default_spare
 from concordance.node import snapshots
 from concordance.wire.api import CalibrationRequest, LabelledQuestion
 from concordance.wire.catalogue import Catalogue
@@ -29,6 +33,7 @@ from concordance.wire.catalogue import Catalogue
 HISTORY_FILE = "history.json.gz"
 _LIES = ("hide", "flood", "flood:zero", "plant", "split", "turns", "garbage", "stall")
 _CALM_S = 1.0
+_ORDERS_EVERY_S = 45  # of the duration, for each round of standing orders after it
 _HOLD_FOR_CALIBRATION_S = 20.0
 
 
@@ -41,13 +46,14 @@ class Settings:
     liars: int | None = None  # None: five eighths of the budget, which leaves room for silence
     calibration_questions: int = 1_000  # drawn afresh each time, so that epochs differ
     catalogue: Catalogue | None = None  # with one, epochs are open and questions have no lists
+    slack: bool = False  # the episodes of slack_plan.py, by default with a whole budget of liars
 
 
 def run_chaos(
     directory: Path, recipe: Recipe, settings: Settings, tell: Callable[[str], None]
 ) -> History:
     """Leaves the history and the processes' logs in `directory`."""
-    lie = settings.lie or _LIES[settings.seed % len(_LIES)]
+    lie = settings.lie or ("hide" if settings.slack else _LIES[settings.seed % len(_LIES)])
     parse(lie)
     with Rig(directory, recipe) as rig:
         try:
@@ -67,7 +73,11 @@ class _Run:
         self._random = random.Random(settings.seed)
         nodes = rig.cluster.nodes
         self._budget = default_budget(len(nodes)) if recipe.budget is None else recipe.budget
-        liars = self._budget * 5 // 8 if settings.liars is None else settings.liars
+        self._spare = default_spare(self._budget)
+        if settings.slack and not self._spare:
+            raise ConcordanceError(f"a budget of {self._budget} has no spare place to test")
+        usual = self._budget if settings.slack else self._budget * 5 // 8
+        liars = usual if settings.liars is None else settings.liars
         if liars > self._budget:
             raise ConcordanceError(f"{liars} liars are more than the budget of {self._budget}")
         self._liars = sorted(self._random.sample(nodes, liars))
@@ -81,14 +91,26 @@ class _Run:
     def go(self, lie: str) -> None:
         rig, cluster, settings = self._rig, self._cluster, self._settings
         self._tell(f"Starting {len(cluster.processes)} processes, {len(self._liars)} to {lie}")
+        if settings.slack:
+            cluster.set_node_program(slack.NODE_PROGRAM)
+            for hub in cluster.hubs:  # or the liars would be muted, and the budget never full
+                cluster.configure(hub, automatic_muting=False)
         cluster.up()
         rig.enlist(self._liars, lie, settings.catalogue)
+        if settings.slack:
+            studied = slack.study_evidence(rig, self._liars, self._spare, settings.catalogue)
+            rig.history.evidence += studied
+        rounds = math.ceil(settings.duration_s / _ORDERS_EVERY_S) if len(cluster.hubs) > 2 else 0
+        operator = Operator(rig, self._liars or cluster.nodes, rounds, settings.seed)
         rig.copy_disks(*cluster.processes)
         first = rig.calibrate(cluster.hubs[0], self._request(settings.seed))
         if first.outcome != "acknowledged":
             raise ConcordanceError(f"the first calibration ended {first.detail or first.outcome}")
         self._calibration_s = first.returned_s - first.started_s
-        planner = Planner(settings.seed, cluster.hubs, cluster.nodes, self._liars, self._budget)
+        cast = settings.seed, cluster.hubs, cluster.nodes, self._liars
+        planner = (
+            SlackPlanner(*cast, self._spare) if settings.slack else Planner(*cast, self._budget)
+        )
         with (
             watching_replicas(cluster, rig.history),
             calling(cluster, rig.history, settings.rate_per_s),
@@ -97,13 +119,19 @@ class _Run:
             for episode in planner.episodes():
                 time.sleep(_CALM_S)
                 if (at_s := time.monotonic() - started_s) > settings.duration_s:
-                    self._recalibrate()  # saving must work again too, and not only answering
                     break
-                self._tell(f"{at_s:5.0f} s  {describe(episode)}")
-                self._play(episode)
-                if not self._repair(episode):
+                if isinstance(episode, SlackEpisode):
+                    self._tell(f"{at_s:5.0f} s  {slack.describe(episode)}")
+                    is_whole = self._play_slack(episode)
+                else:
+                    self._tell(f"{at_s:5.0f} s  {describe(episode)}")
+                    self._play(episode)
+                    is_whole = self._repair(episode)
+                if not is_whole:
                     return
-            rig.settle()
+            if operator.play(lambda step: self._tell(f"   then  {step}")):
+                self._recalibrate()  # saving must work again too, and not only answering
+                rig.settle()
 
     def _request(self, seed: int) -> CalibrationRequest:
         count = min(self._settings.calibration_questions, len(self._labelled))
@@ -136,6 +164,14 @@ class _Run:
                 time.sleep(next(gaps_s))
             for each in running:
                 each.result()
+
+    def _play_slack(self, episode: SlackEpisode) -> bool:
+        with ThreadPoolExecutor(1) as thread:
+            playing = thread.submit(slack.play, self._rig, episode)
+            if episode.upset == "calibration":
+                self._rig.calibrate(episode.hub, self._request(episode.seed))
+            playing.result()
+        return self._rig.settle().obstacle is None
 
     def _reindex(self, episode: Episode) -> None:
         """Different snapshots score differently, which would show up an answer that mixed them."""

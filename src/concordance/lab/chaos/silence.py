@@ -1,7 +1,8 @@
 """Which nodes the injected faults kept from a hub during a call. It trusts no hub's account."""
 
 import math
-from collections.abc import Iterable
+from collections import defaultdict
+from collections.abc import Callable
 
 from concordance.lab.chaos.history import PLAIN, Call, Fault, History, Injection
 
@@ -11,34 +12,68 @@ class Silences:
 
     def __init__(self, history: History) -> None:
         self._history = history
+        self._last_s = max((call.returned_s or call.sent_s for call in history.calls), default=0)
+        # A run may have a thousand stalls, so each is listed under the seconds that it touches.
+        self._by_second = defaultdict[int, list[int]](list)
+        for index, each in enumerate(history.injections):
+            for second in self._seconds(each.started_s, each.ended_s or math.inf):
+                self._by_second[second].append(index)
         self._by_hub = {
-            hub: [(each, _silenced(each, hub, history.hubs)) for each in history.injections]
+            hub: [_silenced(each, hub, history.hubs) for each in history.injections]
             for hub in history.hubs
         }
 
     def certain(self, call: Call) -> set[str]:
         """Those that can't have replied: a fault held them from before the call until after it."""
-        return _union(
-            nodes
-            for each, nodes in self._by_hub[call.hub or ""]
-            if each.held_s < call.sent_s and _returned_s(call) < (each.mended_s or math.inf)
-        )
+        return self._nodes(call, call.hub, _holds)
 
     def possible(self, call: Call) -> set[str]:
         """Those with a fault, or not yet recovered from one, at any time during the call."""
-        return _union(nodes for each, nodes in self._by_hub[call.hub or ""] if _meets(each, call))
+        return self._nodes(call, call.hub, _meets)
+
+    def only_failing(self, call: Call) -> set[str]:
+        """Those that certainly failed on the question, and had no other fault."""
+        faulty = self._nodes(call, call.hub, lambda e, _: e.fault.kind != "fail")
+        return self.certain(call) - faulty
+
+    def has_hub_fault(self, call: Call) -> bool:
+        return any(call.hub in each.fault.names for _, each in self._met(call))
 
     def excuse_refusal(self, call: Call, budget: int) -> bool:
         """Whether every hub had a fault of its own, or more bad nodes than the budget."""
         hubs = self._history.hubs
-        faults = [each.fault for each in self._history.injections if _meets(each, call)]
+        faults = [each.fault for _, each in self._met(call)]
         struck = {name for fault in faults for name in fault.names}
-        for hub, injections in self._by_hub.items():
-            silent = _union(nodes for each, nodes in injections if _meets(each, call))
-            bad = silent | self._history.lies.keys() | struck - set(hubs)
+        for hub in hubs:
+            bad = self._nodes(call, hub, _meets) | self._history.lies.keys() | struck - set(hubs)
             if hub not in struck and len(bad) <= budget and not _is_cut_off(hub, hubs, faults):
                 return False
         return True
+
+    def _nodes(
+        self, call: Call, hub: str | None, counts: Callable[[Injection, Call], bool]
+    ) -> set[str]:
+        """With no `hub`, as for a refusal through the library, those of any hub."""
+        nodes: set[str] = set()
+        for index, each in self._met(call):
+            if counts(each, call):
+                nodes.update(*(self._by_hub[h][index] for h in ([hub] if hub else self._by_hub)))
+                if count := each.fault.count:
+                    nodes.update(self._history.evidence[call.question].best_informed[:count])
+        return nodes
+
+    def _met(self, call: Call) -> list[tuple[int, Injection]]:
+        seconds = self._seconds(call.sent_s, _returned_s(call))
+        near = {index for second in seconds for index in self._by_second.get(second, ())}
+        injections = self._history.injections
+        return [(index, injections[index]) for index in near if _meets(injections[index], call)]
+
+    def _seconds(self, from_s: float, until_s: float) -> range:
+        return range(int(min(from_s, self._last_s)), int(min(until_s, self._last_s)) + 1)
+
+
+def _holds(injection: Injection, call: Call) -> bool:
+    return injection.held_s < call.sent_s and _returned_s(call) < (injection.mended_s or math.inf)
 
 
 def _meets(injection: Injection, call: Call) -> bool:
@@ -62,10 +97,6 @@ def _silenced(injection: Injection, hub: str, hubs: list[str]) -> set[str]:
 
 def _returned_s(call: Call) -> float:
     return call.returned_s or math.inf
-
-
-def _union(sets: Iterable[set[str]]) -> set[str]:
-    return set().union(*sets)
 
 
 def needlessly_unanswered(history: History) -> list[Call]:

@@ -71,6 +71,7 @@ class Cluster:
         self.token: str = profile["token"]
         self.admin_token: str = profile["admin_token"]
         self._environments: dict[str, dict[str, str]] = {}
+        self._node_program: str | None = None
         self._port_markers: list[socket.socket] = []
 
     @classmethod
@@ -105,6 +106,10 @@ class Cluster:
     def set_environment(self, name: str, variables: dict[str, str]) -> None:
         """Give a process extra environment variables, from its next start."""
         self._environments[name] = variables
+
+    def set_node_program(self, module: str) -> None:
+        """Nodes next start as this module, with a liar's arguments. The lie may be empty."""
+        self._node_program = module
 
     def route(self, name: str, hub: str, address: str) -> None:
         """Make `name` dial `hub` at another address, such as a relay's, from its next start."""
@@ -246,6 +251,9 @@ class Cluster:
 
     def _command(self, name: str, lie: str | None) -> list[str]:
         config = self.config_path(name)
+        if self._node_program and name in self.nodes:
+            arguments = map(str, (self.directory, self.workload, config, lie or ""))
+            return [sys.executable, "-P", "-m", self._node_program, *arguments]
         if lie:
             return launch.command(self.directory, self.workload, config, lie)
         role = "hub" if name in self.hubs else "node"

@@ -1,0 +1,73 @@
+"""A node's process that follows a script: an honest node fails, and a liar plays tricks.
+
+Its arguments are a liar's, with an empty lie for an honest node.
+"""
+
+import sys
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from concordance.files.settings import read_settings
+from concordance.lab.chaos.history import Script
+from concordance.lab.chaos.scripts import ScriptFile
+from concordance.lab.chaos.tricks import TrickyLinks
+from concordance.lab.liars.live import Liar
+from concordance.measure.support_table import text_key
+from concordance.node.config import NodeConfig
+from concordance.node.job import Job
+from concordance.node.links import HubLinks
+from concordance.node.process import Node
+from concordance.node.scorer import OpenScorer, Request
+from concordance.wire.channel import Handler
+from concordance.wire.service import run_service, start_logging
+
+
+@dataclass(frozen=True)
+class _FailingScorer(OpenScorer):
+    """Raises on the script's questions, so the node's retries and outage checks run as usual."""
+
+    script: Callable[[], Script] = field(kw_only=True)
+
+    def replies(self, requests: Sequence[Request]) -> list[bytes]:
+        if any(question in self.script().questions for question, _ in requests):
+            raise RuntimeError("a scripted failure")
+        return super().replies(requests)
+
+
+class FailingNode(Node):
+    """Its scorer raises on half of the script's questions, and never finishes the others."""
+
+    def __init__(self, config: NodeConfig, cluster_dir: Path) -> None:
+        super().__init__(config)
+        self._script = ScriptFile(cluster_dir, config.name).read
+        self._failing: OpenScorer | None = None  # outage checks hold a scorer only weakly
+
+    def handle(self, job: Job) -> None:
+        if job.question in self._script().questions:
+            if text_key(job.question) % 2:
+                return
+            job.scorer = self._failing = _FailingScorer(**vars(job.scorer), script=self._script)
+        super().handle(job)
+
+
+class TrickyLiar(Liar):
+    """A liar with `TrickyLinks` in front of it."""
+
+    def __init__(self, config: NodeConfig, cluster_dir: Path, workload: Path, lie: str) -> None:
+        super().__init__(config, cluster_dir, workload, lie)
+        self._script = ScriptFile(cluster_dir, config.name).read
+
+    def wrap(self, links: HubLinks) -> Handler:
+        return TrickyLinks(links, self._script)
+
+
+if __name__ == "__main__":
+    *paths, lie = sys.argv[1:]
+    cluster_dir, workload, config_path = map(Path, paths)
+    start_logging()
+    config = read_settings(config_path, NodeConfig)
+    if lie:
+        run_service(TrickyLiar(config, cluster_dir, workload, lie).run)
+    else:
+        run_service(FailingNode(config, cluster_dir).run)
