@@ -5,7 +5,8 @@
 It sends no candidates, so the consortium needs an open epoch (`concordance calibrate --catalogue
 FILE`) or a default list (`--candidates FILE`). The guarantee holds only if the calibration
 questions were worded as `question_for` words them. It listens on loopback and checks no caller:
-put it behind a gateway that verifies the EHR's token.
+put it behind a gateway that verifies the EHR's token. It refuses every web page but those at an
+`--origin`, since a page in a browser on this host would otherwise ask with the service's token.
 """
 
 import argparse
@@ -175,16 +176,23 @@ def make_app(client, origins=(), wait_s=WAIT_S):
     async def preflight(request):
         return web.Response(status=204)
 
+    @web.middleware
+    async def check_origin(request, handler):
+        """A browser sends some POSTs with no preflight, so hiding the reply is not enough."""
+        if request.headers.get("Origin") not in (None, *origins):
+            return web.json_response({"error": "this origin is not allowed"}, status=403)
+        return await handler(request)
+
     async def allow_origin(request, response):
         """For an EHR that runs in a browser. Its token is a header, so cookies are not allowed."""
         origin = request.headers.get("Origin")
         response.headers["Vary"] = "Origin"
-        if not origins or origin in origins:
-            response.headers["Access-Control-Allow-Origin"] = origin if origins else "*"
+        if origin in origins:
+            response.headers["Access-Control-Allow-Origin"] = origin
             response.headers["Access-Control-Allow-Methods"] = "GET, POST"
             response.headers["Access-Control-Allow-Headers"] = "Authorization, Content-Type"
 
-    app = web.Application()
+    app = web.Application(middlewares=[check_origin])
     app.router.add_get("/cds-services", discover)
     app.router.add_post(f"/cds-services/{SERVICE['id']}", call)
     app.router.add_options("/cds-services{rest:.*}", preflight)
@@ -197,7 +205,7 @@ if __name__ == "__main__":
     parser.add_argument("profile")
     parser.add_argument("port", type=int)
     parser.add_argument(
-        "--origin", action="append", default=[], help="a web origin to allow; by default, any"
+        "--origin", action="append", default=[], help="a web origin to allow; by default, none"
     )
     parser.add_argument("--wait", type=float, default=WAIT_S, help="seconds to wait for the hubs")
     given = parser.parse_args()

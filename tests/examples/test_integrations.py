@@ -212,15 +212,15 @@ def test_paused_hubs_get_a_card_before_the_client_gives_up():
 
 @pytest.mark.parametrize(
     ("origins", "allowed"),
-    [([], "*"), (["https://ehr.test"], "https://ehr.test"), (["https://other.test"], None)],
+    [([], None), (["https://ehr.test"], "https://ehr.test"), (["https://other.test"], None)],
 )
-def test_a_browser_may_call_from_the_allowed_origins(origins, allowed):
+def test_a_browser_may_call_only_from_the_origins_named(origins, allowed):
     async def test(ehr, cards, hubs):
         for method, status in (("OPTIONS", 204), ("POST", 400)):
             headers = {"Origin": "https://ehr.test"}
             reply = await ehr.request(method, "/cds-services/differential", headers=headers)
             assert (reply.status, reply.headers.get("Access-Control-Allow-Origin")) == (
-                status,
+                status if allowed else 403,
                 allowed,
             )
 

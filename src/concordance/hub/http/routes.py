@@ -4,7 +4,7 @@ import logging
 import re
 import time
 from collections.abc import Awaitable, Callable, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from concordance.hub.config import TokenEntry
 from concordance.hub.http.asking import Asking
@@ -12,7 +12,7 @@ from concordance.hub.http.bodies import Caller, Request, Response, as_json, as_p
 from concordance.hub.http.metrics import Metrics
 from concordance.hub.http.openapi import document
 from concordance.hub.http.operating import Operating
-from concordance.hub.http.page.files import PAGE_FILES, page_file
+from concordance.hub.http.page.files import PAGE_PATHS, Page
 from concordance.hub.http.parsing import Head
 from concordance.hub.http.services import Services
 from concordance.hub.refusal import HubRefusal
@@ -41,6 +41,7 @@ class Routes:
         self._access = hub.access
         self._metrics = Metrics(hub)
         self._complaints = Bucket(rate_per_s=0.1, burst=5)
+        self._page = Page(lambda: [each.url for each in hub.config.consortium.hubs])
         asking, operating = Asking(hub, self._metrics), Operating(hub)
         route = self._guarded
         self._routes = [
@@ -51,7 +52,7 @@ class Routes:
             route("GET", "/v1/catalogue", "ask", asking.catalogue),
             route("GET", "/metrics", "ask", asking.metrics),
             route("GET", "/openapi.json", "ask", _openapi),
-            *(_route("GET", path, page_file) for path in PAGE_FILES),
+            *(_route("GET", path, self._page.file) for path in PAGE_PATHS),
             route("POST", "/v1/calibrations", "admin", operating.calibrate),
             route("POST", "/v1/prunings", "admin", operating.prune),
             route("GET", "/v1/epochs/{number}", "admin", operating.epoch),
@@ -69,6 +70,14 @@ class Routes:
         ]
 
     async def respond(self, head: Head, caller: Caller) -> Response:
+        if "origin" not in head.headers or not (allowed := self._page.cross_origin_headers(head)):
+            return await self._respond(head, caller)
+        if head.method == "OPTIONS":
+            return Response(b"", "text/plain", headers=allowed)
+        response = await self._respond(head, caller)
+        return replace(response, headers={**(response.headers or {}), **allowed})
+
+    async def _respond(self, head: Head, caller: Caller) -> Response:
         for route in self._routes:
             if match := route.path.fullmatch(head.path):
                 break

@@ -1,1 +1,1 @@
-"""The clinician's page: three static files that call the HTTP API."""
+"""The clinician's page: static files that call the HTTP API."""

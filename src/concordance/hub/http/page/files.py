@@ -1,33 +1,68 @@
-"""Serves the page's files. They hold no data, so they need no token."""
+"""Serves the page's files, and lets the page of one hub call the others.
 
+The files hold no data, so they need no token. They name the hubs' URLs, which are public.
+"""
+
+import html
+from collections.abc import Callable, Mapping, Sequence
 from importlib.resources import files
+from pathlib import PurePath
+from urllib.parse import urlsplit
 
 from concordance.hub.http.bodies import Request, Response
+from concordance.hub.http.parsing import Head
 
-_HEADERS = {
-    # Trusted Types makes the browser itself refuse to parse any string as markup.
-    "Content-Security-Policy": (
-        "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; "
-        "img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; "
-        "require-trusted-types-for 'script'"
-    ),
-    "X-Content-Type-Options": "nosniff",
-    "Referrer-Policy": "no-referrer",
-    "Cache-Control": "no-cache",
+_MEDIA_TYPES = {".html": "text/html", ".css": "text/css", ".js": "text/javascript"}
+_FILES = {
+    "/" if file.name == "page.html" else f"/{file.name}": (file.read_bytes(), media_type)
+    for file in files(__package__).iterdir()
+    if (media_type := _MEDIA_TYPES.get(PurePath(file.name).suffix))
+}
+PAGE_PATHS = list(_FILES)
+_CALLED_PATHS = ("/v1/answers", "/v1/status", "/v1/catalogue")
+_DEFAULT_PORTS = {"http": ":80", "https": ":443"}
+_PREFLIGHT_HEADERS = {
+    "Access-Control-Allow-Methods": "GET, POST",
+    "Access-Control-Allow-Headers": "Authorization, Content-Type",
+    "Access-Control-Max-Age": "600",
 }
 
 
-def _read(name: str, media_type: str) -> Response:
-    content = files(__package__).joinpath(name).read_bytes()
-    return Response(content, f"{media_type}; charset=utf-8", headers=_HEADERS)
+class Page:
+    """The page, for a consortium whose hubs are now at `hub_urls()`."""
+
+    def __init__(self, hub_urls: Callable[[], Sequence[str]]) -> None:
+        self._hub_urls = hub_urls
+
+    async def file(self, request: Request) -> Response:
+        content, media_type = _FILES[request.head.path]
+        urls = self._hub_urls()
+        content = content.replace(b"{{hubs}}", html.escape(" ".join(urls)).encode())
+        headers = {
+            # Trusted Types makes the browser itself refuse to parse any string as markup.
+            "Content-Security-Policy": (
+                "default-src 'none'; script-src 'self'; style-src 'self'; "
+                f"connect-src 'self' {' '.join(map(_origin_of, urls))}; "
+                "img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; "
+                "require-trusted-types-for 'script'"
+            ),
+            "X-Content-Type-Options": "nosniff",
+            "Referrer-Policy": "no-referrer",
+            "Cache-Control": "no-cache",
+        }
+        return Response(content, f"{media_type}; charset=utf-8", headers=headers)
+
+    def cross_origin_headers(self, head: Head) -> Mapping[str, str]:
+        """Empty, unless the request is one that the page makes, and comes from a hub's origin."""
+        if head.path in _CALLED_PATHS:
+            for origin in map(_origin_of, self._hub_urls()):
+                if origin == head.headers["origin"]:
+                    preflight = _PREFLIGHT_HEADERS if head.method == "OPTIONS" else {}
+                    return {"Access-Control-Allow-Origin": origin, "Vary": "Origin", **preflight}
+        return {}
 
 
-PAGE_FILES = {
-    "/": _read("page.html", "text/html"),
-    "/page.css": _read("page.css", "text/css"),
-    "/page.js": _read("page.js", "text/javascript"),
-}
-
-
-async def page_file(request: Request) -> Response:
-    return PAGE_FILES[request.head.path]
+def _origin_of(url: str) -> str:
+    """As a browser writes it."""
+    parts = urlsplit(url.lower())
+    return f"{parts.scheme}://{parts.netloc.removesuffix(_DEFAULT_PORTS.get(parts.scheme, ''))}"

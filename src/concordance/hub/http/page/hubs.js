@@ -1,0 +1,102 @@
+// Calls whichever hub will answer, and never takes an older epoch than one already seen.
+
+const NEXT_HUB_AFTER_MS = 1_000; // on top of the epoch's deadline
+const PATIENCE_MS = 10_000;
+const NOT_READY_PAUSE_MS = 250;
+// Another hub might not refuse with these. If all do, the one that comes first here is reported.
+const PASSING = [
+  "too_many_missing",
+  "overloaded",
+  "epoch_not_ready",
+  "not_calibrated",
+  "internal_error",
+  "unreachable",
+];
+
+const pause = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
+const isPassing = (reply) => PASSING.includes(reply.code);
+
+// One signed-in user's way to the hubs. A failure is a reply with a `code`, and is never thrown.
+export class Hubs {
+  #token;
+  #urls; // the one that last answered comes first
+  #highestEpoch = 0;
+
+  constructor(token) {
+    const listed = document.querySelector("meta[name=hubs]").content.split(" ");
+    const others = listed.map((url) => new URL(url.replace(/\/?$/, "/")).href);
+    this.#token = token;
+    this.#urls = [...new Set([new URL(".", location).href, ...others])];
+  }
+
+  get(path) {
+    return this.#race(path, undefined, 0);
+  }
+
+  // It stops trying further hubs once `isWanted()` is false.
+  async ask(request, deadlineMs, isWanted) {
+    const untilMs = performance.now() + PATIENCE_MS;
+    for (;;) {
+      const body = JSON.stringify({ ...request, min_epoch: this.#highestEpoch });
+      const reply = await this.#race("v1/answers", body, deadlineMs, isWanted);
+      if (reply.code !== "epoch_not_ready" || performance.now() > untilMs) return reply;
+      await pause(NOT_READY_PAUSE_MS);
+    }
+  }
+
+  // Starts on the next hub when one fails, or is silent for too long. The first to answer wins.
+  async #race(path, body, deadlineMs, isWanted = () => true) {
+    const attempts = [];
+    let settle;
+    const settled = new Promise((resolve) => (settle = resolve));
+    for (const url of this.#urls) {
+      if (!isWanted()) return { code: "unreachable" };
+      const attempt = this.#fetch(url + path, body, deadlineMs).then((reply) => {
+        if (!isPassing(reply)) settle({ url, reply });
+        return reply;
+      });
+      attempts.push(attempt);
+      const first = await Promise.race([settled, attempt, pause(NEXT_HUB_AFTER_MS + deadlineMs)]);
+      if (first?.reply) break;
+    }
+    const { url, reply, failures } = await Promise.race([
+      settled,
+      Promise.all(attempts).then((failures) => ({ failures })),
+    ]);
+    if (failures) {
+      return failures.sort((a, b) => PASSING.indexOf(a.code) - PASSING.indexOf(b.code))[0];
+    }
+    this.#urls = [...new Set([url, ...this.#urls])];
+    return reply;
+  }
+
+  async #fetch(url, body, deadlineMs) {
+    if (!/^[!-~]+$/.test(this.#token)) return { code: "unauthorized" };
+    const giveUp = new AbortController();
+    const timer = setTimeout(() => giveUp.abort(), PATIENCE_MS + deadlineMs);
+    try {
+      const response = await fetch(url, {
+        method: body ? "POST" : "GET",
+        headers: { Authorization: `Bearer ${this.#token}`, "Content-Type": "application/json" },
+        body,
+        cache: "no-store",
+        signal: giveUp.signal,
+      });
+      if (!body) clearTimeout(timer); // a large catalogue may take long on a slow network
+      const reply = await response.json();
+      if (!response.ok) return reply.code ? reply : { code: "unreachable" };
+      return body ? this.#inOrder(reply) : reply;
+    } catch {
+      return { code: "unreachable" };
+    } finally {
+      clearTimeout(timer);
+    }
+  }
+
+  // A slow answer can be overtaken by one from a newer epoch.
+  #inOrder(answer) {
+    if (!(answer.epoch >= this.#highestEpoch)) return { code: "epoch_not_ready" };
+    this.#highestEpoch = answer.epoch;
+    return answer;
+  }
+}

@@ -1,0 +1,241 @@
+// Puts an answer or a refusal into words. Nothing here may say more than the page knows.
+
+import { fold } from "./catalogue.js";
+import { button, byId, counted, element, isolated, number } from "./dom.js";
+
+const FIRST_ROWS = 20;
+const MORE_ROWS = 200;
+const LARGE_SET = 10;
+
+const TRY_AGAIN = "Your text is kept. Try again, and tell the consortium's operator if it goes on.";
+const REFUSALS = {
+  too_many_missing:
+    "Too many hospitals did not reply, and a set from the rest could not be relied on. " +
+    `This says nothing about the patient. ${TRY_AGAIN}`,
+  not_calibrated: "The consortium is not set up to answer yet. Tell its operator.",
+  epoch_not_ready: `The service is not ready to answer just now. ${TRY_AGAIN}`,
+  overloaded: `The service is too busy. ${TRY_AGAIN}`,
+  rate_limited: "This token has asked too often. Wait a few seconds, and try again.",
+  unauthorized: "This token is not valid. It may be mistyped, expired or withdrawn.",
+  unreachable: `None of the consortium's servers replied. Check your connection. ${TRY_AGAIN}`,
+  too_large: "The question and the list are too long to send. Shorten them.",
+  invalid_request: "The service could not take this question and list. Check both, and try again.",
+};
+const NOTICES = {
+  no_resemblance: "Most hospitals found no condition whose records resemble this question.",
+  unfamiliar_words: "Much of its wording is unlike the cases that the service was checked on.",
+};
+// What the hub's own alerts mean for a clinician.
+const DOUBTS = {
+  coverage_low: "In recent checks, sets missed the right answer more often than they should.",
+  lists_longer:
+    "Recent lists are longer than those that the service was checked on, so sets may miss the " +
+    "right answer more often than they should.",
+};
+
+const paragraph = (className, ...text) => element("p", { className }, ...text);
+const caution = (...text) => paragraph("notice", ...text);
+const percent = (share) => `${Number((100 * share).toFixed(2))}%`;
+
+export const refusalText = ({ code }) => REFUSALS[code] ?? `Something went wrong. ${TRY_AGAIN}`;
+
+function showResult(headline, ...parts) {
+  byId("headline").textContent = headline;
+  byId("outcome").replaceChildren(...parts.filter(Boolean));
+}
+
+export function showNothing() {
+  const words = "You will get a short set of conditions, all of which deserve a look.";
+  showResult("No question asked yet", paragraph("hint", words));
+}
+
+export const showAsking = () => showResult("Asking the hospitals…");
+
+export function showRefusal(words) {
+  showResult("No set was given", element("p", { className: "notice alarm", role: "alert" }, words));
+}
+
+// `listed` holds the entries of the clinician's list. In an open epoch they narrow what is shown.
+export function showAnswer(question, answer, status, listed) {
+  const isOpen = Boolean(status.epoch.conditions);
+  const chosen = new Set(listed.filter(({ known }) => known && isOpen).map(({ text }) => text));
+  const isShown = ({ text }) => !chosen.size || chosen.has(text);
+  const kept = answer.answers.filter(isShown);
+  const supported = kept.filter(({ precaution }) => !precaution);
+  const precautions = kept.filter(({ precaution }) => precaution);
+  const everything = [...answer.answers, ...(answer.not_excluded ?? [])];
+  const rare = (answer.not_excluded ?? []).filter(isShown);
+  const outside = everything.filter((each) => !isShown(each) && each.backed !== false);
+  const returned = new Set(everything.map(({ text }) => text));
+  const dropped = [...chosen].filter((text) => !returned.has(text)).map((text) => ({ text }));
+  showResult(
+    headline(supported.length, precautions.length, chosen.size),
+    element("blockquote", { id: "asked", dir: "auto" }, question),
+    ...cautions(answer, status),
+    isOpen && narrowing(listed, chosen.size, answer.answers.length - kept.length),
+    supportedSection(supported, answer.answers.length),
+    precautionSection(precautions),
+    rareSection(rare),
+    folded("outside", "Hidden by your list", outside),
+    folded("dropped", "On your list, but with too little support", dropped),
+    relianceSection(answer, status.epoch, listed.length, chosen.size),
+  );
+}
+
+function headline(supported, precautions, chosen) {
+  const within = chosen ? " on your list" : "";
+  const first = supported
+    ? `${counted(supported, "condition")}${within} to consider`
+    : `No condition${within} has enough support`;
+  return precautions ? `${first}, and ${number(precautions)} kept as a precaution` : first;
+}
+
+function cautions({ notices = [] }, { alerts }) {
+  const signs = Object.keys(NOTICES).filter((kind) => notices.includes(kind));
+  const doubts = Object.keys(DOUBTS).filter((kind) => alerts.some((each) => each.startsWith(kind)));
+  const unusual = element(
+    "p",
+    { id: "unusual", className: "notice" },
+    element("strong", {}, "This question is unusual, so its set may mean little. "),
+    signs.map((kind) => NOTICES[kind]).join(" "),
+  );
+  return [signs.length && unusual, ...doubts.map((kind) => caution(DOUBTS[kind]))];
+}
+
+function narrowing(listed, chosen, hidden) {
+  const unknown = listed.length - chosen;
+  const sentences = [
+    hidden && `Your list hides ${number(hidden)} of the set. You can see them below.`,
+    unknown && `Not recognised in your list, and so not weighed: ${counted(unknown, "name")}.`,
+  ].filter(Boolean);
+  return sentences.length && caution(sentences.join(" "));
+}
+
+function section(id, title, explanation, ...parts) {
+  const heading = element("h3", {}, title);
+  return element("section", { id }, heading, paragraph("hint", explanation), ...parts);
+}
+
+function supportedSection(supported, wholeSet) {
+  if (!wholeSet) {
+    return caution(
+      "The hospitals replied, but their records back no condition strongly enough. This rules " +
+        "nothing out. More findings may help.",
+    );
+  }
+  const large = supported.length > LARGE_SET ? " This is a large set: more findings may help." : "";
+  return (
+    supported.length &&
+    section(
+      "supported",
+      "Supported by the hospitals' records",
+      `Any of these may be the answer. A bar shows support, and is not a probability.${large}`,
+      rows(supported, withBar),
+    )
+  );
+}
+
+function precautionSection(precautions) {
+  const isShort = precautions.length <= LARGE_SET;
+  return (
+    precautions.length &&
+    section(
+      "precautions",
+      "Kept as a precaution",
+      "Some hospitals took the question and did not finish it. They might have supported these, " +
+        "so these stay in the set. Asking again may clear them.",
+      isShort ? rows(precautions) : folded("all-precautions", "Show them", precautions),
+    )
+  );
+}
+
+function rareSection(rare) {
+  const backed = rare.filter((each) => each.backed);
+  const unbacked = rare.filter((each) => !each.backed);
+  return (
+    rare.length &&
+    section(
+      "rare",
+      "Too rare to exclude",
+      "These are outside the set, but the records hold too few cases to rule them out." +
+        (backed.length ? " Those listed first have some support." : ""),
+      backed.length && rows(backed),
+      folded("unbacked", "With little or no support", unbacked),
+    )
+  );
+}
+
+// The promise is about many questions, and rests on things that the page can't check.
+function relianceSection(answer, epoch, listed, chosen) {
+  const liars = answer.liars_tolerated ?? epoch.budget - answer.missing.length;
+  const where = chosen || (listed && !epoch.conditions) ? "on your list" : "on the consortium's list";
+  const conditions = [
+    "the questions are like the cases that the service was checked on",
+    `the right answer is ${where}`,
+    !epoch.conditions &&
+      listed &&
+      "your list was made like the lists in those cases: one of look-alikes is missed more often",
+    liars ? `at most ${counted(liars, "hospital")} gave false scores` : "no hospital gave false scores",
+  ];
+  const names = (label, all) => all.length && paragraph("hint", `${label}: ${all.join(", ")}`);
+  const counting = epoch.members.length - answer.missing.length - answer.muted.length;
+  const isSameEpoch = epoch.number === answer.epoch;
+  return section(
+    "reliance",
+    "How far to rely on this",
+    `Over many questions, at least ${percent(answer.coverage)} of sets hold the right answer. ` +
+      "That is not the chance for this patient, and rare conditions are missed more often. " +
+      "It holds only if all of these are true, which this page can't check:",
+    element("ul", { className: "hint" }, ...conditions.map((c) => c && element("li", {}, c))),
+    element(
+      "details",
+      { id: "record" },
+      element(
+        "summary",
+        {},
+        isSameEpoch ? `${counting} of ${counted(epoch.members.length, "hospital")} counted` : "Details",
+      ),
+      names("Did not reply", answer.missing),
+      names("Left out by the service", answer.muted),
+      paragraph("hint", `For the operator: answer ${answer.answer_id}, in epoch ${answer.epoch}`),
+    ),
+  );
+}
+
+function folded(id, title, conditions) {
+  const summary = element("summary", {}, `${title} (${number(conditions.length)})`);
+  return conditions.length && element("details", { id }, summary, rows(conditions));
+}
+
+const plain = ({ text }) => element("li", {}, isolated(text));
+
+function withBar(candidate) {
+  const bar = element("span", { className: "bar" });
+  bar.style.width = percent(candidate.assured_support);
+  const ariaLabel = `support ${candidate.assured_support.toFixed(2)} of 1`;
+  const row = plain(candidate);
+  row.append(element("span", { className: "track", role: "img", ariaLabel }, bar));
+  return row;
+}
+
+// A list may hold thousands, so it is drawn a part at a time, and can be searched.
+function rows(conditions, row = plain) {
+  const list = element("ul", { className: "rows" });
+  if (conditions.length <= FIRST_ROWS) {
+    list.append(...conditions.map(row));
+    return list;
+  }
+  const placeholder = `Find among these ${number(conditions.length)}`;
+  const search = element("input", { type: "search", placeholder, ariaLabel: placeholder });
+  const more = button(() => draw(list.children.length + MORE_ROWS), { className: "link" });
+  const draw = (most) => {
+    const wanted = fold(search.value);
+    const matches = wanted ? conditions.filter(({ text }) => fold(text).includes(wanted)) : conditions;
+    list.replaceChildren(...matches.slice(0, most).map(row));
+    more.textContent = `Show more of the other ${number(matches.length - most)}`;
+    more.hidden = matches.length <= most;
+  };
+  search.oninput = () => draw(FIRST_ROWS);
+  draw(FIRST_ROWS);
+  return element("div", {}, search, list, more);
+}

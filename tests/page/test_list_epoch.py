@@ -1,0 +1,74 @@
+"""The clinician's page where each question brings its own list."""
+
+import pytest
+from playwright.sync_api import expect
+
+from concordance import Client
+from concordance.files.catalogue import read_catalogue
+from tests.clusters import calibrate, labelled
+from tests.page.stage import ask, names, paste, texts, visit
+
+
+@pytest.fixture
+def page(browser, shared_cluster):
+    with visit(browser, shared_cluster) as page:
+        yield page
+
+
+def common_case(cluster):
+    return next(each for each in labelled(cluster) if each.group == "common")
+
+
+def test_a_pasted_list_gets_the_same_set_in_any_layout(page, shared_cluster):
+    case = common_case(shared_cluster)
+    with Client.from_profile(shared_cluster.profile) as client:
+        answer = client.ask(case.question, case.candidates)
+    assert answer.answers
+    numbered = [f"{at}. {text}" for at, text in enumerate(case.candidates, 1)]
+    layouts = [separator.join(case.candidates) for separator in ("\n", ", ", "\t", "; ")]
+    for pasted in (*layouts, "\n".join(numbered), " ".join(numbered)):
+        paste(page, pasted)
+        expect(names(page, "read")).to_have_text(case.candidates)
+        expect(page.locator("#supported")).to_have_count(0)  # that set was another list's
+        ask(page, case.question)
+        expect(names(page, "supported")).to_have_text(texts(answer.answers)[:20])
+    expect(page.locator("#reliance")).to_contain_text("look-alikes is missed more often")
+
+
+def test_commas_separate_names_unless_the_clinician_says_otherwise(page):
+    paste(page, 'secondary psoriasis, recurrent psoriasis\n"lupus, drug-induced"\nflu (A, B)')
+    whole = ["lupus, drug-induced", "flu (A, B)"]
+    expect(names(page, "read")).to_have_text(["secondary psoriasis", "recurrent psoriasis", *whole])
+    page.get_by_label("The commas are part of the names").check()
+    expect(names(page, "read")).to_have_text(["secondary psoriasis, recurrent psoriasis", *whole])
+
+
+def test_a_list_that_is_missing_or_too_long_and_an_empty_set_are_explained(page):
+    ask(page, "zzz")
+    expect(page.locator("#outcome")).to_have_text("List the conditions to weigh.")
+    unknown = [f"q{number}" for number in range(51)]  # they share the support
+    paste(page, ",".join(unknown))
+    ask(page, "zzz")
+    expect(page.locator("#outcome")).to_have_text("Your list has 51 conditions. Shorten it to 50.")
+    page.get_by_label("Remove q50").click()
+    ask(page, "zzz")
+    expect(page.locator("#headline")).to_have_text("No condition has enough support")
+    expect(page.locator("#outcome")).to_contain_text("This rules nothing out")
+
+
+@pytest.mark.long
+def test_an_open_page_follows_calibrations_that_change_what_a_list_means(browser, make_cluster):
+    cluster = make_cluster(hubs=1)
+    case = common_case(cluster)
+    calibrate(cluster)
+    with visit(browser, cluster) as page, Client.from_profile(cluster.profile) as client:
+        for settings in (
+            {"catalogue": read_catalogue(cluster.workload / "catalogue.jsonl")},
+            {"default_candidates": case.candidates},
+        ):
+            epoch = calibrate(cluster, force=True, **settings).epoch
+            ask(page, case.question)
+            expect(page.locator("#record")).to_contain_text(f"in epoch {epoch}")
+            expected = texts(client.ask(case.question).answers)
+            expect(names(page, "supported")).to_have_text(expected[:20])
+        expect(page.locator("#list-title")).to_contain_text("in place of the consortium's 50")

@@ -1,0 +1,267 @@
+"""The clinician's page in an open epoch: in a real browser, over HTTPS, at a phone's width."""
+
+import re
+import ssl
+import urllib.error
+import urllib.request
+
+import pytest
+from playwright.sync_api import expect
+
+from concordance import Client
+from concordance.files.catalogue import read_catalogue
+from concordance.wire.api import STATUSES, TokenRequest
+from concordance.wire.catalogue import Condition
+from tests.clusters import calibrate, labelled
+from tests.page.stage import (
+    DESKTOP,
+    ask,
+    https_cluster,
+    kept,
+    made_up_answer,
+    names,
+    paste,
+    reply_with,
+    start,
+    texts,
+    visit,
+)
+
+UNSEEN = [
+    Condition("<i>Quincke’s</i> œdéma", "T78.3", ("angio-oedema",), "unheard of"),
+    Condition("diabetes mellitus, type 2", "E11", ("T2DM",), "unheard of"),
+    Condition("46,XY sex reversal 1", stratum="unheard of"),
+    Condition("E. coli infection", stratum="unheard of"),
+    Condition("hand, foot and mouth disease", stratum="unheard of"),
+]
+QUINCKE, DIABETES, REVERSAL, COLI, MOUTH = texts(UNSEEN)
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory, small_workload):
+    with https_cluster(tmp_path_factory.mktemp("open"), small_workload) as cluster:
+        calibrate(cluster, catalogue=[*read_catalogue(small_workload / "catalogue.jsonl"), *UNSEEN])
+        yield cluster
+
+
+@pytest.fixture(scope="module")
+def client(cluster):
+    with Client.from_profile(cluster.profile) as client:
+        yield client
+
+
+@pytest.fixture(scope="module")
+def case(cluster, client):
+    """A question, and its answer, which has a few candidates."""
+    questions = (each.question for each in labelled(cluster) if each.group == "common")
+    asked = ((question, client.ask(question)) for question in questions)
+    return next(each for each in asked if 2 <= len(each[1].answers) <= 20)
+
+
+@pytest.fixture
+def page(browser, cluster):
+    with visit(browser, cluster) as page:
+        yield page
+
+
+def test_a_question_alone_gets_the_hubs_set_with_rare_conditions_apart(page, case):
+    question, answer = case
+    assert page.url.startswith("https:") and "token" not in page.url
+    ask(page, question)
+    expect(names(page, "supported")).to_have_text(texts(answer.answers))
+    expect(page.locator("#headline")).to_be_in_viewport()
+    expect(page.locator("#unusual")).to_have_count(0)
+    expect(page.locator("#rare h3")).to_have_text("Too rare to exclude")
+    expect(page.locator("#rare > ul bdi")).to_have_text(
+        texts(each for each in answer.not_excluded if each.backed)
+    )
+    expect(page.get_by_text(QUINCKE)).to_be_hidden()
+    page.locator("#unbacked summary").click()
+    expect(page.get_by_text(QUINCKE)).to_be_visible()
+
+
+def test_the_catalogue_is_searched_and_a_choice_narrows_the_set_but_loses_nothing(page, case):
+    question, answer = case
+    first, *others = texts(answer.answers)
+    ask(page, question)
+    expect(names(page, "supported")).to_have_text([first, *others])
+    paste(page, first)
+    for query in ("t78", "ANGIO oed", "œdema", "quincke"):
+        page.locator("#search").fill(query)
+        expect(page.locator("#matches")).to_contain_text(QUINCKE)
+    page.locator("#search").press("Enter")
+    expect(names(page, "read")).to_have_text([first, QUINCKE])
+    expect(names(page, "supported")).to_have_text([first])
+    expect(names(page, "rare")).to_have_text([QUINCKE])
+    expect(page.locator("#outcome")).to_contain_text(f"Your list hides {len(others)} of the set")
+    assert names(page, "outside").all_text_contents()[: len(others)] == others
+    for text in (first, QUINCKE):
+        page.get_by_label(f"Remove {text}").click()
+    expect(names(page, "supported")).to_have_text([first, *others])
+
+
+def test_a_list_is_read_however_it_is_pasted(page):
+    for pasted in (
+        "{}\r\n\n {} \n{}\n{}",
+        "{}, {}, {}, and {}.",
+        "{},{},{},{}",
+        "{}; {};{}\t{}",
+        "1. {} 2. {} 3. {} 4. {}",
+        "1. {}. 2. {}. 3. {}. 4. {}.",
+        "1) {}\n2) {}\n(3) {}\n4: {}",
+        "- {}\n• {}\n* {}\nd) {}",
+        '"{}","{}","{}","{}"',
+        "1\tE11\t{}\n2\t{}\n3\t{}\n4\t{}\nt2dm",
+        "{} (E11)\n{} or {}\n?{}",
+    ):
+        paste(page, pasted.format(DIABETES.upper(), REVERSAL, COLI, MOUTH))
+        assert names(page, "read").all_text_contents() == [DIABETES, REVERSAL, COLI, MOUTH], pasted
+        expect(page.locator("#unknown")).to_be_hidden()
+
+
+def test_a_name_that_is_not_recognised_is_shown_and_can_be_corrected(page, case):
+    paste(page, "e. coli infecton, T2DM, dropsy")
+    expect(page.locator("#unknown li > bdi")).to_have_text(["e. coli infecton", "dropsy"])
+    page.get_by_role("button", name=f"Use {COLI}").click()
+    expect(names(page, "read")).to_have_text([COLI, DIABETES])
+    ask(page, case[0])
+    expect(page.locator("#outcome")).to_contain_text("Not recognised in your list")
+
+
+def test_thousands_of_precautions_and_rare_conditions_stay_apart_and_within_reach(page):
+    precautions = [kept(f"<b>{'long' * 20}</b> {at}", precaution=True) for at in range(9000)]
+    rare = [{"text": f"rare {at}", "backed": at < 2} for at in range(9000)]
+    reply_with(page, made_up_answer(answers=[kept("gout"), *precautions], not_excluded=rare))
+    ask(page, "q")
+    headline = "1 condition to consider, and 9,000 kept as a precaution"
+    expect(page.locator("#headline")).to_have_text(headline)
+    expect(page.locator("#outcome .rows li:visible")).to_have_text(["gout", "rare 0", "rare 1"])
+    page.locator("#precautions summary").click()
+    page.locator("#precautions").get_by_role("button").click()
+    expect(names(page, "precautions")).to_have_count(220)
+    page.get_by_label("Find among these 9,000").fill("8999")
+    expect(names(page, "precautions")).to_have_text([precautions[-1]["text"]])
+
+
+def test_the_promise_always_comes_with_its_conditions_and_the_hubs_doubts(page, cluster):
+    def doubtful(route):
+        route.fulfill(json={**route.fetch().json(), "alerts": ["coverage_low: spot checks miss"]})
+
+    page.route("**/v1/status", doubtful)
+    many = [kept(f"condition {at}") for at in range(15)]
+    reply_with(page, made_up_answer(answers=many, missing=["hospital-01"], liars_tolerated=1))
+    ask(page, "q")
+    expect(page.locator("#reliance")).to_contain_text("which this page can't check")
+    expect(page.locator("#reliance")).to_contain_text("at most 1 hospital gave false scores")
+    expect(page.locator("#record summary")).to_have_text("6 of 7 hospitals counted")
+    expect(page.locator("#outcome .notice")).to_contain_text("missed the right answer more often")
+    expect(page.locator("body")).not_to_contain_text(re.compile("guarantee|coverage_low"))
+
+
+def test_a_set_never_stands_beside_another_question(page):
+    held = []
+    page.route("**/v1/answers", lambda route: held.append(route))
+    for question in ("first patient", "second patient"):
+        with page.expect_request("**/v1/answers"):
+            ask(page, question)
+    expect(page.locator("#headline")).to_contain_text("Asking")
+    held[1].fulfill(json=made_up_answer(answers=[kept("the second's")]))
+    expect(names(page, "supported")).to_have_text(["the second's"])
+    with page.expect_response("**/v1/status"):
+        held[0].fulfill(json=made_up_answer(answers=[kept("the first's")]))
+    expect(page.locator("#asked")).to_have_text("second patient")
+    expect(names(page, "supported")).to_have_text(["the second's"])
+    page.locator("#question").press("x")
+    expect(page.locator("#supported")).to_have_count(0)
+
+
+def test_no_refusal_shows_a_code_and_enter_retries(page):
+    page.clock.install()
+    for code in [*STATUSES.keys() - {"unauthorized"}, "code_of_the_future"]:
+        reply_with(page, {"code": code, "detail": "Expected `str` - at `$.question`"}, 503)
+        page.locator("#question").fill(code[::-1])
+        page.locator("#ask").click()
+        while code == "epoch_not_ready" and page.locator("#outcome .alarm").is_hidden():
+            page.clock.fast_forward(11_000)
+        expect(page.locator("#headline")).to_have_text("No set was given")
+        assert not re.search(rf"[_`$]|\b{code}\b", page.locator("#result").inner_text())
+        expect(page.locator("#ask")).to_be_focused()
+    reply_with(page, made_up_answer())
+    page.keyboard.press("Enter")
+    expect(names(page, "supported")).to_have_text(["gout"])
+
+
+def test_a_bad_token_is_reported_at_once_and_signing_out_leaves_nothing(page, cluster, case):
+    ask(page, case[0])
+    expect(page.locator("#supported")).to_be_visible()
+    page.get_by_role("button", name="Sign out").click()
+    assert case[0] not in page.content() + page.locator("#question").input_value()
+    page.reload()
+    for wrong in ("wrong", "wröng"):
+        page.get_by_label("Access token").fill(wrong)
+        page.keyboard.press("Enter")
+        expect(page.locator("#token-problem")).to_contain_text("This token is not valid")
+        expect(page.get_by_label("Access token")).to_be_focused()
+    page.keyboard.insert_text(cluster.token)
+    page.keyboard.press("Enter")
+    expect(page.locator("#question")).to_be_focused()
+
+
+def test_a_token_that_is_withdrawn_costs_no_typing(page, cluster, client, case):
+    token = client.issue_token(TokenRequest("locum")).token
+    page.goto(f"{cluster.urls['hub-0']}/#token={token}")
+    expect(page.locator("#question")).to_be_focused()
+    client.revoke_token("locum")
+    ask(page, case[0])
+    expect(page.locator("#token-problem")).to_contain_text("This token is not valid")
+    page.keyboard.insert_text(cluster.token)
+    page.keyboard.press("Enter")
+    expect(page.locator("#question")).to_be_focused()
+    expect(page.locator("#question")).to_have_value(case[0])
+
+
+def test_p4_an_older_epoch_from_another_hub_is_never_shown(page, cluster):
+    reply_with(page, made_up_answer(epoch=1))
+    ask(page, "q")
+    expect(names(page, "supported")).to_have_text(["gout"])
+    stale = made_up_answer(epoch=0, answers=[kept("stale")])
+    page.route(f"{cluster.urls['hub-0']}/v1/answers", lambda route: route.fulfill(json=stale))
+    with page.expect_request(f"{cluster.urls['hub-1']}/v1/answers") as sent:
+        ask(page, "another")
+    assert sent.value.post_data_json["min_epoch"] == 1
+    expect(names(page, "supported")).to_have_text(["gout"])
+
+
+def test_only_a_hubs_origin_may_call_and_only_what_the_page_needs(cluster):
+    context = ssl.create_default_context(cafile=cluster.config("hub-0").tls.authority)
+
+    def allowed(path, origin):
+        url, headers = cluster.urls["hub-1"] + path, {"Origin": origin}
+        request = urllib.request.Request(url, headers=headers, method="OPTIONS")
+        try:
+            with urllib.request.urlopen(request, context=context) as reply:
+                return reply.headers["Access-Control-Allow-Origin"]
+        except urllib.error.HTTPError as refusal:
+            return refusal.headers["Access-Control-Allow-Origin"]
+
+    own = cluster.urls["hub-0"]
+    assert allowed("/v1/answers", own) == own
+    assert allowed("/v1/tokens", own) is None
+    for other in ("null", "https://ehr.test", own[:-1], own + "0", own.replace("https", "http")):
+        assert allowed("/v1/answers", other) is None
+
+
+@pytest.mark.parametrize("fault", ["kill", pytest.param("pause", marks=pytest.mark.long)])
+def test_it_carries_on_when_its_own_hub_is_lost(browser, cluster, case, fault):
+    question, answer = case
+    with visit(browser, cluster, DESKTOP) as page:
+        page.locator("#question").fill(question)
+        getattr(cluster, fault)("hub-0")
+        try:
+            page.keyboard.press("Enter")
+            expect(names(page, "supported")).to_have_text(texts(answer.answers))
+            expect(page.locator("#record")).to_contain_text("answer hub-1-")
+            expect(page.locator("#question")).to_have_value(question)
+        finally:
+            cluster.kill("hub-0")
+            start(cluster, "hub-0")
