@@ -29,13 +29,16 @@ if __name__ == "__main__":
         answers = calibration.of_answer(sharpen(calibration.support, 2))
         rule = Rule(answers, budget=8, rank=rank(2000), power=2, spare=3, threads=2)
         live = band.reply(heldout).support
-        informed = np.array(others)[np.argsort(-heldout.answer_support[others].T.astype(int))].tolist()
+        informed = np.array(others)[
+            np.argsort(-heldout.answer_support[others].T.astype(int))
+        ].tolist()
         for support, answer, best in zip(live, heldout.answers, informed, strict=True):
 
             def covers(absent=(), unfinished=(), quarantined=(), support=support, answer=answer):
                 gone = {*absent, *unfinished, *quarantined}
                 replies = [None if n in gone else row.tobytes() for n, row in enumerate(support)]
-                return answer in dict(rule.decision(replies, 50, unfinished, quarantined).kept)
+                decision = rule.decision(replies, 50, unfinished, quarantined)  # noqa: B023
+                return answer in dict(decision.kept)
 
             slow, elsewhere = dice.permutation(others)[:6].reshape(2, 3).tolist()
             cases = {
@@ -49,7 +52,10 @@ if __name__ == "__main__":
                 "the best-informed hung, and absent": [covers(best[:1])],
                 "the 3 best-informed hung, and absent": [covers(best[:3])],
                 "liars choose between 3 absent and none": [covers(slow), covers()],
-                "liars choose between two hubs, each with 3 absent": [covers(slow), covers(elsewhere)],
+                "liars choose between two hubs, each with 3 absent": [
+                    covers(slow),
+                    covers(elsewhere),
+                ],
             }
             for name, outcomes in cases.items():
                 results.setdefault(name, []).append(all(outcomes))

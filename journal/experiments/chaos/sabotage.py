@@ -1,6 +1,6 @@
 """Runs `chaos` against a copy of the source with one fault put in. Runs at commit 4046aad.
 
-    python journal/experiments/chaos/sabotage.py FAULT SCRATCH [chaos options]
+python journal/experiments/chaos/sabotage.py FAULT SCRATCH [chaos options]
 """
 
 import os
@@ -13,7 +13,11 @@ import concordance
 
 FAULTS = {
     "no-spare": [
-        ("merge/rule.py", "spare_used = min(self._spare, len(silent) - len(credited))", "spare_used = 0"),
+        (
+            "merge/rule.py",
+            "spare_used = min(self._spare, len(silent) - len(credited))",
+            "spare_used = 0",
+        ),
     ],
     "failed-is-absent": [
         ("hub/nodes/tally.py", "sorted(self.unfinished_seats())", "[]"),
