@@ -44,7 +44,11 @@ def sizes(answers, rows):
 
 
 def exact_size(answers, rows):
-    merger = Merger(answers[:, :2000].astype(int), budget=BUDGET, threads=1)
+    merger = Merger(
+        answers[:, len(answers[0]) // 8 : len(answers[0]) * 5 // 8].astype(int),
+        budget=BUDGET,
+        threads=1,
+    )
     return np.mean([merger.keep(each).sum() for each in rows.astype(int).swapaxes(0, 1)])
 
 

@@ -58,7 +58,7 @@ def run(folder, name, changes):
         module = importlib.import_module(f"concordance.node.search.{module}")
         setattr(module, constant, type(getattr(module, constant))(value))
     source = Path(folder, name)
-    asked = (lines(source / "calibration.jsonl") + lines(source / "heldout.jsonl"))[:2600]
+    asked = (lines(source / "calibration.jsonl") + lines(source / "heldout.jsonl"))[:4000]
     names = sorted({each for row in asked for each in row["candidates"]})
     place = {each: at for at, each in enumerate(names)}
     work = SimpleNamespace(
