@@ -52,7 +52,7 @@ machine, the cold start or a later change to the hub explains the gap to the 8-c
 
 ## Every full-size run
 
-docs/performance.md has the last runs of each case. The hub-killed, hub-paused, recalibration and
+docs/results.md has the last runs of each case. The hub-killed, hub-paused, recalibration and
 straggler rows are from commit 7ab0935, and the other one-machine rows from 5a72cd6, where `baseline`
 was not run again. Earlier, at 6823c06 and alternating with `baseline`:
 
