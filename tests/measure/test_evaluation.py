@@ -4,6 +4,7 @@ import math
 
 import pytest
 
+from concordance.client.errors import Unreachable
 from concordance.measure.evaluation.pacing import InFlightLimit
 from concordance.measure.evaluation.report import render
 from concordance.measure.evaluation.totals import AnswerTotals
@@ -36,8 +37,38 @@ def test_only_a_group_that_is_clearly_under_is_called_out_and_names_stay_text():
     assert [group.name for group in found.groups if group.clearly_under] == ["<i>rare"]
     assert [(node.missing, node.support_for_answer) for node in found.nodes] == [(0, 0.5), (1, 0)]
     page = render(found, "<script>.csv")
-    assert "The group <b>&lt;i&gt;rare</b> is clearly under 95%" in page
+    assert "The group &lt;i&gt;rare is clearly under 95%" in page
     assert "<i>rare" not in page and "<script>" not in page
+
+
+def test_each_group_gets_a_verdict_and_refused_and_ungrouped_questions_keep_their_rows():
+    totals = AnswerTotals([], calibration_questions=[])
+    for group, hits, misses in [("good", 980, 20), ("bad", 80, 20), ("few", 20, 0), (None, 9, 1)]:
+        for right in "a" * hits + "b" * misses:
+            totals.add(LabelledQuestion("q", right, group=group), answer())
+    for group in ("good", "lost", "lost"):
+        totals.refused(LabelledQuestion("q", "a", group=group), Unreachable("no hub"))
+    found = totals.conclude(1133)
+    assert [(each.name, each.verdict, each.answered, each.refused) for each in found.groups] == [
+        ("lost", "unclear", 0, 2),
+        ("bad", "fails", 100, 0),
+        ("(no group)", "unclear", 10, 0),
+        ("good", "holds", 1000, 1),
+        ("few", "unclear", 20, 0),
+    ]
+    page = render(found, "cases.csv")
+    assert "Coverage holds" in page and "3 questions were refused" in page
+    assert "nan" not in page and "calibration used" not in page
+
+
+def test_the_calibrations_own_questions_are_warned_of_and_prove_nothing():
+    totals = AnswerTotals([], calibration_questions=[f"Case  {n}" for n in range(990)])
+    for number in range(1000):
+        totals.add(LabelledQuestion(f"case {number}", "a"), answer())
+    found = totals.conclude(1000)
+    assert (found.coverage, found.verdict, found.groups) == (1, "unclear", [])
+    page = render(found, "cases.csv")
+    assert "The calibration used 990 of these" in page and "told from 10 new questions" in page
 
 
 def test_a_stratum_counts_the_set_and_those_not_excluded_together():

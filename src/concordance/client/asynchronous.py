@@ -123,6 +123,10 @@ class AsyncClient:
     async def epoch(self, number: int) -> api.EpochDetail:
         return await self._read(f"/v1/epochs/{number}", self._admin_token, api.EpochDetail)
 
+    async def calibration_questions(self, epoch: int) -> list[str]:
+        """The text of every question that the epoch was calibrated on."""
+        return await self._read(f"/v1/epochs/{epoch}/questions", self._admin_token, list[str])
+
     async def calibrate(
         self,
         request: api.CalibrationRequest,

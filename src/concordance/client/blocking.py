@@ -126,6 +126,7 @@ class Client:
     default_candidates = _blocking(AsyncClient.default_candidates)
     catalogue = _blocking(AsyncClient.catalogue)
     epoch = _blocking(AsyncClient.epoch)
+    calibration_questions = _blocking(AsyncClient.calibration_questions)
     calibrate = _blocking(AsyncClient.calibrate)
     quarantine = _blocking(AsyncClient.quarantine)
     mute = _blocking(AsyncClient.mute)

@@ -53,6 +53,9 @@ def evaluate(
 
 
 def _say_findings(found: "Evaluation") -> None:
+    from concordance.measure.evaluation import verdicts
+
+    words = verdicts.VERDICT_WORDS
     low, high = found.coverage_interval
     rows = [
         ("Answered", f"{found.answered:,} of {found.questions:,} questions"),
@@ -68,21 +71,30 @@ def _say_findings(found: "Evaluation") -> None:
     rows += [
         (
             f"Stratum {each.name}",
-            f"{each.coverage:.1%} of {each.answered:,} with not_excluded, "
-            f"{each.coverage_of_backed:.1%} with the backed, {each.coverage_of_answers:.1%} alone",
+            f"{words[each.verdict]}: {each.coverage:.1%} of {each.answered:,} with not_excluded, "
+            f"{each.coverage_of_backed:.1%} with the backed, {each.coverage_of_answers:.1%} alone"
+            if each.answered
+            else f"all {each.refused:,} refused",
         )
         for each in found.strata
     ]
     rows += [("Refused", f"{count:,} {code}") for code, count in found.refusals.items()]
     if found.repeats:
         rows.append(("Repeats", f"{found.repeats:,}, each counted once"))
+    groups = [
+        (
+            each.name,
+            words[each.verdict],
+            f"{each.answered:,}",
+            f"{each.refused:,}",
+            f"{each.coverage:.1%}" if each.answered else "-",
+        )
+        for each in found.groups
+    ]
     say_table(rows)
-    if found.first_refusal:
-        say(f"The first refusal: {found.first_refusal}")
-    for group in [*found.groups, *found.strata]:
-        if group.clearly_under:
-            kind = "the stratum " if group in found.strata else ""
-            say(
-                f"Clearly under {found.target * 100:g}%: {kind}{group.name}, "
-                f"with {group.coverage:.1%} of {group.answered:,}"
-            )
+    if found.groups:
+        say()
+        say_table([("Group", "Verdict", "Answered", "Refused", "Coverage"), *groups])
+    say()
+    for line in (verdicts.overall(found), *verdicts.warnings(found)):
+        say(line)

@@ -58,6 +58,8 @@ _OPERATIONS = {
     "record": _Operation("get", "/v1/epochs/{number}/record", "An epoch's record", None),
     "calibration": _Operation(
         "get", "/v1/epochs/{number}/calibration", "An epoch's questions and replies", None),
+    "calibration_questions": _Operation(
+        "get", "/v1/epochs/{number}/questions", "The texts of an epoch's questions", list[str]),
     "audit_entry": _Operation(
         "get", "/v1/answers/{answer_id}", "The record of an answer from this hub", api.AuditEntry),
     "recompute": _Operation(

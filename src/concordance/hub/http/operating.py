@@ -67,6 +67,11 @@ class Operating:
         encoded = await asyncio.to_thread(b"".join, encode_calibration(calibration))
         return Response(encoded, _MSGPACK)
 
+    async def questions(self, request: Request, caller: TokenEntry) -> Response:
+        _, calibration = await self._epoch(request)
+        scored = calibration.cutoff + calibration.set_aside + calibration.extra
+        return as_json([each.asked.question for each in scored])
+
     async def audit_entry(self, request: Request, caller: TokenEntry) -> Response:
         if self._hub.audit is None:
             raise HubRefusal("not_found", "this hub keeps no audit record; configure [audit]")

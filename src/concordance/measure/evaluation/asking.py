@@ -39,11 +39,19 @@ def evaluate(
             epoch = (await client.status()).epoch
             window = InFlightLimit(epoch.deadline_ms if epoch else DEFAULT_DEADLINE_MS)
             catalogue = await client.catalogue() if epoch and epoch.conditions else []
-            totals = AnswerTotals(epoch.members if epoch else [], catalogue)
+            seen = await _calibration_questions(client, epoch.number) if epoch else None
+            totals = AnswerTotals(epoch.members if epoch else [], catalogue, seen)
             await _Asker(client, window, totals, on_answer).ask_all(questions, progress)
             return totals.conclude(len(questions), repeats)
 
     return asyncio.run(run())
+
+
+async def _calibration_questions(client: AsyncClient, epoch: int) -> list[str] | None:
+    try:
+        return await client.calibration_questions(epoch) if client.profile.admin_token else None
+    except Refusal:
+        return None
 
 
 class _Asker:
@@ -93,7 +101,7 @@ class _Asker:
         except (Refusal, Unreachable) as failure:
             if not isinstance(failure, InvalidRequest):
                 self._window.refused()
-            self._totals.refused(failure)
+            self._totals.refused(question, failure)
             return
         self._window.answered(wait_ms, answer.trace.waits_ms.values() if answer.trace else ())
         self._totals.add(question, answer)

@@ -5,10 +5,12 @@ from collections.abc import Iterable, Sequence
 from html import escape
 from importlib.resources import files
 
+from concordance.measure.evaluation import verdicts
 from concordance.measure.evaluation.totals import Evaluation, GroupFigures, NodeFigures
 from concordance.measure.figures import percentile
 
 _MOST_BARS = 25
+_LEADING_HEADS = ("Verdict", "Answered", "Refused")
 
 
 def render(found: Evaluation, source: str) -> str:
@@ -23,6 +25,7 @@ def render(found: Evaluation, source: str) -> str:
 <style>{style}</style>
 <h1>Concordance evaluation</h1>
 <p class="soft">{escape(source)} · epoch {", ".join(map(str, found.epochs))}</p>
+<p class="verdict {found.verdict}">{escape(verdicts.overall(found))}</p>
 {_headline(found)}
 {_call_outs(found)}
 {_coverage(found)}
@@ -48,31 +51,10 @@ def _headline(found: Evaluation) -> str:
 
 
 def _call_outs(found: Evaluation) -> str:
-    target = f"{found.target * 100:g}%"
-    lines = [
-        f"The group <b>{escape(group.name)}</b> is clearly under {target}: {group.coverage:.1%} "
-        f"of {group.answered:,}. The guarantee is over all questions, not within each group."
-        for group in found.groups
-        if group.clearly_under
-    ]
-    if found.clearly_under:
-        lines.insert(
-            0,
-            f"<b>Overall coverage is clearly under {target}.</b> Either these questions differ "
-            "from those of the calibration, or more nodes lie than the budget allows.",
-        )
-    lines += [
-        f"<b>The stratum {escape(stratum.name)} is clearly under {target}</b>, even with the "
-        f"conditions that are not excluded: {stratum.coverage:.1%} of {stratum.answered:,}."
-        for stratum in found.strata
-        if stratum.clearly_under
-    ]
+    lines = verdicts.warnings(found)
     if found.filtered:
         lines.append(f"{found.filtered:,} questions brought a list, which filtered their sets.")
-    if found.refusals:
-        counts = ", ".join(f"{count:,} {escape(code)}" for code, count in found.refusals.items())
-        lines.append(f"Refused, and left out of the figures: {counts}.")
-    return "".join(f'<p class="call-out">{line}</p>' for line in lines)
+    return "".join(f'<p class="call-out">{escape(line)}</p>' for line in lines)
 
 
 def _coverage(found: Evaluation) -> str:
@@ -83,28 +65,37 @@ def _coverage(found: Evaluation) -> str:
         found.coverage_interval,
         found.mean_set_size,
         found.clearly_under,
+        found.verdict,
+        sum(found.refusals.values()),
     )
     groups = [overall, *found.groups]
-    lowest = min(found.target - 0.05, *(group.coverage_interval[0] for group in groups))
+    lowest = min(
+        found.target - 0.05, *(group.coverage_interval[0] for group in groups if group.answered)
+    )
     start = max(math.floor(10 * lowest) / 10, 0)
     rows = [
         (
-            f"<mark>{escape(group.name)}</mark>" if group.clearly_under else escape(group.name),
-            f"{group.answered:,}",
-            f"{group.mean_set_size:.2f}",
-            f"{group.coverage:.1%}",
-            _span(group.coverage_interval),
-            _interval_plot(group, start, found.target),
+            *_leading_cells(group),
+            _number(group.mean_set_size, "{:.2f}"),
+            _number(group.coverage, "{:.1%}"),
+            _span(group.coverage_interval) if group.answered else "–",
+            _interval_plot(group, start, found.target) if group.answered else "",
         )
         for group in groups
     ]
     axis = f'<span class="axis"><span>{start:.0%}</span><span>100%</span></span>'
     return (
         "<h2>Coverage</h2>"
-        f'<p class="soft">The dashed line is the promised {found.target * 100:g}%. A group is '
-        "marked if an exact binomial test, corrected for the number of groups, puts it under.</p>"
-        + _table(("Group", "Questions", "Mean size", "Coverage", "95% interval", axis), rows)
+        f'<p class="soft">The dashed line is the promised {found.target * 100:g}%. Coverage '
+        "holds if the whole interval is above it, and fails if an exact binomial test, corrected "
+        "for the number of groups, puts it under. Otherwise the questions are too few to tell.</p>"
+        + _table(("Group", *_LEADING_HEADS, "Mean size", "Coverage", "95% interval", axis), rows)
     )
+
+
+def _leading_cells(group: GroupFigures) -> tuple[str, ...]:
+    verdict = f'<b class="{group.verdict}">{verdicts.VERDICT_WORDS[group.verdict]}</b>'
+    return escape(group.name), verdict, f"{group.answered:,}", f"{group.refused:,}"
 
 
 def _strata(found: Evaluation) -> str:
@@ -112,16 +103,22 @@ def _strata(found: Evaluation) -> str:
         return ""
     rows = [
         (
-            f"<mark>{escape(each.name)}</mark>" if each.clearly_under else escape(each.name),
-            f"{each.answered:,}",
-            f"{each.coverage_of_answers:.1%}",
-            f"{each.coverage_of_backed:.1%}",
-            f"{each.coverage:.1%}",
-            _span(each.coverage_interval),
+            *_leading_cells(each),
+            _number(each.coverage_of_answers, "{:.1%}"),
+            _number(each.coverage_of_backed, "{:.1%}"),
+            _number(each.coverage, "{:.1%}"),
+            _span(each.coverage_interval) if each.answered else "–",
         )
         for each in found.strata
     ]
-    heads = ("Stratum", "Questions", "In the set", "Or backed", "Or not excluded", "95% interval")
+    heads = (
+        "Stratum",
+        *_LEADING_HEADS,
+        "In the set",
+        "Or backed",
+        "Or not excluded",
+        "95% interval",
+    )
     return (
         '<h2>Coverage by stratum</h2><p class="soft">Within a stratum, the promise is for the set '
         "together with the conditions that are not excluded. An answer had "
@@ -153,7 +150,7 @@ def _set_sizes(found: Evaluation) -> str:
     }
     most = max(counts.values())
     bars = "".join(
-        f'<div>{count or ""}<i style="height:{9 * count / most:.2f}rem"></i><b>{label}</b></div>'
+        f'<div>{count or ""}<i style="--share:{count / most:.3f}"></i><b>{label}</b></div>'
         for label, count in counts.items()
     )
     return (
@@ -187,9 +184,15 @@ def _nodes(nodes: Sequence[NodeFigures]) -> str:
 
 
 def _table(heads: Sequence[str], rows: Iterable[Sequence[str]]) -> str:
-    """Cells are markup already."""
+    """Cells are markup already. Each carries its heading, for a screen too narrow for columns."""
+    labels = ["" if head.startswith("<") else head for head in heads]
+
+    def cells(row: Sequence[str]) -> str:
+        pairs = zip(labels, row, strict=True)
+        return "".join(f'<td data-label="{label}">{cell}</td>' for label, cell in pairs)
+
     head = "".join(f"<th>{cell}</th>" for cell in heads)
-    body = "\n".join(f"<tr>{''.join(f'<td>{cell}</td>' for cell in row)}</tr>" for row in rows)
+    body = "\n".join(f"<tr>{cells(row)}</tr>" for row in rows)
     return f"<table><thead><tr>{head}</tr></thead><tbody>{body}</tbody></table>"
 
 

@@ -1,8 +1,9 @@
 """Adds answers up into coverage, set sizes and each node's part in them."""
 
 from collections import Counter, defaultdict
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
+from typing import Literal
 
 from msgspec import Struct
 from msgspec.structs import astuple
@@ -12,19 +13,28 @@ from concordance.measure.figures import mean, percentile, wilson_interval
 from concordance.merge.binomial import binomial_at_most
 from concordance.merge.scaling import UNIT
 from concordance.wire.api import Answer, LabelledQuestion, Trace
-from concordance.wire.catalogue import Condition
+from concordance.wire.catalogue import Condition, fold
 
 # The chance that any group is called out although all are covered as promised.
 _FALSE_ALARM = 0.05
+NO_GROUP = "(no group)"
+
+# It fails if it is clearly under the target. It holds if the whole interval is above, counting only
+# questions that the calibration did not see.
+Verdict = Literal["holds", "fails", "unclear"]
 
 
 class GroupFigures(Struct):
+    """Figures are of the answered questions, and NaN if all were refused."""
+
     name: str
     answered: int
     coverage: float
     coverage_interval: tuple[float, float]
     mean_set_size: float
     clearly_under: bool
+    verdict: Verdict
+    refused: int
 
 
 class StratumFigures(GroupFigures):
@@ -46,6 +56,8 @@ class NodeFigures(Struct):
 
 
 class Evaluation(Struct, kw_only=True):
+    """All that `evaluate` found, as `--json` prints it."""
+
     questions: int
     answered: int
     coverage: float  # of the answered questions; NaN, which is null in JSON, if there are none
@@ -53,6 +65,8 @@ class Evaluation(Struct, kw_only=True):
     coverage_interval: tuple[float, float]  # Wilson, 95%
     target: float
     clearly_under: bool
+    verdict: Verdict
+    seen_in_calibration: int | None  # of the answered. None: that could not be checked.
     set_sizes: dict[int, int]
     epochs: list[int]
     refusals: dict[str, int]
@@ -68,18 +82,32 @@ class Evaluation(Struct, kw_only=True):
 
 @dataclass
 class _Sets:
+    """The outcomes of one group's questions."""
+
     covered: int = 0
     sizes: list[int] = field(default_factory=list)
+    unseen: list[bool] = field(default_factory=list)  # whether each new question was covered
+    refused: int = 0
+
+    def add(self, answer: Answer, covered: bool, is_seen: bool) -> None:
+        self.covered += covered
+        self.sizes.append(len(answer.answers))
+        if not is_seen:
+            self.unseen.append(covered)
 
     def figures(self, name: str, target: float, false_alarm: float) -> GroupFigures:
         answered = len(self.sizes)
+        fails = binomial_at_most(self.covered, answered, target) < false_alarm
+        holds = wilson_interval(sum(self.unseen), len(self.unseen))[0] >= target
         return GroupFigures(
             name,
             answered,
             self.covered / answered if answered else float("nan"),
             wilson_interval(self.covered, answered),
             mean(self.sizes),
-            binomial_at_most(self.covered, answered, target) < false_alarm,
+            fails,
+            "fails" if fails else "holds" if holds else "unclear",
+            self.refused,
         )
 
 
@@ -89,17 +117,17 @@ class _Stratum:
     in_answers: int = 0
     backed: int = 0
 
-    def add(self, right: str, answer: Answer) -> None:
+    def add(self, right: str, answer: Answer, is_seen: bool) -> None:
         in_answers = answer.holds(right)
         flags = [each.backed for each in answer.not_excluded if right in (each.text, each.id)]
-        self.sets.covered += in_answers or bool(flags)
-        self.sets.sizes.append(len(answer.answers))
+        self.sets.add(answer, in_answers or bool(flags), is_seen)
         self.in_answers += in_answers
         self.backed += in_answers or any(flags)
 
     def figures(self, name: str, target: float, false_alarm: float) -> StratumFigures:
         together = self.sets.figures(name, target, false_alarm)
-        shares = (count / together.answered for count in (self.in_answers, self.backed))
+        answered = together.answered or float("nan")
+        shares = (count / answered for count in (self.in_answers, self.backed))
         return StratumFigures(*astuple(together), *shares)
 
 
@@ -114,7 +142,13 @@ class _Node:
 class AnswerTotals:
     """Running totals over the answers and refusals so far."""
 
-    def __init__(self, members: Sequence[str], catalogue: Sequence[Condition] = ()) -> None:
+    def __init__(
+        self,
+        members: Sequence[str],
+        catalogue: Sequence[Condition] = (),
+        calibration_questions: Iterable[str] | None = None,
+    ) -> None:
+        self._seen = None if calibration_questions is None else {*map(fold, calibration_questions)}
         self._is_open = bool(catalogue)
         self._stratum_of = {
             name: each.stratum for each in catalogue for name in (each.id, each.text)
@@ -136,17 +170,21 @@ class AnswerTotals:
     def answered(self) -> int:
         return len(self._all.sizes)
 
-    def refused(self, failure: Failure) -> None:
+    def refused(self, question: LabelledQuestion, failure: Failure) -> None:
+        for sets in self._sets_of(question):
+            sets.refused += 1
+        if stratum := self._stratum_of.get(question.answer):
+            self._strata[stratum].sets.refused += 1
         self.refusals[failure.code] += 1
         self._first_refusal = self._first_refusal or str(failure)
 
     def add(self, question: LabelledQuestion, answer: Answer) -> None:
         covered = answer.holds(question.answer)
-        for sets in (self._all, self._groups[question.group]) if question.group else (self._all,):
-            sets.covered += covered
-            sets.sizes.append(len(answer.answers))
+        is_seen = fold(question.question) in (self._seen or ())
+        for sets in self._sets_of(question):
+            sets.add(answer, covered, is_seen)
         if stratum := self._stratum_of.get(question.answer):
-            self._strata[stratum].add(question.answer, answer)
+            self._strata[stratum].add(question.answer, answer, is_seen)
         self._filtered += self._is_open and bool(question.candidates)
         self._not_excluded.append(len(answer.not_excluded))
         self._backed.append(sum(each.backed for each in answer.not_excluded))
@@ -158,6 +196,9 @@ class AnswerTotals:
             self._nodes[name].muted += 1
         if answer.trace:
             self._add_trace(answer.trace, question.answer)
+
+    def _sets_of(self, question: LabelledQuestion) -> tuple[_Sets, _Sets]:
+        return self._all, self._groups[question.group or NO_GROUP]
 
     def _add_trace(self, trace: Trace, right: str) -> None:
         self._traced += 1
@@ -173,7 +214,9 @@ class AnswerTotals:
         groups = [
             sets.figures(name, self._target, _FALSE_ALARM / len(self._groups))
             for name, sets in self._groups.items()
+            if self._groups.keys() != {NO_GROUP}
         ]
+        seen = self.answered - len(self._all.unseen)
         return Evaluation(
             questions=questions,
             answered=self.answered,
@@ -182,12 +225,16 @@ class AnswerTotals:
             coverage_interval=overall.coverage_interval,
             target=self._target,
             clearly_under=overall.clearly_under,
+            verdict=overall.verdict,
+            seen_in_calibration=None if self._seen is None else seen,
             set_sizes=dict(sorted(Counter(self._all.sizes).items())),
             epochs=sorted(self._epochs),
             refusals=dict(self.refusals),
             first_refusal=self._first_refusal,
             repeats=repeats,
-            groups=sorted(groups, key=lambda group: (group.coverage, group.name)),
+            groups=sorted(
+                groups, key=lambda group: (group.answered and group.coverage, group.name)
+            ),
             filtered=self._filtered,
             strata=[
                 stratum.figures(name, self._target, _FALSE_ALARM / len(self._strata))

@@ -1,0 +1,51 @@
+"""An evaluation's findings in words, for the terminal and the report alike."""
+
+from concordance.measure.evaluation.totals import Evaluation
+
+VERDICT_WORDS = {"holds": "holds", "fails": "fails", "unclear": "can't tell"}
+
+
+def overall(found: Evaluation) -> str:
+    target = f"the promised {found.target * 100:g}%"
+    if found.verdict == "holds":
+        return f"Coverage holds: it is clearly at or above {target}."
+    if found.verdict == "fails":
+        return (
+            f"Coverage fails: it is clearly under {target}. Either these questions differ from "
+            "those of the calibration, or more nodes lie than the budget allows."
+        )
+    new = found.answered - (found.seen_in_calibration or 0)
+    return f"It can't be told from {new:,} new questions whether coverage reaches {target}."
+
+
+def warnings(found: Evaluation) -> list[str]:
+    """All that should change how the figures are read."""
+    under = f"is clearly under {found.target * 100:g}%"
+    lines = [
+        f"The group {each.name} {under}: {each.coverage:.1%} of {each.answered:,}. "
+        "The guarantee is over all questions, not within each group."
+        for each in found.groups
+        if each.clearly_under
+    ]
+    lines += [
+        f"The stratum {each.name} {under}, even with the conditions that are not excluded: "
+        f"{each.coverage:.1%} of {each.answered:,}."
+        for each in found.strata
+        if each.clearly_under
+    ]
+    if found.seen_in_calibration:
+        lines.append(
+            f"The calibration used {found.seen_in_calibration:,} of these questions, so the "
+            "figures flatter it. Evaluate on questions that it has not seen."
+        )
+    elif found.seen_in_calibration is None:
+        lines.append(
+            "Whether the calibration used these questions was not checked. That takes the admin "
+            "token, and hubs newer than 0.1.0."
+        )
+    if refused := sum(found.refusals.values()):
+        lines.append(
+            f"{refused:,} questions were refused, and count toward neither coverage nor size. "
+            f"The first: {found.first_refusal}"
+        )
+    return lines
