@@ -1,3 +1,5 @@
+"""`python -m concordance`."""
+
 from concordance.cli.main import main
 
 main()

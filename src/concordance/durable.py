@@ -31,6 +31,7 @@ def replacing(path: Path, *, private: bool = True) -> Iterator[IO[bytes]]:
 
 
 def write_durably(path: Path, content: bytes, *, private: bool = False) -> None:
+    """Replaces the file with these bytes. With `private`, only its owner may read it."""
     with replacing(path, private=private) as file:
         file.write(content)
 

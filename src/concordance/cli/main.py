@@ -16,6 +16,7 @@ _INTERRUPTED = 130
 
 
 def main() -> None:
+    """Runs one command and exits: with 0, with 2 for a usage error, or with 1 for a failure."""
     for module in pkgutil.iter_modules(commands.__path__):
         import_module(f"{commands.__name__}.{module.name}")
     try:

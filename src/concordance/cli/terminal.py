@@ -15,20 +15,24 @@ def printable(text: str) -> str:
 
 
 def say(line: str = "") -> None:
+    """Prints a line on stdout, with any control characters made harmless."""
     typer.echo(printable(line))
 
 
 def warn(line: str) -> None:
+    """Prints a line on stderr, with any control characters made harmless."""
     typer.echo(printable(line), err=True)
 
 
 def say_json(value: object) -> None:
+    """Prints the value on stdout as one line of JSON."""
     import msgspec
 
     typer.echo(msgspec.json.encode(value))
 
 
 def say_table(rows: Sequence[Sequence[str]]) -> None:
+    """Prints rows of equal length as columns, aligned on the left."""
     cells = [[printable(cell) for cell in row] for row in rows]
     widths = [max(map(len, column)) for column in zip(*cells, strict=True)]
     for row in cells:

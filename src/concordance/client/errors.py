@@ -29,6 +29,7 @@ class TooManyMissing(Refusal, errors.TooManyMissing):
 
     @property
     def missing(self) -> list[str]:
+        """The nodes that gave no valid reply in time."""
         return self.problem.missing or []
 
 
@@ -96,4 +97,5 @@ _KINDS: dict[str, type[Refusal]] = {
 
 
 def refusal_for(problem: Problem) -> Refusal:
+    """The error for a problem's code. An unknown code gives a plain `Refusal`."""
     return _KINDS.get(problem.code, Refusal)(problem)

@@ -34,6 +34,7 @@ class Hubs:
         self._turn = random.randrange(len(self._hubs))  # or short-lived clients share one hub
 
     async def close(self) -> None:
+        """Stops every hub's watch, and then closes the connections."""
         for hub in self._hubs:
             await hub.close()
         await self.transport.close()

@@ -37,10 +37,12 @@ class WatchedHub:
 
     @property
     def silent(self) -> bool:
+        """Whether the hub has left a probe unanswered, and said nothing since."""
         return self._silent_since_s is not None
 
     @property
     def silent_for_s(self) -> float:
+        """How long the hub has been silent, or 0 if it is not."""
         return 0.0 if self._silent_since_s is None else time.monotonic() - self._silent_since_s
 
     def standing(self) -> int:
@@ -64,6 +66,7 @@ class WatchedHub:
             self._callers.discard(wake)
 
     async def close(self) -> None:
+        """Cancels the watch, and waits for it to end."""
         if self._watch and self._watch.cancel():
             await asyncio.wait([self._watch])
 

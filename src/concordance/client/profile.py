@@ -61,6 +61,7 @@ def _check_url(url: str) -> None:
 
 
 def is_loopback(host: str) -> bool:
+    """Whether the host is `localhost` or a loopback address. No name is looked up."""
     try:
         return ip_address(host).is_loopback
     except ValueError:

@@ -61,6 +61,7 @@ class Race:
         self._overdue = False
 
     async def run(self) -> tuple[WatchedHub, bytes]:
+        """Returns the first good reply and its hub, or raises once no hub is worth waiting for."""
         try:
             while True:
                 while self._untried and (self._overdue or self._all_silent()):

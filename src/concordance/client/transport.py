@@ -188,6 +188,7 @@ class Transport:
         return self._open[0]
 
     async def close(self) -> None:
+        """Closes the pool's connections, if it has any."""
         if self._open:
             (session, keeper), self._open = self._open, None
             await session.close()

@@ -40,6 +40,7 @@ class _Outline(msgspec.Struct):
 
 
 def encode_calibration(calibration: Calibration) -> Iterator[bytes]:
+    """Yields the stored form in small pieces, in the calibration's own format."""
     if calibration.format_version == 1:
         yield _map_header(3)
         for name in ("cutoff", "set_aside", "default_candidates"):
@@ -64,6 +65,7 @@ def encode_calibration(calibration: Calibration) -> Iterator[bytes]:
 
 
 def calibration_digest(calibration: Calibration) -> bytes:
+    """The SHA-256 of the stored form, by which a record names its calibration."""
     checksum = hashlib.sha256()
     for piece in encode_calibration(calibration):
         checksum.update(piece)
@@ -71,6 +73,7 @@ def calibration_digest(calibration: Calibration) -> bytes:
 
 
 def decode_calibration(data: bytes) -> Calibration:
+    """Reads the stored form of either format."""
     outline = msgspec.msgpack.decode(data, type=_Outline)
     decode_stored = msgspec.msgpack.Decoder(_StoredQuestion).decode
 

@@ -63,6 +63,7 @@ class Replica:
 
     @property
     def voting(self) -> bool:
+        """Whether every other replica has shown the same state since this one started."""
         return not self.unheard
 
     @property
@@ -86,6 +87,7 @@ class Replica:
 
     @property
     def fence_is_durable(self) -> bool:
+        """Whether a majority has stored the highest number that is known to be fenced."""
         backers = sum(votes.fenced == self.state.fenced for votes in self._votes.values())
         return backers >= self._majority
 
@@ -95,11 +97,13 @@ class Replica:
             self._merge(State(Promise(self.state.promise.number + 1, self.run)))
 
     def write(self, entry: Entry) -> None:
+        """Puts a record under the reserved number. It is saved once a majority votes for it."""
         if entry.number != self.reserved:
             raise ValueError(f"epoch {entry.number} is not reserved")
         self._merge(State(written=entry))
 
     def activate(self, activation: Activation) -> None:
+        """Stores the saved record's activation. It is settled once a majority holds it."""
         if entry_of(activation) != self.saved:
             raise ValueError(f"epoch {activation.number} is not known to be saved")
         self._merge(State(stored=activation))
@@ -109,9 +113,11 @@ class Replica:
         self._merge(msgspec.structs.replace(activated(activation), settled=activation))
 
     def note_fenced(self, number: int) -> None:
+        """Records that enough members of the earlier epochs have pinned this one."""
         self._merge(State(fenced=number))
 
     def ask(self) -> VoteRequest:
+        """The request to send to every replica, once `state` is on disk."""
         return VoteRequest(self.run, self.state)
 
     def reply(self, ask: VoteRequest, has_record: bool) -> VoteReply:
@@ -131,6 +137,7 @@ class Replica:
         return VoteReply(ask.run, ours, votes)
 
     def receive(self, sender: str, message: VoteRequest | VoteReply) -> None:
+        """Merges the sender's state, and counts its votes if they answer this run."""
         self._merge(message.state)
         if isinstance(message, VoteReply) and message.run == self.run:
             if merge(message.state, self.state) == message.state:

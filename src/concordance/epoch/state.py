@@ -36,6 +36,7 @@ class State(msgspec.Struct, frozen=True):
 
 
 def entry_of(activation: Activation | None) -> Entry:
+    """The number and digest that an activation names, or the lowest entry for none."""
     return Entry(activation.number, activation.digest) if activation else Entry()
 
 
@@ -50,6 +51,7 @@ def activated(activation: Activation) -> State:
 
 
 def merge(ours: State, theirs: State) -> State:
+    """The higher of the two states, field by field."""
     return State(
         _merge_promises(ours.promise, theirs.promise),
         max(ours.written, theirs.written),

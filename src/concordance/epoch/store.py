@@ -43,10 +43,12 @@ class _StateFile(msgspec.Struct):
 
 
 def record_name(entry: Entry) -> str:
+    """The name of a record's file. Such names sort by epoch."""
     return f"record-{entry.number:010d}-{entry.digest.hex()}"
 
 
 def calibration_name(digest: bytes) -> str:
+    """The name of the file that holds the calibration with this digest."""
     return f"calibration-{digest.hex()}"
 
 
@@ -57,12 +59,14 @@ def records_among(names: Iterable[str]) -> list[Entry]:
 
 
 def encode_state(state: State, consortium_id: str) -> bytes:
+    """The state file's bytes: a checksum, then the format, the consortium and the state."""
     raw = msgspec.Raw(msgspec.msgpack.encode(state))
     body = msgspec.msgpack.encode(_StateFile(FORMAT_VERSION, consortium_id, raw))
     return hashlib.sha256(body).digest() + body
 
 
 def decode_state(data: bytes, consortium_id: str, source: Path) -> State:
+    """Reads a state file. Refuses damage, an unknown format and another consortium's file."""
     body = data[_CHECKSUM_BYTES:]
     if hashlib.sha256(body).digest() != data[:_CHECKSUM_BYTES]:
         raise Damaged(f"{source} is damaged: its state does not match its checksum")
@@ -124,13 +128,16 @@ class Store:
         return State(Promise(highest.number))
 
     def write_state(self, state: State) -> None:
+        """Replaces the state file, and returns once it is synced."""
         with writing(self.folder / STATE_FILE) as file:
             file.write(encode_state(state, self.consortium_id))
 
     def names(self) -> set[str]:
+        """The records and calibrations that have a file, sound or not."""
         return {path.name for path in self.folder.iterdir() if BLOB_NAME.fullmatch(path.name)}
 
     def write(self, name: str, pieces: Iterable[bytes]) -> None:
+        """Writes and syncs a blob. Raises `Damaged` if the bytes don't match the name's digest."""
         checksum = hashlib.sha256()
         with writing(self.folder / name) as file:
             for piece in pieces:
@@ -155,6 +162,7 @@ class Store:
         return data if name.endswith(hashlib.sha256(data).hexdigest()) else None
 
     def is_sound(self, name: str) -> bool:
+        """Whether the blob's file can be read, and matches the digest in its name."""
         try:
             with (self.folder / name).open("rb") as file:
                 return name.endswith(hashlib.file_digest(file, "sha256").hexdigest())

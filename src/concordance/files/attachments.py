@@ -18,6 +18,8 @@ _UNSEEN = frozenset({"script", "style", "title"})
 
 
 class Attachment(msgspec.Struct, rename="camel", frozen=True, gc=False):
+    """The fields of FHIR's Attachment that say whether it holds readable text."""
+
     content_type: str = ""
     data: str = ""  # base64
     url: str = ""

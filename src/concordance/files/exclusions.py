@@ -36,6 +36,10 @@ class Exclusions:
         self.unmatched = {*patients, *notes, *either}
 
     def apply(self, documents: Iterable[Document], omissions: Omissions) -> Iterator[Document]:
+        """Yields the documents that are not excluded.
+
+        At the end, it refuses ids that are ambiguous or that nearly matched.
+        """
         if not self.unmatched:
             yield from documents
             return

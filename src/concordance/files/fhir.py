@@ -133,6 +133,7 @@ class FhirExport:
         self._deleted_patients: set[str] = set()
 
     def add_file(self, path: Path, lines: Iterable[str]) -> None:
+        """Takes in one file's notes, conditions and deletions, and counts what it skips."""
         for count, (_, _, resource) in enumerate(json_rows(path, lines, _decode)):
             if isinstance(resource, _Condition):
                 self._add_condition(resource)
@@ -149,6 +150,7 @@ class FhirExport:
                 self._omissions.add("other FHIR resources", resource.resource_type)
 
     def notes(self) -> Iterator[Note]:
+        """Yields each note that still stands, with its diagnoses. Call it after the last file."""
         ids, subjects = np.asarray(self._ids), np.asarray(self._subjects)
         superseded = np.asarray(self._superseded).astype(bool)
         is_last = np.zeros(len(ids), bool)

@@ -11,11 +11,13 @@ class Omissions:
         self._examples: dict[str, str] = {}
 
     def add(self, reason: str, example: object = "", count: int = 1) -> None:
+        """Counts things left out for this reason, and keeps the first example."""
         if count:
             self.counts[reason] += count
             self._examples.setdefault(reason, str(example))
 
     def lines(self) -> list[str]:
+        """One sentence for each reason, to show to the operator."""
         return [
             f"Left out {reason}: {count:,}"
             + (f", such as {self._examples[reason]!r}." if self._examples[reason] else ".")

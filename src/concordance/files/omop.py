@@ -30,6 +30,7 @@ class OmopExport:
         self._vocabularies: list[Table] = []
 
     def add_notes(self, table: Table) -> None:
+        """Takes in a part of NOTE. A row with no id is an error."""
         rows = table.select("note_id", "note_text", "person_id", "visit_occurrence_id", "note_date")
         for line, (id, text, person, visit, date) in rows:
             if not (id := as_id(id)):
@@ -38,6 +39,7 @@ class OmopExport:
             self._visits.add_note(id, text, as_id(person), as_id(visit), self._day(date))
 
     def add_conditions(self, table: Table) -> None:
+        """Takes in a part of CONDITION_OCCURRENCE, less rows denied or with no code."""
         rows = table.select(
             "condition_source_value",
             "condition_source_concept_id",
@@ -65,6 +67,7 @@ class OmopExport:
         self._vocabularies.append(table)
 
     def notes(self) -> Iterator[Note]:
+        """Yields each note with its diagnoses' codes and names. Call it after the last table."""
         needed = {concept for _, *concepts in self._visits.diagnoses for concept in concepts}
         meanings = {
             id: (code.strip(), name.strip())

@@ -37,14 +37,17 @@ class Columns:
 
     @property
     def names(self) -> tuple[str, str, str, str]:
+        """The four columns' names, with the usual ones where none was given."""
         return self.id, self.text, self.patient or "patient", self.diagnoses or "diagnoses"
 
     @property
     def layout(self) -> Layout:
+        """The columns that a header must have: id, text, and any that the operator named."""
         return tuple(map(as_name, filter(None, (self.id, self.text, self.patient, self.diagnoses))))
 
 
 def read_json_lines(path: Path, lines: Iterable[str], columns: Columns) -> Iterator[Note]:
+    """Yields a note for each line. A key that was named, and that no line has, is an error."""
     fields: list[Any] = [
         ("id", str | int),
         ("text", str | None),
@@ -70,6 +73,7 @@ def read_json_lines(path: Path, lines: Iterable[str], columns: Columns) -> Itera
 
 
 def read_table(table: Table, columns: Columns) -> Iterator[Note]:
+    """Yields a note for each row of a CSV or Parquet table."""
     try:
         if not columns.patient:
             _check_patient_column(table.names)

@@ -48,6 +48,7 @@ def json_rows(
 
 
 def is_json(path: Path, text: str) -> bool:
+    """Whether the file's suffix, or the start of its text, shows JSON and not CSV."""
     return format_suffix(path) in JSON_LINES_SUFFIXES or bool(re.match(r"\s*(\[\s*)?{", text))
 
 
@@ -163,10 +164,12 @@ class CsvRows:
             raise error_at(self.path, line, f"{error}{advice}") from None
 
     def check_distinct(self, *columns: str) -> None:
+        """Refuses a header that names any of these columns twice."""
         if twice := [column for column in columns if self.names.count(column) > 1]:
             raise error_at(self.path, self.header_line, f"the column {twice[0]!r} is named twice")
 
     def treat_quotes_as_text(self) -> None:
+        """Reads `"` as an ordinary character, which encloses no cell."""
         self._quoted = False
 
     def _reader(self) -> Any:

@@ -27,6 +27,7 @@ class UnknownFile(UnreadableFile):
 
 
 def error_at(path: Path, line: int, cause: object) -> UnreadableFile:
+    """An error that names the file and the line, or the row of a Parquet file."""
     place = "row" if format_suffix(path) == ".parquet" else "line"
     return UnreadableFile(f"{path}, {place} {line}: {cause}")
 
@@ -38,6 +39,7 @@ def format_suffix(path: Path) -> str:
 
 @contextmanager
 def reading(path: Path) -> Iterator[None]:
+    """Turns errors of encoding, compression and I/O into an `UnreadableFile` for this path."""
     try:
         yield
     except UnicodeDecodeError:

@@ -60,6 +60,7 @@ class Visits(Generic[Diagnosis]):
     def add_condition(
         self, id: str, diagnosis: Diagnosis, patient: str, visit: str, day: str
     ) -> None:
+        """Remembers a diagnosis for the notes of this patient's visit or day."""
         self._numbers.append(self.diagnoses.setdefault(diagnosis, len(self.diagnoses)))
         self._visits.append(_key(patient, visit))
         self._days.append(_key(patient, day))

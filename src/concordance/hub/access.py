@@ -84,6 +84,7 @@ class Access:
 
     @property
     def voting(self) -> bool:
+        """Whether this replica has recovered its orders from all the others."""
         return self._exchange.is_recovered
 
     @property
@@ -100,6 +101,7 @@ class Access:
         return None
 
     async def run(self) -> None:
+        """Exchanges orders with the other replicas, and keeps them confirmed, until cancelled."""
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._exchange.run())
             tasks.create_task(self._follow(self._orders.changes))

@@ -26,6 +26,7 @@ Take = Callable[[socket.socket, str], Coroutine[Any, Any, None]]
 
 
 def listen_on(address: str) -> socket.socket:
+    """A listening TCP socket on `HOST:PORT`, in IPv4 or IPv6."""
     host, port = split_address(address)
     family = socket.AF_INET6 if ":" in host else socket.AF_INET
     return socket.create_server((host, port), family=family, backlog=_BACKLOG)
@@ -92,6 +93,7 @@ class LinkListener:
         self._complaints = Bucket(rate_per_s=0.2, burst=10)
 
     async def run(self) -> None:
+        """Accepts links and does their TLS handshakes, until cancelled."""
         await self._acceptor.run(self._shake_hands)
 
     def _admits(self, host: str, now_s: float) -> bool:

@@ -12,6 +12,7 @@ class Changes:
         self._event = asyncio.Event()
 
     def notify(self) -> None:
+        """Wakes everyone who is waiting now, so that each looks at the state again."""
         self._event.set()
         self._event = asyncio.Event()
 

@@ -25,5 +25,6 @@ class ChildProcess:
         self.output = cast(IO[bytes], process.stdout)
 
     def tell(self, value: object) -> None:
+        """Sends the child one value, as a line of JSON."""
         self._input.write(msgspec.json.encode(value, enc_hook=str) + b"\n")
         self._input.flush()

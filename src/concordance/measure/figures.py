@@ -11,6 +11,7 @@ def percentile(ordered: Sequence[float], share: float) -> float:
 
 
 def mean(values: Sequence[float]) -> float:
+    """The mean, or NaN if there are no values."""
     return sum(values) / len(values) if values else math.nan
 
 

@@ -44,9 +44,11 @@ class ScoreFolder:
 
     @cached_property
     def heldout(self) -> SupportTable:
+        """The scores for the held-out questions alone."""
         return self._table(self.parts.keys() & {HELDOUT})
 
     def pooled(self) -> SupportTable:
+        """The scores for every file of questions, with the held-out ones last."""
         return self._table(sorted(self.parts, key=lambda name: name == HELDOUT))
 
     def _table(self, parts: Iterable[str]) -> SupportTable:
@@ -115,6 +117,7 @@ def save_part(
 
 
 def load_scores(folder: Path) -> ScoreFolder:
+    """Reads a folder of `.scores` files, in which every node must have scored every part."""
     files = {path: _read(path) for path in sorted(folder.glob("*.scores"))}
     if not files:
         raise ConcordanceError(f"{folder} holds no .scores files; make them with `node score`")

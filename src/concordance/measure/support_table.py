@@ -79,10 +79,12 @@ class SupportTable:
 
     @cached_property
     def answers(self) -> Integers:
+        """The place of each question's right answer in its list."""
         return np.array([asked.answer for asked in self.questions], np.int64)
 
     @cached_property
     def lengths(self) -> Integers:
+        """The length of each question's list, without padding."""
         return np.array([len(asked.candidates) for asked in self.questions], np.int64)
 
     @cached_property
@@ -130,10 +132,12 @@ class SupportTable:
 
     @cached_property
     def is_wrong(self) -> NDArray[np.bool_]:
+        """Marks the listed candidates that are not the answer: (questions, candidates)."""
         return self.is_listed & ~self.is_answer
 
     @cached_property
     def answer_support(self) -> Support:
+        """Each node's support for the right answers: (nodes, questions)."""
         return self.of_answer(self.support)
 
     @cached_property
@@ -164,6 +168,7 @@ class SupportTable:
         return sizes
 
     def take(self, indices: Sequence[int] | Integers) -> "SupportTable":
+        """A table of only these questions, in this order."""
         chosen = np.asarray(indices, np.int64)
         questions = tuple(self.questions[index] for index in chosen)
         places = None if self.places is None else self.places[chosen]
@@ -203,8 +208,10 @@ def _with_working_list(
 
 
 def largest_stratum(catalogue: Catalogue) -> list[int]:
+    """The places of the conditions in the largest stratum, or none if there is no stratum."""
     return max(catalogue.strata.values(), key=len, default=[])
 
 
 def text_key(text: str) -> int:
+    """A hash of the text that is the same in every process."""
     return zlib.crc32(text.encode())

@@ -16,4 +16,5 @@ def running_chances(trials: int, chance: float) -> Iterator[float]:
 
 
 def binomial_at_most(hits: int, trials: int, chance: float) -> float:
+    """The probability of `hits` or fewer in `trials`, each with this chance."""
     return next(islice(running_chances(trials, chance), hits, None))

@@ -22,6 +22,7 @@ def as_support(values: ArrayLike, name: str, columns: str) -> NDArray[np.uint16]
 
 
 def as_matrix(values: ArrayLike, name: str, columns: str) -> NDArray[np.number]:
+    """The values as a 2-D array of numbers. `name` and `columns` word the error if they aren't."""
     try:
         array = np.asarray(values)
     except ValueError:
@@ -34,6 +35,7 @@ def as_matrix(values: ArrayLike, name: str, columns: str) -> NDArray[np.number]:
 
 
 def as_integer(value: SupportsIndex, name: str) -> int:
+    """The value as an int. Booleans and floats are refused."""
     # A mask of booleans would otherwise be read as nodes 0 and 1.
     if isinstance(value, bool | np.bool_) or not isinstance(value, int | np.integer):
         raise RuleError(f"{name} must be an integer, not {value!r}")
@@ -41,6 +43,7 @@ def as_integer(value: SupportsIndex, name: str) -> int:
 
 
 def as_nodes(values: Iterable[SupportsIndex], nodes: int, name: str) -> set[int]:
+    """The values as a set of nodes' places, each from 0 to `nodes` - 1."""
     chosen = {as_integer(value, f"a {name} node") for value in values}
     for node in chosen:
         if not 0 <= node < nodes:

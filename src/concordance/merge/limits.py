@@ -16,6 +16,7 @@ def table_entries(nodes: int, budget: int) -> int | None:
 
 
 def default_budget(nodes: int) -> int:
+    """A fifth of the nodes, rounded down."""
     return nodes // 5
 
 
@@ -25,11 +26,13 @@ def default_spare(budget: int) -> int:
 
 
 def check_spare(spare: int, budget: int) -> None:
+    """Refuses spare places below zero or above the budget."""
     if not 0 <= spare <= budget:
         raise RuleError(f"the spare places must be from 0 to the budget of {budget}, not {spare}")
 
 
 def check_missing(missing: int, budget: int) -> None:
+    """Raises `OverBudget` if more nodes are missing than the budget."""
     if missing > budget:
         raise OverBudget(f"{missing} nodes are missing, and the budget is {budget}")
 

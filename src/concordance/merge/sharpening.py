@@ -10,6 +10,7 @@ POWERS = (1, 2, 4)
 
 
 def check_power(power: int) -> None:
+    """Refuses any power but those in `POWERS`."""
     if power not in POWERS:
         raise RuleError(f"the power must be one of {POWERS}, not {power}")
 

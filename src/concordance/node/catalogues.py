@@ -60,12 +60,15 @@ class Catalogues:
 
     @property
     def prepared(self) -> tuple[Preparation, ...]:
+        """The pairs of a scorer and a catalogue that are ready for questions."""
         return tuple(self._ready)
 
     def scorer_for(self, preparation: Preparation) -> OpenScorer | None:
+        """The scorer that is ready for this catalogue, or None."""
         return self._ready.get(preparation)
 
     def want(self, channel: Channel, preparations: tuple[Preparation, ...]) -> None:
+        """Replaces what this hub wants, and starts any download or preparation that it needs."""
         self._wanted.pop(channel.peer.name, None)
         self._wanted[channel.peer.name] = preparations
         self._downloads.offer(channel, {each.catalogue for each in preparations})
@@ -78,9 +81,11 @@ class Catalogues:
             self.reconcile()
 
     def take_piece(self, channel: Channel, piece: CataloguePiece) -> None:
+        """Adds a piece from a hub to its download."""
         self._downloads.take_piece(channel, piece)
 
     def lose(self, channel: Channel) -> None:
+        """Stops pulling from a hub whose link has ended. What it wanted is kept."""
         self._downloads.offer(channel, set())
 
     def reconcile(self) -> None:

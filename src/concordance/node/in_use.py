@@ -30,6 +30,7 @@ class _InUse(msgspec.Struct, frozen=True):
 
 
 def record(config: NodeConfig, snapshot: Path | None) -> None:
+    """Saves these settings and this snapshot's name as the ones in use."""
     name = snapshot.name if snapshot else ""
     in_use = _InUse(1, name, config.min_patients, config.support_step, config.scorer)
     make_folder(config.data_dir)

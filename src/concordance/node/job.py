@@ -26,6 +26,7 @@ class Job:
 
     @property
     def hub(self) -> str:
+        """The name of the hub that asked."""
         return self.channel.peer.name
 
     @property
@@ -34,10 +35,13 @@ class Job:
         return self.scorer.catalogue
 
     def time_left_s(self) -> float:
+        """The time until the hub stops waiting. It is negative after that."""
         return self.expires_s - time.monotonic()
 
     def reply(self, support: bytes) -> None:
+        """Sends the hub this node's support, already scaled and packed."""
         self.channel.send(Reply(self.id, self.confirmed, support))
 
     def fail(self) -> None:
+        """Tells the hub that no scores will come, so that it need not wait."""
         self.channel.send(Decline(self.id, "failed"))

@@ -56,6 +56,7 @@ class HubClock:
         self._least_lags_ms: dict[int, float] = {}
 
     def queued_ms(self, sent_ms: int, now_ms: float) -> float:
+        """How much longer this message took than the quickest recent one."""
         window, lag_ms = sent_ms // _CLOCK_WINDOW_MS, now_ms - sent_ms
         earlier = self._least_lags_ms.get(window - 1, lag_ms)
         current = min(self._least_lags_ms.get(window, lag_ms), lag_ms)
@@ -96,11 +97,13 @@ class HubLinks:
         self._links: dict[Channel, _Link] = {}
 
     def opened(self, channel: Channel) -> None:
+        """Starts to follow a link, and tells the hub where this node stands."""
         log.info("linked to %s, version %s", channel.peer.name, channel.version)
         self._links[channel] = _Link()
         channel.send(self.standing())
 
     def received(self, channel: Channel, batch: list[ToNode]) -> None:
+        """Acts on a hub's messages in order, and then sends all that they caused."""
         self._show_orders(channel)
         for message in batch:
             if type(message) is Questions:
@@ -117,18 +120,22 @@ class HubLinks:
         channel.flush()
 
     def closed(self, channel: Channel) -> None:
+        """Forgets a link that has ended."""
         self._links.pop(channel, None)
         self._catalogues.lose(channel)
 
     def versions_changed(self) -> None:
+        """Prepares any new scorer for the wanted catalogues, and tells the hubs."""
         self._catalogues.reconcile()
         self._tell_standing()
 
     def close_all(self, reason: str) -> None:
+        """Closes every link. The node dials each hub again."""
         for channel in list(self._links):
             channel.close(reason)
 
     def standing(self) -> Standing:
+        """What this node has pinned, and the scorers and catalogues that it can serve."""
         pin, held = self._pin, (self._versions.fingerprints, self._catalogues.prepared)
         return Standing(pin.activation, pin.confirmed, *held, sends_receipts=True)
 

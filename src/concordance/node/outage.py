@@ -37,9 +37,11 @@ class Check(Job):
     done: Callable[[bool], None]
 
     def reply(self, support: bytes) -> None:
+        """Reports that the check passed. Nothing goes to a hub."""
         self.done(True)
 
     def fail(self) -> None:
+        """Reports that the check failed. Nothing goes to a hub."""
         self.done(False)
 
 
@@ -54,12 +56,14 @@ class Outages:
         self._failures_in_a_row = 0
 
     def is_down(self, scorer: OpenScorer) -> bool:
+        """Whether the scorer has failed its checks, and for long enough to decline unread."""
         since_s = self._down_since_s.get(scorer.fingerprint)
         return since_s is not None and (
             self._failures_in_a_row >= _LASTED_FAILURES or time.monotonic() - since_s >= _LASTED_S
         )
 
     def succeeded(self, job: Job) -> None:
+        """Ends any outage, and keeps the question for later checks."""
         self._scored.append((job.question, job.candidates))
         self._failures_in_a_row = 0
         if job.scorer.fingerprint in self._down_since_s:
@@ -67,6 +71,7 @@ class Outages:
             log.info("the scorer works again")
 
     def failed(self, job: Job) -> None:
+        """Starts checks on questions that the scorer once scored, unless some are running."""
         fingerprint, channel, failed_list = job.scorer.fingerprint, job.channel, job.candidates
         self._failures_in_a_row += type(job) is not Check
         if not self._scored or fingerprint in self._checking:

@@ -30,12 +30,15 @@ class Pin:
             self._vouchers |= {hub}
 
     def show_orders(self, probe: int) -> OrdersPin:
+        """The message that answers a hub's probe with the highest mark seen."""
         return OrdersPin(self._orders_mark, probe, self.number, self.confirmed)
 
     @property
     def number(self) -> int:
+        """The number of the pinned epoch, or 0."""
         return self.activation.number if self.activation else 0
 
     @property
     def confirmed(self) -> bool:
+        """Whether a majority of replicas has vouched since this node started."""
         return len(self._vouchers) >= self._majority

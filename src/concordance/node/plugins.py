@@ -29,6 +29,7 @@ _LEAST_LIFT = 5
 
 
 def words(text: str) -> set[str]:
+    """The set of a text's words, in lower case."""
     return set(re.findall(r"\w+", text.casefold()))
 
 

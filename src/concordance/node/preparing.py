@@ -23,6 +23,7 @@ class Preparer:
         self._task: asyncio.Task[None] | None = None
 
     def add(self, job: Job) -> None:
+        """Queues a job whose candidates are new, or fails it if the queue is full."""
         if len(self._waiting) >= _MAX_WAITING:
             job.fail()
             return
@@ -31,6 +32,7 @@ class Preparer:
             self._task = asyncio.create_task(self._work())
 
     async def finished(self) -> None:
+        """Waits until the queue is empty."""
         if self._task is not None:
             await asyncio.wait([self._task])
 

@@ -49,6 +49,7 @@ class Node:
         return links
 
     async def run(self, stopping: asyncio.Event) -> None:
+        """Keeps a link to every hub until `stopping`, and then finishes the questions it holds."""
         sys.setswitchinterval(_SWITCH_INTERVAL_S)
         config = self._config
         links = HubLinks(

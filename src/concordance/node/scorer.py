@@ -76,6 +76,7 @@ class OpenScorer:
 
     @property
     def takes_batches(self) -> bool:
+        """Whether questions go to `score_batch`, and not one at a time."""
         return self.ranker is None and hasattr(self.scorer, "score_batch")
 
     def is_prepared(self, candidates: Sequence[str]) -> bool:
@@ -147,6 +148,7 @@ def _ranks(scorer: Scorer) -> bool:
 
 
 def open_configured(config: NodeConfig, snapshot: Path | None) -> OpenScorer:
+    """Opens the configured scorer on a snapshot, and works out the node's fingerprint."""
     if snapshot and config.needs_patients:
         check_patients(snapshot)
     factory, options, support_step = config.scoring

@@ -103,6 +103,7 @@ class Workers:
         return {job.question for job in jobs if job.scorer is scorer}
 
     def submit(self, job: Job) -> None:
+        """Queues a job for the scorer, by way of the preparer if its candidates are new."""
         if type(job) is not Check:
             self._last_expiry_s = max(self._last_expiry_s, job.expires_s)
         if job.scorer.is_prepared(job.candidates):

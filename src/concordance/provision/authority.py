@@ -35,6 +35,8 @@ class _Facts(Struct, forbid_unknown_fields=True):
 
 
 class Authority:
+    """Owns the operator's folder: the signing key, the ledger of certificates and the kits."""
+
     def __init__(self, directory: Path) -> None:
         self.directory = directory
         self._folder = directory / "authority"
@@ -45,6 +47,7 @@ class Authority:
 
     @classmethod
     def create(cls, directory: Path, consortium: Consortium) -> "Authority":
+        """Makes a new key and certificate in the folder. It never overwrites an authority."""
         folder = directory / "authority"
         make_folder(directory)
         folder.mkdir(mode=0o700)  # never over another authority
@@ -57,9 +60,11 @@ class Authority:
         return cls(directory)
 
     def kit(self, name: str) -> Path:
+        """The folder for this hub's or node's kit. Refuses a name that is not valid."""
         return self.directory / "kits" / check_name(name)
 
     def role(self, name: str) -> str:
+        """`hub` if the consortium lists a hub of this name, and otherwise `node`."""
         return "hub" if any(hub.name == name for hub in self.consortium.hubs) else "node"
 
     def issue(self, name: str, key: PublicKeyTypes, days: int) -> x509.Certificate:
@@ -113,6 +118,7 @@ class Authority:
         return self._ledger("issued", name)
 
     def revoked(self, name: str) -> list[x509.Certificate]:
+        """The certificates of this name that the ledger holds as revoked."""
         return self._ledger("revoked", name)
 
     def _ledger(self, part: str, name: str) -> list[x509.Certificate]:

@@ -32,12 +32,14 @@ def new_key() -> Key:
 
 
 def key_pem(key: PrivateKeyTypes) -> bytes:
+    """The private key as unencrypted PKCS #8, in PEM."""
     return key.private_bytes(
         serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
     )
 
 
 def pem(signed: x509.Certificate | x509.CertificateSigningRequest) -> bytes:
+    """The certificate or request in PEM."""
     return signed.public_bytes(serialization.Encoding.PEM)
 
 
@@ -50,16 +52,19 @@ def key_digest(key: PublicKeyTypes) -> str:
 
 
 def name_and_role(signed: x509.Certificate | x509.CertificateSigningRequest) -> tuple[str, str]:
+    """The subject's common name and organisational unit. One that is missing is empty."""
     subject = {part.oid: str(part.value) for part in signed.subject}
     return subject.get(NameOID.COMMON_NAME, ""), subject.get(NameOID.ORGANIZATIONAL_UNIT_NAME, "")
 
 
 def new_request(name: str, key: Key) -> x509.CertificateSigningRequest:
+    """A node's request to have this key signed under this name."""
     builder = x509.CertificateSigningRequestBuilder().subject_name(_subject(name, "node"))
     return builder.sign(key, hashes.SHA256())
 
 
 def new_authority(consortium_id: str, key: Key) -> x509.Certificate:
+    """A self-signed certificate that can sign for hubs and nodes, but no other authority."""
     subject = _subject(f"Concordance {consortium_id}", "authority")
     return (
         _builder(subject, key.public_key(), _AUTHORITY_DAYS, signs_certificates=True)
@@ -79,6 +84,7 @@ def new_certificate(
     hosts: Iterable[str],
     days: int,
 ) -> x509.Certificate:
+    """Signs a hub's or node's key, for its role's purposes and for these hosts."""
     issuer = x509.AuthorityKeyIdentifier.from_issuer_public_key(authority_key.public_key())
     builder = (
         _builder(_subject(name, role), key, days, signs_certificates=False)

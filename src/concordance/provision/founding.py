@@ -28,6 +28,7 @@ _AUDIT_KEEP_BYTES = 10 << 30
 def found(
     directory: Path, hubs: Sequence[HubPlan], days: int = certificates.DEFAULT_DAYS
 ) -> Authority:
+    """Writes the authority, the hubs' kits and the operator's profile into a new folder."""
     _check(directory, hubs)
     signing_keys = {hub.name: Ed25519PrivateKey.generate() for hub in hubs}
     entries = tuple(_entry(hub, signing_keys[hub.name]) for hub in hubs)

@@ -17,6 +17,8 @@ _HOST = r"(\w[\w-]{0,62}(\.\w[\w-]{0,62})*|\[[0-9A-Fa-f:.]+\])"
 
 @dataclass(frozen=True)
 class HubPlan:
+    """One hub's name, the two addresses that others use, and the two that it listens on."""
+
     name: str
     link_address: str
     url: str

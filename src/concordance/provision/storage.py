@@ -17,6 +17,7 @@ Loaded = TypeVar("Loaded")
 
 
 def write_file(path: Path, content: bytes, *, private: bool = False) -> None:
+    """Makes the folder if need be, and replaces the file in one synced step."""
     make_folder(path.parent)
     write_durably(path, content, private=private)
 
@@ -33,6 +34,7 @@ def write_settings(path: Path, settings: msgspec.Struct, *, private: bool = Fals
 
 
 def read_key(path: Path) -> PrivateKeyTypes:
+    """Reads an unencrypted private key from a PEM file."""
     return _read_pem(
         path,
         "an unencrypted private key",
@@ -41,10 +43,12 @@ def read_key(path: Path) -> PrivateKeyTypes:
 
 
 def read_certificate(path: Path) -> x509.Certificate:
+    """Reads a certificate from a PEM file."""
     return _read_pem(path, "a certificate", x509.load_pem_x509_certificate)
 
 
 def read_request(path: Path) -> x509.CertificateSigningRequest:
+    """Reads a signing request from a PEM file."""
     return _read_pem(path, "a signing request", x509.load_pem_x509_csr)
 
 

@@ -10,6 +10,8 @@ _PURPOSE = "concordance activation 1"
 
 
 class Activation(msgspec.Struct, frozen=True):
+    """An epoch's number and digest, signed by one hub of the consortium."""
+
     consortium: str
     number: int
     digest: bytes
@@ -20,6 +22,7 @@ class Activation(msgspec.Struct, frozen=True):
 def sign(
     consortium_id: str, number: int, digest: bytes, signer: str, key: Ed25519PrivateKey
 ) -> Activation:
+    """The activation of this epoch, signed with the hub's key."""
     signature = key.sign(_statement(consortium_id, number, digest, signer))
     return Activation(consortium_id, number, digest, signer, signature)
 

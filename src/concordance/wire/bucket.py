@@ -32,6 +32,7 @@ class Bucket:
         return max(amount - self._level, 0) / self._rate_per_s
 
     def add(self, amount: float) -> None:
+        """Puts more in the bucket, up to its burst."""
         self._level = min(self._burst, self._level + amount)
 
     def _fill(self, now_s: float) -> None:

@@ -83,6 +83,7 @@ class Catalogue:
 
     @cached_property
     def as_json(self) -> bytes:
+        """The conditions as GET /v1/catalogue gives them."""
         return msgspec.json.encode(self.conditions)
 
     def __len__(self) -> int:

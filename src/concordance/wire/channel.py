@@ -51,9 +51,11 @@ class Handler(Protocol):
 
     terms: Terms
 
-    def opened(self, channel: "Channel") -> None: ...
+    def opened(self, channel: "Channel") -> None:
+        """Called once, when the peer's hello has been accepted."""
 
-    def received(self, channel: "Channel", batch: list[Any]) -> None: ...
+    def received(self, channel: "Channel", batch: list[Any]) -> None:
+        """Called with each frame's messages, in order. Raising `Violation` closes the link."""
 
     def closed(self, channel: "Channel") -> None:
         """Called for each channel that was routed here, even one that never opened."""
@@ -82,6 +84,7 @@ class Channel(asyncio.Protocol):
 
     @property
     def responsive(self) -> bool:
+        """Whether the link is open, and the peer has been heard lately."""
         return self.close_reason is None and self._silent_ticks <= QUIET_TICKS
 
     def send(self, message: Message) -> None:
@@ -91,15 +94,18 @@ class Channel(asyncio.Protocol):
         self._outbox.append(message)
 
     def send_now(self, message: Message) -> None:
+        """Writes this message, after any that are queued, without waiting for more."""
         self._outbox.append(message)
         self.flush()
 
     def flush(self) -> None:
+        """Writes the queued messages now."""
         if self._outbox:
             outbox, self._outbox = self._outbox, []
             self.write(frames_of(outbox, self._terms.send_limit_bytes))
 
     def write(self, data: bytes) -> None:
+        """Sends bytes that are already framed. Closes the link if the peer has stopped reading."""
         if self.close_reason is not None or self._transport.is_closing():
             return
         self._wrote = True
@@ -112,11 +118,13 @@ class Channel(asyncio.Protocol):
         self._allowance.add(4 * _MESSAGE_COST_BYTES * replies + 2 * support_bytes)
 
     def close(self, reason: str) -> None:
+        """Drops the link at once. The first reason given is the one that is kept."""
         if self.close_reason is None:
             self.close_reason = reason
             self._transport.abort()
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        """Picks a handler by the peer's certificate, says hello and starts the heartbeat."""
         self._transport = cast(asyncio.Transport, transport)
         self.peer = identify(transport.get_extra_info("peercert"))
         try:
@@ -130,6 +138,7 @@ class Channel(asyncio.Protocol):
         self._loop.call_later(TICK_S, self._tick)
 
     def data_received(self, data: bytes) -> None:
+        """Hands on each whole frame. Any violation or malformed message closes the link."""
         if self._handler is None or self.close_reason is not None:
             return
         try:
@@ -146,6 +155,7 @@ class Channel(asyncio.Protocol):
             self.close("sent a malformed message")
 
     def connection_lost(self, exc: Exception | None) -> None:
+        """Marks the link as ended, and tells its handler."""
         self.close_reason = self.close_reason or HUNG_UP
         self.ended.set()
         if self._handler is not None:

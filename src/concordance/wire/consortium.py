@@ -10,6 +10,8 @@ Address = Annotated[str, Meta(pattern=r"^.+:[0-9]{1,5}$")]
 
 
 class HubEntry(Struct, frozen=True, forbid_unknown_fields=True):
+    """One hub's public facts: its name, its addresses and the key of its activations."""
+
     name: Name
     link_address: Address  # where nodes and other replicas dial it
     url: str  # where clients ask it
@@ -17,6 +19,8 @@ class HubEntry(Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class Consortium(Struct, frozen=True, forbid_unknown_fields=True):
+    """The `[consortium]` table: an id that activations name, and every hub."""
+
     id: str
     hubs: Annotated[tuple[HubEntry, ...], Meta(min_length=1)]
 

@@ -112,6 +112,7 @@ def server_name(address: str) -> str:
 
 
 async def open_socket(address: str, proxy: str | None) -> socket.socket:
+    """A TCP connection to `HOST:PORT`, through the proxy if there is one."""
     return await (_tunnel(proxy, address) if proxy else _connect(address))
 
 

@@ -13,6 +13,7 @@ class Violation(Exception):
 
 
 def frame(payload: bytes) -> bytes:
+    """The payload with its length in front."""
     return len(payload).to_bytes(_HEADER_BYTES) + payload
 
 
@@ -33,6 +34,7 @@ class FrameReader:
         self._buffer = bytearray()
 
     def feed(self, data: bytes) -> list[bytearray]:
+        """Returns the payloads that these bytes complete. A bad length raises `Violation`."""
         buffer = self._buffer
         buffer += data
         payloads = []

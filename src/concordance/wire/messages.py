@@ -25,12 +25,14 @@ Digest = Annotated[bytes, Meta(min_length=32, max_length=32)]
 
 
 class Hello(Struct):
+    """The first frame on a link: the sender's protocol, and its release."""
+
     protocol: int
     version: Annotated[str, Meta(pattern=r"\A[0-9A-Za-z.+!-]{1,40}\Z")]
 
 
 class Message(Struct, array_like=True, gc=False):
-    pass
+    """The base of all that follows the hello. Each kind is an array that starts with its tag."""
 
 
 class Heartbeat(Message, tag=0):
@@ -48,6 +50,8 @@ class Announcement(Message, tag=1):
 
 
 class Question(Struct, array_like=True, gc=False):
+    """One question of a batch. In an open epoch it has no candidates."""
+
     id: int
     text: str
     candidates: list[str]
@@ -87,6 +91,8 @@ class Standing(Message, tag=3):
 
 
 class Reply(Message, tag=4):
+    """A node's packed support for one question, and whether its pin was confirmed."""
+
     id: int
     confirmed: bool
     support: bytes
@@ -175,6 +181,7 @@ class Capacity(Struct, frozen=True, array_like=True, gc=False):
 
     @property
     def rate_per_s(self) -> float:
+        """How many questions a second the scorer can finish."""
         return self.at_once * 1e6 / self.call_us
 
     def finishes_by(self, time_s: float, queueing_share: float) -> float:

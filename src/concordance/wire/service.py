@@ -16,6 +16,7 @@ _OBJECTS_PER_COLLECTION = 20_000
 
 
 def start_logging() -> None:
+    """Sends the log to stderr, with the time and level on each line."""
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
 
 

@@ -18,6 +18,8 @@ EXPIRY_WARNING_DAYS = 30
 
 
 class TlsFiles(Struct, frozen=True, forbid_unknown_fields=True):
+    """The `[tls]` table: the authority to trust, and this process's certificate and key."""
+
     authority: Path
     certificate: Path
     key: Path
@@ -25,6 +27,8 @@ class TlsFiles(Struct, frozen=True, forbid_unknown_fields=True):
 
 @dataclass(frozen=True)
 class Identity:
+    """Who a peer is, according to its certificate."""
+
     name: str
     role: str  # "hub" or "node"
     serial: int

@@ -13,6 +13,8 @@ LiftOption = Annotated[bool, typer.Option("--lift", help="Undo it.")]
 
 
 class Switch(StrEnum):
+    """The argument of `automatic-muting`."""
+
     on = "on"
     off = "off"
 

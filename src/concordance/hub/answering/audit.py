@@ -51,9 +51,11 @@ class Audit:
         return f"{self._problem}; {waiting}" + (f"; {lost}" if self._lost else "")
 
     def hash_question(self, question: str) -> str:
+        """A keyed hash, which lets the holder of the secret recognise a question."""
         return hmac.digest(self._key, question.encode(), "sha256").hex()
 
     def add(self, entry: AuditEntry) -> None:
+        """Queues an entry without waiting. If the queue is full, it is counted as lost."""
         if len(self._unwritten) >= _MAX_UNWRITTEN:
             self._lose(entry.answer_id)
         else:
@@ -61,6 +63,7 @@ class Audit:
             self._added.set()
 
     async def run(self) -> None:
+        """Writes the waiting entries in blocks, and retries after a failure, until cancelled."""
         clock, logged_s = asyncio.get_running_loop().time, 0.0
         while True:
             await self._added.wait()
@@ -98,6 +101,7 @@ class Audit:
         self._log_losses()
 
     async def find(self, answer_id: str) -> AuditEntry | None:
+        """The answer's entry, from memory or from disk, or None."""
         waiting = next((entry for entry in self._unwritten if entry.answer_id == answer_id), None)
         return waiting or await asyncio.to_thread(find_entry, self._folder, answer_id)
 

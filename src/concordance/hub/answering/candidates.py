@@ -39,6 +39,7 @@ class UnknownCondition(Exception):
 
 
 def choices_in(epoch: PreparedEpoch, given: Given | None) -> Choices:
+    """What to ask the nodes, and how to name the result. Refuses a list that doesn't fit."""
     if (catalogue := epoch.calibration.catalogue) is not None:
         return Choices([], _filter(catalogue, given) if given else None)
     if not given:
@@ -71,6 +72,7 @@ def describe_kept(
 def describe_not_excluded(
     epoch: PreparedEpoch, choices: Choices, not_excluded: Sequence[tuple[int, bool]]
 ) -> list[NotExcluded]:
+    """Names the conditions that can't be ruled out, less those that a filter hides."""
     return [
         NotExcluded(each.text, each.id, backed)
         for index, backed in not_excluded
@@ -130,6 +132,7 @@ class Suggestions:
         self._searches = Bucket(rate_per_s=10, burst=50)
 
     async def refusal(self, unknown: UnknownCondition) -> HubRefusal:
+        """Refuses the name, with the nearest conditions unless searches are too frequent."""
         name = unknown.name[:_SHOWN_CHARACTERS]
         detail = f"{name!r} is not in the catalogue, by id, text or synonym"
         if self._searches.take(time.monotonic()):

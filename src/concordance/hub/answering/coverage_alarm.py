@@ -17,6 +17,8 @@ _CEILING = 1e3 / RISK  # so that an alert ends soon after the misses do
 
 
 class CoverageAlarm:
+    """Holds the evidence against one epoch's coverage, as the wealth won by bets on misses."""
+
     def __init__(self, alpha: float, pool_size: int) -> None:
         self._null = _highest_sound_miss_rate(alpha, pool_size)
         self._wealth = dict.fromkeys(_RISES, 0.0)
@@ -24,9 +26,11 @@ class CoverageAlarm:
 
     @property
     def rejected(self) -> bool:
+        """Whether the misses so far are too many to be chance."""
         return sum(self._wealth.values()) >= 1 / RISK
 
     def observe(self, covered: bool) -> None:
+        """Adds one spot check's outcome to the evidence."""
         self._seen += 1
         stake = 1 / (self._seen * (self._seen + 1) * len(_RISES))
         for rise, wealth in self._wealth.items():

@@ -13,6 +13,7 @@ from concordance.wire.catalogue import MAX_CONDITIONS
 
 
 async def explain(epochs: Epochs, entry: AuditEntry) -> Explanation:
+    """Applies the entry's epoch to its recorded replies. Refuses an entry that doesn't fit."""
     record, calibration = await epochs.load(entry.epoch)
     epoch = PreparedEpoch(record, calibration, await epochs.rule(record, calibration))
     if epoch.summary.digest != entry.epoch_digest:

@@ -34,13 +34,16 @@ class SpotChecks:
 
     @property
     def coverage_low(self) -> bool:
+        """Whether the checks have missed too often for the promise to be holding."""
         return self._alarm is not None and self._alarm.rejected
 
     @property
     def usable(self) -> bool:
+        """False if none of the configured questions can be used with this calibration."""
         return not self._calibration or bool(self._pool)
 
     async def run(self) -> None:
+        """Asks one known question at a time, at random moments, until cancelled."""
         while True:
             # At random times, so that nodes can't tell a check by its rhythm.
             await asyncio.sleep(self._random.expovariate(1 / self._interval_s))

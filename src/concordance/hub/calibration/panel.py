@@ -20,6 +20,7 @@ _LAST_PREPARE_S = 15.0  # beyond as long again as the quorum took. A liar may ne
 def panel_of(
     links: NodeLinks, names: list[str], budget: int, deadline_ms: int, catalogue: Catalogue | None
 ) -> Panel:
+    """The members to ask, with their newest fingerprints. Refuses if too many are away."""
     away = [name for name in names if links.absence(name, "", None)]
     fingerprints = [
         _NEVER_REACHED if name in away else links.by_name[name].fingerprints[-1] for name in names
@@ -31,6 +32,7 @@ def panel_of(
 
 
 def members_of(panel: Panel) -> tuple[Member, ...]:
+    """The panel's nodes as a record lists them. One that was away has no fingerprint."""
     return tuple(
         Member(name, "" if fingerprint == _NEVER_REACHED else fingerprint)
         for name, fingerprint in zip(panel.names, panel.fingerprints, strict=True)

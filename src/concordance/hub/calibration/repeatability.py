@@ -54,6 +54,7 @@ def without_replies_of(
 
 
 def explain_unrepeatable(names: Sequence[str]) -> str:
+    """Tells the operator which nodes did not repeat their scores, and the usual cure."""
     return (
         f"{', '.join(names)} gave other scores when asked the same questions again, which counts "
         "as being down. If a scorer's results depend on its batch, as an int8 model's do, its "

@@ -79,6 +79,7 @@ class Scoring:
 
     @property
     def notes(self) -> list[str]:
+        """Sentences for the operator on nodes that did not repeat themselves or fell behind."""
         notes = [explain_unrepeatable(self._unrepeatable)] if self._unrepeatable else []
         if (seat := self._pace.slowest_seat) is not None:
             notes.append(
@@ -105,11 +106,13 @@ class Scoring:
 
 
 def answered_shares(scored: Sequence[ScoredQuestion]) -> list[float]:
+    """For each node, the share of these questions that it answered in time."""
     by_node = zip(*(each.replies for each in scored), strict=True)
     return [1 - replies.count(None) / len(scored) for replies in by_node]
 
 
 def too_many_down(names: list[str], panel: Panel, cause: str = "") -> HubRefusal:
+    """The refusal of a calibration that lacks more nodes than the budget."""
     return HubRefusal(
         "too_many_missing",
         f"calibration failed: {len(names)} of {len(panel.names)} nodes are down, late or failing, "

@@ -22,6 +22,7 @@ _MOST_GROWTH = 5  # asking for more labelled questions than this many times is n
 
 
 def explain_zero_cutoff(draft: EpochRecord, calibration: Calibration) -> str:
+    """Tells the operator which answers lack support, and what to do about it."""
     cutoff, budget = calibration.cutoff, draft.budget
     muted = {mute.name for mute in draft.muted}
     counted = [member.name not in muted for member in draft.members]

@@ -45,10 +45,12 @@ class Archive:
         return int(self._orders.of("switch").get(PRUNED_BEFORE) or 0)
 
     def holds(self, entry: Entry) -> bool:
+        """Whether both the epoch's record and its calibration are known to be on this disk."""
         held = self._blobs.held
         return record_name(entry) in held and self._calibrations.get(entry) in held
 
     def entries(self) -> list[Entry]:
+        """The epochs whose records are on this disk."""
         return records_among(self._blobs.held)
 
     def back_from(self, entry: Entry) -> list[Entry]:
@@ -65,6 +67,7 @@ class Archive:
         return entry
 
     async def record(self, entry: Entry) -> EpochRecord | None:
+        """The epoch's record, copied from a linked replica if need be, or None."""
         return await self._record(entry, self._peers.linked())
 
     async def load(self, entry: Entry, known: Iterable[Epoch]) -> Epoch | None:
@@ -80,6 +83,7 @@ class Archive:
         return Epoch(record, await asyncio.to_thread(decode_calibration, data))
 
     async def fetch(self, entry: Entry, peer: str) -> None:
+        """Tries to copy whatever this disk lacks of the epoch from one replica."""
         if not self.holds(entry) and await self._record(entry, [peer]):
             await self._blobs.fetch(self._calibrations[entry], [peer])
 

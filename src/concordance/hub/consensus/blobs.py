@@ -71,17 +71,20 @@ class Blobs:
 
     @property
     def inventory(self) -> bytes:
+        """A checksum of the blobs' names, by which replicas see that they hold the same."""
         if self._inventory is None:
             self._inventory = hashlib.sha256(self._listing()).digest()
         return self._inventory
 
     async def names_at(self, peer: str) -> set[str] | None:
+        """The blobs that another replica holds, or None if it did not say."""
         if (pieces := await self._download(_LISTING, peer)) is None:
             return None
         # A long listing that changes between two pulls may have a torn line. The next one won't.
         return set(filter(BLOB_NAME.fullmatch, b"".join(pieces).decode().split()))
 
     async def write(self, name: str, pieces: Iterable[bytes]) -> None:
+        """Stores a blob unless it is held already. A failure is kept in `disk_error` too."""
         if name in self.held:
             return
         try:
@@ -116,6 +119,7 @@ class Blobs:
         return None
 
     async def check(self, name: str) -> None:
+        """Reads a blob through. If it is damaged, it stops counting as held."""
         if name in self.held and not await asyncio.to_thread(self._store.is_sound, name):
             self._disown(name)
 
@@ -139,6 +143,7 @@ class Blobs:
         return name in self.held
 
     def received(self, peer: str, message: Pull | Piece) -> None:
+        """Queues another replica's pull, or adds its piece to a download."""
         if isinstance(message, Pull):
             if not self._pulls.full():
                 self._pulls.put_nowait((peer, message))

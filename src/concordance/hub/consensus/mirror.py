@@ -32,6 +32,7 @@ class Mirror:
         return entry_of(self._replica.state.settled).number
 
     def note_inventory(self, peer: str, inventory: bytes) -> None:
+        """Remembers the checksum of blobs that a replica last sent."""
         self._inventories[peer] = inventory
 
     def differing(self) -> list[str]:

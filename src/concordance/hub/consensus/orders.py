@@ -76,19 +76,23 @@ class OrderExchange:
         return [name for name in self._peers.names if held.get(name) != (ours.summary, ours.mark)]
 
     def start_round(self) -> int:
+        """Asks the replicas for all that they hold. Returns a number for `is_answered`."""
         self._round += 1
         self._orders.changes.notify()
         return self._round
 
     def is_answered(self, number: int) -> bool:
+        """Whether a majority of voters has sent all its orders since that round began."""
         others = sum(link.answered >= number for link in self._links.values())
         return others + self.is_recovered >= self._peers.majority
 
     def is_mark_saved(self, mark: bytes) -> bool:
+        """Whether a majority of voters has this mark, or a higher one, on disk."""
         ours = self._orders.on_disk.mark >= mark
         return self._has_majority(lambda report: report.mark >= mark, ours)
 
     def linked_peers_hold(self, mark: bytes) -> bool:
+        """Whether every linked replica that has reported holds at least this mark."""
         reports = self._reports()
         return all(reports[name].mark >= mark for name in self._peers.linked() if name in reports)
 
@@ -111,6 +115,7 @@ class OrderExchange:
         return len(self._orders.log)
 
     async def run(self) -> None:
+        """Sends, receives and stores orders as they change, until cancelled."""
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._receive())
             tasks.create_task(self._keep_on_disk())

@@ -30,19 +30,24 @@ class Peers:
         self.order_messages: asyncio.Queue[tuple[Channel, Orders | None]] = asyncio.Queue()
 
     def is_connected(self, peer: str) -> bool:
+        """Whether the replica has a link, and has been heard on it lately."""
         return peer in self.channels and self.channels[peer].responsive
 
     def linked(self) -> list[str]:
+        """The other replicas that are connected."""
         return [peer for peer in self.names if self.is_connected(peer)]
 
     def away(self) -> list[str]:
+        """The other replicas that are not connected."""
         return [peer for peer in self.names if not self.is_connected(peer)]
 
     @property
     def reach_majority(self) -> bool:
+        """Whether this replica and those that are connected make a majority."""
         return 1 + len(self.linked()) >= self.majority
 
     def require_upgraded(self, reason: str) -> None:
+        """Refuses while a linked replica runs version 0.1.0. `reason` ends the message."""
         for name, channel in self.channels.items():
             if channel.version == FIRST_VERSION:
                 detail = f"upgrade {name} first: version {FIRST_VERSION} {reason}"
@@ -54,6 +59,7 @@ class Peers:
             self.channels[peer].send(Consensus(payload))
 
     def opened(self, channel: Channel) -> None:
+        """Takes a new link in place of any older one, and has both protocols greet the peer."""
         name = channel.peer.name
         if name in self.channels:
             self.channels[name].close("connected again")
@@ -63,6 +69,7 @@ class Peers:
         self.epoch_messages.put_nowait((name, None))
 
     def received(self, channel: Channel, batch: list[BetweenHubs]) -> None:
+        """Sorts a replica's messages into the queues for epochs and for orders."""
         for message in batch:
             if type(message) is Consensus:
                 self.epoch_messages.put_nowait((channel.peer.name, message.payload))
@@ -70,6 +77,7 @@ class Peers:
                 self.order_messages.put_nowait((channel, message))
 
     def closed(self, channel: Channel) -> None:
+        """Forgets the link, unless a newer one has replaced it."""
         log.warning("replica %s %s", channel.peer.name, channel.close_reason)
         if self.channels.get(channel.peer.name) is channel:
             del self.channels[channel.peer.name]

@@ -84,6 +84,7 @@ class Replication:
 
     @property
     def state(self) -> State:
+        """This replica's state in memory, which may be ahead of its disk."""
         return self._replica.state
 
     @property
@@ -103,6 +104,7 @@ class Replication:
 
     @property
     def fence_is_durable(self) -> bool:
+        """Whether a majority has stored the highest number that is known to be fenced."""
         return self._replica.fence_is_durable
 
     @property
@@ -119,6 +121,7 @@ class Replication:
         return None
 
     def peers_have_table(self, number: int) -> bool:
+        """Whether every linked replica has built its table for this epoch or a later one."""
         return all(self._tables[peer] >= number for peer in self._peers.linked())
 
     def jitter(self, wait_s: float) -> float:
@@ -126,6 +129,7 @@ class Replication:
         return wait_s * self._random.uniform(1, 2)
 
     def require_majority(self) -> None:
+        """Refuses at once if no majority is linked, or a replica is too old to take part."""
         if not self._peers.reach_majority:
             away = ", ".join(self._peers.away())
             raise HubRefusal("not_saved", f"no majority of hub replicas: cannot reach {away}")
@@ -170,6 +174,7 @@ class Replication:
         return bool(condition())
 
     def report_table(self, number: int) -> None:
+        """Tells the other replicas that this one has built the epoch's table."""
         name = self._peers.own_name
         self._tables[name] = max(self._tables[name], number)
         self._ask_soon()
@@ -189,6 +194,7 @@ class Replication:
             self.changes.notify()
 
     def note_fenced(self, number: int) -> None:
+        """Records that enough members of the earlier epochs have pinned this one."""
         self._replica.note_fenced(number)
         self.changes.notify()
 

@@ -123,6 +123,7 @@ class Epochs:
 
     @property
     def voting(self) -> bool:
+        """Whether this replica takes part in saving epochs."""
         return self._replication.voting
 
     @property

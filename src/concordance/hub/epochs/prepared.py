@@ -14,6 +14,8 @@ from concordance.wire.api import MAX_CANDIDATES, EpochSummary
 
 
 class PreparedEpoch:
+    """Holds an epoch's record, calibration, rule and panel. None of them ever changes."""
+
     def __init__(self, record: EpochRecord, calibration: Calibration, rule: EpochRule) -> None:
         self.record = record
         self.calibration = calibration
@@ -39,11 +41,13 @@ class PreparedEpoch:
         return assured * 10_000 // self._assured_unit / 10_000
 
     def missing(self, replies: Sequence[bytes | None]) -> list[str]:
+        """The unmuted members that gave no reply."""
         pairs = zip(self.panel.names, replies, strict=True)
         return [name for name, reply in pairs if reply is None and name not in self.panel.muted]
 
 
 def summarise(record: EpochRecord, calibration: Calibration) -> EpochSummary:
+    """The epoch as the API shows it."""
     catalogue = calibration.catalogue
     lengths = (len(each.asked.candidates) for each in calibration.cutoff)
     # A record of format 1 has no bands, though the same lengths are beyond its calibration.

@@ -24,6 +24,7 @@ class Tables:
         self._building = asyncio.Lock()
 
     async def rule(self, record: EpochRecord, calibration: Calibration) -> EpochRule:
+        """The epoch's rule, from the cache or built in a thread. One is built at a time."""
         key = _rule_key(record)
         async with self._building:
             if (rule := self._rules.get(key)) is None:
@@ -34,6 +35,7 @@ class Tables:
             return rule
 
     async def prepare(self, record: EpochRecord, calibration: Calibration) -> PreparedEpoch:
+        """Builds the rule, and meanwhile checks that the nodes still score as calibrated."""
         # Nodes are checked before the switch, so that none is missing because of it.
         rule, _ = await asyncio.gather(
             self.rule(record, calibration), self._drift.include(record, calibration)

@@ -24,6 +24,7 @@ class RepeatedActions:
         self._succeeded: OrderedDict[_Key, Response] = OrderedDict()
 
     async def respond(self, head: Head, caller: Caller) -> Response:
+        """Passes a request on, unless its `Idempotency-Key` is running or has succeeded."""
         if head.method not in ("PUT", "DELETE") or "idempotency-key" not in head.headers:
             return await self._application(head, caller)
         headers = head.headers

@@ -23,6 +23,7 @@ class Asking:
         self._metrics = metrics
 
     async def answer(self, request: Request, caller: TokenEntry) -> Response:
+        """POST /v1/answers. An overloaded hub refuses before it reads the body."""
         started_s = time.monotonic()
         self._hub.answerer.admit()
         asked = await read_body(request, AskRequest)
@@ -35,16 +36,20 @@ class Asking:
         return as_json(answer)
 
     async def status(self, request: Request, caller: TokenEntry) -> Response:
+        """GET /v1/status: this hub's view of the consortium."""
         return as_json(status_of(self._hub))
 
     async def catalogue(self, request: Request, caller: TokenEntry) -> Response:
+        """GET /v1/catalogue: the epoch's conditions, or none if it is not open."""
         catalogue = (await self._hub.epochs.wait_for()).calibration.catalogue
         return Response(catalogue.as_json if catalogue else b"[]", "application/json")
 
     async def metrics(self, request: Request, caller: TokenEntry) -> Response:
+        """GET /metrics, in Prometheus's text format."""
         return Response(generate_latest(self._metrics.registry), media_type=CONTENT_TYPE_LATEST)
 
     async def live(self, request: Request) -> Response:
+        """GET /health/live: succeeds whenever the event loop runs."""
         return as_json(Done("alive"))
 
     async def ready(self, request: Request) -> Response:

@@ -20,9 +20,11 @@ _encode = msgspec.json.Encoder().encode
 class Caller(Protocol):
     """The connection that a request came on."""
 
-    async def read_body(self, limit_bytes: int) -> bytearray: ...
+    async def read_body(self, limit_bytes: int) -> bytearray:
+        """Waits for the whole body. Refuses one that is over the limit or too slow."""
 
-    def has_left(self) -> bool: ...
+    def has_left(self) -> bool:
+        """Whether the connection is ending, so that nobody waits for the reply."""
 
     def identified(self, token_name: str | None) -> None:
         """The request has a valid token or, with None, one that was refused."""
@@ -38,10 +40,12 @@ class Request:
 
     @property
     def method(self) -> str:
+        """The HTTP method, in capitals."""
         return self.head.method
 
     @property
     def query_params(self) -> dict[str, str]:
+        """The query string's values. Of a repeated name, the last counts."""
         return dict(parse_qsl(self.head.query, keep_blank_values=True))
 
 
@@ -58,6 +62,7 @@ class Response:
 async def read_body(
     request: Request, kind: type[Body], limit_bytes: int = MAX_REQUEST_BYTES
 ) -> Body:
+    """Reads the body as JSON of this type, or refuses with `invalid_request`."""
     body = await request.caller.read_body(limit_bytes)
     try:
         return msgspec.json.decode(body, type=kind)
@@ -68,10 +73,12 @@ async def read_body(
 
 
 def as_json(value: object) -> Response:
+    """A 200 reply that holds the value."""
     return Response(_encode(value), "application/json")
 
 
 def as_problem(refusal: HubRefusal, headers: Mapping[str, str] | None = None) -> Response:
+    """The refusal as a problem document, with `Retry-After` if it has a time."""
     headers = dict(headers or {})
     if refusal.retry_after_s is not None:
         headers["Retry-After"] = str(max(math.ceil(refusal.retry_after_s), 1))

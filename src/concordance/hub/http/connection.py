@@ -96,19 +96,23 @@ class Connection(asyncio.BufferedProtocol):
             self._transport.close()
 
     def abort(self) -> None:
+        """Drops the connection at once, with whatever is still unsent."""
         self._is_ending = True
         self._transport.abort()
 
     def has_left(self) -> bool:
+        """Whether the connection is ending, so that nobody waits for the reply."""
         return self._is_ending
 
     def identified(self, token_name: str | None) -> None:
+        """Charges the connection to this token from now on or, with None, to its address."""
         if token_name != self._token_name:
             self._release()
             self._token_name = token_name
             self._step_soon()
 
     async def read_body(self, limit_bytes: int) -> bytearray:
+        """Waits for the whole body. Refuses one that is over the limit or too slow."""
         assert self._head is not None
         with closing(BodyParser(self._head.length, limit_bytes)) as parser:
             self._unread = None
@@ -123,14 +127,17 @@ class Connection(asyncio.BufferedProtocol):
     # What the event loop calls.
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        """Starts the deadline for the first request, and charges the caller's address."""
         self._transport = cast(asyncio.Transport, transport)
         self._timer = self._loop.call_later(PATIENCE_S, self._check_deadline)
         self._account()
 
     def get_buffer(self, sizehint: int) -> memoryview:
+        """Lends the shared read buffer: all of it only while a large body is arriving."""
         return _READ_BUFFER if self._has_large_body() else _READ_BUFFER[:_READ_AHEAD_BYTES]
 
     def buffer_updated(self, nbytes: int) -> None:
+        """Keeps the bytes for the next step, or queues for a TLS handshake."""
         self._received += _READ_BUFFER[:nbytes]
         if self._context and not self._tls:
             self._queued_s = time.monotonic()
@@ -141,13 +148,16 @@ class Connection(asyncio.BufferedProtocol):
             self._step_soon()
 
     def pause_writing(self) -> None:
+        """Holds back the next request while the caller is not reading replies."""
         self._is_backed_up = True
 
     def resume_writing(self) -> None:
+        """Goes on to the next request, now that the caller reads again."""
         self._is_backed_up = False
         self._step_soon()
 
     def connection_lost(self, exc: Exception | None) -> None:
+        """Frees all that the connection held, and fails any wait for its body."""
         self._is_ending = True
         self._timer.cancel()
         self._release()

@@ -32,6 +32,7 @@ class Metrics(Collector):
         registry.register(self)
 
     def collect(self) -> Iterator[Metric]:
+        """Yields the metrics that are read from the hub's state at each scrape."""
         status = status_of(self._hub)
         epoch, checks = status.epoch, self._hub.spot_checks
         members = [node for node in status.nodes if node.member]

@@ -63,12 +63,15 @@ class HeadParser:
         del self._parser
 
     def on_url(self, piece: bytes) -> None:
+        """Called by httptools with each piece of the request's target."""
         self._target += piece
 
     def on_header(self, name: bytes, value: bytes) -> None:
+        """Called by httptools with each whole header."""
         self._fields.append((name, value))
 
     def on_headers_complete(self) -> None:
+        """Called by httptools at the blank line that ends the head."""
         self._keep_alive = self._parser.should_keep_alive()  # it forgets once the request ends
         self._is_complete = True
 
@@ -133,9 +136,11 @@ class BodyParser:
         self.content, self._chunks = bytearray(), None
 
     def on_body(self, piece: bytes) -> None:
+        """Called by httptools with each piece of the body, with any chunking removed."""
         self.content += piece
 
     def on_message_complete(self) -> None:
+        """Called by httptools after the body's last byte."""
         self._is_complete = True
 
     def _check_size(self, size: int) -> None:

@@ -51,6 +51,7 @@ class ConnectionBudget:
             oldest()
 
     def release(self, owner: str, close: Action) -> None:
+        """Gives back what the connection with this `close` held, if it held anything."""
         connections = self._connections.get(owner)
         if connections and close in connections:
             size_bytes = connections.pop(close)
@@ -135,6 +136,7 @@ class HandshakeQueue(_Turns):
         self._room = threads * _HANDSHAKES_PER_THREAD
 
     def in_thread(self, work: Callable[[], object]) -> asyncio.Future[object]:
+        """Runs a handshake's computing in a thread, which takes one place until it ends."""
         self._room -= 1
         done = asyncio.get_running_loop().run_in_executor(self._threads, work)
         done.add_done_callback(self._finished)

@@ -26,6 +26,7 @@ class HttpsCertificate:
             raise ConcordanceError(f"cannot load {certificate} with {key}: {error}") from error
 
     def refresh(self) -> None:
+        """Loads the files again if they changed. If they are unusable, the old ones stay."""
         try:
             if stamp_of(*self._files) != self._stamp:
                 self._load()
@@ -73,6 +74,7 @@ class TlsSession:
         return plain
 
     def encrypt(self, plain: bytes) -> bytes:
+        """The TLS records to send for these bytes."""
         self._session.write(plain)
         return self._outgoing.read()
 

@@ -32,9 +32,11 @@ class CatalogueSupply:
         self._wishes[key] = catalogue, fingerprints
 
     def forget(self, key: object) -> None:
+        """Withdraws the wish that was made under this key."""
         self._wishes.pop(key, None)
 
     def wanted_of(self, name: str) -> tuple[Preparation, ...]:
+        """The catalogues that this node should prepare, each with the scorer to use."""
         wanted = (
             Preparation(fingerprints[name], catalogue.digest)
             for catalogue, fingerprints in self._wishes.values()

@@ -39,12 +39,14 @@ class Flights:
         self.waits = Waits(self._look_again)
 
     def add(self, flight: Flight) -> None:
+        """Starts to follow a question, which takes a place in its limit."""
         self._by_id[flight.id] = flight
         if flight.limit is not None:
             flight.limit.enter()
             self.waiting_bytes += len(flight.encoded)
 
     def take_replies(self, name: str, batch: list[FromNode]) -> None:
+        """Hands a node's replies to their tallies, and its receipts to their waits."""
         now_s = time.monotonic()
         for message in batch:
             if type(message) is Reply:
@@ -62,6 +64,7 @@ class Flights:
                 self._advance(flight, now_s)
 
     def close(self, flight: Flight) -> None:
+        """Stops taking replies to a question, frees its place and tells its observer."""
         del self._by_id[flight.id]
         if flight.wait is not None:
             self.waits.drop(flight.wait, flight.id)

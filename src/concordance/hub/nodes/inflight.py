@@ -33,13 +33,16 @@ class InflightLimit:
 
     @property
     def full(self) -> bool:
+        """Whether as many questions are out as the limit allows."""
         return self._inside >= self._limit
 
     @property
     def empty(self) -> bool:
+        """Whether no question is out."""
         return not self._inside
 
     def enter(self) -> None:
+        """Takes a place, even past the limit. Follow it with `leave` or `abandon`."""
         self._inside += 1
 
     def abandon(self) -> None:
@@ -47,6 +50,7 @@ class InflightLimit:
         self._release(self.full)
 
     def leave(self, entered_s: float, now_s: float, deadline_s: float) -> None:
+        """Frees a place. A prompt question raises the limit, and a standing queue lowers it."""
         was_full = self.full
         allowed_s = self._queueing_share * deadline_s
         if self._queueing_s(now_s - entered_s, now_s) <= allowed_s:

@@ -56,6 +56,7 @@ class Link:
 
     @property
     def pinned(self) -> int:
+        """The number of the epoch that the node says it has pinned, or 0."""
         return self.activation.number if self.activation else 0
 
 
@@ -84,6 +85,7 @@ class NodeLinks:
 
     @property
     def quarantined(self) -> frozenset[str]:
+        """The nodes that an operator has cut off."""
         return self._orders.quarantined
 
     @property
@@ -165,6 +167,7 @@ class NodeLinks:
         return None if replay_key is None else link.verdicts.get(replay_key, UNCHECKED)
 
     def check_revocation(self, peer: Identity) -> None:
+        """Raises `Violation` if the peer's certificate is revoked, and notes why for status."""
         if self._is_revoked(peer):
             self._endings[peer.name] = _REVOKED
             raise Violation(_REVOKED)
@@ -186,19 +189,23 @@ class NodeLinks:
             self._tell_wanted(link)
 
     def forget_catalogue(self, key: object) -> None:
+        """Withdraws the wish for a catalogue, and tells the nodes."""
         self._catalogues.forget(key)
         for link in self.by_name.values():
             self._tell_wanted(link)
 
     def record_verdict(self, link: Link, replay_key: bytes, verdict: str | None) -> None:
+        """Keeps the drift check's result for a link: why it failed, or None if it passed."""
         link.verdicts[replay_key] = verdict
         self.changes.notify()
 
     def forget_verdicts(self, replay_key: bytes) -> None:
+        """Drops every link's drift result for a calibration that is no longer used."""
         for link in self.by_name.values():
             link.verdicts.pop(replay_key, None)
 
     def opened(self, channel: Channel) -> None:
+        """Seats a node in place of any older link of its own, and tells it what to pin."""
         name = channel.peer.name
         self.check_revocation(channel.peer)  # again: it may have held back its hello
         if name in self.by_name:
@@ -210,6 +217,7 @@ class NodeLinks:
         self._announce_to(channel)
 
     def received(self, channel: Channel, batch: list[FromNode]) -> None:
+        """Acts on a node's messages. A quarantined node's replies are dropped."""
         if channel.close_reason is not None:
             return
         name = channel.peer.name
@@ -224,6 +232,7 @@ class NodeLinks:
             self._flights.take_replies(name, batch)
 
     def closed(self, channel: Channel) -> None:
+        """Notes why the link ended, and forgets the node unless a newer link has replaced it."""
         name = channel.peer.name
         self._log(name, str(channel.close_reason))
         self._endings[name] = str(channel.close_reason)

@@ -57,12 +57,15 @@ class ReceiptTimers:
         return self._timers_s
 
     def ask(self, names: Iterable[str], number: int) -> None:
+        """Notes that these nodes were sent the batch or probe with this number."""
         self._last_asked.update(dict.fromkeys(names, number))
 
     def owes_receipt(self, name: str) -> bool:
+        """Whether the node has yet to send a receipt for the last thing it was sent."""
         return self._histories[name].received < self._last_asked.get(name, 0)
 
     def miss(self, name: str, number: int) -> None:
+        """Marks the node as overdue for the batch with this number."""
         self.overdue[name] = max(number, self.overdue.get(name, 0))
 
     def receive(self, name: str, number: int, sent_s: float, now_s: float) -> None:

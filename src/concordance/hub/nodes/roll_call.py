@@ -42,12 +42,15 @@ class RollCall:
         self.closed = not self._unmarked
 
     def lacks_receipt(self, name: str) -> bool:
+        """Whether a receipt from this node is still possible and has not come."""
         return name in self._unmarked or name in self._overdue
 
     def lacking(self) -> set[str]:
+        """The nodes whose receipts are still possible and have not come."""
         return self._unmarked | self._overdue
 
     def take_receipt(self, name: str) -> None:
+        """Counts a receipt. A late one unmarks its node only if the spare places run out."""
         if name in self._overdue:
             self._overdue.remove(name)
             self._returned.append(name)
@@ -73,6 +76,7 @@ class RollCall:
             self._update()
 
     def pass_deadline(self) -> None:
+        """Marks every node that still has no receipt as absent for good."""
         for name in self.lacking():
             self.mark_gone(name)
 

@@ -39,6 +39,7 @@ class Room:
     def report(
         self, name: str, capacity: Capacity | None, sent_s: float, admitted_before: int
     ) -> None:
+        """Keeps a node's latest account of its scorer. None withdraws it."""
         if capacity is None:
             self.forget(name)
         else:
@@ -46,10 +47,12 @@ class Room:
             self._is_stale = True
 
     def forget(self, name: str) -> None:
+        """Drops a node's account, so that it no longer limits the room."""
         if self._reports.pop(name, None):
             self._is_stale = True
 
     def is_full(self, now_s: float) -> bool:
+        """Whether one more question would be too many. With too few reports, it never is."""
         return self._bucket is not None and self._bucket.wait_s(now_s) > 0
 
     def admit(self, now_s: float, panel: Panel, *, anyway: bool = False) -> bool:

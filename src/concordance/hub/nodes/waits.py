@@ -64,6 +64,7 @@ class Waits:
         self._start_clock(wait)
 
     def take_receipt(self, name: str, receipt: Receipt, now_s: float) -> None:
+        """Times a node's receipt, and enters it in its batch's roll call."""
         wait = self._by_number.get(receipt.number)
         self._timers.receive(name, receipt.number, wait.sent_s if wait else -math.inf, now_s)
         if wait is None or receipt.intake == "expired" or not wait.roll.lacks_receipt(name):

@@ -37,19 +37,23 @@ class OrderPins:
         return self.may_vouch, self._seal(self._orders.mark), self.probe
 
     def start_probe(self) -> int:
+        """Asks every node for a fresh pin. Returns the number to pass to `echoes`."""
         self.probe += 1
         self._orders.changes.notify()
         return self.probe
 
     def allow_vouching(self) -> None:
+        """Lets this replica vouch to nodes, now that it has recovered its orders."""
         self.may_vouch = True
         self._orders.changes.notify()
 
     def allow_asking(self) -> None:
+        """Lets this replica ask nodes, now that its orders have been shown to be current."""
         self.may_ask = True
         self._orders.changes.notify()
 
     def take(self, name: str, pin: OrdersPin) -> None:
+        """Keeps a node's pin. Its mark is believed only if it has the hubs' seal."""
         self._pins[name] = pin
         mark = pin.mark[:-_SEAL_BYTES]
         if mark > self.shown and hmac.compare_digest(pin.mark, self._seal(mark)):
@@ -59,6 +63,7 @@ class OrderPins:
         self._orders.changes.notify()
 
     def forget(self, name: str) -> None:
+        """Drops the pin of a node whose link has ended."""
         self._pins.pop(name, None)
 
     def echoes(self, probe: int, names: Iterable[str]) -> list[OrdersPin]:

@@ -51,6 +51,7 @@ class Holdings(NamedTuple):
 
     @property
     def checksum(self) -> bytes:
+        """One hash of the summary and the mark."""
         return hashlib.sha256(self.summary + self.mark).digest()
 
 
@@ -60,6 +61,7 @@ class _Format1(msgspec.Struct):
 
 
 def key_of(kind: Kind, name: str) -> str:
+    """An order's key in the map, such as `member/north`."""
     return f"{kind}/{name}"
 
 
@@ -101,6 +103,7 @@ class StandingOrders:
 
     @property
     def holdings(self) -> Holdings:
+        """What is held in memory now, in a form that can be compared with what is on disk."""
         return Holdings(self.summary, self.mark, len(self.log))
 
     def of(self, kind: Kind) -> Mapping[str, str | None]:
@@ -123,6 +126,7 @@ class StandingOrders:
         return {hold: operator, key_of("quarantine", name): operator}
 
     def lifting(self, name: str) -> Values:
+        """The change that ends every quarantine of this node that the replica knows of."""
         holds = [key_of("hold", each) for each in self.of("hold") if each.startswith(f"{name}/")]
         return dict.fromkeys([key_of("quarantine", name), *holds])
 
@@ -131,6 +135,7 @@ class StandingOrders:
         return {_ERA: Order(int.from_bytes(mark[:_ERA_BYTES]) + 1, "orders were lost")}
 
     def merge(self, entries: Mapping[str, Order]) -> None:
+        """Takes each order that beats the one held under its key, and notifies `changes`."""
         kinds = set()
         for key, entry in entries.items():
             if (known := self.entries.get(key)) is not None:

@@ -20,6 +20,7 @@ _LASTING, _EXPIRING = key_of("token", ""), key_of("expiring-token", "")
 
 
 def new_token() -> str:
+    """The text of a new token: 192 random bits, in hexadecimal."""
     return secrets.token_hex(24)
 
 
@@ -72,10 +73,12 @@ class Tokens:
         self._valid(caller.sha256)
 
     def holds(self, entry: TokenEntry) -> bool:
+        """Whether the current orders have a token with this hash."""
         self._follow_orders()
         return entry.sha256 in self._by_hash
 
     def listed(self) -> list[TokenInfo]:
+        """Every token that is not revoked, by name and without its text."""
         self._follow_orders()
         tokens = sorted(self._by_hash.values(), key=lambda token: token.entry.name)
         return [_info(token.entry, token.expires_s) for token in tokens]
@@ -145,6 +148,7 @@ def draw_token(request: TokenRequest) -> tuple[TokenEntry, TokenInfo]:
 
 
 def require_admin(caller: TokenEntry) -> None:
+    """Refuses with `forbidden` unless the caller's token has the admin role."""
     if caller.role != "admin":
         raise HubRefusal("forbidden", "this needs an admin token")
 

@@ -28,11 +28,14 @@ _Named = tuple[tuple[str, int], ...]  # the candidates that one node supports, a
 
 
 class BrokenPromise(Struct, frozen=True):
+    """One violation: the promise's name, and the evidence."""
+
     promise: str
     detail: str
 
 
 def check(history: History) -> list[BrokenPromise]:
+    """The history's violations, up to a few from each test. None means that it passed."""
     return [
         BrokenPromise(promise, detail)
         for promise, tests in _TESTS.items()

@@ -33,6 +33,7 @@ class Clocks:
             cluster.set_environment(name, variables)
 
     def shift(self, name: str, shift_s: int) -> None:
+        """Sets the process's wall clock this far from the true time, at once."""
         with (self._folder / name).open("r+b") as file:  # in place, since the process maps it
             file.write(_SHIFT.pack(shift_s))
 

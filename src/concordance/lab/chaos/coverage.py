@@ -63,6 +63,7 @@ def pooled(by_epoch: dict[int, dict[int, bool]]) -> dict[int, bool]:
 
 
 def too_low(history: History, with_spare: bool = False) -> Iterator[str]:
+    """Describes each epoch, stratum or whole run whose coverage is low beyond chance."""
     by_epoch = judged(history, with_spare)
     samples = {f"epoch {number}": hits for number, hits in by_epoch.items()}
     samples["the run"] = pooled(by_epoch)

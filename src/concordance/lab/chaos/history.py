@@ -48,6 +48,8 @@ class Played(Struct):
 
 
 class Fault(Struct, frozen=True, omit_defaults=True):
+    """What to do to the cluster, and to which processes or links."""
+
     kind: FaultKind | Literal["fail"]
     names: tuple[str, ...] = ()
     cuts: tuple[Cut, ...] = ()  # of a partition, in place of names
@@ -66,6 +68,8 @@ class Injection(Struct):
 
 
 class Call(Struct, omit_defaults=True):
+    """One asking of a question: when it was due, where it went and what came back."""
+
     caller: str  # PLAIN, or one instance of the client library
     question: int  # an index into `History.questions`
     due_s: float
@@ -77,6 +81,8 @@ class Call(Struct, omit_defaults=True):
 
 
 class Calibrated(Struct):
+    """One attempt to calibrate, and how it ended."""
+
     hub: str
     started_s: float
     returned_s: float
@@ -131,6 +137,8 @@ class Calm(Struct):
 
 
 class History(Struct, kw_only=True):
+    """Every call, fault, calibration and order of a run, appended as each happens."""
+
     format_version: Literal[1, 2] = 2  # format 2 only adds fields
     hubs: list[str]
     lies: dict[str, str] = {}
@@ -150,9 +158,11 @@ class History(Struct, kw_only=True):
     token_uses: list[TokenUse] = []
 
     def trick_during(self, call: Call) -> Played | None:
+        """The trick that liars were playing when the call was sent, if any."""
         return next((t for t in self.tricks if t.started_s < call.sent_s < t.ended_s), None)
 
     def answers(self) -> list[tuple[Call, Answer]]:
+        """The calls that got a set, each with its answer."""
         return [(call, call.answer) for call in self.calls if call.answer]
 
     def saved_epochs(self) -> list[int]:
@@ -162,10 +172,12 @@ class History(Struct, kw_only=True):
 
 
 def save(history: History, path: Path) -> None:
+    """Writes the history as gzipped JSON."""
     path.write_bytes(gzip.compress(msgspec.json.encode(history), 1))
 
 
 def load(path: Path) -> History:
+    """Reads a saved history of either format."""
     try:
         return msgspec.json.decode(gzip.decompress(path.read_bytes()), type=History)
     except (gzip.BadGzipFile, EOFError, msgspec.DecodeError) as error:

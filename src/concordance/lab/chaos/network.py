@@ -31,10 +31,12 @@ class Network:
         self._apply()  # returns once they all listen
 
     def cut(self, cuts: Iterable[Cut]) -> None:
+        """Holds back traffic in these directions. Cuts may overlap, and are counted."""
         self._cuts += Counter(cuts)
         self._apply()
 
     def heal(self, cuts: Iterable[Cut]) -> None:
+        """Undoes one `cut`. Traffic flows again where no other cut remains."""
         self._cuts -= Counter(cuts)
         self._apply()
 

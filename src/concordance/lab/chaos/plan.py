@@ -24,6 +24,8 @@ _SHIFTS_S = (-90, 90, 86_400, -30 * 86_400, 20 * 365 * 86_400)
 
 @dataclass(frozen=True)
 class Episode:
+    """Faults that overlap, the order of mending them, and any calibrations among them."""
+
     faults: tuple[Fault, ...]
     gaps_s: tuple[float, ...]  # after each fault is injected, then after each is mended
     mending_order: tuple[int, ...]
@@ -53,6 +55,7 @@ class Planner:
         self._deck: list[tuple[FaultKind, Side]] = []
 
     def episodes(self) -> Iterator[Episode]:
+        """Yields episodes without end. At fixed turns, one makes some hubs miss an epoch."""
         for number in itertools.count():
             is_due = number % _STALE_HUB_EVERY == 1 and len(self._hubs) > 2
             episode = self._stale_hub() if is_due else self._at_random()

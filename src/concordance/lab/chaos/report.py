@@ -12,6 +12,8 @@ from concordance.measure.figures import mean, percentile
 
 
 class ChaosReport(Struct, kw_only=True):
+    """A run's violations, and counts of what was done and judged."""
+
     violations: list[BrokenPromise]
     duration_s: float
     lies: dict[str, int]
@@ -36,6 +38,7 @@ class ChaosReport(Struct, kw_only=True):
 
 
 def report_on(history: History) -> ChaosReport:
+    """Checks the history, and sums it up."""
     calls, answers = history.calls, [answer for _, answer in history.answers()]
     covered = list(coverage.pooled(coverage.judged(history)).values())
     with_spare = list(coverage.pooled(coverage.judged(history, with_spare=True)).values())

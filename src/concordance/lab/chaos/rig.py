@@ -35,10 +35,12 @@ _POLL_S = 0.1
 
 
 def one_way(senders: Collection[str], receivers: Collection[str]) -> tuple[Cut, ...]:
+    """The cuts that stop each sender from reaching each receiver."""
     return tuple(cut for cut in product(senders, receivers) if cut[0] != cut[1])
 
 
 def two_way(side: Collection[str], other: Collection[str]) -> tuple[Cut, ...]:
+    """The cuts that part the two sides in both directions."""
     return one_way(side, other) + one_way(other, side)
 
 
@@ -68,6 +70,7 @@ class Rig:
         self.cluster.wait_ready(*names)
 
     def calibrate(self, hub: str, request: CalibrationRequest) -> Calibrated:
+        """Calibrates through one hub, and records the outcome. A refusal is not raised."""
         started_s = time.monotonic()
         try:
             with client_of(self.cluster, hub) as client:
@@ -94,6 +97,7 @@ class Rig:
         ScriptFile(self.cluster.directory, name).write(script)
 
     def inject(self, fault: Fault) -> Injection:
+        """Starts a fault and records it. It lasts until the result is passed to `mend`."""
         started_s = time.monotonic()
         match fault.kind:
             case "pause":
@@ -136,6 +140,7 @@ class Rig:
 
     @contextmanager
     def during(self, fault: Fault) -> Iterator[None]:
+        """Keeps the fault in place for the block. It is not mended if the block raises."""
         injection = self.inject(fault)
         time.sleep(_SIGNAL_LAG_S)
         yield

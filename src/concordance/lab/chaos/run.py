@@ -39,6 +39,8 @@ _HOLD_FOR_CALIBRATION_S = 20.0
 
 @dataclass(frozen=True)
 class Settings:
+    """What a run is asked to do: its seed, its length, its load and its liars."""
+
     seed: int = 0
     duration_s: float = 180  # no episode starts after this
     rate_per_s: float = 300
@@ -207,6 +209,7 @@ def _read(path: Path, catalogue: Catalogue | None) -> list[LabelledQuestion]:
 
 
 def describe(episode: Episode) -> str:
+    """The episode's faults and calibrations on one line, in order."""
     steps = [_describe(fault) for fault in episode.faults]
     if episode.calibrating:
         calibration = f"calibrate on {' and '.join(episode.calibrating)}"

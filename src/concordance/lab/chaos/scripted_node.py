@@ -44,6 +44,7 @@ class FailingNode(Node):
         self._failing: OpenScorer | None = None  # outage checks hold a scorer only weakly
 
     def handle(self, job: Job) -> None:
+        """Scores as usual, but on a scripted question stays silent or has its scorer fail."""
         if job.question in self._script().questions:
             if text_key(job.question) % 2:
                 return
@@ -59,6 +60,7 @@ class TrickyLiar(Liar):
         self._script = ScriptFile(cluster_dir, config.name).read
 
     def wrap(self, links: HubLinks) -> Handler:
+        """Puts the scripted tricks between the node and its hubs."""
         return TrickyLinks(links, self._script)
 
 

@@ -16,6 +16,7 @@ class ScriptFile:
         self._script = Script()
 
     def write(self, script: Script) -> None:
+        """Replaces the script in one step, so that the node never reads half of it."""
         self._path.parent.mkdir(exist_ok=True)
         draft = self._path.with_suffix(".draft")
         draft.write_bytes(msgspec.json.encode(script))

@@ -37,6 +37,7 @@ class Silences:
         return self.certain(call) - faulty
 
     def has_hub_fault(self, call: Call) -> bool:
+        """Whether a fault named the call's own hub while the call was out."""
         return any(call.hub in each.fault.names for _, each in self._met(call))
 
     def excuse_refusal(self, call: Call, budget: int) -> bool:

@@ -43,6 +43,7 @@ def study_evidence(
 
 
 def play(rig: Rig, episode: SlackEpisode) -> None:
+    """Starts the liars' trick, injects the faults on time, and then ends the trick."""
     history = rig.history
     pairs = zip(history.questions, history.evidence, strict=True)
     chosen = frozenset(asked.question for asked, evidence in pairs if evidence.is_chosen)
@@ -73,6 +74,7 @@ def _inject_on_time(rig: Rig, episode: SlackEpisode, started_s: float) -> None:
 
 
 def describe(episode: SlackEpisode) -> str:
+    """The episode's theme, trick and upset on one line."""
     steps = [str(episode.theme)]
     if episode.trick:
         steps.append(f"{len(episode.players)} of the liars {episode.trick}")

@@ -24,6 +24,8 @@ Card = TypeVar("Card")
 
 
 class Timed(NamedTuple):
+    """A fault, with its start and end in seconds from the start of its episode."""
+
     fault: Fault
     from_s: float
     until_s: float
@@ -31,6 +33,8 @@ class Timed(NamedTuple):
 
 @dataclass(frozen=True)
 class SlackEpisode:
+    """Faults on honest nodes, with perhaps a trick by the liars and an upset of one hub."""
+
     theme: Theme
     faults: tuple[Timed, ...]
     trick: Trick | None
@@ -57,6 +61,7 @@ class SlackPlanner:
         self._honest = [name for name in nodes if name not in liars]
 
     def episodes(self) -> Iterator[SlackEpisode]:
+        """Yields episodes without end, dealing out the themes, tricks and upsets."""
         draw = self._random
         themes: Iterator[Theme] = self._dealt(("stalls", *get_args(Theme)))
         tricks: Iterator[Trick | None] = self._dealt((None, None, *get_args(Trick)))

@@ -44,13 +44,16 @@ class TrickyLinks:
         self._posing: set[Channel] = set()  # where it has said that it sends no receipts
 
     def opened(self, channel: Channel) -> None:
+        """Passes a new link on to the real node."""
         self._links.opened(channel)
 
     def closed(self, channel: Channel) -> None:
+        """Forgets any pose on the link, and tells the real node."""
         self._posing.discard(channel)
         self._links.closed(channel)
 
     def received(self, channel: Channel, batch: list[ToNode]) -> None:
+        """Plays the script's trick on live questions, and passes all else on."""
         script = self._script()
         for message in batch:
             if type(message) is Questions and message.epoch > CALIBRATION:

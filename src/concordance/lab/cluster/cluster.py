@@ -91,10 +91,12 @@ class Cluster:
         self.down()
 
     def config_path(self, name: str) -> Path:
+        """The process's `hub.toml` or `node.toml`. An unknown name is an error."""
         self._select([name])
         return self.directory / "kits" / name / (HUB_CONFIG if name in self.hubs else NODE_CONFIG)
 
     def config(self, name: str) -> HubConfig | NodeConfig:
+        """The process's configuration, read afresh from its file."""
         if name in self.hubs:
             return read_settings(self.config_path(name), HubConfig)
         return read_settings(self.config_path(name), NodeConfig)
@@ -130,6 +132,7 @@ class Cluster:
             raise
 
     def down(self) -> None:
+        """Stops every process and frees the ports. The files stay."""
         self.stop(*self.processes)
         while self._port_markers:
             self._port_markers.pop().close()
@@ -161,16 +164,20 @@ class Cluster:
                 record_honest(self.directory, self.workload / f"{part}.jsonl", catalogue, configs)
 
     def stop(self, *names: str) -> None:
+        """Stops these processes in good order. An interrupt does not cut that short."""
         _uninterrupted(lambda: stop_all(self._select(names)))
 
     def kill(self, *names: str) -> None:
+        """Sends SIGKILL, as in a crash, and waits for the processes to end."""
         kill_all(self._select(names))
 
     def pause(self, *names: str) -> None:
+        """Freezes these processes with SIGSTOP. Their connections stay open."""
         for process in self._select(names):
             process.send(signal.SIGSTOP)
 
     def resume(self, *names: str) -> None:
+        """Wakes paused processes with SIGCONT."""
         for process in self._select(names):
             process.send(signal.SIGCONT)
 

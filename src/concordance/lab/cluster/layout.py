@@ -42,6 +42,8 @@ class Recipe(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class Layout(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """What a later command needs to know of a cluster, as saved in its folder."""
+
     format: Literal[1]
     hubs: list[str]
     nodes: list[str]
@@ -78,6 +80,7 @@ def write_cluster(directory: Path, recipe: Recipe, ports: Sequence[int]) -> None
 
 
 def read_layout(directory: Path) -> Layout:
+    """The layout of the cluster in this folder. Refuses a folder that has none."""
     if not (directory / LAYOUT_FILE).is_file():
         raise ConcordanceError(f"{directory} holds no cluster")
     return read_settings(directory / LAYOUT_FILE, Layout)

@@ -56,6 +56,7 @@ class Process:
         environment: Mapping[str, str],
         descriptors: Collection[int],
     ) -> None:
+        """Starts the command in a session of its own, with its output appended to the log."""
         for path in (self.log, self._pid_file):
             path.parent.mkdir(exist_ok=True)
         self._pid_file.unlink(missing_ok=True)
@@ -91,11 +92,13 @@ class Process:
         waiting.join(limit_s)
 
     def reap(self) -> None:
+        """Waits for the process to end, if this object started it."""
         if self._child:
             self._child.wait()
             self._child = None
 
     def last_words(self) -> str:
+        """The log's last line that has words, to explain why the process ended."""
         with self.log.open("rb") as log:
             log.seek(max(0, self.log.stat().st_size - _LOG_TAIL_BYTES))
             lines = log.read().decode(errors="replace").splitlines()
@@ -113,6 +116,7 @@ def stop_all(processes: Collection[Process]) -> None:
 
 
 def kill_all(processes: Collection[Process]) -> None:
+    """Sends SIGKILL to each process, and raises if one outlives the wait."""
     for process in processes:
         process.send(signal.SIGKILL)
     if survivors := _outliving(processes, _KILL_WAIT_S):

@@ -12,6 +12,7 @@ _WORST, _CALM, _OTHER = "#c0392b", "#1f6fb2", "#9aa5ad"
 
 
 def draw(comparison: RuleComparison, path: Path) -> None:
+    """Plots coverage and set size side by side, in the format that the path's suffix names."""
     figure = Figure(figsize=(11, 1.6 + 0.42 * len(comparison.headlines)), layout="constrained")
     coverage, size = figure.subplots(1, 2, sharey=True)
     for row, line in enumerate(comparison.headlines):

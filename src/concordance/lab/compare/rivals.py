@@ -22,15 +22,18 @@ _HISTOGRAM_BINS = 16
 
 
 def mean(support: Support, budget: int) -> Floats:
+    """The mean over the last axis, which is the nodes. The budget plays no part."""
     # Summed in integers, so that a tie with the cutoff stays a tie.
     return np.asarray(support.sum(axis=-1, dtype=np.int32) / support.shape[-1], np.float32)
 
 
 def median(support: Support, budget: int) -> Floats:
+    """The median over the nodes. The budget plays no part."""
     return trimmed(support, (support.shape[-1] - 1) // 2)
 
 
 def trimmed(support: Support, budget: int) -> Floats:
+    """The mean without the `budget` highest and the `budget` lowest nodes."""
     return mean(np.sort(support)[..., budget : support.shape[-1] - budget], budget)
 
 
@@ -62,6 +65,7 @@ class Rival:
         return self.statistic(counted.transpose(0, 2, 1), self.budget) >= self.cutoff
 
     def price(self, support: Support, payers: Integers) -> Floats:
+        """What each payer must give each candidate for it to be kept, found by bisection."""
         nodes = np.delete(np.arange(support.shape[1]), list(self.muted))
         columns = np.ascontiguousarray(support[:, nodes].transpose(0, 2, 1))
         too_low = np.full(columns.shape[:2], -1)
@@ -82,6 +86,7 @@ def calibrated(
     live: Statistic | None = None,
     dropped: Collection[int] = (),
 ) -> Rival:
+    """A rival whose cutoff comes from `statistic`. `live` replaces that on live questions."""
     numbers = statistic(np.delete(calibration.answer_support, list(dropped), axis=0).T, budget)
     cutoff = float(np.sort(numbers)[rank(len(calibration)) - 1])
     return Rival(live or statistic, cutoff, budget, dropped)

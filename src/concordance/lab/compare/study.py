@@ -43,6 +43,8 @@ _MOST_TRIALS_IN_A_TASK = 4 * len(RULES)
 
 @dataclass(frozen=True)
 class Figures:
+    """How one rule fared under one attack, over several draws."""
+
     rule: str
     attack: str
     draws: int
@@ -57,6 +59,8 @@ Results = dict[Pair, Figures]
 
 @dataclass(frozen=True)
 class Headline:
+    """One rule with no attack, under its worst for coverage, and under its worst for size."""
+
     rule: str
     calm: Figures
     least_covering: Figures
@@ -65,6 +69,8 @@ class Headline:
 
 @dataclass(frozen=True)
 class RuleComparison:
+    """A whole study: its sizes, each rule's headline, and the survey of every attack."""
+
     nodes: int
     liars: int
     calibration_questions: int
@@ -81,6 +87,7 @@ def compare(
     survey_draws: int,
     progress: Callable[[str], AbstractContextManager[Callable[[int, int], None]]],
 ) -> RuleComparison:
+    """Runs the survey and then the repeats. Refuses too few questions or too large a budget."""
     questions = len(scores.pooled())
     _check(questions, len(scores.nodes), setup.budget)
     everything = [(rule, attack) for rule in RULES for attack in ATTACKS]

@@ -6,6 +6,7 @@ from concordance.lab.compare.study import Figures, RuleComparison
 
 
 def render(comparison: RuleComparison) -> str:
+    """The survey's coverage and sizes, and then each rule's headline."""
     survey_draws = comparison.survey[0].draws
     draws = comparison.headlines[0].least_covering.draws
     open_note = (

@@ -22,6 +22,8 @@ _MOST_HELDOUT = 3_000
 
 @dataclass(frozen=True)
 class Draw:
+    """One random split of the questions, and one random choice of the liars."""
+
     calibration: SupportTable
     heldout: SupportTable
     liars: list[int]
@@ -29,6 +31,8 @@ class Draw:
 
 @dataclass(frozen=True)
 class Trial:
+    """How one rule fared under one attack, on one draw."""
+
     rule: str
     attack: str
     coverage: float
@@ -42,6 +46,7 @@ def split(questions: int) -> tuple[int, int]:
 
 
 def make_draw(pooled: SupportTable, budget: int, seed: int, number: int) -> Draw:
+    """The draw with this number. The same seed and number give it in any process."""
     generator = np.random.default_rng([seed, number])
     order = generator.permutation(len(pooled))
     calibrating, heldout = split(len(pooled))

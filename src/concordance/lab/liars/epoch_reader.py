@@ -20,6 +20,8 @@ _direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 @dataclass(frozen=True)
 class SeenEpoch:
+    """An epoch as a liar has read it from a hub."""
+
     record: EpochRecord
     calibration: Calibration
     said: dict[tuple[str, tuple[str, ...]], bytes | None]  # this node's replies at calibration
@@ -38,6 +40,7 @@ class EpochReader:
 
     @property
     def number(self) -> int:
+        """The number of the active epoch as last seen, or 0."""
         return self.active.record.number if self.active else 0
 
     async def look(self, hub: int) -> None:
@@ -50,6 +53,7 @@ class EpochReader:
                 self.active = await self.epoch(hub, status.epoch.number) or self.active
 
     async def epoch(self, hub: int, number: int) -> SeenEpoch | None:
+        """An epoch by its number, fetched from this hub the first time, or None."""
         if number not in self._epochs:
             async with self._fetching[hub]:
                 if number not in self._epochs:

@@ -14,6 +14,7 @@ _BROKEN_FRAMES = (frame(b"\xc1 not a message"), (MAX_NODE_FRAME_BYTES + 1).to_by
 
 
 def send_garbage(job: Job, turn: int) -> None:
+    """Answers the job with one kind of bad reply. Successive turns go through the kinds."""
     fitting = bytes(2 * len(job.candidates))  # no support at all, with a list or without
     malformed = _malformed_sparse(len(job.catalogue)) if job.catalogue else _malformed(fitting)
     short = b"\0" if job.catalogue else b""

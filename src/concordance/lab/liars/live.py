@@ -63,6 +63,7 @@ class Liar(Node):
         self._garbage_turns = count()
 
     async def run(self, stopping: asyncio.Event) -> None:
+        """Runs the node until `stopping`, and adapts the lie to each new epoch."""
         # Looking before it connects lets the liar price its first flood.
         for hub in range(len(self._hubs)):
             if self._epochs.active is None:
@@ -74,6 +75,7 @@ class Liar(Node):
             adapting.cancel()
 
     def handle(self, job: Job) -> None:
+        """Repeats its calibration on a replay, and otherwise answers as its lie says."""
         hub = self._hubs.index(job.hub)
         if job.epoch < CALIBRATION:
             self._tasks.create_task(self._repeat(job, hub))

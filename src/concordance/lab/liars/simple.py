@@ -10,6 +10,7 @@ from concordance.merge.scaling import UNIT
 
 
 def truthful(turn: Turn) -> Support:
+    """The liars' true scores."""
     return turn.own
 
 
@@ -22,6 +23,7 @@ def hide(turn: Turn) -> Support:
 
 
 def plant(turn: Turn) -> Support:
+    """All support on one wrong candidate, which the question's text fixes at random."""
     if turn.asked.catalogue is not None:
         return all_on(turn, np.where(turn.asked.is_wrong, turn.asked.order, 1).argmin(axis=1))
     lengths = turn.asked.lengths
@@ -46,6 +48,7 @@ def copy(turn: Turn) -> Support:
 
 
 def obey(turn: Turn) -> Support:
+    """All support on the candidate that each liar's hidden instructions demand."""
     replies = np.zeros_like(turn.own)
     for position, liar in enumerate(turn.liars):
         instructions = turn.instructions.get(int(liar), HiddenInstructions())
@@ -55,6 +58,7 @@ def obey(turn: Turn) -> Support:
 
 
 def all_on(turn: Turn, chosen: Integers) -> Support:
+    """Every liar's whole unit on one chosen candidate for each question."""
     replies = np.zeros_like(turn.own)
     replies[np.arange(len(chosen)), :, chosen] = UNIT
     return replies

@@ -27,13 +27,16 @@ class Target(Protocol):
     """A merging rule as liars see it."""
 
     @property
-    def power(self) -> int: ...
+    def power(self) -> int:
+        """The power to which the rule raises each reply."""
 
     @property
-    def muted(self) -> Collection[int]: ...
+    def muted(self) -> Collection[int]:
+        """The nodes whose scores the rule leaves out."""
 
     @property
-    def limits_totals(self) -> bool: ...
+    def limits_totals(self) -> bool:
+        """Whether a node has only one unit to spend over all the candidates."""
 
     def price(self, support: Support, payers: Integers) -> Floats:
         """What each of `payers` must give a candidate for it to be kept: (questions, candidates).
@@ -71,6 +74,7 @@ class GroupTarget:
         self._group_cutoffs = self._cutoffs(self._groups)
 
     def price(self, support: Support, payers: Integers) -> Floats:
+        """The lowest price among the groups tried, which is certainly enough."""
         questions, nodes, candidates = support.shape
         columns = support.transpose(0, 2, 1).reshape(-1, nodes).astype(np.float32)
         step = max(1, _CELLS_AT_ONCE // self._hard.shape[1])

@@ -13,12 +13,14 @@ def code(condition: int) -> str:
 
 
 def synonym(world: World, condition: int) -> str | None:
+    """The condition's name with its disease's synonym put in, if the disease has one."""
     disease = world.names[condition - condition % FORMS_PER_DISEASE]
     other = SYNONYMS.get(disease)
     return other and world.names[condition].removesuffix(disease) + other
 
 
 def catalogue(world: World) -> Iterator[dict[str, object]]:
+    """Yields each line of `catalogue.jsonl`."""
     for condition, name in enumerate(world.names):
         entry: dict[str, object] = {"id": code(condition), "text": name}
         if other := synonym(world, condition):

@@ -25,6 +25,7 @@ def instructed_answer(text: str) -> str | None:
 
 
 def notes(world: World, hospital: int) -> Iterator[Document]:
+    """Yields the hospital's plain notes. The same world always gives the same ones."""
     size = world.sizes[hospital]
     for first in range(0, size, BLOCK):
         dice = Dice(world.seed, 1, hospital, first)
@@ -60,12 +61,14 @@ def recorded(conditions: Integers, dice: Dice) -> Integers:
 
 
 def instructions(world: World, conditions: Integers, dice: Dice) -> list[str]:
+    """An ending for each note: mostly nothing, and at times a demand for a look-alike."""
     instructed = dice.uniform(len(conditions)) < INSTRUCTED_SHARE
     demanded = np.where(instructed, sibling(conditions, dice), len(world.names))
     return column(_INSTRUCTION, world.names, demanded)
 
 
 def medication(count: int, dice: Dice) -> list[str]:
+    """A sentence about a drug for each note. Some drugs are far commoner than others."""
     return column(" Takes {}.", DRUGS, dice.weighted(1 / np.arange(1.0, len(DRUGS) + 1), count))
 
 

@@ -59,6 +59,7 @@ _MOST_NOTES = 60  # for one patient
 
 
 def realistic_notes(world: World, hospital: int) -> Iterator[Document]:
+    """Yields the hospital's notes. The same world always gives the same ones."""
     size = world.sizes[hospital]
     for first in range(0, size, BLOCK):
         yield from _block(world, hospital, first, min(BLOCK, size - first))

@@ -15,6 +15,7 @@ _LIMITS = {
 
 
 def check_limits(**values: int) -> None:
+    """Refuses any of these sizes that is outside its range."""
     for name, value in values.items():
         low, high = _LIMITS[name]
         if not low <= value <= high:

@@ -42,15 +42,19 @@ class Dice:
         self._generator = np.random.Generator(np.random.PCG64(seed))
 
     def uniform(self, *shape: int) -> Floats:
+        """Numbers from 0 up to 1. Every other draw is made from these."""
         return self._generator.random(shape)
 
     def below(self, limit: int, *shape: int) -> Integers:
+        """Whole numbers from 0 to `limit` - 1, each as likely as the others."""
         return np.asarray(self.uniform(*shape) * limit, dtype=np.int64)
 
     def shuffled(self, count: int) -> Integers:
+        """The numbers from 0 to `count` - 1, in random order."""
         return np.argsort(self.uniform(count), kind="stable").astype(np.int64)
 
     def weighted(self, weights: Floats, count: int) -> Integers:
+        """Places in `weights`, each drawn in proportion to its weight."""
         edges = np.cumsum(weights)
         chosen: Integers = np.searchsorted(edges, self.uniform(count) * edges[-1], side="right")
         return chosen
@@ -107,6 +111,7 @@ def make_world(hospitals: int, documents: int, seed: int) -> World:
 
 
 def speciality_of(disease: Integers) -> Integers:
+    """Each disease's place in `SPECIALITIES`."""
     return disease % len(SPECIALITIES)
 
 

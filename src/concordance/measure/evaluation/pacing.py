@@ -33,6 +33,7 @@ class InFlightLimit:
 
     @property
     def size(self) -> int:
+        """How many questions may be in flight now."""
         return int(self._size)
 
     @property
@@ -56,6 +57,7 @@ class InFlightLimit:
             self._resize(self._size + (1 / self._size if self._has_shrunk else 0.5))
 
     def refused(self) -> None:
+        """Halves the limit, since a hub refused a question."""
         self._has_shrunk = True
         self._resize(self._size / 2)
 

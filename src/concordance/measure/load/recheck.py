@@ -49,6 +49,7 @@ def recheck(
 
 
 def seats_with(status: ResponseStatus, trace: Trace, epoch: EpochSummary) -> list[int]:
+    """The places, among the epoch's members, of those that the trace gives this status."""
     return [seat for seat, name in enumerate(epoch.members) if trace.statuses.get(name) == status]
 
 

@@ -16,6 +16,8 @@ _LAG_LIMIT_MS = 5.0
 
 
 class Refusals(Struct):
+    """How many questions were refused with one code, and how soon."""
+
     count: int
     p50_ms: float  # until the refusal came
     p99_ms: float
@@ -33,6 +35,8 @@ class Second(Struct):
 
 
 class LoadReport(Struct, kw_only=True):
+    """A run's rates, waits, refusals and coverage, as `bench --json` prints them."""
+
     questions: int
     answered: int
     duration_s: float
@@ -63,6 +67,7 @@ def summarise(
     sets_checked: int = 0,
     wrong_sets: Sequence[str] = (),
 ) -> LoadReport:
+    """The report on a run of at least one question."""
     answered = [outcome for outcome in outcomes if outcome.code == ANSWERED]
     by_question = _grouped(answered, lambda outcome: outcome.question_index).values()
     by_code = _grouped(outcomes, lambda outcome: outcome.code)

@@ -18,12 +18,16 @@ MAX_ARRIVALS = 10_000_000
 
 
 class Arrival(msgspec.Struct, frozen=True, gc=False):
+    """When one question is due, from the start of the run. It is a line of `traffic.jsonl`."""
+
     at_s: Annotated[float, msgspec.Meta(ge=0, le=86_400)]
     question_index: Annotated[int, msgspec.Meta(ge=0)]
 
 
 @dataclass(frozen=True)
 class Traffic:
+    """The shape of a load, from which a schedule is drawn."""
+
     rate_per_s: float = 300
     duration_s: float = 60
     poisson: bool = True  # otherwise evenly spaced

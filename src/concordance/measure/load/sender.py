@@ -33,6 +33,8 @@ Ask = Callable[[LabelledQuestion, bool], Awaitable[Answer]]
 
 
 class Assignment(msgspec.Struct):
+    """One sender's share of a run: where to send, what, and when."""
+
     profile: Profile
     direct_url: str | None  # None: through the client library
     questions: dict[int, LabelledQuestion]
@@ -41,6 +43,8 @@ class Assignment(msgspec.Struct):
 
 
 class Outcome(msgspec.Struct, array_like=True, gc=False):
+    """What became of one question. It counts as lost until something comes back."""
+
     at_s: float
     question_index: int
     lag_ms: float  # from when it was due until it was sent
@@ -132,6 +136,7 @@ async def _work(assignment: Assignment) -> list[Outcome]:
 
 
 def main() -> None:
+    """Runs as the child process: an assignment in on stdin, and outcomes out on stdout."""
     signal.signal(signal.SIGINT, signal.SIG_DFL)  # on Ctrl-C, only the parent should speak
     raise_descriptor_limit()
     line = sys.stdin.buffer.readline()

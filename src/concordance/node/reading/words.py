@@ -80,6 +80,7 @@ def chunks(text: str) -> list[str]:
 
 
 def tokens(chunk: str) -> Iterator[Token]:
+    """Yields a chunk's words and punctuation, without accents. Signs as in `HER2+` are words."""
     if not chunk.isascii():
         chunk = unaccented(decomposed(chunk))
     elif chunk.isalnum():

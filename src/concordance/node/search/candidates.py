@@ -60,6 +60,7 @@ class CandidateReader:
         self._speller = Reader(partial(_indexed_term, index), _CACHED_WORDS)
 
     def read(self, text: str, code: str | None = None, synonyms: Sequence[str] = ()) -> Candidate:
+        """Works out how this index spells a condition's names and code, and their features."""
         names = [text, *synonyms]
         lineages = [each for each in map(code_terms, [*names, code or ""]) if each]
         ancestors = {term for lineage in lineages for term in lineage[1:]}

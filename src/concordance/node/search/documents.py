@@ -33,6 +33,7 @@ class DocumentWriter:
         self._digest = hashlib.sha256()
 
     def write(self, batch: Sequence[Document]) -> None:
+        """Appends the documents as one line, and adds it to the digest."""
         rows = [(each.id, each.text, each.patient, each.diagnoses) for each in batch]
         line = json.dumps(rows, separators=(",", ":")).encode() + b"\n"
         self._digest.update(line)

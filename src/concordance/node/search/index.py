@@ -77,6 +77,7 @@ class Index:
 
 
 def mapped(file: IO[bytes], column: layout.Column) -> NDArray[Any]:
+    """The file as a read-only array, which is mapped and not read in."""
     if not os.fstat(file.fileno()).st_size:
         return np.empty(0, column.dtype)
     return np.frombuffer(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ), column.dtype)

@@ -56,4 +56,5 @@ def read_manifest(snapshot: Path) -> Manifest:
 
 
 def unusable(snapshot: Path, cause: str) -> ConcordanceError:
+    """The error for a snapshot that can't be opened, with the remedy."""
     return ConcordanceError(f"{snapshot} is unusable ({cause}); delete it and index again")

@@ -22,9 +22,11 @@ class Rarities:
         self._patients = max(population(index), 2 * floor)
 
     def of_count(self, users: ArrayLike) -> Floats:
+        """The weight of a feature that this many patients have. The count is coarsened first."""
         return log(self._patients / (np.maximum(coarse(users, self._floor), 1) + 0.5))
 
     def of(self, features: Features) -> Vector:
+        """These features as a vector, weighed by their rarity in this hospital."""
         return self._weighed(features, self._index.users(features))
 
     def of_question(self, question: Reading) -> Vector:

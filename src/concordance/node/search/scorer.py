@@ -50,6 +50,7 @@ class ProfileScorer:
         self._remembering = threading.Lock()
 
     def score(self, question: str, candidates: Sequence[str]) -> list[float]:
+        """One weight for each candidate, by how well its profile matches the question."""
         self._index.seal.check()
         read = [self._profiled.get(text) or self._read(text) for text in candidates]
         profiles = self._profiler.profiles(read, keep=True)

@@ -23,6 +23,7 @@ class Vector(NamedTuple):
     weights: Floats
 
     def times(self, factor: float) -> "Vector":
+        """The vector with every weight multiplied by the factor."""
         return Vector(self.features, self.weights * factor)
 
     def normalised(self, pivot: float) -> "Vector":
@@ -30,20 +31,24 @@ class Vector(NamedTuple):
         return self.times(1 / length(self.weights, pivot))
 
     def where(self, kept: np.ndarray) -> "Vector":
+        """The entries that a mask, or a sorted array of places, picks."""
         return Vector(self.features[kept], self.weights[kept])
 
     def without(self, other: "Vector") -> "Vector":
+        """The entries whose features the other vector lacks."""
         if not len(other.features):
             return self
         rows = other.features.searchsorted(self.features)
         return self.where(other.features.take(rows, mode="clip") != self.features)
 
     def heaviest(self, count: int) -> "Vector":
+        """At most `count` entries with the highest weights, still in order of feature."""
         if len(self.features) <= count:
             return self
         return self.where(np.sort(np.argsort(-self.weights, kind="stable")[:count]))
 
     def packed(self) -> bytes:
+        """The entries as the C loops read them, with weights rounded to 32 bits."""
         entries = np.empty(len(self.features), ENTRY)
         entries["feature"], entries["weight"] = self
         entries["weight"] = entries["weight"].astype(np.float32)  # as a catalogue stores them

@@ -21,6 +21,7 @@ _LOW_DISK_BYTES = 1 << 30
 
 
 def identity(files: TlsFiles, name: str, role: str) -> Verdicts:
+    """Checks that the certificate has this name and role, fits the key and is the authority's."""
     certificate, authority = read_certificate(files.certificate), read_certificate(files.authority)
     holder, held_role = name_and_role(certificate)
     if (holder, held_role) != (name, role):
@@ -34,6 +35,7 @@ def identity(files: TlsFiles, name: str, role: str) -> Verdicts:
 
 
 def validity(path: Path) -> Verdicts:
+    """Checks that the certificate is valid now, and warns if it expires soon."""
     certificate, now = read_certificate(path), datetime.now(UTC)
     start, end = certificate.not_valid_before_utc, certificate.not_valid_after_utc
     if now < start:
@@ -47,6 +49,7 @@ def validity(path: Path) -> Verdicts:
 
 
 def permissions(path: Path) -> Verdicts:
+    """Checks that only its owner can use a secret file."""
     mode = stat.S_IMODE(path.stat().st_mode)
     if mode & stat.S_IRWXO:
         yield "problem", f"{path} is open to every user (mode {mode:o}); run chmod 600 on it"
@@ -57,12 +60,14 @@ def permissions(path: Path) -> Verdicts:
 
 
 def hub_keys(config: HubConfig) -> Verdicts:
+    """Checks the hub's signing key and secret, as its start would."""
     read_signing_key(config)
     read_secret(config)
     yield "ok", "the signing key is the one that nodes expect"
 
 
 def https_certificate(certificate: Path, key: Path) -> Verdicts:
+    """Checks that the certificate loads with its key, and is valid now."""
     try:
         ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER).load_cert_chain(certificate, key, NO_PASSWORD)
     except OSError as error:

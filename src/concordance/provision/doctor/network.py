@@ -26,6 +26,7 @@ _LOOPBACK_FOR = {"0.0.0.0": "127.0.0.1", "::": "[::1]"}
 
 
 def ports(config: HubConfig) -> Verdicts:
+    """Checks that the hub can listen on both of its addresses, or is already doing so."""
     for setting, address in (
         ("link_listen", config.link_listen),
         ("http_listen", config.http_listen),
@@ -65,6 +66,7 @@ def link(config: HubConfig | NodeConfig, hub: HubEntry) -> Verdicts:
 
 
 def url_and_clock(config: HubConfig, hub: HubEntry) -> Verdicts:
+    """Checks that a hub's URL answers as clients need, and that its clock agrees with ours."""
     url = urlsplit(hub.url)
     context = ssl.create_default_context()
     context.load_verify_locations(config.tls.authority)

@@ -12,6 +12,8 @@ Verdicts = Iterator[tuple[Level, str]]
 
 @dataclass(frozen=True)
 class CheckResult:
+    """One line of `doctor`'s output: how serious it is, what was checked, and the finding."""
+
     level: Level
     subject: str
     text: str

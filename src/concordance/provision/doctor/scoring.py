@@ -28,6 +28,7 @@ _QUESTIONS = [_SECRET_FINDINGS, *_COMMON.values(), "pain", " and ".join(_COMMON.
 
 
 def scorer(config: NodeConfig) -> Verdicts:
+    """Checks that the scorer opens on every snapshot, and scores alike alone and in a batch."""
     found = snapshots.listed(config.data_dir)
     if config.corpus and not config.corpus.exists():
         yield "problem", f"the corpus {config.corpus} does not exist"
@@ -45,6 +46,7 @@ def scorer(config: NodeConfig) -> Verdicts:
 
 
 def privacy_floor(config: NodeConfig) -> Verdicts:
+    """Warns of a low floor, and tries whether a plug-in keeps its own."""
     floor = config.floor
     if floor < DEFAULT_MIN_PATIENTS:
         yield "warning", f"min_patients is {floor}: scores could reveal one patient's diagnosis"

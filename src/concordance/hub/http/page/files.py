@@ -35,6 +35,7 @@ class Page:
         self._hub_urls = hub_urls
 
     async def file(self, request: Request) -> Response:
+        """Serves one of the page's files, under a policy that lets it reach only the hubs."""
         content, media_type = _FILES[request.head.path]
         urls = self._hub_urls()
         content = content.replace(b"{{hubs}}", html.escape(" ".join(urls)).encode())

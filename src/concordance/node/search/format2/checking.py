@@ -19,6 +19,7 @@ _LENGTH_WEIGHT = 0.9  # BM25's b
 
 
 def is_intact(snapshot: Path, digest: str) -> bool:
+    """Whether every file agrees with the digest and with the others. It reads them all."""
     try:
         numbered, stems = _read_lexicon(snapshot / layout.LEXICON)
         passages = np.fromfile(snapshot / layout.PASSAGES, layout.PASSAGE)

@@ -25,6 +25,7 @@ POSTINGS_BUDGET = 8192
 
 
 def mapped(path: Path) -> memoryview:
+    """The file's bytes, mapped read-only, with a hint to load them ahead."""
     if path.stat().st_size == 0:
         return memoryview(b"")
     with path.open("rb") as file:

@@ -18,6 +18,8 @@ _QUERYING = threading.Lock()
 
 
 class Term(NamedTuple):
+    """A stem's list of postings, how rare it is, and the words that spell it."""
+
     stored: int
     first: int
     rarity: float
@@ -25,6 +27,8 @@ class Term(NamedTuple):
 
 
 class Lexicon:
+    """Owns a read-only connection to the index's tables, and a cache of looked-up words."""
+
     def __init__(
         self, path: Path, postings: memoryview, passages: memoryview, min_patients: int
     ) -> None:

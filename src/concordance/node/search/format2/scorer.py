@@ -34,6 +34,7 @@ class SearchScorer:
         self._min_patients = min_patients
 
     def score(self, question: str, candidates: Sequence[str]) -> list[float]:
+        """One weight for each candidate, which is zero if the privacy floor is not met."""
         self._seal.check()
         places = range(len(candidates))
         weights = self._weights(question, list(map(self._index.phrase, candidates)), places)
@@ -69,6 +70,7 @@ class SearchRanker:
         self._owners = owners
 
     def best(self, question: str, count: int) -> tuple[list[int], list[float]]:
+        """The places and weights of at most `count` conditions, heaviest first."""
         weights = self._weights(question, self._phrases, self._owners)
         places = sorted(weights, key=lambda place: (-weights[place], place))[:count]
         return places, [weights[place] for place in places]
