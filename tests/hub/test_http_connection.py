@@ -193,6 +193,46 @@ def test_a_caller_that_pipelines_and_reads_nothing_can_send_no_more(serve, head)
         assert len(served) < 2_000
 
 
+def test_one_request_with_a_token_does_not_let_later_ones_with_none_pass_the_queue(monkeypatch):
+    queued, add = [], WorkQueue.add
+
+    def counting(queue, owner, step, **options):
+        queued.append(owner)
+        add(queue, owner, step, **options)
+
+    monkeypatch.setattr(WorkQueue, "add", counting)
+    with serving() as stage:
+        stage.all_that_follows(request() * 100 + request(head=HEAD + CLOSE))
+        assert queued.count("ward") < 5
+        stage.all_that_follows(request() + request(head=ANONYMOUS) * 100 + HEAD + CLOSE + b"\r\n")
+        assert queued.count("ward") >= 100
+
+
+@pytest.mark.parametrize(
+    ("sent", "status"),
+    [(ANONYMOUS + b"\r\n", 200), (request(b"a"), 200), (request(b"a")[:-1], 400)],
+)
+def test_a_caller_that_closes_its_own_end_still_gets_its_reply(sent, status):
+    async def slow(head, caller):
+        return await asyncio.sleep(0.05, await echo(head, caller))
+
+    with serving(slow) as stage, stage.connect() as connection:
+        connection.sendall(sent)
+        connection.shutdown(socket.SHUT_WR)
+        assert reply(connection)[0] == status
+        assert is_closed(connection)
+
+
+@pytest.mark.parametrize("sent", [HEAD, request(b"body")[:-1]])
+def test_a_caller_that_falls_silent_within_a_request_is_dropped(impatient, stage, sent):
+    assert stage.all_that_follows(sent).startswith(b"HTTP/1.1 408")
+
+
+def test_a_caller_that_falls_silent_between_requests_is_dropped(impatient, monkeypatch, stage):
+    monkeypatch.setattr(connection_module, "IDLE_S", 1)
+    assert stage.all_that_follows(request(b"body")).endswith(b"body")
+
+
 def test_a_caller_that_sends_nothing_is_dropped(impatient, stage):
     with stage.connect(shake_hands=False) as connection:
         assert is_closed(connection)

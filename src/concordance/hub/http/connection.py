@@ -4,9 +4,10 @@ A connection has one request at a time. It reads a head, and hands it to the app
 checks the token and only then asks for the body. The next head is not parsed until the reply has
 been written and the caller is reading it, so pipelined requests wait in the caller's own socket.
 
-Whenever the hub waits for the caller, a deadline runs. Until the connection has shown a token,
-all its work waits its turn in a queue, and so does reading a large body. A TLS handshake waits for
-a thread. What a connection holds counts against a budget, which may close it. sharing.py has these.
+Whenever the hub waits for the caller, a deadline runs. Unless its last request showed a token, all
+of a connection's work waits its turn in a queue, and so does reading a large body. A TLS handshake
+waits for a thread. What a connection holds counts against a budget, which may close it. sharing.py
+has these.
 """
 
 import asyncio
@@ -69,6 +70,7 @@ class Connection(asyncio.BufferedProtocol):
         self._context = context
         self._loop = asyncio.get_running_loop()
         self._token_name: str | None = None
+        self._replies_since_token = 0  # only requests with a token count against its rate
         self._steps = 0
         self._queued_s = 0.0  # for the handshake
         self._tls: TlsSession | None = None
@@ -81,6 +83,7 @@ class Connection(asyncio.BufferedProtocol):
         self._is_reading = True
         self._is_backed_up = False  # the caller is behind with reading replies
         self._is_last_request = False
+        self._has_hung_up = False  # nothing more will be received
         self._is_ending = False  # nothing more will be sent
         self._unsent_bytes = 0
         self._deadline_s = time.monotonic() + PATIENCE_S
@@ -101,11 +104,12 @@ class Connection(asyncio.BufferedProtocol):
         self._transport.abort()
 
     def has_left(self) -> bool:
-        """Whether the connection is ending, so that nobody waits for the reply."""
-        return self._is_ending
+        """Whether either end has hung up, so that nobody may be waiting for the reply."""
+        return self._is_ending or self._has_hung_up
 
     def identified(self, token_name: str | None) -> None:
         """Charges the connection to this token from now on or, with None, to its address."""
+        self._replies_since_token = 0
         if token_name != self._token_name:
             self._release()
             self._token_name = token_name
@@ -146,6 +150,12 @@ class Connection(asyncio.BufferedProtocol):
             self._shared.handshakes.add(self._address, self._begin_tls)
         else:
             self._step_soon()
+
+    def eof_received(self) -> bool:
+        """Stays open for the reply that it owes, as probes often close their end and then read."""
+        self._has_hung_up = self._is_last_request = True
+        self._fail_body(_left())
+        return self._head is not None
 
     def pause_writing(self) -> None:
         """Holds back the next request while the caller is not reading replies."""
@@ -189,7 +199,8 @@ class Connection(asyncio.BufferedProtocol):
     def _step_soon(self) -> None:
         if self._transport.is_closing():
             return
-        if self._token_name and not (self._has_large_body() or self._is_ending):
+        has_token = self._token_name and self._replies_since_token <= 1
+        if has_token and not (self._has_large_body() or self._is_ending):
             self._step()
         else:
             self._set_reading(False)
@@ -245,7 +256,7 @@ class Connection(asyncio.BufferedProtocol):
             reply.add_done_callback(self._shared.replies.discard)
 
     async def _read_rest_of_body(self, parser: BodyParser, head: Head) -> None:
-        if self._is_ending:
+        if self.has_left():
             raise _left()
         if head.is_http_1_1 and head.headers.get("expect", "").lower() == "100-continue":
             self._write(b"HTTP/1.1 100 Continue\r\n\r\n")
@@ -269,7 +280,7 @@ class Connection(asyncio.BufferedProtocol):
             self._body[1].set_exception(refusal)
 
     def _set_reading(self, wanted: bool) -> None:
-        if wanted != self._is_reading and not self._transport.is_closing():
+        if wanted != self._is_reading and not (self._has_hung_up or self._transport.is_closing()):
             self._is_reading = wanted
             (self._transport.resume_reading if wanted else self._transport.pause_reading)()
 
@@ -289,6 +300,7 @@ class Connection(asyncio.BufferedProtocol):
         keep_alive = head.keep_alive and can_skip_body and not self._is_last_request
         self._write(_encode(response, keep_alive, with_body=head.method != "HEAD"))
         self._head, self._deadline_s = None, time.monotonic() + IDLE_S
+        self._replies_since_token += 1
         if not keep_alive:
             self._end()
         if self._buffer or not self._is_reading:
