@@ -232,23 +232,40 @@ static PyObject *list_kept(const Question *question, bool everything) {
 /* A typical question takes microseconds, far less than winning the GIL back can. */
 static void release_gil(void *state) { *(PyThreadState **)state = PyEval_SaveThread(); }
 
-static void run_search(const OwnedTree *owned, Question *question, int32_t *cheapest) {
-    const Tree *tree = &owned->tree;
-    PyThreadState *state = NULL;
-    Search search;
-    search.tree = tree, search.steps = 0, search.when_long = release_gil, search.context = &state;
-    for (int s = 0; s < tree->slope_count; s++) search.cheapest[s] = cheapest + s * places(tree);
-    decide(&search, &owned->hard, question);
+static void reclaim_gil(const Search *search) {
+    PyThreadState *state = *(PyThreadState **)search->context;
     if (state) PyEval_RestoreThread(state);
 }
 
-static PyObject *py_decide(PyObject *module, PyObject *args) {
-    PyObject *capsule, *replies, *result = NULL;
-    Py_ssize_t count;
-    int power, depth, suspects, everything;
-    if (!PyArg_ParseTuple(args, "OO!niiip", &capsule, &PyTuple_Type, &replies, &count, &power,
-                          &depth, &suspects, &everything))
-        return NULL;
+static PyObject *list_everything(Search *search, const Hard *hard, Question *question) {
+    return Py_BuildValue("NO", list_kept(question, true), Py_False);
+}
+
+static PyObject *list_decided(Search *search, const Hard *hard, Question *question) {
+    decide(search, hard, question);
+    reclaim_gil(search);
+    return Py_BuildValue("NN", list_kept(question, false), PyBool_FromLong(question->exact));
+}
+
+static PyObject *list_shortfalls(Search *search, const Hard *hard, Question *question) {
+    int32_t *shortfalls = question->assured; /* which nothing here needs */
+    for (size_t y = 0; y < question->candidates; y++)
+        shortfalls[y] = shortfall_of(search, question, y);
+    reclaim_gil(search);
+    PyObject *list = PyList_New(question->candidates);
+    for (size_t y = 0; list && y < question->candidates; y++) {
+        PyObject *pair = Py_BuildValue("(ii)", total_of(question, y), shortfalls[y]);
+        if (pair) PyList_SET_ITEM(list, y, pair);
+        else Py_CLEAR(list);
+    }
+    return list;
+}
+
+typedef PyObject *Listing(Search *, const Hard *, Question *);
+
+/* Checks and adds up the replies, and returns what `listing` makes of them. */
+static PyObject *weigh(PyObject *capsule, PyObject *replies, Py_ssize_t count, int power, int depth,
+                       int suspects, Listing *listing) {
     const OwnedTree *owned = PyCapsule_GetPointer(capsule, "tree");
     if (!owned) return NULL;
     const Tree *tree = &owned->tree;
@@ -261,18 +278,42 @@ static PyObject *py_decide(PyObject *module, PyObject *args) {
     question.support = calloc(stride, tree->nodes * sizeof(uint16_t));
     question.totals = calloc(stride, 2 * sizeof(int32_t) + sizeof(bool));
     int32_t *cheapest = malloc(tree->slope_count * places(tree) * sizeof(int32_t));
+    PyObject *result = NULL;
     if (!question.support || !question.totals || !cheapest) {
         PyErr_NoMemory();
     } else if (read_replies(tree, replies, power, &question)) {
         question.assured = question.totals + stride;
         question.kept = (bool *)(question.assured + stride);
         add_up(tree, &question);
-        if (!everything) run_search(owned, &question, cheapest);
-        result = Py_BuildValue("NN", list_kept(&question, everything),
-                               PyBool_FromLong(question.exact));
+        PyThreadState *state = NULL;
+        Search search;
+        search.tree = tree, search.unused = tree->budget - depth;
+        search.steps = 0, search.when_long = release_gil, search.context = &state;
+        for (int s = 0; s < tree->slope_count; s++) search.cheapest[s] = cheapest + s * places(tree);
+        result = listing(&search, &owned->hard, &question);
     }
     free(question.support), free(question.totals), free(cheapest);
     return result;
+}
+
+static PyObject *py_decide(PyObject *module, PyObject *args) {
+    PyObject *capsule, *replies;
+    Py_ssize_t count;
+    int power, depth, suspects, everything;
+    if (!PyArg_ParseTuple(args, "OO!niiip", &capsule, &PyTuple_Type, &replies, &count, &power,
+                          &depth, &suspects, &everything))
+        return NULL;
+    Listing *listing = everything ? list_everything : list_decided;
+    return weigh(capsule, replies, count, power, depth, suspects, listing);
+}
+
+static PyObject *py_shortfalls(PyObject *module, PyObject *args) {
+    PyObject *capsule, *replies;
+    Py_ssize_t count;
+    int power, depth;
+    if (!PyArg_ParseTuple(args, "OO!nii", &capsule, &PyTuple_Type, &replies, &count, &power, &depth))
+        return NULL;
+    return weigh(capsule, replies, count, power, depth, 0, list_shortfalls);
 }
 
 static PyMethodDef methods[] = {
@@ -284,6 +325,7 @@ static PyMethodDef methods[] = {
     {"prove", py_prove, METH_VARARGS, NULL},
     {"sharpen", py_sharpen, METH_VARARGS, NULL},
     {"decide", py_decide, METH_VARARGS, NULL},
+    {"shortfalls", py_shortfalls, METH_VARARGS, NULL},
     {NULL, NULL, 0, NULL},
 };
 

@@ -68,3 +68,13 @@ def decide(
     every candidate. Groups leave out at most `depth` nodes. Assured support does without the
     `suspects` strongest supporters. With `everything`, all candidates are listed, undecided.
     """
+
+def shortfalls(
+    tree: Tree,
+    replies: tuple[bytes | EllipsisType | None, ...],
+    candidates: int,
+    power: int,
+    depth: int,
+    /,
+) -> list[tuple[int, int]]:
+    """Returns each candidate's total support, and the least more with which `decide` keeps it."""

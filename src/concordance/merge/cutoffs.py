@@ -103,6 +103,13 @@ class Cutoffs:
         ordered = tuple([replies[node] for node in self._order])
         return _kernel.decide(self._tree, ordered, candidates, power, depth, suspects, everything)
 
+    def shortfalls(
+        self, replies: Sequence[Row], candidates: int, *, depth: int, power: int
+    ) -> list[tuple[int, int]]:
+        """Returns each candidate's total support, and how much more would have it kept."""
+        ordered = tuple([replies[node] for node in self._order])
+        return _kernel.shortfalls(self._tree, ordered, candidates, power, depth)
+
 
 def spare_cutoffs(
     support: NDArray[np.uint16], budget: int, spare: int, rank: int, threads: int, table: bool

@@ -61,26 +61,42 @@ VECTORISED static void add_up(const Tree *tree, Question *question) {
         add_up_lanes(tree, question, first);
 }
 
+/* Whether some group reaches its cutoff, if all the nodes together give candidate `y` this total. */
+INLINE bool reaches_a_cutoff(Search *search, const Question *question, size_t y, int32_t total) {
+    const Tree *tree = search->tree;
+    if (total >= tree->base) return true; /* no group's cutoff is higher */
+    if (total < tree->base + tree->minima[0][0]) return false;
+    for (int i = 0; i < tree->nodes; i++)
+        search->cost[i] = question->support[i * question->stride + y] + question->stand_in[i];
+    return search_tree(search, total - question->left_out_count * FORCED - tree->base);
+}
+
+INLINE int32_t total_of(const Question *question, size_t y) {
+    return question->totals[y] + question->credited_count * UNIT;
+}
+
 /* With a table the answer is exact. With floors it is exact if every kept candidate has a witness. */
 static void decide(Search *search, const Hard *hard, Question *question) {
     const Tree *tree = search->tree;
-    int32_t cost[MAX_NODES], smallest = tree->base + tree->minima[0][0];
     Hunt hunt;
-    hunt.tree = tree, hunt.hard = hard, hunt.live = cost, hunt.work = WITNESS_WORK;
+    hunt.tree = tree, hunt.hard = hard, hunt.live = search->cost, hunt.work = WITNESS_WORK;
     hunt.places = question->depth - question->left_out_count;
-    search->cost = cost;
-    search->unused = tree->budget - question->depth;
     question->exact = true;
     for (size_t y = 0; y < question->candidates; y++) {
-        int32_t total = question->totals[y] + question->credited_count * UNIT;
-        question->kept[y] = total >= tree->base; /* no group's cutoff is higher */
-        if (question->kept[y] || total < smallest) continue;
-        const uint16_t *support = question->support + y;
-        for (int i = 0; i < tree->nodes; i++)
-            cost[i] = support[i * question->stride] + question->stand_in[i];
-        int32_t limit = total - question->left_out_count * FORCED - tree->base;
-        question->kept[y] = search_tree(search, limit);
-        if (question->kept[y] && !tree->table && question->exact)
+        int32_t total = total_of(question, y);
+        question->kept[y] = reaches_a_cutoff(search, question, y, total);
+        if (question->kept[y] && total < tree->base && !tree->table && question->exact)
             question->exact = finds_witness(&hunt);
     }
+}
+
+/* The least further support with which some group would reach its cutoff, found by bisection. */
+static int32_t shortfall_of(Search *search, const Question *question, size_t y) {
+    int32_t total = total_of(question, y), least = 0, enough = search->tree->base - total;
+    while (least < enough) {
+        int32_t middle = (least + enough) / 2;
+        if (reaches_a_cutoff(search, question, y, total + middle)) enough = middle;
+        else least = middle + 1;
+    }
+    return least;
 }

@@ -41,6 +41,13 @@ class Decision(NamedTuple):
     liars_tolerated: int  # among the nodes that were not left out
 
 
+class Margin(NamedTuple):
+    """How near a candidate came to the set, in sharpened support."""
+
+    support: int  # from all the nodes that count
+    shortfall: int  # what the group nearest to its cutoff lacked. 0: it is kept.
+
+
 class Rule:
     """Decides sets for one epoch. Building takes seconds and releases the GIL.
 
@@ -123,6 +130,22 @@ class Rule:
             precautions = frozenset(index for index, _ in kept if index not in without)
         kept.sort(key=itemgetter(1), reverse=True)  # stable, so ties stay in index order
         return Decision(kept, precautions, exact, tolerated)
+
+    def margins(
+        self,
+        replies: Sequence[bytes | None],
+        candidates: int,
+        unfinished: Collection[int] = (),
+        quarantined: Collection[int] = (),
+    ) -> list[Margin]:
+        """Each candidate's margin, for responses that `decision` has accepted."""
+        missing = [node for node in self._unmuted if replies[node] is None]
+        credited, spare_used, tolerated = self._treat(missing, unfinished, quarantined)
+        rows = [FULL_UNIT if node in credited else replies[node] for node in self._unmuted]
+        depth = tolerated + len(missing) - len(credited)
+        cutoffs = self._by_spare_used[spare_used]
+        found = cutoffs.shortfalls(rows, candidates, depth=depth, power=self._power)
+        return list(map(Margin._make, found))
 
     def _treat(
         self, missing: list[int], unfinished: Collection[int], quarantined: Collection[int]

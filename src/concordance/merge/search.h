@@ -11,7 +11,7 @@
 
 typedef struct {
     const Tree *tree;
-    const int32_t *cost;
+    int32_t cost[MAX_NODES];
     int unused; /* places of the budget that no group may take */
     int32_t *cheapest[SLOPES]; /* of cost - slope */
     bool has_lanes;

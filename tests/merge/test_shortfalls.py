@@ -1,0 +1,37 @@
+"""How far a dropped candidate fell short, against brute force."""
+
+from itertools import combinations
+
+import numpy as np
+import pytest
+
+from concordance.merge.rule import Rule
+from tests.merge.cases import KINDS
+from tests.merge.test_silence import BUDGET, NODES, QUESTIONS, RANK, case, silence
+
+
+def gaps(calibration, support, spare, absent, unfinished, quarantined):
+    counted = [node for node in range(NODES) if node not in absent + quarantined]
+    for size in range(NODES - BUDGET - min(spare, len(absent)), len(counted) + 1):
+        for group in map(list, combinations(counted, size)):
+            yield np.sort(calibration[group].sum(axis=0))[RANK - 1] - support[group].sum(axis=0)
+
+
+@pytest.mark.parametrize("table", [True, False])
+@pytest.mark.parametrize("kind", KINDS)
+def test_a_shortfall_is_the_nearest_groups_and_is_zero_only_for_the_set(kind, table):
+    dice, calibration, support = case(kind)
+    rule = Rule(calibration, budget=BUDGET, rank=RANK, spare=2, table=table)
+    for _ in range(4):
+        absent, unfinished, quarantined = silence(dice)
+        missing = absent + unfinished + quarantined
+        replies = [None if node in missing else row.tobytes() for node, row in enumerate(support)]
+        asked = replies, QUESTIONS, unfinished, quarantined
+        totals, shortfalls = np.array(rule.margins(*asked)).T
+        assert set(np.flatnonzero(shortfalls == 0)) == dict(rule.decision(*asked).kept).keys()
+        counted = support.astype(int)
+        counted[absent + quarantined], counted[unfinished] = 0, 1024
+        assert totals.tolist() == counted.sum(axis=0).tolist()
+        every = gaps(calibration.astype(int), counted, 2, absent, unfinished, quarantined)
+        least = np.maximum(np.min(list(every), axis=0), 0)
+        assert (shortfalls == least if table else shortfalls <= least).all()
