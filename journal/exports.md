@@ -83,9 +83,14 @@ a labelled case in the index whenever the note was meant. It is an error, with a
 
 **Stray quotes.** The merged row is valid CSV, so only its look gives it away. The first rule was "the
 last line of the row has a row's cells". It failed on a properly quoted file in the tests, and would
-fail on every multi-line note when the text is the first column. For tabs, the first and the last line
-must now both look like rows. For commas every line must, with like ids and no space after a comma.
-This is a heuristic: a file whose unquoted text also holds its delimiter can get past it. `--no-quotes`
+fail on every multi-line note when the text is the first column. The second asked that the first and
+the last line both look like rows. Rows merged again when a note held a tab or a line break, when rows
+left off their last cells, and with bars for tabs. So for tabs and bars the rule no longer looks at
+lines: a cell that has swallowed another row must hold a line break and that row's delimiters, and any
+such cell stops the run. The price is that a properly quoted TSV whose notes have both needs `--quotes`.
+For commas and semicolons that would stop nearly every file, so every line must look like a row, with
+like ids and no space after a comma. That is still a heuristic. A file whose unquoted text holds commas
+can get past it, but only if none of its other rows does, as those have too many cells. `--no-quotes`
 is exact.
 
 **Lists.** Diagnoses hold commas, even with no space after them (`47,XXY`), so one comma proves

@@ -26,4 +26,6 @@ def test_an_id_of_either_kind_may_not_name_one_of_each():
 def test_an_id_that_a_spreadsheet_has_changed_is_an_error():
     with pytest.raises(ConcordanceError, match=r"'7' is to be excluded, but .* only '007'"):
         kept(patients={"7"})
+    with pytest.raises(ConcordanceError, match="a spreadsheet has rounded"):
+        kept(patients={"1.23457E+11"})
     assert kept(patients={"7000"}) == ["42", "43", "44"]

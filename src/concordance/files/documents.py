@@ -18,7 +18,7 @@ from concordance.files.omissions import Omissions
 from concordance.files.parquet import ParquetRows
 from concordance.files.plain import MAX_DOCUMENT_CHARACTERS as MAX_DOCUMENT_CHARACTERS
 from concordance.files.plain import Columns, Note, Table
-from concordance.files.rows import JSON_LINES_SUFFIXES, CsvRows
+from concordance.files.rows import JSON_LINES_SUFFIXES, NULLS, CsvRows
 from concordance.files.streams import (
     STANDARD_INPUT,
     UnknownFile,
@@ -76,7 +76,7 @@ def read_documents(
         for origin, notes in _Reader(options, omissions, scratch, spools).read(listed):
             for note in notes:
                 id, text, patient, _ = note
-                if not text or text.isspace():
+                if text.strip() in NULLS:
                     omissions.add("notes with no text", id)
                 elif patient or options.without_patient == "keep":
                     yield Document(*note)

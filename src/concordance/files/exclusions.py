@@ -1,5 +1,6 @@
 """The notes and patients that the operator keeps out of an index."""
 
+import re
 from collections.abc import Collection, Iterable, Iterator
 from pathlib import Path
 
@@ -8,6 +9,8 @@ from concordance.files.documents import Document
 from concordance.files.lists import list_items
 from concordance.files.omissions import Omissions
 from concordance.files.streams import read_text
+
+_ROUNDED = re.compile(r"\d[.,]\d+E\+\d+", re.IGNORECASE)
 
 
 def read_ids(path: Path) -> frozenset[str]:
@@ -70,6 +73,11 @@ class Exclusions:
             raise ConcordanceError(
                 f"{min(both)!r} is both a patient and another patient's note; "
                 "pass the list as --exclude-patients or as --exclude-notes"
+            )
+        if rounded := set(filter(_ROUNDED.fullmatch, self.unmatched)):
+            raise ConcordanceError(
+                f"{min(rounded)!r} is to be excluded, but it is a long id that a spreadsheet has "
+                "rounded; make the list again, with its column formatted as text"
             )
         if misspelt := self.unmatched & near.keys():
             raise ConcordanceError(

@@ -24,6 +24,8 @@ _HEADER_ROWS = 20
 _LONGEST_NAME = 100
 _LONGEST_CELL = 1 << 25
 _DELIMITERS = ",;\t|"
+_SELDOM_IN_TEXT = "\t|"
+_BREAK = re.compile(r"[\r\n]")
 _DIGITS = re.compile(r"\d+")
 
 
@@ -74,9 +76,9 @@ def json_objects(path: Path, text: str, kind: type[Row]) -> Iterator[tuple[int, 
 
 
 def as_id(cell: str) -> str:
-    """pandas writes 7.0 for 7 in a column with gaps, and so in one file but not in the next."""
+    """pandas writes 7.0 or 7,0 for 7 in a column with gaps, so in one file but not the next."""
     cell = cell.strip()
-    if cell.endswith(".0") and cell[:-2].isdigit():
+    if cell.endswith((".0", ",0")) and cell[:-2].isdigit():
         return cell[:-2]
     return "" if cell in NULLS else cell
 
@@ -124,6 +126,7 @@ class CsvRows:
         self._quoting_advice = quoting_advice
         titles, self.delimiter, self.names, self.layout = _find_header(path, lines, layouts)
         self.header_line = len(titles) + 1
+        self._fewest_cells = 1 + max(map(self.names.index, self.layout))
         self._titles = [_names_in(title, self.delimiter) for title in titles]
 
     def select(self, *columns: str) -> Iterator[tuple[int, tuple[str, ...]]]:
@@ -140,7 +143,7 @@ class CsvRows:
 
     def __iter__(self) -> Iterator[tuple[int, list[str]]]:
         """The line on which each row starts, and one cell for each name."""
-        width, fewest = len(self.names), 1 + max(map(self.names.index, self.layout))
+        width, fewest = len(self.names), self._fewest_cells
         reader = self._reader()
         line = self.header_line + 1
         try:
@@ -194,17 +197,20 @@ class CsvRows:
     def _may_be_rows(self, cells: list[str]) -> bool:
         """Could a row that spans lines be several rows, with a stray quote in the first and last?
 
-        Text seldom holds tabs, so with those it is enough that these two have a row's cells. Text
-        is full of commas, so then every line must, with none of prose's spaces, and like ids.
+        A cell that has swallowed the start of another row holds a line break and a row's
+        delimiters. Text seldom holds tabs or bars, so with those that is enough, and no such cell
+        gets past. Text is so full of commas and semicolons that a file which doesn't quote them
+        fails on its other rows. There, every line must have a row's cells, with none of prose's
+        spaces, and like ids.
         """
+        if self.delimiter in _SELDOM_IN_TEXT:
+            least = max(self._fewest_cells - 1, 1)
+            return any(cell.count(self.delimiter) >= least for cell in filter(_BREAK.search, cells))
         joined = self.delimiter.join(cells)
-        lines = list(filter(None, joined.replace("\r", "\n").split("\n")))
-        checked = lines[:1] + lines[-1:] if self.delimiter == "\t" else lines
+        lines = list(filter(None, _BREAK.split(joined)))
         widths = (len(cells), len(self.names))
-        if len(lines) < 2 or any(line.count(self.delimiter) + 1 not in widths for line in checked):
+        if len(lines) < 2 or any(line.count(self.delimiter) + 1 not in widths for line in lines):
             return False
-        if self.delimiter == "\t":
-            return True
         key = self.names.index(self.layout[0])
         ids = ["".join(line.split(self.delimiter)[key : key + 1]) for line in lines]
         alike = len(set(map(len, ids))) == 1 or len({_DIGITS.sub("0", id) for id in ids}) == 1
