@@ -228,8 +228,8 @@ def test_p3_no_single_failed_fsync_is_ever_counted_as_a_write(tmp_path):
         broken.disk_fails, broken.good_fsyncs = True, good
         try:
             saved = await a.calibrate()
-        except HubRefusal:
-            outcomes.append("refused")
+        except HubRefusal as refusal:
+            outcomes.append(refusal.problem.code)
         else:
             outcomes.append("acknowledged" if saved.acknowledged else "saved")
 
@@ -238,7 +238,7 @@ def test_p3_no_single_failed_fsync_is_ever_counted_as_a_write(tmp_path):
         for good in range(13):
             simulate(main, tmp_path / f"{index}-{good}")
         # Two fsyncs each for the promise, the calibration, the record, its entry, the activation.
-        assert outcomes[:8] == ["refused"] * 8
+        assert outcomes[:8] == ["not_saved"] * 8
         assert outcomes[8:10] == ["saved"] * 2
         assert outcomes[-1] == "acknowledged"
 

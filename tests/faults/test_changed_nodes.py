@@ -47,10 +47,14 @@ def test_p1_a_changed_node_is_missing_until_the_next_epoch(make_rig, change):
     assert [ask(rig, hub).missing for hub in cluster.hubs] == [[]] * 3
 
 
-def test_p3_nodes_that_change_their_scorer_serve_the_old_one_until_the_next_epoch(make_rig):
+@pytest.mark.parametrize("scores_differ", [True, False])
+def test_p3_nodes_that_change_their_scorer_serve_the_old_one_until_the_next_epoch(
+    make_rig, scores_differ
+):
+    """With the same scores, the new epoch has new fingerprints and the very same calibration."""
     rig = make_rig(scorer=FACTORY)
     cluster = rig.cluster
-    script(cluster, NODE, drifted=True)  # so the old scorer and the new one differ
+    script(cluster, NODE, drifted=scores_differ)
     first, before = new_epoch(rig), ask(rig, trace=True).trace.support
     for name in cluster.nodes:
         cluster.configure(
@@ -63,7 +67,7 @@ def test_p3_nodes_that_change_their_scorer_serve_the_old_one_until_the_next_epoc
 
     assert if_changed(cluster)["epoch"] > first
     assert [ask(rig, hub).missing for hub in cluster.hubs] == [[]] * 3
-    assert ask(rig, trace=True).trace.support != before
+    assert (ask(rig, trace=True).trace.support != before) == scores_differ
     assert if_changed(cluster)["outcome"] == "unchanged"
 
 

@@ -1,11 +1,58 @@
-from concordance.hub.nodes.batching import Batching
+"""When questions reach a node, through the real fan-out on a simulated clock."""
+
+import asyncio
+import time
+from collections import Counter
+from random import Random
+
+import pytest
+
+from concordance.hub.nodes.tally import Panel
+from tests.epoch.clock import SimulatedLoop
+from tests.hub.benches import NAMES, make_bench
 
 
-def test_a_question_waits_for_company_only_while_the_hub_is_busy():
-    gathering, now_s, waits_s = Batching(), 100.0, []
-    for rate_per_s in (100, 800, 5000, 100):
-        for _ in range(200):
-            now_s += 1 / rate_per_s
-            wait_s = gathering.wait_s(now_s)
-        waits_s.append(round(wait_s, 4))
-    assert waits_s == [0, 0.006, 0.021, 0]
+@pytest.fixture
+def offer(tmp_path, monkeypatch):
+    """Asks for a second at each rate. Gives the longest wait and mean batch of the last half."""
+
+    async def run(rates_per_s):
+        now_s = asyncio.get_running_loop().time
+        monkeypatch.setattr(time, "monotonic", now_s)
+        bench, panel = make_bench(tmp_path), Panel(1, NAMES, ["fingerprint"] * 4, 1, 400)
+        asked_s, arrived_s = {}, {}
+
+        def support(question):
+            arrived_s.setdefault(question.text, now_s())
+            return bytes(2)
+
+        for name in NAMES:
+            bench.connect(name, support)
+        for second, rate_per_s in enumerate(rates_per_s):
+            asked_s.clear()
+            for number in range(rate_per_s):
+                asked_s[text := f"{second} {number}"] = now_s()
+                last = bench.fanout.ask(panel, text, ["x"])
+                await asyncio.sleep(1 / rate_per_s)
+        await last
+        later = list(asked_s)[len(asked_s) // 2 :]
+        sends = Counter(arrived_s[text] for text in later)
+        return max(arrived_s[text] - asked_s[text] for text in later), len(later) / len(sends)
+
+    def simulate(*rates_per_s):
+        with asyncio.Runner(loop_factory=lambda: SimulatedLoop(Random(0))) as runner:
+            return runner.run(run(rates_per_s))
+
+    return simulate
+
+
+@pytest.mark.parametrize("rates_per_s", [(100,), (5_000, 100)])
+def test_a_quiet_hub_sends_each_question_at_once(offer, rates_per_s):
+    assert offer(*rates_per_s) == (pytest.approx(0, abs=1e-5), 1)
+
+
+@pytest.mark.parametrize(("rate_per_s", "fewest"), [(800, 3), (5_000, 50)])
+def test_a_busy_hub_sends_questions_together_and_holds_none_for_long(offer, rate_per_s, fewest):
+    longest_wait_s, in_a_send = offer(100, rate_per_s)
+    assert in_a_send >= fewest
+    assert longest_wait_s < 0.025

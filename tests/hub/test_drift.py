@@ -47,6 +47,27 @@ def test_p1_a_node_counts_only_once_it_repeats_its_scores_and_silence_clears_no_
     asyncio.run(run())
 
 
+def test_a_return_to_an_earlier_calibration_keeps_its_check(tmp_path):
+    """Epoch 3 repeats epoch 1's calibration, and is being built when epoch 2 replaces 1."""
+
+    async def run():
+        bench = make_bench(tmp_path)
+        replays = DriftCheck(bench.links, bench.fanout)
+        running = asyncio.create_task(replays.run())
+        epochs = make_epoch(1, "old"), make_epoch(2, "new"), make_epoch(3, "old")
+        for epoch in epochs:
+            await replays.include(*epoch)
+        _, second, third = (record for record, _ in epochs)
+        replays.keep_only([second, third])
+        replays.keep_only([third])
+        bench.connect("a", faithful)
+        await until(lambda: bench.links.absence("a", "fingerprint", replay_key(third)) is None)
+        assert bench.links.absence("a", "fingerprint", replay_key(second)) == UNCHECKED
+        running.cancel()
+
+    asyncio.run(run())
+
+
 def test_a_node_that_keeps_failing_fills_no_log_and_hides_no_other(tmp_path, caplog):
     async def run():
         bench, (record, calibration) = make_bench(tmp_path), make_epoch(1, "first")
