@@ -87,9 +87,9 @@ def hand_out_data(root):
     write_workload(root / "workload", len(HOSPITALS), documents=20_000, heldout=1000, plain=True)
     for name, notes in zip(HOSPITALS, sorted(root.glob("workload/hospital-*")), strict=True):
         shutil.move(notes, root / name / "notes.jsonl")
-        first_id = re.search(r'"id":"(.*?)"', (root / name / "notes.jsonl").read_text())[1]
-        (root / name / "labelled-cases.txt").write_text(f"{first_id}\n")
-    for name in ("calibration.jsonl", "heldout.jsonl"):
+        patient = re.search(r'"patient":"(.*?)"', (root / name / "notes.jsonl").read_text())[1]
+        (root / name / "labelled-cases.txt").write_text(f"{patient}\n")
+    for name in ("calibration.jsonl", "heldout.jsonl", "catalogue.jsonl"):
         shutil.move(root / "workload" / name, root / "operator")
 
 

@@ -50,5 +50,5 @@ def test_the_example_alerts_use_metrics_that_a_hub_serves(shared_cluster):
     assert set(re.findall(r"concordance_\w+", alerts)) <= set(re.findall(r"\w+", served))
     kinds = set(re.findall(r'concordance_alert{kind="(\w+)"', served))
     assert set("|".join(re.findall(r'kind(?:=|!~)"(.*?)"', alerts)).split("|")) <= kinds
-    manual = (ROOT / "docs" / "operating.md").read_text()
+    manual = (ROOT / "docs" / "monitoring.md").read_text()
     assert [kind for kind in kinds if f"`{kind}`" not in manual] == []
