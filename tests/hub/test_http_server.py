@@ -3,6 +3,8 @@
 import asyncio
 import socket
 import ssl
+import subprocess
+import sys
 
 import pytest
 import uvloop
@@ -45,6 +47,15 @@ def test_a_stop_while_a_caller_is_being_accepted_strands_nothing(config, caplog,
 
     assert uvloop.run(run()) == set()
     assert caplog.text == ""
+
+
+def test_it_starts_on_a_python_that_has_no_name_for_a_socket_option(pytestconfig):
+    program = (
+        "import socket; vars(socket).pop('TCP_NOTSENT_LOWAT', None)\n"
+        "from tests.hub.http_stage import serving\n"
+        "with serving(): pass"
+    )
+    subprocess.run([sys.executable, "-c", program], cwd=pytestconfig.rootpath, check=True)
 
 
 def served(certificate):

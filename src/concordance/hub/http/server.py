@@ -22,6 +22,8 @@ WITH_TOKEN_CONNECTIONS = 16_384
 _DRAIN_S = 10
 _ACCEPTED_IN_A_TURN = 64  # about 5 ms of work
 _UNSENT_IN_KERNEL_BYTES = 64 << 10
+# Linux's number, for a Python that was built with old headers, as conda-forge's is.
+_TCP_NOTSENT_LOWAT = getattr(socket, "TCP_NOTSENT_LOWAT", 25)
 
 
 class Server:
@@ -37,7 +39,7 @@ class Server:
         listening = self._acceptor.socket  # connections inherit its options
         keep_alive(listening)
         # Or the kernel would hold megabytes for each caller that reads no replies.
-        listening.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, _UNSENT_IN_KERNEL_BYTES)
+        listening.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, _UNSENT_IN_KERNEL_BYTES)
         self.address: tuple[str, int] = listening.getsockname()[:2]
         self._certificate = certificate
         # A quarter of the descriptors stay free for links and files.
