@@ -39,7 +39,7 @@ def read(folder, name, content, **options):
         ("a.csv", f'id, text, patient\n1, {QUOTED}, "7"\n2, Gout,\n'),
         ("a.csv", f'id,text,patient\n1,{QUOTED},7\n\ufeff"ID","Text","Patient",\n2,Gout,NULL\n'),
         ("a.csv", f"Notes,all\nid,text,patient\n1,{QUOTED},7\nNotes,all\nid,text,patient\n2,Gout"),
-        ("a.csv.gz", gzip.compress(f"id,text,patient\n1,{QUOTED},7\n2,Gout,\n".encode())),
+        ("a.csv.gz", gzip.compress(f"id,text,patient\n1,{QUOTED},7\n2,Gout,\n".encode(), mtime=0)),
         ("a.jsonl", FIRST_LINE + '\n\ufeff{"id": "2", "text": "Gout"}'),
         ("a.tsv", f"text\tid\tpatient\n{QUOTED}\t1\t7\nGout\t2\t\\N\n"),
         ("a.tsv", f"id\ttext\tpatient\n1\t{QUOTED}\t7\n2\tGout\n"),
