@@ -23,13 +23,13 @@ def test_within_20_s_a_flood_costs_no_more_than_muting_exactly_the_liars(lie):
     timeline, consortium = play(lie, 30)
     ideal = consortium.mean_size(heldout(), frozenset(LIARS))
     assert timeline.sizes[0] > 1.5 * ideal
-    assert np.mean(timeline.sizes[10:]) <= 1.1 * ideal
+    assert np.mean(timeline.sizes[timeline.times_s.index(20) :]) <= 1.1 * ideal
 
 
 def test_within_20_s_late_liars_stop_setting_the_wait():
     timeline, _ = play("late", 30)
     assert timeline.waits_ms[0] > 300
-    assert max(timeline.waits_ms[10:]) < 20
+    assert max(timeline.waits_ms[timeline.times_s.index(20) :]) < 20
 
 
 @pytest.mark.long
