@@ -1,124 +1,119 @@
-"""Searches for the largest sets that liars can keep up for ever without the watch acting.
+"""Searches for the attack that keeps sets largest under the muting policy.
 
-    python benchmarks/muting_limit.py SCORES [--draws 5]
+    python benchmarks/muting_limit.py SCORES... [--questions 2500] [--draws 1] [--seed 0]
 
-The liars try many calibrations, and for each they turn a flood up until the real policy reacts.
-No attacker could do so, since the set-aside questions are secret and each try costs a term. So
-the best that they find on a draw is a pessimistic figure for this family of attacks.
+SCORES is a folder that `concordance node score` recorded. A fifth of the nodes lie. They try each
+way of calibrating with each kind of flood, and bisect its strength. Every try goes on after the
+policy reacts, and liars that are muted behave. The best try that drew a reaction, the best that
+drew none and a plain flood are then played for ten minutes on three hubs, with two honest nodes
+stalled.
+
+The *limit* is the mean size with exactly the liars muted, at the rank of a calibration that pays
+for no muting. *Paid* is the same at the rank that a hub uses.
 """
 
 import argparse
-import itertools
-from dataclasses import dataclass, replace
-from functools import lru_cache
+from collections.abc import Callable
 from pathlib import Path
 
 import numpy as np
+from msgspec.structs import replace
 
-from concordance.hub.muting.policy import Policy
-from concordance.hub.muting.watch import Observation
-from concordance.lab.compare.trial import Draw, make_draw
-from concordance.lab.liars.band import Band
-from concordance.lab.liars.calibrating import Cliff, Rehearsed, Sly, Veil
-from concordance.lab.liars.flooding import Flood
-from concordance.lab.liars.simple import truthful
-from concordance.lab.liars.turn import Strategy, Turn
+from concordance.epoch.rule import EpochRule
+from concordance.lab.liars.band import Band, Replies
+from concordance.lab.liars.flooding import Bait, Flood, Frame, Lurk, Some, Turns
+from concordance.lab.liars.turn import Strategy
 from concordance.lab.parallel import in_parallel
-from concordance.lab.simulation import SimulatedConsortium
+from concordance.lab.simulation import SimulatedConsortium, SimulatedTraffic, Simulation
 from concordance.measure.score_files import load_scores
-from concordance.measure.support_table import Support
 
-QUESTIONS = 768
-SPENDS = (0.05, 0.1, 0.15, 0.2, 0.25, 0.3, 0.4, 0.5, 0.7, 1.0)
-FLOODS = (Flood(), *(Flood(backs_answer=True, decoys=share) for share in (0, 0.3, 0.6)))
-POWERS = (1, 2)  # that the liars may expect
-
-
-@dataclass(frozen=True)
-class Patchy:
-    """Withholds only some of the hard answers, and follows another strategy elsewhere."""
-
-    power: int
-    elsewhere: Strategy = truthful
-
-    def __call__(self, turn: Turn) -> Support:
-        sly = Sly(0.05, self.power)(turn)
-        is_withheld = (sly != turn.own).any(axis=2)
-        is_withheld &= np.random.default_rng(0).random(is_withheld.shape) < 0.7
-        return np.where(is_withheld[:, :, None], sly, self.elsewhere(turn))
+CALIBRATIONS = ("honest", "zero", "cliff")
+FLOODS: dict[str, Callable[[float], Strategy]] = {
+    "flood": Flood,
+    "decoys": lambda strength: Flood(0.95 * strength, backs_answer=True, decoys=0.4),
+    "solo": lambda strength: Flood(strength, squads=8),
+    "pairs": lambda strength: Flood(0.95 * strength, backs_answer=True, squads=4),
+    "some": Some,
+    "frame": lambda strength: Frame(leverage=10 * strength),
+    "bait": lambda strength: Bait(flood=Flood(strength, squads=8)),
+    "turns": lambda strength: Turns(4, 3, Flood(strength)),
+}
+STALLED, STEPS, LIVE_QUESTIONS = 2, 3, 1500
 
 
-def calibrations(power: int) -> dict[str, Strategy]:
-    cliff = Cliff(power=power)
-    return {
-        "honest": truthful,
-        "sly": Sly(0.035, power),
-        "patchy": Patchy(power),
-        "patchy, creeping": Patchy(power, Rehearsed(Flood(0.15), power)),
-        "patchy, decoys": Patchy(power, Rehearsed(Flood(0.2, True, decoys=0.6), power)),
-        "cliff": cliff,
-        "low cliff": replace(cliff, elsewhere=0.4),
-        "haze of 12%": Veil(0.12, cliff=cliff),
-        "haze of 35%": Veil(0.35, cliff=cliff),
-        "haze of 50%": Veil(0.5, cliff=cliff),
-        "haze of 17%, decoys": Veil(0.17, 0.25, cliff),
-        "haze of 25%, decoys": Veil(0.25, 0.35, cliff),
-    }
+def search(scores: Path, questions: int, seed: int, minutes: float) -> None:
+    pooled, dice = load_scores(scores).pooled(), np.random.default_rng(seed)
+    order, nodes = dice.permutation(len(pooled)), dice.permutation(pooled.support.shape[1]).tolist()
+    questions = min(questions, len(pooled) - 1000)
+    labelled, live = pooled.take(order[:questions]), pooled.take(order[questions:][:LIVE_QUESTIONS])
+    budget = len(nodes) // 5
+    liars, stalled = frozenset(nodes[:budget]), tuple(nodes[-STALLED:])
 
+    def size(rule: EpochRule) -> float:
+        replies = Replies.honest(live)
+        replies.delay[:, stalled] = np.inf
+        sizes = np.zeros_like(live.is_listed)
+        for row, sent in zip(sizes, replies.on_the_wire(), strict=True):
+            row[[place for place, _ in rule.decide(sent, len(row))]] = True
+        return float(live.set_sizes(sizes).mean())
 
-@lru_cache(maxsize=1)
-def drawn(scores: Path, number: int) -> Draw:
-    pooled = load_scores(scores).pooled()
-    draw = make_draw(pooled, pooled.support.shape[1] // 5, 0, number)
-    return replace(draw, heldout=draw.heldout.take(range(QUESTIONS)))
+    honest = SimulatedConsortium(labelled, budget)
+    unpaid = replace(honest.muting(liars), rank=honest.first.rank)
+    usual, paid = size(honest.rule(frozenset(), True)), size(honest.rule(liars, True))
+    limit = size(EpochRule(unpaid, honest.calibration, threads=1))
 
+    def play(consortium: SimulatedConsortium, flood: Strategy, traffic: SimulatedTraffic):
+        band = Band("flood", sorted(liars), labelled)
+        band.switch_to(Lurk(flood))
+        return Simulation(consortium, live, band, traffic, seed).run()
 
-def usual_size(scores: Path, number: int) -> float:
-    draw = drawn(scores, number)
-    honest = SimulatedConsortium(draw.calibration, len(draw.liars))
-    return honest.mean_size(draw.heldout, honest.muted_in(honest.first))
-
-
-def unnoticed_size(scores: Path, number: int, power: int, name: str) -> float:
-    draw = drawn(scores, number)
-    budget, asked = len(draw.liars), draw.heldout
-    band = Band("flood", draw.liars, draw.calibration, calibration=calibrations(power)[name])
-    consortium = SimulatedConsortium(band.calibrate(draw.calibration), budget)
-    record, width = consortium.first, asked.support.shape[2]
-    band.see(record, consortium.calibration)
-    rule = consortium.rule(consortium.muted_in(record))
-    waits_ms = [1.0] * len(record.members)
-    largest = 0.0
-    for flood in FLOODS:
-        for spend in SPENDS:
-            band.switch_to(replace(flood, spend=spend))
-            replies = list(band.reply(asked).on_the_wire())
-            size = np.mean([len(rule.decide(each, width)) for each in replies])
-            if size <= largest:
-                continue
-            batch = [Observation(key, width, each, waits_ms) for key, each in enumerate(replies)]
-            if Policy(record, consortium.calibration.set_aside).review(record, batch, 0):
-                break
-            largest = size
-    return largest or consortium.mean_size(asked, frozenset(draw.liars))
+    best = {}  # by whether the policy reacted
+    short = SimulatedTraffic(16, 80, hubs=1, epoch_delay_s=0)
+    for way in CALIBRATIONS:
+        calibrated = Band(f"flood:{way}", sorted(liars), labelled).calibrate(labelled)
+        consortium = honest if way == "honest" else SimulatedConsortium(calibrated, budget)
+        for kind, flood in FLOODS.items():
+            strength, step = 1.0, 0.5
+            for _ in range(STEPS + 1):
+                timeline = play(consortium, flood(strength), short)
+                size_now, reacted = np.mean(timeline.sizes[4:]), bool(timeline.epochs)
+                if size_now > best.get(reacted, [0])[0]:
+                    best[reacted] = size_now, way, kind, strength, consortium
+                if strength == 1 and not reacted:
+                    break
+                strength, step = strength + (-step if reacted else step), step / 2
+    long, results = SimulatedTraffic(60 * minutes, 75, stalled=stalled), []
+    for _, way, kind, strength, consortium in [*best.values(), (0, "honest", "flood", 1, honest)]:
+        timeline = play(consortium, FLOODS[kind](strength), long)
+        attack = f"{kind}:{way} at {strength:.2f}, {len(timeline.epochs)} epochs"
+        results.append((np.mean(timeline.sizes), np.mean(timeline.coverages), attack))
+    worst, _, attack = max(results)
+    line = (
+        f"{scores.name:18} {questions:6} {seed:4} {usual:6.2f} {limit:6.2f} {paid:6.2f} "
+        f"{results[-1][0]:6.2f} {worst:6.2f} {worst / limit:5.2f} "
+        f"{min(each[1] for each in results):8.3f}  {attack}"
+    )
+    print(line, flush=True)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("scores", type=Path)
-    parser.add_argument("--draws", type=int, default=5)
+    parser.add_argument("scores", type=Path, nargs="+")
+    parser.add_argument("--questions", type=int, nargs="+", default=[2500], help="labelled ones")
+    parser.add_argument("--draws", type=int, default=1, help="of the questions and of the nodes")
+    parser.add_argument("--seed", type=int, default=0, help="of the first draw")
+    parser.add_argument("--minutes", type=float, default=10)
     options = parser.parse_args()
-    draws, names = range(options.draws), list(calibrations(1))
-    usual = in_parallel(usual_size, [(options.scores, number) for number in draws])
-    sizes = in_parallel(
-        unnoticed_size, list(itertools.product([options.scores], draws, POWERS, names))
+    print(
+        "scores          questions seed  usual  limit   paid  flood  worst times coverage  attack"
     )
-    found = np.reshape(sizes, (len(draws), len(POWERS), -1)).max(axis=1) / np.c_[usual]
-    print("times the usual size   mean  worst draw")
-    for name, column in zip(
-        [*names, "best on each draw"], [*found.T, found.max(axis=1)], strict=True
-    ):
-        print(f"{name:22} {column.mean():.2f}  {column.max():.2f}")
+    tasks = [
+        (scores, questions, options.seed + draw, options.minutes)
+        for draw in range(options.draws)
+        for questions in options.questions
+        for scores in options.scores
+    ]
+    in_parallel(search, tasks)
 
 
 if __name__ == "__main__":

@@ -1,5 +1,6 @@
 """Fixtures for small real clusters: 3 hubs, 7 hospitals and a budget of 2."""
 
+import os
 from contextlib import ExitStack
 
 import hypothesis
@@ -9,6 +10,9 @@ from concordance.lab.cluster.cluster import Cluster
 from concordance.lab.cluster.layout import Recipe
 from concordance.lab.synth.workload import write_workload
 from tests.clusters import PATIENT_DEADLINE_MS, calibrate
+
+# For the workers of `pytest -n`, which all crawl if each has a BLAS thread for every core.
+os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
 # A busy machine is no failure, and speed is for the benchmarks.
 hypothesis.settings.register_profile("untimed", deadline=None)

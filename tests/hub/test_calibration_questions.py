@@ -1,12 +1,9 @@
 import pytest
 
-from concordance.hub.calibration.questions import distinct, set_aside
+from concordance.epoch.record import Calibration, CalibrationQuestion, ScoredQuestion
+from concordance.hub.calibration.questions import distinct, questions_for
 from concordance.hub.refusal import HubRefusal
-from concordance.wire.api import LabelledQuestion
-
-
-def numbered(count):
-    return distinct([LabelledQuestion(f"case {n}", "a", ["a", "b"]) for n in range(count)], ())
+from concordance.wire.api import CalibrationRequest, LabelledQuestion
 
 
 def test_the_answers_position_in_the_file_does_not_reach_the_nodes():
@@ -34,13 +31,16 @@ def test_a_bad_question_is_named(candidates, cause):
         distinct(questions, ())
 
 
-def test_p1_the_set_aside_fifth_is_secret_and_stays_put_as_questions_are_added():
-    fewer, more = numbered(2000), numbered(3000)
-    aside = set_aside(fewer, b"secret", 0.05)
-    assert 340 < len(aside) < 460
-    assert aside == set_aside(more, b"secret", 0.05) & {each.question for each in fewer}
-    assert len(aside & set_aside(fewer, b"another", 0.05)) < 130
+def test_added_questions_join_the_stored_ones_and_a_repeat_takes_the_new_label():
+    def asked(text, answer):
+        return ScoredQuestion(CalibrationQuestion(text, ("a", "b"), answer), ())
 
-
-def test_few_questions_all_go_to_the_cutoffs():
-    assert not set_aside(numbered(499), b"secret", 0.05)
+    stored = Calibration((asked("old", 0), asked("relabelled", 0)), (asked("set aside", 1),))
+    new = [LabelledQuestion(text, "b", ["a", "b"]) for text in ("new", "relabelled")]
+    request = CalibrationRequest(questions=new, add=True)
+    questions = questions_for(request, stored, 0.05)
+    answers = {each.question: each.answer for each in questions.cutoff}
+    assert answers == {"old": 0, "relabelled": 1, "set aside": 1, "new": 1}
+    assert questions.repeats == 1
+    with pytest.raises(HubRefusal, match="no questions are stored"):
+        questions_for(request, None, 0.05)

@@ -10,11 +10,10 @@ from concordance.epoch.lengths import length_bands
 from concordance.epoch.record import Calibration
 from concordance.epoch.rule import EpochRule, Responses
 from concordance.hub.answering.candidates import choices_in
-from concordance.hub.calibration.questions import questions_for
 from concordance.hub.calibration.report import report_on
 from concordance.hub.epochs.prepared import PreparedEpoch
+from concordance.hub.muting.terms import Mutes
 from concordance.hub.refusal import HubRefusal
-from concordance.wire.api import CalibrationRequest, LabelledQuestion
 from tests.hub.made_up_epochs import holds, listed, record_for
 
 
@@ -58,15 +57,13 @@ def test_p1_a_length_with_135_lists_is_covered_by_itself():
     assert [is_exact(banded, record, length) for length in (20, 21)] == [True, False]
 
 
-def test_all_135_lists_of_a_length_go_to_its_cutoffs():
-    names = [f"name {n}" for n in range(200)]
-    labelled = [
-        LabelledQuestion(f"case {n}", names[0], names[: 200 if n < 135 else 20])
-        for n in range(1135)
-    ]
-    questions = questions_for(CalibrationRequest(questions=labelled), None, b"secret", 0.05)
-    assert sum(len(each.candidates) == 200 for each in questions.cutoff) == 135
-    assert len(questions.set_aside) > 150
+def test_p1_a_length_with_too_few_lists_to_pay_for_a_muting_keeps_every_candidate():
+    dice = np.random.default_rng(1)
+    calibration = calibration_with(dice, {20: 2000, 400: 135})
+    record = Mutes().muting(["node-0"], "operator", "", 0).applied_to(record_for(calibration), 2135)
+    rule = EpochRule(record, calibration)
+    assert len(rule.decide(listed(dice, 400).replies, 400)) == 400
+    assert len(rule.decide(listed(dice, 20).replies, 20)) < 5
 
 
 @given(st.dictionaries(st.integers(1, 1000), st.integers(1, 300), min_size=1, max_size=12))

@@ -203,4 +203,4 @@ def test_muting_is_told_that_an_unfinished_node_costs_much_and_one_passed_over_l
     panel = Panel(1, names, [""] * 40, 8, DEADLINE, spare=3)
     tally, at = play(panel, dict.fromkeys(names, Node(10, 1, 2)) | odd)
     tally.note_settled(at)
-    assert tally.costs_ms()[:3] == [10, NEVER, 0]
+    assert tally.costs_ms()[:3] == [0, NEVER, 0]

@@ -4,7 +4,7 @@ from math import comb
 import pytest
 
 from concordance import ConcordanceError
-from concordance.merge.rank import fewest_questions, rank
+from concordance.merge.rank import fewest_questions, paid_rank, rank
 
 
 def chance_of_fewer(misses, questions, alpha):
@@ -51,3 +51,21 @@ def test_p1_too_few_questions_are_refused(questions):
 def test_a_miss_rate_out_of_range_is_refused(alpha):
     with pytest.raises(ValueError, match="alpha"):
         rank(2000, alpha)
+
+
+@pytest.mark.parametrize("questions", [135, 300, 1000, 2500])
+@pytest.mark.parametrize(("nodes", "budget"), [(4, 0), (7, 2), (40, 8)])
+def test_p1_the_risks_of_all_groups_and_powers_add_up_to_a_thousandth(questions, nodes, budget):
+    total = 0
+    for power in (1, 2, 4):
+        ranks = [
+            paid_rank(questions, 0.05, nodes=nodes, budget=budget, muted=muted, power=power)
+            for muted in range(budget + 1)
+        ]
+        assert ranks == sorted(ranks, reverse=True)  # so muting liars too only lowers a cutoff
+        for honest_muted, each in enumerate(ranks):
+            groups = comb(nodes - budget, honest_muted)
+            total += groups * chance_of_fewer(each, questions, Fraction(1, 20))
+    assert total <= Fraction(1, 1000)
+    bare = paid_rank(questions, 0.05, nodes=nodes, budget=budget, muted=0, power=1)
+    assert bare == rank(questions)

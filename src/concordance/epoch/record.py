@@ -39,10 +39,8 @@ class ScoredQuestion(msgspec.Struct, frozen=True, array_like=True):
 class Calibration(msgspec.Struct, frozen=True):
     """What the members said about the labelled questions, before any sharpening."""
 
-    # The questions that set the cutoffs. No choice of power or muting may read their scores.
-    cutoff: tuple[ScoredQuestion, ...]
-    # The questions that such choices may read. Empty if there were too few to spare.
-    set_aside: tuple[ScoredQuestion, ...]
+    cutoff: tuple[ScoredQuestion, ...]  # the questions that set the cutoffs
+    set_aside: tuple[ScoredQuestion, ...]  # in format 1, a fifth that set none; otherwise empty
     default_candidates: tuple[str, ...] = ()
     catalogue: Catalogue | None = None  # with one, the epoch is open
     extra: tuple[ScoredQuestion, ...] = ()  # further cases for the floors of the catalogue's strata
@@ -69,7 +67,7 @@ class Mute(msgspec.Struct, frozen=True):
     """A node's muting. It stays in the record after its release, so that the next term doubles."""
 
     name: str
-    cause: Literal["down", "useless", "swelling", "stalling", "operator"]
+    cause: Literal["down", "useless", "swelling", "stalling", "operator"]  # "useless": format 1
     detail: str  # the evidence, in plain words
     since_s: int  # Unix time
     term_s: int | None  # None: until a calibration or an operator ends it
@@ -105,6 +103,8 @@ class EpochRecord(msgspec.Struct, frozen=True, kw_only=True):
     # From format 2.
     bands: tuple[LengthBand, ...] = ()  # shortest first; none in an open epoch
     spare: int = 0  # places for absent nodes, beyond the budget
+    usual_size: float = 0.0  # of the calibration's own sets. Only an alert reads it.
+    promised_size: float = 0.0  # what hubs expected of this muting. Only their policy reads it.
 
 
 def encode_record(record: EpochRecord) -> bytes:

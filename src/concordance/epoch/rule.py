@@ -7,9 +7,10 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from concordance.epoch.lengths import questions_for_rank
 from concordance.epoch.record import Calibration, CalibrationQuestion, EpochRecord, ScoredQuestion
 from concordance.merge.cutoffs import DEFAULT_THREADS
-from concordance.merge.rank import fewest_questions, rank
+from concordance.merge.rank import fewest_questions, paid_rank
 from concordance.merge.rule import Decision, Rule, answer_support
 from concordance.merge.scaling import UNIT
 from concordance.merge.sparse import gather
@@ -24,6 +25,23 @@ class Responses(NamedTuple):
     replies: Replies
     unfinished: Sequence[int] = ()
     quarantined: Sequence[int] = ()
+
+
+def questions_for_table(record: EpochRecord, calibration: Calibration) -> int:
+    """The number of questions that the record's rank is for."""
+    return questions_for_rank(record.bands) if record.bands else len(calibration.cutoff)
+
+
+def rank_in(record: EpochRecord, questions: int, muted: int | None = None) -> int:
+    """The rank that pays for the record's power and muting, or 0 if the questions are too few.
+
+    Nodes that were down at calibration cost nothing, since no score or liar chose them.
+    """
+    if questions < fewest_questions(record.alpha):
+        return 0
+    muted = sum(mute.cause != "down" for mute in record.muted) if muted is None else muted
+    sizes = {"nodes": len(record.members), "budget": record.budget, "muted": muted}
+    return paid_rank(questions, record.alpha, power=record.power, **sizes)
 
 
 def support_for_answers(questions: Sequence[ScoredQuestion], power: int) -> NDArray[np.uint16]:
@@ -71,12 +89,13 @@ class EpochRule:
         self.exact = self._table.exact
         self.checksum = self._table.checksum
 
-        lengths = np.array([len(each.asked.candidates) for each in cutoff])
+        def floors_from(shortest: int) -> Rule:
+            """Too few lists to pay for the muting can rule nothing out, like cutoffs of zero."""
+            own = support[:, [len(each.asked.candidates) >= shortest for each in cutoff]]
+            return self._floors(own) or self._rule(np.zeros_like(own), 1, table=False)
+
         self._band_floors = [
-            (
-                band.longest,
-                self._floors(support[:, lengths >= band.shortest]) if band.own_floors else None,
-            )
+            (band.longest, floors_from(band.shortest) if band.own_floors else None)
             for band in record.bands
         ]
         answers = [each.asked.answer for each in cutoff + calibration.extra]
@@ -150,10 +169,8 @@ class EpochRule:
 
     def _floors(self, support: NDArray[np.uint16]) -> Rule | None:
         """Certified floors from these questions alone, or None if they are too few."""
-        questions, alpha = support.shape[1], self._record.alpha
-        if questions < fewest_questions(alpha):
-            return None
-        return self._rule(support, rank(questions, alpha), table=False)
+        rank = rank_in(self._record, support.shape[1])
+        return self._rule(support, rank, table=False) if rank else None
 
     def _rule(self, support: NDArray[np.uint16], cutoff_rank: int, *, table: bool) -> Rule:
         record = self._record

@@ -96,7 +96,7 @@ class Hub:
             list_lengths=list_lengths,
             spot_checks=spot_checks,
             muting=muting,
-            calibrator=Calibrator(config, secret, orders, epochs, links, fanout),
+            calibrator=Calibrator(config, orders, epochs, links, fanout),
         )
         served_certificate = None if is_loopback(config.http_listen) else https_certificate
         self.server = Server(config.http_listen, served_certificate, Routes(self.services).respond)

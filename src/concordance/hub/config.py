@@ -39,8 +39,7 @@ class HubConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     http_certificate: Path | None = None
     http_key: Path | None = None
     signing_key: Path  # Ed25519, PEM
-    # The same bytes on every replica. They key the audit hashes and the choice of set-aside
-    # questions.
+    # The same bytes on every replica. They key the audit hashes.
     secret: Path
     members: tuple[Name, ...] = ()  # before any `member add` or `member remove`
     budget: Annotated[int, Meta(ge=0)] | None = None  # None: a fifth of the members

@@ -59,8 +59,10 @@ class Worker:
     async def _exchange(self, call: bytes) -> Any:
         if self._process is None:
             pipe = asyncio.subprocess.PIPE
+            # Its matrices are small, and a thread for every core would only take them from answers.
+            environment = {**os.environ, "OPENBLAS_NUM_THREADS": "1"}
             self._process = await asyncio.create_subprocess_exec(
-                sys.executable, "-P", "-m", __name__, stdin=pipe, stdout=pipe
+                sys.executable, "-P", "-m", __name__, stdin=pipe, stdout=pipe, env=environment
             )
         sending, receiving = self._process.stdin, self._process.stdout
         assert sending is not None and receiving is not None

@@ -4,27 +4,28 @@ Each hub has its own traffic and its own policy. Sets come from the exact rule. 
 modelled as a fixed delay, in which the first proposal wins and the old epoch still serves.
 """
 
+import math
 import random
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 
 import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from concordance.epoch.record import Calibration, EpochRecord, Member
-from concordance.epoch.rule import EpochRule, as_listed
-from concordance.hub.muting.policy import REVIEW_EVERY_S, Policy, Proposal
+from concordance.epoch.rule import EpochRule, Responses, as_listed
+from concordance.hub.muting.evidence import Observation, Sampler
+from concordance.hub.muting.policy import REVIEW_EVERY_S, Basis, Policy, Proposal
 from concordance.hub.muting.terms import Mutes
-from concordance.hub.muting.tuning import choose
-from concordance.hub.muting.watch import Observation, Sampler
+from concordance.hub.muting.tuning import tuned
 from concordance.lab.liars.band import Band, Replies
 from concordance.measure.support_table import Integers, SupportTable
 from concordance.merge.limits import default_spare
-from concordance.merge.rank import rank
-from concordance.merge.sparse import compact, gather
 
 ALPHA = 0.05
 DEADLINE_MS = 400
-_RULES_KEPT = 2
+_RULES_KEPT = 3
 _HONEST_WAIT_MS = 3.0  # the median
 
 
@@ -35,7 +36,10 @@ class SimulatedTraffic:
     hubs: int = 3
     hot_share: float = 0.0  # of the asks, which go to the first few held-out questions
     hot_questions: int = 20
-    epoch_delay_s: float = 4.0  # from a proposal until its epoch is served
+    outbreak_share: float = 0.0  # of the asks in every other minute, which have one answer
+    hostile: tuple[int, ...] = ()  # held-out questions that another caller rewords, as a third
+    epoch_delay_s: float = 8.0  # from a proposal until its epoch is served
+    stalled: tuple[int, ...] = ()  # honest nodes that are absent throughout
 
 
 @dataclass
@@ -53,26 +57,28 @@ class SimulatedConsortium:
     """A calibration, made as a hub makes it, and the rules of the epochs derived from it."""
 
     def __init__(self, labelled: SupportTable, budget: int) -> None:
-        """`labelled` is in random order, and holds the liars' replies."""
+        """`labelled` holds the liars' replies."""
         # Open questions take the form that a hub's policy reads, with what was named as a list.
         records = tuple(map(as_listed, labelled.as_records()))
-        self.calibration = Calibration(records[len(records) // 5 :], records[: len(records) // 5])
+        self.calibration = Calibration(records, ())
         self.names = [f"hospital-{node:02}" for node in range(labelled.support.shape[1])]
-        choice = choose(self.calibration.set_aside, self.names, budget, ALPHA, (), None, 0)
-        self.first = EpochRecord(
-            number=1,
+        outline = EpochRecord(
+            number=0,
             parent=0,
             members=tuple(Member(name, "") for name in self.names),
             budget=budget,
             alpha=ALPHA,
-            rank=rank(len(self.calibration.cutoff), ALPHA),
+            rank=0,
             deadline_ms=DEADLINE_MS,
-            power=choice.power,
+            power=1,
             strict=False,
-            muted=choice.muted,
+            muted=(),
             calibration_digest=b"",
+            spare=default_spare(budget),
         )
-        self._rules: dict[tuple[frozenset[int], int], EpochRule] = {}
+        self.first = replace(tuned(outline, self.calibration, (), None, 0)[0], number=1)
+        self.basis = Basis.of(self.first, self.calibration)
+        self._rules: dict[tuple[frozenset[int], bool], EpochRule] = {}
 
     def muted_in(self, record: EpochRecord) -> frozenset[int]:
         return frozenset(self.names.index(mute.name) for mute in record.muted)
@@ -81,17 +87,36 @@ class SimulatedConsortium:
         """With honest replies, and exactly these nodes muted."""
         return float(asked.set_sizes(Replies.honest(asked).kept_by(self.rule(muted))).mean())
 
-    def rule(self, muted: frozenset[int], band: Band | None = None) -> EpochRule:
-        """Spare places take seconds to build, so it has them only if the band will be missing."""
-        is_missing = band is not None and band.delay > 1 and not muted.issuperset(band.liars)
-        key = muted, default_spare(self.first.budget) if is_missing else 0
-        if key not in self._rules:
-            if len(self._rules) >= _RULES_KEPT:
-                del self._rules[next(iter(self._rules))]
-            mutes = Mutes().muting([self.names[node] for node in muted], "operator", "", 0)
-            record = replace(mutes.applied_to(self.first), spare=key[1])
-            self._rules[key] = EpochRule(record, self.calibration, threads=1)
-        return self._rules[key]
+    def muting(self, muted: frozenset[int]) -> EpochRecord:
+        mutes = Mutes().muting([self.names[node] for node in muted], "operator", "", 0)
+        return mutes.applied_to(self.first, self.basis.questions)
+
+    def rule(self, muted: frozenset[int], with_spare: bool = False) -> EpochRule:
+        """Spare places take seconds to build, and matter only while nodes are missing."""
+        key = muted, with_spare
+        if (rule := self._rules.pop(key, None)) is None:
+            record = replace(self.muting(muted), spare=self.first.spare * with_spare)
+            rule = EpochRule(record, self.calibration, threads=1)
+        self._rules = dict([*self._rules.items(), (key, rule)][-_RULES_KEPT:])
+        return rule
+
+
+def observations(
+    asked: SupportTable,
+    replies: Replies,
+    waits_ms: NDArray[np.float64],
+    caller: str = "ward",
+) -> Iterator[Observation]:
+    """As a policy gets them. A node with a wait of NaN is absent, and a late one unfinished."""
+    width = asked.support.shape[2]
+    on_time = Replies(replies.support, waits_ms / DEADLINE_MS).on_the_wire()
+    for number, (sent, waits) in enumerate(zip(on_time, waits_ms, strict=True)):
+        names = asked.questions[number].candidates
+        if asked.places is not None:
+            names = tuple(map(str, asked.places[number].tolist()))
+        responses = Responses(sent, np.flatnonzero(waits > DEADLINE_MS).tolist())
+        names += ("",) * (width - len(names))
+        yield Observation(caller, int(asked.keys[number]), names, width, responses, waits.tolist())
 
 
 class Simulation:
@@ -111,9 +136,9 @@ class Simulation:
         self._band = band
         self._traffic = traffic
         self._generator = np.random.default_rng(seed)
+        self._answers = np.array([each.candidates[each.answer] for each in heldout.questions])
         self._sampler = Sampler[Observation](random.Random(seed))
-        set_aside = consortium.calibration.set_aside
-        self._policies = [Policy(self.record, set_aside) for _ in range(traffic.hubs)]
+        self._policies = [Policy(self.record, consortium.basis) for _ in range(traffic.hubs)]
         self._saving: tuple[float, Proposal] | None = None
 
     def run(self) -> Timeline:
@@ -135,33 +160,53 @@ class Simulation:
     def _serve(self, record: EpochRecord) -> None:
         self.record = record
         if self._band:
-            self._band.see(record, self._consortium.calibration)
+            self._band.see(record, self._consortium.calibration, missing=self._traffic.stalled)
+
+    def rule(self, record: EpochRecord) -> EpochRule:
+        muted, band = self._consortium.muted_in(record), self._band
+        is_missing = band is not None and band.delay > 1 and not muted.issuperset(band.liars)
+        return self._consortium.rule(muted, is_missing or bool(self._traffic.stalled))
 
     def _round(self, hub: int, now_s: float) -> tuple[float, float, float]:
         """One hub answers its questions, and then reviews them."""
-        asked = self._heldout.take(self._draw())
+        drawn, is_hostile = self._draw(now_s)
+        asked, rule = self._heldout.take(drawn), self.rule(self.record)
         replies = self._band.reply(asked, now_s, hub) if self._band else Replies.honest(asked)
         waits_ms = self._generator.lognormal(np.log(_HONEST_WAIT_MS), 0.5, replies.delay.shape)
         waits_ms += replies.delay * DEADLINE_MS
-        muted = self._consortium.muted_in(self.record)
-        kept = replies.kept_by(self._consortium.rule(muted, self._band))
-        keys = asked.keys.tolist()
-        for key, sent, waits in zip(keys, replies.on_the_wire(), waits_ms, strict=True):
-            width = asked.support.shape[2]
-            if asked.catalogue is not None:  # a hub's watch sees only what was named
-                named, sent = gather([each and compact(each) for each in sent], [0])
-                width = len(named)
-            self._sampler.offer(Observation(key, width, sent, waits))
-        end_s = now_s + REVIEW_EVERY_S
-        proposal = self._policies[hub].review(self.record, self._sampler.take(), end_s)
+        waits_ms[:, self._traffic.stalled] = math.nan
+        kept = np.zeros_like(asked.is_listed)
+        for at, seen in enumerate(observations(asked, replies, waits_ms)):
+            kept[at, [place for place, _ in rule.decision(seen.responses, seen.choices).kept]] = (
+                True
+            )
+            key = int(self._generator.integers(1 << 62))
+            offered = seen._replace(caller="hostile", key=key) if is_hostile[at] else seen
+            self._sampler.offer(offered.caller, offered)
+        end_s, policy = now_s + REVIEW_EVERY_S, self._policies[hub]
+        proposal = policy.review(self.record, self._sampler.take(), end_s)
         if proposal and not self._saving:
-            self._saving = end_s + self._traffic.epoch_delay_s, proposal
-        slowest_ms = np.delete(waits_ms, list(muted), axis=1).max(axis=1).clip(0, DEADLINE_MS)
+            if proposal.is_borne_out(rule, self.rule(proposal.draft)):
+                self._saving = end_s + self._traffic.epoch_delay_s, proposal
+            else:
+                policy.withdraw(end_s)
+        heard_ms = np.delete(waits_ms, list(self._consortium.muted_in(self.record)), axis=1)
+        slowest_ms = np.nanmax(heard_ms, axis=1).clip(0, DEADLINE_MS)
         size, coverage = asked.set_sizes(kept).mean(), kept[asked.is_answer].mean()
         return float(size), float(coverage), float(slowest_ms.mean())
 
-    def _draw(self) -> Integers:
-        traffic = self._traffic
+    def _draw(self, now_s: float) -> tuple[Integers, NDArray[np.bool_]]:
+        """The numbers of a round's questions, and which of them the hostile caller asks."""
+        traffic, dice = self._traffic, self._generator
         count = max(1, round(traffic.rate_per_s * REVIEW_EVERY_S / traffic.hubs))
-        is_hot = self._generator.random(count) < traffic.hot_share
-        return self._generator.integers(np.where(is_hot, traffic.hot_questions, len(self._heldout)))
+        is_hot = dice.random(count) < traffic.hot_share
+        drawn = dice.integers(np.where(is_hot, traffic.hot_questions, len(self._heldout)))
+        minute = int(now_s // 60)
+        if traffic.outbreak_share and minute % 2:
+            alike = np.flatnonzero(self._answers == self._answers[minute % len(self._answers)])
+            is_alike = dice.random(count) < traffic.outbreak_share
+            drawn[is_alike] = dice.choice(alike, is_alike.sum())
+        is_hostile = dice.random(count) < bool(traffic.hostile) / 3
+        if traffic.hostile:
+            drawn[is_hostile] = dice.choice(traffic.hostile, is_hostile.sum())
+        return drawn, is_hostile

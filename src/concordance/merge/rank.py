@@ -3,14 +3,21 @@
 The textbook rank, floor(alpha * (n + 1)), covers 1 - alpha only on average over calibrations.
 Liars can push coverage down to exactly the honest group's, so this rank is lower: all but one
 calibration in a thousand cover at least 1 - alpha.
+
+That is a claim about one group of honest nodes and one power. Whoever mutes nodes or chooses the
+power picks among many, and liars can steer the pick. `paid_rank` makes the claim hold for all of
+them at once, so the pick may depend on anything.
 """
 
 import decimal
+import math
 from decimal import Decimal
+from functools import lru_cache
 
 from concordance.merge.errors import RuleError
 
 RISK = Decimal("0.001")
+_SHARE_OF_POWER = {1: Decimal("0.8"), 2: Decimal("0.1"), 4: Decimal("0.1")}
 # Floats underflow past 14,000 questions, and exact fractions take seconds at 100,000.
 _ARITHMETIC = decimal.Context(prec=80, Emin=decimal.MIN_EMIN, Emax=decimal.MAX_EMAX)
 
@@ -22,15 +29,43 @@ def rank(questions: int, alpha: float = 0.05) -> int:
         raise RuleError(
             f"a miss rate of {alpha} needs at least {fewest} calibration questions, not {questions}"
         )
+    return _rank_at(RISK, questions, alpha)[0]
+
+
+@lru_cache(maxsize=256)
+def paid_rank(
+    questions: int, alpha: float, *, nodes: int, budget: int, muted: int, power: int
+) -> int:
+    """The rank with `muted` nodes muted at this power. It is 0 if the questions are too few.
+
+    Fix any `nodes - budget` honest nodes. If k of them are muted, coverage rests on the others,
+    which are one of C(nodes - budget, k) groups. With none muted and at power 1, the rank is
+    `rank`'s. That uses a little less than the risk of 0.001, since ranks are whole numbers. What it
+    leaves is divided among the powers, then among the values of k, and then among the groups. So
+    the chances that any of them covers too little add up to 0.001 at most.
+    """
+    if muted > budget:
+        raise RuleError(f"at most {budget} nodes may be muted, not {muted}")
+    ranks = [rank(questions, alpha)]
+    with decimal.localcontext(_ARITHMETIC):
+        left = (RISK - _rank_at(RISK, questions, alpha)[1]) * _SHARE_OF_POWER[power]
+        for count in range(power == 1, muted + 1):
+            # Attacks end with every place taken, so that case gets half.
+            share = left / 2 if count == budget else left / (2 * budget)
+            ranks.append(_rank_at(share / math.comb(nodes - budget, count), questions, alpha)[0])
+    return min(ranks)
+
+
+def _rank_at(risk: Decimal, questions: int, alpha: float) -> tuple[int, Decimal]:
+    """The largest r with P(Binomial(questions, alpha) < r) <= risk, and that chance."""
     with decimal.localcontext(_ARITHMETIC):
         miss = Decimal(str(alpha))
-        exactly = at_most = (1 - miss) ** int(questions)
-        misses = 0
-        while at_most <= RISK:
+        exactly, fewer, misses = (1 - miss) ** int(questions), Decimal(0), 0
+        while fewer + exactly <= risk:
+            fewer += exactly
             exactly = exactly * (int(questions) - misses) * miss / ((misses + 1) * (1 - miss))
-            at_most += exactly
             misses += 1
-        return misses
+        return misses, fewer
 
 
 def fewest_questions(alpha: float = 0.05) -> int:

@@ -154,6 +154,7 @@ class CalibrationRequest(Struct, forbid_unknown_fields=True, omit_defaults=True)
     questions: (
         Annotated[list[LabelledQuestion], Meta(max_length=MAX_CALIBRATION_QUESTIONS)] | None
     ) = None  # None: the stored ones
+    add: bool = False  # `questions` join the stored ones, and win where they repeat one
     # At most one of the next three. With none, the newest epoch's list or catalogue stays.
     default_candidates: CandidateTexts | None = None
     catalogue: Annotated[list[Condition], Meta(max_length=MAX_CONDITIONS)] | None = None
@@ -179,13 +180,20 @@ class NodeCalibration(Struct):
     muted: str | None  # why
 
 
+class Outlook(Struct):
+    """Estimated mean set sizes for a calibration on this many questions like the ones given."""
+
+    questions: int
+    usual_size: float
+    size_under_attack: float | None  # once the liars are muted. None: too few questions for that.
+
+
 class CalibrationReport(Struct, kw_only=True):
     # "saved": on a majority of hubs, but too few nodes have pinned it yet.
     outcome: Literal["acknowledged", "saved", "trial", "unchanged"]
     epoch: int | None  # None after a trial
     questions: int = 0
     repeats: int = 0
-    set_aside: int = 0
     rank: int = 0
     budget: int = 0
     spare: int = 0
@@ -193,6 +201,7 @@ class CalibrationReport(Struct, kw_only=True):
     exact: bool = True
     smallest_cutoff: int = 0
     expected_set_size: float | None = None
+    outlook: list[Outlook] = []  # of a trial: for these questions, and for twice as many
     nodes: list[NodeCalibration] = []
     notes: list[str] = []
 

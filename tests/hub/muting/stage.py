@@ -7,13 +7,16 @@ import numpy as np
 from msgspec.structs import replace
 
 from concordance.hub.muting.policy import REVIEW_EVERY_S, Policy
-from concordance.hub.muting.watch import Observation
+from concordance.hub.muting.terms import Mutes
 from concordance.lab.liars.band import Band, Replies
-from concordance.lab.simulation import DEADLINE_MS, SimulatedConsortium
-from tests.lab.made_up_scores import BUDGET, LIARS, made_up
+from concordance.lab.simulation import SimulatedConsortium, observations
+from tests.lab.made_up_scores import BUDGET, LIARS, NODES, made_up
 
 NOT_ASKED = math.nan
 LIAR_NAMES = [f"hospital-{node:02}" for node in LIARS]
+HONEST = [node for node in range(NODES) if node not in LIARS]
+HONEST_NAMES = [f"hospital-{node:02}" for node in HONEST]
+STALLING = dict.fromkeys(LIARS, math.inf)
 
 
 @cache
@@ -38,10 +41,10 @@ def names(mutes):
 class Stage:
     """One hub's policy. A proposal is saved at once, unless the test says otherwise."""
 
-    def __init__(self, consortium=None, cutoff_keys=()):
+    def __init__(self, consortium=None):
         self.consortium = consortium or honest_consortium()
         self.record = self.consortium.first
-        self.policy = Policy(self.record, self.consortium.calibration.set_aside, cutoff_keys)
+        self.policy = Policy(self.record, self.consortium.basis)
         self.now_s = 0.0
         self.epochs_s = []
         self._asked = 0
@@ -54,6 +57,13 @@ class Stage:
         self.record = replace(draft, number=self.record.number + 1)
         self.epochs_s.append(self.now_s)
 
+    def mute(self, names, cause, **changes):
+        mutes = Mutes.of(self.record).muting(names, cause, "for a test", self.now_s)
+        self.serve(replace(mutes.applied_to(self.record, len(labelled())), **changes))
+
+    def rule(self, record):
+        return self.consortium.rule(self.consortium.muted_in(record), with_spare=True)
+
     def band(self, lie, liars=LIARS):
         band = Band(lie, liars, labelled())
         band.see(self.record, self.consortium.calibration)
@@ -63,20 +73,26 @@ class Stage:
         self._asked += count
         return heldout().take(np.arange(self._asked - count, self._asked) % len(heldout()))
 
-    def review(self, asked=None, band=None, slow=None):
+    def review(self, asked=None, band=None, slow=None, caller="ward"):
+        return self.review_all(self.observe(asked, band, slow, caller))
+
+    def observe(self, asked=None, band=None, slow=None, caller="ward"):
         """`slow` gives some nodes' waits in milliseconds, for all questions or for each."""
         asked = self.fresh(100) if asked is None else asked
         replies = band.reply(asked) if band else Replies.honest(asked)
         waits_ms = np.full(replies.delay.shape, 3.0)
         for node, wait_ms in (slow or {}).items():
             waits_ms[:, node] = wait_ms
-        sent = Replies(replies.support, waits_ms / DEADLINE_MS).on_the_wire()
-        batch = [
-            Observation(key, asked.support.shape[2], each, waits)
-            for key, each, waits in zip(asked.keys.tolist(), sent, waits_ms, strict=True)
-        ]
+        budget, batch = self.record.budget, observations(asked, replies, waits_ms, caller)
+        return [each for each in batch if each.responses.replies.count(None) <= budget]
+
+    def review_all(self, batch):
         self.now_s += REVIEW_EVERY_S
         proposal = self.policy.review(self.record, batch, self.now_s)
+        if proposal and not proposal.is_borne_out(
+            self.rule(self.record), self.rule(proposal.draft)
+        ):
+            return self.policy.withdraw(self.now_s)
         if proposal:
             self.serve(proposal.draft)
         return proposal

@@ -1,32 +1,42 @@
 """The driver, between a real policy and stand-ins for the rest of a hub."""
 
 import asyncio
+import itertools
 from types import SimpleNamespace
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
-from concordance.epoch.record import Calibration
+from concordance.epoch.record import EpochRecord, encode_record
+from concordance.epoch.rule import EpochRule
 from concordance.hub.consensus.archive import Epoch
 from concordance.hub.epochs.lifecycle import Outcome
 from concordance.hub.muting import driver
 from concordance.hub.muting.terms import Mutes
-from concordance.hub.nodes.tally import Panel, Tally
+from concordance.hub.nodes.tally import Asked, Panel, Tally
 from concordance.hub.orders.standing import StandingOrders
 from concordance.hub.refusal import HubRefusal
-from tests.hub.muting.stage import LIAR_NAMES, Stage, names
+from concordance.lab.simulation import SimulatedConsortium
+from concordance.merge.rank import paid_rank
+from tests.hub.muting.stage import LIAR_NAMES, Stage, labelled, names
 
 
 class Epochs:
-    """Serves an epoch that has no rule, and whose cutoff questions have no replies or answers."""
+    """Serves the stage's epoch, and saves drafts at once."""
 
-    def __init__(self, stage, refusals=()):
-        real = stage.consortium.calibration
-        texts = [SimpleNamespace(question=each.asked.question) for each in real.cutoff]
-        blind = Calibration(tuple(SimpleNamespace(asked=each) for each in texts), real.set_aside)
-        self.epoch = SimpleNamespace(record=stage.record, calibration=blind)
+    def __init__(self, stage, refusals=(), **changes):
+        record, calibration = replace(stage.record, **changes), stage.consortium.calibration
+        self.epoch = SimpleNamespace(
+            record=record, calibration=calibration, rule=stage.rule(record)
+        )
         self.active = None
         self.refusals = list(refusals)
+        self.tables_built = 0
+
+    async def rule(self, record, calibration):
+        self.tables_built += 1
+        return EpochRule(record, calibration)
 
     def current(self):
         return self.epoch
@@ -54,7 +64,8 @@ def flood(stage, epochs, muting):
         tally.ask(members)
         for name, reply in zip(members, replies, strict=True):
             tally.take(name, reply, True, 3.0)
-        muting.observe(epochs.epoch, question.question, tally)
+        listed = [*question.candidates, *[""] * (tally.candidates - len(question.candidates))]
+        muting.observe(epochs.epoch, Asked("ward", question.question, listed), tally)
 
 
 def run_until(muting, condition):
@@ -69,13 +80,43 @@ def run_until(muting, condition):
     asyncio.run(main())
 
 
-def test_p1_muting_reads_neither_the_cutoff_questions_scores_nor_the_table(tmp_path):
+@pytest.mark.parametrize("format_version", [1, 2])
+@pytest.mark.parametrize("by_hand", [False, True])
+def test_p1_every_muting_is_saved_with_the_rank_that_pays_for_it(tmp_path, format_version, by_hand):
     stage = Stage()
-    epochs = Epochs(stage)
+    epochs = Epochs(stage, format_version=format_version, spare=0)
+    muting = driver.Muting(epochs, StandingOrders(tmp_path), on_by_default=True)
+    if by_hand:
+        for name in LIAR_NAMES:
+            asyncio.run(muting.mute(name, "admin"))
+    else:
+        flood(stage, epochs, muting)
+        run_until(muting, lambda: epochs.epoch.record.muted or muting.problem)
+    record = epochs.epoch.record
+    assert (names(record.muted), record.format_version) == (LIAR_NAMES, format_version)
+    assert record.rank == paid_rank(2000, 0.05, nodes=13, budget=3, muted=3, power=1) < 71
+    assert msgspec.msgpack.decode(encode_record(record), type=EpochRecord) == record
+
+
+def test_p1_an_operator_cannot_mute_more_than_the_questions_pay_for(tmp_path):
+    epochs = Epochs(Stage(SimulatedConsortium(labelled().take(range(150)), 3)))
+    muting = driver.Muting(epochs, StandingOrders(tmp_path), on_by_default=True)
+    with pytest.raises(HubRefusal, match="too few calibration questions"):
+        asyncio.run(muting.mute(LIAR_NAMES[0], "admin"))
+
+
+def test_a_muting_that_the_real_rule_does_not_bear_out_is_not_saved(tmp_path):
+    class WithZeroCutoffs(Epochs):
+        async def rule(self, record, calibration):
+            unknown = replace(calibration.cutoff[0], replies=(None,) * len(record.members))
+            return await super().rule(record, replace(calibration, cutoff=(unknown,) * 2000))
+
+    stage, reviews = Stage(), itertools.count()
+    epochs = WithZeroCutoffs(stage)
     muting = driver.Muting(epochs, StandingOrders(tmp_path), on_by_default=True)
     flood(stage, epochs, muting)
-    run_until(muting, lambda: epochs.epoch.record.muted or muting.problem)
-    assert names(epochs.epoch.record.muted) == LIAR_NAMES
+    run_until(muting, lambda: epochs.tables_built and next(reviews) > 300)
+    assert (epochs.epoch.record.muted, epochs.tables_built) == ((), 1)
 
 
 def test_a_muting_that_cannot_be_saved_is_reported_and_tried_again(tmp_path):
@@ -91,7 +132,7 @@ def test_muting_a_node_by_hand_is_no_way_to_unmute_one_that_was_never_calibrated
     epochs = Epochs(Stage())
     record = epochs.epoch.record
     absent = replace(record.members[0], fingerprint="")
-    record = Mutes().muting([absent.name], "down", "", 0).applied_to(record)
+    record = Mutes().muting([absent.name], "down", "", 0).applied_to(record, 2000)
     epochs.epoch.record = replace(record, number=1, members=(absent, *record.members[1:]))
     muting = driver.Muting(epochs, StandingOrders(tmp_path), on_by_default=True)
     asyncio.run(muting.mute(absent.name, "admin"))

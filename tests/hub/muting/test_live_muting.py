@@ -14,7 +14,7 @@ LIARS = ["hospital-01", "hospital-04"]
 
 def test_p2_p5_operators_mute_and_unmute_through_the_majority(make_cluster):
     cluster = make_cluster()
-    first = calibrate(cluster, 200).epoch
+    first = calibrate(cluster, 300).epoch
     asked = labelled(cluster)[0]
     with Client.from_profile(cluster.profile) as client:
         concordance("mute", LIARS[0], "--profile", cluster.profile)
@@ -32,7 +32,7 @@ def test_p2_p5_operators_mute_and_unmute_through_the_majority(make_cluster):
         assert len({cluster.status(hub).table_checksum for hub in cluster.hubs}) == 1
         assert node_status(cluster, LIARS[0], "hub-2").muted.startswith("operator: ")
 
-        calibrate(cluster, 250, force=True)
+        calibrate(cluster, 350, force=True)
         client.mute(LIARS[1], lift=True)
         assert client.ask(asked.question, asked.candidates).muted == LIARS[:1]
 

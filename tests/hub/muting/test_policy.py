@@ -1,36 +1,37 @@
 """What the live policy mutes and releases, and above all what it leaves alone."""
 
-import gc
 import math
 import random
-import weakref
 from collections import Counter
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
+from concordance.hub.muting import policy
+from concordance.hub.muting.evidence import BATCH, REVIEWS_REMEMBERED, Sampler
 from concordance.hub.muting.policy import EPOCH_EVERY_S, EPOCHS_AT_ONCE
 from concordance.hub.muting.terms import FIRST_TERM_S, Mutes
-from concordance.hub.muting.watch import BATCH, Sampler
+from concordance.lab.liars.band import Band
 from concordance.lab.liars.flooding import Flood
 from concordance.lab.simulation import SimulatedConsortium
 from concordance.measure.support_table import SupportTable
-from tests.hub.muting.stage import LIAR_NAMES, NOT_ASKED, Stage, heldout, labelled, names
+from tests.hub.muting.stage import (
+    HONEST_NAMES,
+    LIAR_NAMES,
+    NOT_ASKED,
+    STALLING,
+    Stage,
+    heldout,
+    labelled,
+    names,
+)
 from tests.lab.made_up_scores import BUDGET, LIARS, NODES
-
-HONEST = [node for node in range(NODES) if node not in LIARS]
-HONEST_NAMES = [f"hospital-{node:02}" for node in HONEST]
-STALLING = dict.fromkeys(LIARS, math.inf)
 
 
 @pytest.fixture
 def stage():
     return Stage()
-
-
-def mute(stage, nodes, cause):
-    mutes = Mutes.of(stage.record).muting(nodes, cause, "for a test", stage.now_s)
-    stage.serve(mutes.applied_to(stage.record))
 
 
 def test_a_flood_gets_exactly_the_liars_muted_in_a_derived_epoch(stage):
@@ -41,7 +42,7 @@ def test_a_flood_gets_exactly_the_liars_muted_in_a_derived_epoch(stage):
         ("swelling", FIRST_TERM_S)
     }
     assert proposal.draft.parent == parent.number
-    assert Mutes.of(parent).applied_to(stage.record).muted == parent.muted == ()
+    assert proposal.draft.rank < parent.rank
 
 
 def test_decoys_hide_no_liar_of_a_small_flood(stage):
@@ -81,19 +82,20 @@ def test_liars_that_behave_only_the_first_time_that_a_question_is_asked_are_mute
     assert stage.muted == LIAR_NAMES
 
 
-def test_a_flood_of_the_hot_questions_alone_is_seen(stage):
-    for _ in range(4):
-        stage.review(stage.fresh(200))
-    hot = stage.fresh(20)
-    stage.review(hot.take(np.arange(200) % 20), stage.band("flood"))
+def test_callers_who_have_gone_quiet_hide_a_flood_only_for_a_while(stage):
+    for caller in "abcde":
+        stage.review(caller=caller)
+    band = stage.band("flood")
+    while not stage.muted and stage.now_s < REVIEWS_REMEMBERED + 10:
+        stage.review(stage.fresh(4), band)
     assert stage.muted == LIAR_NAMES
 
 
-def test_p1_the_scores_of_a_cutoff_question_are_not_read_when_it_is_asked_live():
-    stage = Stage(cutoff_keys=set(heldout().keys.tolist()))
-    for _ in range(3):
-        stage.review(band=stage.band("flood"))
-    assert stage.epochs_s == []
+@pytest.mark.parametrize("lie", ["flood:zero", "flood:sly", "back:veil", "solo:cliff"])
+def test_liars_that_prepared_the_calibration_are_muted(lie):
+    stage = Stage(SimulatedConsortium(Band(lie, LIARS, labelled()).calibrate(labelled()), BUDGET))
+    stage.review(stage.fresh(200), stage.band(lie))
+    assert stage.muted == LIAR_NAMES
 
 
 def test_a_node_earns_its_way_back_and_its_next_term_is_twice_as_long(stage):
@@ -101,12 +103,11 @@ def test_a_node_earns_its_way_back_and_its_next_term_is_twice_as_long(stage):
     for strikes, term_s in ((1, FIRST_TERM_S), (2, 2 * FIRST_TERM_S), (3, 4 * FIRST_TERM_S)):
         stage.review(band=flood)
         assert {(each.strikes, each.term_s) for each in stage.record.muted} == {(strikes, term_s)}
-        if strikes > 1:  # a first offender may appeal
-            stage.wait(term_s - 10)
-            assert stage.review() is None
-        stage.wait(term_s)
+        stage.wait(term_s - 12)
+        assert stage.review() is None
+        stage.wait(12)
         stage.review()
-        assert stage.muted == []
+        assert (stage.muted, stage.record.rank) == ([], stage.consortium.first.rank)
         assert names(stage.record.released) == LIAR_NAMES
 
 
@@ -124,34 +125,39 @@ def test_old_evidence_does_not_mute_a_node_that_an_operator_let_back(stage):
     flood = stage.band("flood")
     stage.review(band=flood)
     stage.review(band=flood)
-    stage.serve(Mutes.of(stage.record).releasing(LIAR_NAMES).applied_to(stage.record))
+    stage.serve(Mutes.of(stage.record).releasing(LIAR_NAMES).applied_to(stage.record, 2000))
     assert stage.review(stage.fresh(5)) is None
 
 
 def test_liars_take_the_places_of_the_honest_nodes_that_they_framed(stage):
-    mute(stage, HONEST_NAMES[:BUDGET], "swelling")
+    stage.mute(HONEST_NAMES[:BUDGET], "swelling")
     stage.review(band=stage.band("flood"))
     assert stage.muted == LIAR_NAMES
 
 
 def test_an_operators_muting_is_neither_replaced_nor_released(stage):
-    mute(stage, HONEST_NAMES[:BUDGET], "operator")
+    stage.mute(HONEST_NAMES[:BUDGET], "operator")
     stage.review(band=stage.band("flood"))
     stage.wait(100 * FIRST_TERM_S)
     stage.review(stage.fresh(1000))
     assert stage.muted == HONEST_NAMES[:BUDGET]
 
 
-def test_a_framed_node_is_released_early_if_its_muting_makes_sets_larger():
-    def with_experts(scored):
-        return scored.with_rows(HONEST[-4:], scored.is_answer[:, None] * np.uint16(1024))
+def test_muted_liars_that_behave_perfectly_do_not_win_their_places_back():
+    stage = Stage(
+        SimulatedConsortium(Band("hide", LIARS, labelled()).calibrate(labelled()), BUDGET)
+    )
+    stage.mute(LIAR_NAMES, "swelling", promised_size=100)
+    stage.review(stage.fresh(500))
+    assert stage.muted == LIAR_NAMES
 
-    stage = Stage(SimulatedConsortium(with_experts(labelled()), budget=4))
-    mute(stage, HONEST_NAMES[-4:], "swelling")
-    assert stage.review(with_experts(stage.fresh(100))) is None
-    stage.wait(FIRST_TERM_S / 3)
-    stage.review(with_experts(stage.fresh(100)))
-    assert stage.muted == []
+
+def test_a_muting_that_breaks_its_promise_gives_way_even_if_no_liar_stands_out(monkeypatch):
+    monkeypatch.setattr(policy, "_STANDS_OUT", math.inf)
+    stage = Stage()
+    stage.mute(HONEST_NAMES[:BUDGET], "swelling", promised_size=2)
+    stage.review(band=stage.band("flood"))
+    assert stage.muted == LIAR_NAMES
 
 
 def test_epochs_are_rationed_and_a_flood_in_between_is_remembered(stage):
@@ -175,7 +181,7 @@ def test_nodes_that_keep_holding_up_answers_are_muted_until_they_stop(stage, wai
     assert {each.cause for each in stage.record.muted} == {"stalling"}
     stage.wait(FIRST_TERM_S)
     assert stage.review(slow=slow) is None
-    for _ in range(35):
+    for _ in range(REVIEWS_REMEMBERED + 10):
         stage.review(stage.fresh(10))
     assert stage.muted == []
 
@@ -217,27 +223,24 @@ def test_random_stragglers_and_a_slow_network_mute_nobody(stage):
 
 def test_replies_of_all_zeros_and_a_single_candidate_are_no_trouble(stage):
     asked = stage.fresh(100)
+    single = [replace(each, candidates=each.candidates[:1]) for each in asked.questions]
     assert stage.review(SupportTable(asked.questions, np.zeros_like(asked.support))) is None
-    assert stage.review(SupportTable(asked.questions, asked.support[:, :, :1])) is None
-
-
-def test_a_policy_frees_its_forecast_without_waiting_for_the_garbage_collector(stage):
-    gc.disable()
-    try:
-        stage.review(band=stage.band("flood"))
-        sample = weakref.ref(stage.policy._forecast.set_aside)
-        del stage.policy
-        assert sample() is None
-    finally:
-        gc.enable()
+    assert stage.review(SupportTable(single, asked.support[:, :, :1])) is None
 
 
 def test_the_sample_is_bounded_and_late_questions_have_the_same_chance_as_early_ones():
     sampler, quarters = Sampler(random.Random(0)), Counter()
     for _ in range(20):
         for number in range(4000):
-            sampler.offer(number)
+            sampler.offer("ward", number)
         batch = sampler.take()
         assert len(batch) == BATCH
         quarters.update(number // 1000 for number in batch)
     assert max(quarters.values()) < 1.15 * min(quarters.values())
+
+
+def test_a_busy_caller_does_not_crowd_a_quiet_one_out_of_the_sample():
+    sampler = Sampler(random.Random(0))
+    for caller in ["busy"] * 10_000 + ["quiet"] * 20:
+        sampler.offer(caller, caller)
+    assert Counter(sampler.take()) == {"busy": BATCH - 20, "quiet": 20}

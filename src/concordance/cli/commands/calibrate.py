@@ -28,6 +28,10 @@ def calibrate(
         Path | None,
         typer.Argument(help="Labelled questions, JSON Lines or CSV. Default: the stored ones."),
     ] = None,
+    add: Annotated[
+        Path | None,
+        typer.Option(metavar="FILE", help="More labelled questions, to join the stored ones."),
+    ] = None,
     force: Annotated[
         bool, typer.Option("--force", help="Save even if every candidate would always be kept.")
     ] = False,
@@ -73,7 +77,11 @@ def calibrate(
     from concordance.files.questions import read_candidates, read_questions
     from concordance.wire.api import CalibrationRequest
 
+    if file and add:
+        raise ConcordanceError("FILE replaces the stored questions and --add keeps them; give one")
+    file = file or add
     request = CalibrationRequest(
+        add=add is not None,
         default_candidates=read_candidates(candidates) if candidates else None,
         catalogue=read_catalogue(catalogue) if catalogue else None,
         own_lists=own_lists,
@@ -123,6 +131,10 @@ def _answers(
     return epoch.default_candidates if epoch else [], None
 
 
+def _size(size: float | None) -> str:
+    return "too few to mute them" if size is None else f"about {size:.1f}"
+
+
 def _say_report(report: "CalibrationReport") -> None:
     say(_HEADLINES[report.outcome].format(report.epoch))
     if report.outcome == "unchanged":
@@ -130,13 +142,21 @@ def _say_report(report: "CalibrationReport") -> None:
     size = report.expected_set_size
     say_table(
         [
-            ("Questions", f"{report.questions:,}, with {report.set_aside:,} set aside for tuning"),
+            ("Questions", f"{report.questions:,}"),
             ("Rule", f"budget {report.budget}, rank {report.rank}, power {report.power}"),
             ("Spare places", f"{report.spare}, for absent nodes"),
             ("Smallest cutoff", f"{report.smallest_cutoff:,}"),
             ("Expected set size", "unknown" if size is None else f"{size:.1f}"),
         ]
     )
+    if report.outlook:
+        estimates = [
+            (f"{each.questions:,}", *map(_size, (each.usual_size, each.size_under_attack)))
+            for each in report.outlook
+        ]
+        say()
+        say_table([("With questions", "Usual size", "With the liars muted"), *estimates])
+        say()
     if report.repeats:
         say(f"Repeated questions count once: {report.repeats:,} left out.")
     if not report.exact:

@@ -17,12 +17,13 @@ from concordance.hub.answering.candidates import (
     describe_kept,
     describe_not_excluded,
 )
+from concordance.hub.answering.set_sizes import SetSizes
 from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.epochs.prepared import PreparedEpoch
 from concordance.hub.nodes.fanout import Fanout
 from concordance.hub.nodes.inflight import InflightLimit
 from concordance.hub.nodes.links import NodeLinks
-from concordance.hub.nodes.tally import Tally
+from concordance.hub.nodes.tally import Asked, Tally
 from concordance.hub.refusal import HubRefusal
 from concordance.merge.sparse import gather
 from concordance.wire.api import Answer, AskRequest, AuditEntry, Trace
@@ -30,7 +31,7 @@ from concordance.wire.api import Answer, AskRequest, AuditEntry, Trace
 _MAX_ATTEMPTS = 3
 _MAX_IN_PROGRESS = 20_000
 
-Observer = Callable[[PreparedEpoch, str, Tally], None]
+Observer = Callable[[PreparedEpoch, Asked, Tally], None]
 
 
 class Answerer:
@@ -55,6 +56,7 @@ class Answerer:
         self._suggestions = Suggestions()
         self._observers = observers  # each gets every live question's closed tally
         self.unanswered: Counter[str] = Counter()  # by node: questions without a valid reply
+        self.set_sizes = SetSizes()
 
     def admit(self) -> None:
         """Shed load before spending anything on it, and never after a node has seen the question.
@@ -76,7 +78,8 @@ class Answerer:
                 choices = choices_in(epoch, request.candidates)
                 if attempt == 1:
                     self._take_room(epoch)
-                observe, bans = partial(self._observe, epoch, request.question), self._links.bans
+                asked = Asked(caller, request.question, choices.asked)
+                observe, bans = partial(self._observe, epoch, asked), self._links.bans
                 tally = await self._fanout.ask(
                     epoch.panel, request.question, choices.asked, self._limit, observe
                 )
@@ -101,11 +104,11 @@ class Answerer:
         await self._links.wait_for_returning(epoch.panel)
         return epoch
 
-    def _observe(self, epoch: PreparedEpoch, question: str, tally: Tally) -> None:
+    def _observe(self, epoch: PreparedEpoch, asked: Asked, tally: Tally) -> None:
         if tally.has_gaps:
             self.unanswered.update(tally.without_reply())
         for observer in self._observers:
-            observer(epoch, question, tally)
+            observer(epoch, asked, tally)
 
     def _was_caught_by_switch(self, epoch: PreparedEpoch, tally: Tally) -> bool:
         """Nodes that have pinned a newer epoch decline. That must not spend the budget."""
@@ -122,6 +125,7 @@ class Answerer:
             raise _refusal(tally)
         responses = tally.responses()
         decision = epoch.rule.decision(responses, tally.candidates)
+        self.set_sizes.add(len(decision.kept), tally.candidates)
         not_excluded = epoch.rule.not_excluded(responses, decision.kept)
         time_ms = time.time_ns() // 1_000_000
         answer_id = f"{self._name}-{time_ms:x}-{random.getrandbits(40):010x}"

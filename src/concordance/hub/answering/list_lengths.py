@@ -4,7 +4,7 @@ from collections import deque
 from statistics import fmean, pstdev
 
 from concordance.hub.epochs.prepared import PreparedEpoch
-from concordance.hub.nodes.tally import Tally
+from concordance.hub.nodes.tally import Asked, Tally
 
 _RECENT = 500
 _FEWEST = 30
@@ -18,7 +18,7 @@ class ListLengths:
     def __init__(self) -> None:
         self._recent: deque[int] = deque(maxlen=_RECENT)
 
-    def observe(self, epoch: PreparedEpoch, question: str, tally: Tally) -> None:
+    def observe(self, epoch: PreparedEpoch, asked: Asked, tally: Tally) -> None:
         if tally.panel.catalogue is None:
             self._recent.append(tally.candidates)
 

@@ -4,7 +4,6 @@ import asyncio
 import logging
 import time
 from collections.abc import Callable
-from contextlib import aclosing
 
 from msgspec.structs import replace
 
@@ -15,19 +14,18 @@ from concordance.epoch.record import (
 )
 from concordance.hub.calibration.panel import catalogue_prepared, differs_from, members_of, panel_of
 from concordance.hub.calibration.questions import Questions, questions_for
-from concordance.hub.calibration.report import report_on
+from concordance.hub.calibration.report import outlook_of, report_on
 from concordance.hub.calibration.scoring import Scoring
 from concordance.hub.calibration.zero_cutoff import explain_zero_cutoff
 from concordance.hub.config import HubConfig
 from concordance.hub.consensus.archive import Epoch
 from concordance.hub.epochs.lifecycle import Epochs
-from concordance.hub.muting.tuning import choose
+from concordance.hub.muting.tuning import tuned
 from concordance.hub.nodes.fanout import Fanout
 from concordance.hub.nodes.links import NodeLinks
 from concordance.hub.nodes.tally import Panel
 from concordance.hub.orders.standing import StandingOrders
 from concordance.hub.refusal import HubRefusal
-from concordance.hub.worker import Worker
 from concordance.merge.errors import RuleError
 from concordance.merge.limits import check_size, check_spare, default_budget, default_spare
 from concordance.merge.rank import rank
@@ -42,14 +40,12 @@ class Calibrator:
     def __init__(
         self,
         config: HubConfig,
-        secret: bytes,
         orders: StandingOrders,
         epochs: Epochs,
         links: NodeLinks,
         fanout: Fanout,
     ) -> None:
         self._config = config
-        self._secret = secret
         self._orders = orders
         self._epochs = epochs
         self._links = links
@@ -77,7 +73,7 @@ class Calibrator:
         if not request.trial:
             self._epochs.require_majority()
         alpha = self._config.alpha
-        questions = await asyncio.to_thread(questions_for, request, stored, self._secret, alpha)
+        questions = await asyncio.to_thread(questions_for, request, stored, alpha)
         panel = self._panel(request, previous, questions)
         outline = self._outline(request, previous, questions, panel)
         if (
@@ -98,7 +94,7 @@ class Calibrator:
         async with catalogue_prepared(self._links, panel):
             calibration = questions.with_replies(await scoring.run(questions.everything))
             digest = await asyncio.to_thread(calibration_digest, calibration)
-            down = scoring.down_seats(calibration.cutoff + calibration.set_aside)
+            down = scoring.down_seats(calibration.cutoff)
             scored = Epoch(replace(outline, calibration_digest=digest), calibration)
             report = await self._conclude(request, scored, down)
         report.repeats = questions.repeats
@@ -152,7 +148,8 @@ class Calibrator:
 
         async def change(newest: Epoch | None) -> Epoch:
             """Operators' mutings carry over from `newest`, so all that follows depends on it."""
-            draft, notes = await _tuned(scored, down, newest.record if newest else None)
+            previous = newest.record if newest else None
+            draft, notes = await asyncio.to_thread(tuned, *scored, down, previous, time.time())
             rule = await self._epochs.rule(draft, calibration)
             if rule.smallest_cutoff == 0:
                 notes.append(await asyncio.to_thread(explain_zero_cutoff, draft, calibration))
@@ -160,7 +157,10 @@ class Calibrator:
                     raise HubRefusal("calibration_failed", f"{notes[-1]}. --force saves it anyway")
             reports.append(await asyncio.to_thread(report_on, draft, calibration, rule))
             reports[-1].notes[:0] = notes
-            return Epoch(draft, calibration)
+            if request.trial:
+                reports[-1].outlook = await asyncio.to_thread(outlook_of, draft, calibration)
+            usual_size = reports[-1].expected_set_size or 0
+            return Epoch(replace(draft, usual_size=usual_size), calibration)
 
         if request.trial:
             await change(await self._epochs.newest())
@@ -185,15 +185,3 @@ def _spare(request: CalibrationRequest, previous: EpochRecord | None, budget: in
         spare = min(previous.spare, budget)
     check_spare(spare, budget)
     return spare
-
-
-async def _tuned(
-    scored: Epoch, down: list[int], previous: EpochRecord | None
-) -> tuple[EpochRecord, list[str]]:
-    outline, calibration = scored
-    names = [member.name for member in outline.members]
-    evidence = calibration.set_aside, names, outline.budget, outline.alpha, down, previous
-    async with aclosing(Worker()) as worker:
-        choice = await worker.run(choose, *evidence, int(time.time()))
-    draft = replace(outline, power=choice.power, muted=choice.muted, released=choice.released)
-    return draft, choice.notes

@@ -1,6 +1,5 @@
-"""Checks labelled questions, and splits them into those that set cutoffs and those set aside."""
+"""Checks labelled questions, and joins them with those that are stored."""
 
-import hmac
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -11,15 +10,11 @@ from concordance.merge.rank import fewest_questions
 from concordance.wire.api import CalibrationRequest, LabelledQuestion
 from concordance.wire.catalogue import BadCatalogue, Catalogue, fold, without_respellings
 
-# With fewer, a fifth is too few to choose by, and is better spent on the cutoffs.
-FEWEST_TO_SET_ASIDE = 500
-
 
 class Questions(NamedTuple):
     """All that a calibration will ask, in the parts of a `Calibration`."""
 
     cutoff: list[CalibrationQuestion]
-    set_aside: list[CalibrationQuestion]
     extra: list[CalibrationQuestion]
     default_candidates: tuple[str, ...]
     catalogue: Catalogue | None
@@ -28,18 +23,12 @@ class Questions(NamedTuple):
 
     @property
     def everything(self) -> list[CalibrationQuestion]:
-        return [*self.cutoff, *self.set_aside, *self.extra]
+        return [*self.cutoff, *self.extra]
 
     def with_replies(self, scored: Sequence[ScoredQuestion]) -> Calibration:
         """`scored` is in the order of `everything`."""
-        aside_at, extra_at = len(self.cutoff), len(self.cutoff) + len(self.set_aside)
-        return Calibration(
-            tuple(scored[:aside_at]),
-            tuple(scored[aside_at:extra_at]),
-            self.default_candidates,
-            self.catalogue,
-            tuple(scored[extra_at:]),
-        )
+        cutoff, extra = scored[: len(self.cutoff)], scored[len(self.cutoff) :]
+        return Calibration(tuple(cutoff), (), self.default_candidates, self.catalogue, tuple(extra))
 
     def are_those_of(self, stored: Calibration) -> bool:
         def asked(*parts: Sequence[ScoredQuestion]) -> set[CalibrationQuestion]:
@@ -48,21 +37,22 @@ class Questions(NamedTuple):
         return (
             (self.default_candidates, self.catalogue)
             == (stored.default_candidates, stored.catalogue)
-            and {*self.cutoff, *self.set_aside} == asked(stored.cutoff, stored.set_aside)
+            and set(self.cutoff) == asked(stored.cutoff, stored.set_aside)
             and set(self.extra) == asked(stored.extra)
         )
 
 
 def questions_for(
-    request: CalibrationRequest, stored: Calibration | None, secret: bytes, alpha: float
+    request: CalibrationRequest, stored: Calibration | None, alpha: float
 ) -> Questions:
     """What the request gives, with the stored calibration standing in for what it leaves out."""
     default, catalogue = _default_and_catalogue(request, stored)
     labelled, extra = request.questions, request.extra_questions
-    if labelled is None:
+    if labelled is None or request.add:
         if stored is None:
             raise HubRefusal("not_calibrated", "no questions are stored yet; give a file of them")
-        labelled = _labelled_again(stored.cutoff + stored.set_aside, stored, catalogue)
+        again = _labelled_again(stored.cutoff + stored.set_aside, stored, catalogue)
+        labelled = [*(labelled or ()), *again]  # of repeats the first counts, so new labels win
     if extra is None:
         extra = _labelled_again(stored.extra, stored, catalogue) if stored and catalogue else []
     if extra and not (catalogue and catalogue.strata):
@@ -73,9 +63,7 @@ def questions_for(
     seen = {_plain(each.question) for each in questions}
     extras = distinct(extra, default, catalogue, "extra case")
     extras = [each for each in extras if _plain(each.question) not in seen]
-    aside = set_aside(questions, secret, alpha)
-    cutoff = [each for each in questions if each.question not in aside]
-    bands = () if catalogue else _bands(cutoff, alpha)
+    bands = () if catalogue else _bands(questions, alpha)
     if bands and len(default) > bands[-1].longest:
         raise HubRefusal(
             "invalid_request",
@@ -83,8 +71,7 @@ def questions_for(
             f"a list over {bands[-1].longest}; leave their own lists out, or use --own-lists",
         )
     return Questions(
-        cutoff,
-        [each for each in questions if each.question in aside],
+        questions,
         extras,
         default,
         catalogue,
@@ -106,28 +93,6 @@ def distinct(
         asked = _open(each, catalogue, place) if catalogue else as_asked(each, default, place)
         questions.setdefault(_plain(each.question), asked)
     return list(questions.values())
-
-
-def set_aside(
-    questions: Sequence[CalibrationQuestion], secret: bytes, alpha: float
-) -> frozenset[str]:
-    """About a fifth of the questions, by a keyed hash.
-
-    Nodes can't tell which they are, or liars would behave on exactly those. And a question stays
-    on its side in every calibration, so a muting chosen by it never meets it among the cutoffs.
-    Lists of a scarce length are all needed for the cutoffs of that length.
-    """
-    if len(questions) < FEWEST_TO_SET_ASIDE:
-        return frozenset()
-    bands = _bands(questions, alpha)
-    scarce = [band for band in bands if band.own_floors and band.questions < FEWEST_TO_SET_ASIDE]
-    key = hmac.digest(secret, b"set aside", "sha256")
-    return frozenset(
-        each.question
-        for each in questions
-        if not (scarce and len(each.candidates) >= scarce[0].shortest)
-        and int.from_bytes(hmac.digest(key, _plain(each.question).encode(), "sha256")) % 5 == 0
-    )
 
 
 def _bands(questions: Sequence[CalibrationQuestion], alpha: float) -> tuple[LengthBand, ...]:

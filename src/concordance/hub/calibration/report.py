@@ -5,19 +5,20 @@ from collections.abc import Iterator
 from statistics import fmean
 
 from concordance.epoch.record import Calibration, EpochRecord
-from concordance.epoch.rule import EpochRule, support_for_answers
+from concordance.epoch.rule import EpochRule, questions_for_table, support_for_answers
 from concordance.hub.calibration.scoring import answered_shares
+from concordance.hub.muting.tuning import expected_sizes, most_muted
 from concordance.merge.errors import OverBudget
 from concordance.merge.rank import fewest_questions
 from concordance.merge.scaling import UNIT
-from concordance.wire.api import CalibrationReport, NodeCalibration
+from concordance.wire.api import CalibrationReport, NodeCalibration, Outlook
 
 _SAMPLE = 500
 
 
 def report_on(draft: EpochRecord, calibration: Calibration, rule: EpochRule) -> CalibrationReport:
-    scored = calibration.set_aside + calibration.cutoff
-    sample = scored[:_SAMPLE]
+    scored = calibration.cutoff
+    sample = scored[:: len(scored) // _SAMPLE + 1]
     support = support_for_answers(sample, 1)
     reasons = {mute.name: mute.detail for mute in draft.muted}
     sizes = []
@@ -30,7 +31,6 @@ def report_on(draft: EpochRecord, calibration: Calibration, rule: EpochRule) -> 
         outcome="trial",
         epoch=None,
         questions=len(scored),
-        set_aside=len(calibration.set_aside),
         rank=draft.rank,
         budget=draft.budget,
         spare=draft.spare,
@@ -57,6 +57,16 @@ def report_on(draft: EpochRecord, calibration: Calibration, rule: EpochRule) -> 
     )
 
 
+def outlook_of(draft: EpochRecord, calibration: Calibration) -> list[Outlook]:
+    outlook = []
+    for times in (1, 2):
+        most = most_muted(draft, times * questions_for_table(draft, calibration))
+        usual, attacked = (round(s, 2) for s in expected_sizes(draft, calibration, most, times))
+        questions = times * len(calibration.cutoff)
+        outlook.append(Outlook(questions, usual, attacked if most == draft.budget else None))
+    return outlook
+
+
 def _notes_on_spare(draft: EpochRecord, rule: EpochRule) -> Iterator[str]:
     if rule.smallest_with_spare <= 0 < rule.smallest_cutoff:
         yield (
@@ -69,7 +79,7 @@ def _notes_on_lengths(draft: EpochRecord, calibration: Calibration) -> Iterator[
     if not draft.bands:
         return
     longest = draft.bands[-1].longest
-    scored = calibration.cutoff + calibration.set_aside
+    scored = calibration.cutoff
     if longer := sum(len(each.asked.candidates) > longest for each in scored):
         yield (
             f"lists of more than {longest} candidates will be refused: {longer} of these questions "

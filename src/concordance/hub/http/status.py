@@ -55,6 +55,7 @@ def alerts_of(hub: Services, status: Status) -> dict[str, str | None]:
         and not checks.usable
         and "every spot-check question was used for calibration, or has no candidates",
         "lists_longer": epoch and hub.list_lengths.excess(epoch),
+        "sets_large": epoch and hub.answerer.set_sizes.excess(epoch.record),
         "budget_spent": spent
         and f"{status.budget_in_use} nodes are missing, and one more means refusals",
         "replica_unreachable": away and ", ".join(away),

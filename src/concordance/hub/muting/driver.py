@@ -12,17 +12,17 @@ from contextlib import aclosing
 from typing import NamedTuple
 
 from concordance.epoch.record import EpochRecord, Member
+from concordance.epoch.rule import questions_for_table
 from concordance.hub.consensus.archive import Epoch
 from concordance.hub.epochs.lifecycle import Epochs, successor_of
 from concordance.hub.epochs.prepared import PreparedEpoch
-from concordance.hub.muting.policy import REVIEW_EVERY_S, Policy, Proposal
+from concordance.hub.muting.evidence import Observation, Sampler
+from concordance.hub.muting.policy import REVIEW_EVERY_S, Basis, Policy, Proposal
 from concordance.hub.muting.terms import Mutes
-from concordance.hub.muting.watch import Observation, Sampler
-from concordance.hub.nodes.tally import Tally
+from concordance.hub.nodes.tally import Asked, Tally
 from concordance.hub.orders.standing import StandingOrders
 from concordance.hub.refusal import HubRefusal
 from concordance.hub.worker import Worker
-from concordance.merge.sparse import gather
 
 log = logging.getLogger(__name__)
 
@@ -32,11 +32,13 @@ _AFTER_FAILURE_S = 10.0
 
 class _Closed(NamedTuple):
     epoch: int
-    key: int
+    asked: Asked
     tally: Tally
 
 
 class Muting:
+    """Samples answered questions, has a child process review them, and saves what it finds."""
+
     def __init__(self, epochs: Epochs, orders: StandingOrders, on_by_default: bool) -> None:
         self._epochs = epochs
         self._orders = orders
@@ -50,9 +52,10 @@ class Muting:
     def automatic(self) -> bool:
         return self._orders.of("switch").get(AUTOMATIC_MUTING, self._default) == "on"
 
-    def observe(self, epoch: PreparedEpoch, question: str, tally: Tally) -> None:
+    def observe(self, epoch: PreparedEpoch, asked: Asked, tally: Tally) -> None:
         """The hot path: it only keeps a reference, and only for a sample."""
-        self._sampler.offer(_Closed(epoch.record.number, hash(question), tally))
+        if tally.answerable:
+            self._sampler.offer(asked.caller, _Closed(epoch.record.number, asked, tally))
 
     async def run(self) -> None:
         """Review the traffic, until cancelled."""
@@ -110,9 +113,12 @@ class Muting:
         if not self.automatic:
             self._lineage = None
         # A hub that is switching epochs holds its peace: its draft would be out of date.
-        elif (epoch := self._epochs.current()) and epoch.calibration.set_aside:
-            proposal = await self._consult(epoch, closed)
-            if proposal and self.automatic:
+        elif (epoch := self._epochs.current()) and (proposal := await self._consult(epoch, closed)):
+            rule = await self._epochs.rule(proposal.draft, epoch.calibration)
+            if not await asyncio.to_thread(proposal.is_borne_out, epoch.rule, rule):
+                log.warning("not %s, since the real sets would be too large", proposal.reason)
+                await self._worker.ask(Policy.withdraw, time.time())
+            elif self.automatic:
                 draft = Epoch(proposal.draft, epoch.calibration)
                 log.warning("%s", proposal.reason)
                 await self._epochs.propose(successor_of(epoch.record.number, draft))
@@ -120,14 +126,10 @@ class Muting:
     async def _consult(self, epoch: PreparedEpoch, closed: list[_Closed]) -> Proposal | None:
         record, lineage = epoch.record, _lineage(epoch.record)
         if self._lineage != lineage:
-            cutoff_keys = {hash(each.asked.question) for each in epoch.calibration.cutoff}
-            await self._worker.hold(Policy, record, epoch.calibration.set_aside, cutoff_keys)
+            basis = await asyncio.to_thread(Basis.of, record, epoch.calibration)
+            await self._worker.hold(Policy, record, basis)
             self._lineage = lineage
-        batch = [
-            _observation(each)
-            for each in closed
-            if each.epoch == record.number and each.tally.replied
-        ]
+        batch = [_observation(each) for each in closed if each.epoch == record.number]
         return await self._worker.ask(Policy.review, record, batch, time.time())
 
     async def _order(self, name: str, change: Callable[[EpochRecord], Mutes]) -> str:
@@ -141,7 +143,11 @@ class Muting:
                 raise HubRefusal("not_found", f"{name} is not a member of epoch {record.number}")
             if (mutes := change(record)) == Mutes.of(record):
                 return newest
-            return Epoch(mutes.applied_to(record), newest.calibration)
+            draft = mutes.applied_to(record, questions_for_table(*newest))
+            if not draft.rank:
+                detail = "too few calibration questions to keep coverage with so many nodes muted"
+                raise HubRefusal("conflict", f"{detail}; add more, or use `quarantine`")
+            return Epoch(draft, newest.calibration)
 
         record, acknowledged, is_new = await self._epochs.propose(apply)
         if not is_new:
@@ -158,13 +164,11 @@ def _lineage(record: EpochRecord) -> object:
         record.power,
         record.budget,
         record.deadline_ms,
+        record.spare,
     )
 
 
 def _observation(closed: _Closed) -> Observation:
-    tally = closed.tally
-    waits_ms = tally.costs_ms()
-    if tally.panel.catalogue is None:
-        return Observation(closed.key, tally.candidates, tally.replies, waits_ms)
-    places, replies = gather(tally.replies, [0])  # so that there is always a candidate
-    return Observation(closed.key, len(places), replies, waits_ms)
+    _, (caller, question, candidates), tally = closed
+    scores = candidates, tally.candidates, tally.responses()
+    return Observation(caller, hash(question), *scores, tally.costs_ms())

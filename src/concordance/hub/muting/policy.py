@@ -1,189 +1,230 @@
-"""Decides, from one hub's traffic, when to mute and when to release. No I/O and no clock.
+"""Decides, from one hub's traffic, whom to mute and whom to release. No I/O and no clock.
 
-It is given epoch records and the set-aside questions, and never the cutoff questions, the table
-or a served set. A mistake here costs size and never coverage, so it needs no proof of guilt.
+The *cost* of a muting is the mean size of the sets that it would have given the sampled questions,
+raised for the answers that unmuted stallers held up. A mistake costs size and never coverage.
 """
 
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
+from typing import NamedTuple
 
-from concordance.epoch.record import EpochRecord, Mute, ScoredQuestion
-from concordance.hub.muting.forecast import AT_THE_CUTOFF, Forecast, Nodes, Sample
-from concordance.hub.muting.stalling import find_stalling, prompt
-from concordance.hub.muting.suspicion import Places, Suspicion
-from concordance.hub.muting.swelling import ALL_QUESTIONS, HOT_QUESTIONS, Bar, Comparison
+import numpy as np
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from concordance.epoch.record import Calibration, EpochRecord, Mute
+from concordance.epoch.rule import EpochRule, Responses, questions_for_table, support_for_answers
+from concordance.hub.muting.estimate import Estimate, Nodes, ranked
+from concordance.hub.muting.evidence import Floats, Observation, Sample, Topics, Window
+from concordance.hub.muting.stalling import Holdups
 from concordance.hub.muting.terms import Cause, Mutes, has_served
-from concordance.hub.muting.watch import Observation, RecentTraffic
 from concordance.wire.bucket import Bucket
 
-REVIEW_EVERY_S = 2.0
+REVIEW_EVERY_S = 1.0
+_THOROUGH_EVERY_S = 10  # releases, and suspects that don't stand out, are not urgent
 # Each epoch costs every hub a table. Liars that take turns get a short burst of them, no more.
 EPOCHS_AT_ONCE = 6
 EPOCH_EVERY_S = 30.0
-_KEPT_FOR_RELAPSES = 3  # of that burst, which a release may not use
-_WORTH_THE_WAIT = 3.0  # times the usual size
-_RELEASES_EVERY_S = 10  # judging a muted node costs several reviews' work, and is not urgent
-_SHARED_WITHIN_S = 30  # terms that end this close together share one epoch
-_APPEAL_AFTER_S = 30
-_APPEAL_GAIN = 1.25
+CLEAR_SAVING = 0.04  # after three standard errors are taken off
+_STANDS_OUT = 4.0  # robust standard deviations
+_BROKEN_PROMISE = 1.2  # times the size that was expected of a muting
+_HOLDUP_PRICE = 100  # so holding up 1% of answers, which sets the p99, is as bad as doubling sets
+MOST_GROWTH = 2.5  # no wait is worth sets that are more times as large
+
+
+class Basis(NamedTuple):
+    """What the policy needs of a calibration. It is small enough to send to a child process."""
+
+    answers: NDArray[np.uint16]
+    questions: int  # the number that the table's rank is for
+    topics: Topics
+
+    @staticmethod
+    def of(record: EpochRecord, calibration: Calibration) -> "Basis":
+        answers = support_for_answers(calibration.cutoff, record.power)
+        return Basis(answers, questions_for_table(record, calibration), Topics(calibration))
 
 
 @dataclass(frozen=True)
 class Proposal:
+    """A change of muting, with the questions on which the real rule must bear it out."""
+
     draft: EpochRecord
     reason: str
+    questions: Sequence[tuple[Responses, int]]  # each with its number of candidates
+    weights: Floats
+    may_grow: float  # times
+
+    def is_borne_out(self, before: EpochRule, after: EpochRule) -> bool:
+        """An estimate can miss a group with a low cutoff, and one is enough to fill every set."""
+
+        def size(rule: EpochRule) -> float:
+            return float(self.weights @ [len(rule.decision(*each).kept) for each in self.questions])
+
+        return size(after) <= self.may_grow * size(before)
 
 
-@dataclass(frozen=True)
-class _Charge:
-    cause: Cause
-    finding: Suspicion
+class _Option(NamedTuple):
+    draft: EpochRecord
+    estimate: Estimate
+    size: float
+    costs: Floats  # by question
+    slowness: float  # the factor by which stallers raise them
 
 
 class Policy:
     """Serves one calibration, through all the epochs derived from it."""
 
-    def __init__(
-        self,
-        record: EpochRecord,
-        set_aside: Sequence[ScoredQuestion],
-        cutoff_keys: Collection[int] = (),
-    ) -> None:
-        """A caller may ask a cutoff question, and the replies are then its scores again."""
-        self._record = record
+    def __init__(self, record: EpochRecord, basis: Basis) -> None:
+        self._record, self._basis = record, basis
         self._names = [member.name for member in record.members]
-        self._window = RecentTraffic(cutoff_keys)
-        self._forecast = Forecast(
-            set_aside, budget=record.budget, alpha=record.alpha, power=record.power
-        )
+        self._window, self._holdups = Window(basis.topics), Holdups(basis.topics, record)
         self._epochs_allowed = Bucket(1 / EPOCH_EVERY_S, EPOCHS_AT_ONCE)
-        self._considered_release_s = 0.0
-        self._charge: _Charge | None = None
+        self._thorough_s = -np.inf
+        self._waiting: Proposal | None = None
 
     def review(
         self, record: EpochRecord, batch: Sequence[Observation], now_s: float
     ) -> Proposal | None:
         """Takes the active epoch and its questions that were sampled since the last review."""
         self._keep_up(record, now_s)
-        views = []
         if batch:
-            self._window.add(batch, record, now_s)
-            views = self._views()
-            # A charge stands until it can be acted on, or liars would flood between epochs.
-            self._charge = self._accuse(views) or self._charge
-        if self._charge:
-            return self._mute(self._charge, now_s) if self._may_propose(1, now_s) else None
-        is_due = abs(now_s - self._considered_release_s) >= _RELEASES_EVERY_S
-        if batch and is_due and self._may_propose(1 + _KEPT_FOR_RELAPSES, now_s):
-            self._considered_release_s = now_s
-            return self._release(views, now_s)
-        return None
+            readings = [self._basis.topics.read(each, record.power) for each in batch]
+            self._window.add(readings)
+            self._holdups.add(readings)
+            # A finding stands until it can be acted on, or liars would flood between epochs.
+            self._waiting = self._judge(now_s) or self._waiting
+        return None if self._epochs_allowed.wait_s(now_s) else self._waiting
 
-    def _may_propose(self, epochs: int, now_s: float) -> bool:
-        return not self._epochs_allowed.wait_s(now_s, epochs)
+    def withdraw(self, now_s: float) -> None:
+        """The real rule did not bear the proposal out. That cost a table, as an epoch does."""
+        self._epochs_allowed.spend(now_s)
+        self._window, self._waiting = Window(self._basis.topics), None
 
     def _keep_up(self, record: EpochRecord, now_s: float) -> None:
         """Every hub's epochs count against the allowance, so it holds for all of them together."""
         if record.number != self._record.number:
-            self._epochs_allowed.spend(now_s)
-            # Liars aim anew in each epoch, and a node that was let back may have been cleaned up.
-            self._charge = None
-            self._window.forget_scores()
-            if not self._nodes(record.muted) > self._nodes(self._record.muted):
-                self._window.timings.clear()
+            self.withdraw(now_s)  # liars aim anew in each epoch
+            if not self._nodes(record.muted) >= self._nodes(self._record.muted):
+                self._holdups = Holdups(self._basis.topics, record)  # a node may have been mended
         self._record = record
 
-    def _views(self) -> list[tuple[Comparison, Bar]]:
-        distinct, hot = self._window.distinct(), self._window.hot()
-        views = [(distinct, ALL_QUESTIONS)]
-        if len(hot) < max(len(distinct) / 2, ALL_QUESTIONS.questions):
-            views.append((hot, HOT_QUESTIONS))
-        samples = [(Sample(each), bar) for each, bar in views if len(each) >= bar.questions]
-        wary = self._forecast.wary(self._nodes(self._record.muted))
-        return [
-            *((Comparison(self._forecast, sample), bar) for sample, bar in samples),
-            *((Comparison(wary, sample), bar) for sample, bar in samples),
-        ]
-
-    def _accuse(self, views: Sequence[tuple[Comparison, Bar]]) -> _Charge | None:
-        record = self._record
-        places = Places(
-            self._nodes(record.muted),
-            max(0, Mutes.of(record).free_places(record.budget)),
-            self._replaceable(),
-        )
-        for comparison, bar in views:
-            if finding := comparison.find(places, bar):
-                return _Charge("swelling", finding)
-        finding = find_stalling(self._window.timings, places, record.budget)
-        if finding is None:
+    def _judge(self, now_s: float) -> Proposal | None:
+        if (sample := self._window.sample()) is None:
             return None
-        # A slow answer is of more use than a large one.
-        limit = _WORTH_THE_WAIT * self._forecast.usual_size(places.muted)
-        is_worth_it = self._forecast.usual_size(places.muted | finding.nodes) <= limit
-        return _Charge("stalling", finding) if is_worth_it else None
+        if is_thorough := abs(now_s - self._thorough_s) >= _THOROUGH_EVERY_S:
+            self._thorough_s = now_s
+        stallers = self._holdups.stallers()
+        best = current = self._weigh(self._record, sample, stallers)
+        drafts = self._mutings(current, sample, stallers, is_thorough)
+        for draft in drafts:
+            option = self._weigh(draft, sample, stallers)
+            saving, error = sample.saving(best.costs, option.costs)
+            best = option if saving - 3 * error > CLEAR_SAVING else best
+        # Half of the allowance is kept for relapses.
+        may_release = is_thorough and not self._epochs_allowed.wait_s(now_s, EPOCHS_AT_ONCE // 2)
+        if best is current and may_release and (release := self._release(sample, stallers, now_s)):
+            option = self._weigh(release, sample, stallers)
+            best = option if sample.saving(current.costs, option.costs)[0] >= 0 else best
+        return None if best is current else self._propose(current, best, sample, stallers, now_s)
 
-    def _replaceable(self) -> tuple[int, ...]:
-        """Liars can fill the places with honest nodes. Repeat offenders give up theirs last."""
-        mutes = [mute for mute in self._record.muted if mute.cause not in ("down", "operator")]
-        mutes.sort(key=lambda mute: (max(mute.strikes, 1), mute.cause == "useless", mute.since_s))
-        return tuple(self._names.index(mute.name) for mute in mutes)
+    def _mutings(
+        self, current: _Option, sample: Sample, stallers: list[int], is_thorough: bool
+    ) -> Iterator[EpochRecord]:
+        """The likeliest and smallest first. Each later one must be clearly better again."""
+        record, muted = self._record, self._nodes(self._record.muted)
+        suspicion = current.estimate.suspicion(sample)
+        stalling = [node for node in stallers if node not in muted]
+        standouts = _standouts(suspicion)
+        swelling = [node for node in standouts if node not in muted]
+        groups = [swelling, *ranked(suspicion, muted)] if is_thorough or swelling else []
+        # Muted liars that behave look better than any honest node, and would win their places back.
+        # So only a staller replaces anyone while the muting keeps its promise.
+        free = Mutes.of(record).free_places(record.budget)
+        if not record.promised_size:  # format 1 has no room for one
+            groups[1:] = [each[:free] for each in groups[1:]]
+        elif current.size <= _BROKEN_PROMISE * record.promised_size:
+            groups = [each[:free] for each in groups]
+        still_suspect = self._named(muted.intersection(standouts + stallers))
+        tried = {muted}
+        for group in (stalling, *groups, [*dict.fromkeys(stalling + swelling)] if stalling else []):
+            names = [self._names[node] for node in group[: record.budget]]
+            mutes = Mutes.of(record).making_room(names, record.budget, still_suspect)
+            mutes = mutes.muting(names[: mutes.free_places(record.budget)], "swelling", "", 0)
+            draft = mutes.applied_to(record, self._basis.questions)
+            if draft.rank and self._nodes(draft.muted) not in tried:
+                tried.add(self._nodes(draft.muted))
+                yield draft
 
-    def _mute(self, charge: _Charge, now_s: float) -> Proposal:
-        finding = charge.finding
-        names, replaced = self._named(finding.nodes), self._named(finding.replaced)
-        mutes = Mutes.of(self._record).releasing(replaced)
-        mutes = mutes.muting(names, charge.cause, finding.detail, now_s)
-        reason = f"muting {', '.join(names)} for {charge.cause}: {finding.detail}"
-        if replaced:
-            reason += f"; releasing {', '.join(replaced)} to make room"
-        return Proposal(mutes.applied_to(self._record), reason)
+    def _release(self, sample: Sample, stallers: list[int], now_s: float) -> EpochRecord | None:
+        """Lets back the nodes that have served their terms, and would not be suspects again."""
 
-    def _release(self, views: Sequence[tuple[Comparison, Bar]], now_s: float) -> Proposal | None:
-        record = self._record
-        served = [mute for mute in record.muted if has_served(mute, now_s)]
-        if any(
-            has_served(mute, now_s + _SHARED_WITHIN_S) for mute in set(record.muted) - set(served)
-        ):
-            served = []
-        if not views:
-            served = [mute for mute in served if mute.cause == "stalling"]
-        if nodes := self._behaving(self._nodes(served), views):
-            return self._releasing(nodes, "served their terms and now behave")
-        # A first offender may have been framed. A liar that plays along gets out once.
-        first = self._nodes(
-            mute
-            for mute in record.muted
-            if (mute.cause, mute.strikes) == ("swelling", 1)
-            and now_s - mute.since_s >= _APPEAL_AFTER_S
+        def releasing(nodes: Nodes) -> EpochRecord:
+            mutes = Mutes.of(self._record).releasing([self._names[node] for node in nodes])
+            return mutes.applied_to(self._record, self._basis.questions)
+
+        nodes = self._nodes(m for m in self._record.muted if has_served(m, now_s)) - set(stallers)
+        if nodes and (draft := releasing(nodes)).rank:
+            nodes -= set(_standouts(self._estimate(draft, sample).suspicion(sample)))
+        return draft if nodes and (draft := releasing(nodes)).rank else None
+
+    def _estimate(self, record: EpochRecord, sample: Sample) -> Estimate:
+        muted = self._nodes(record.muted)
+        absent = [
+            {seat for seat, reply in enumerate(each.responses.replies) if reply is None}
+            - {*muted, *each.responses.unfinished, *each.responses.quarantined}
+            for each in sample.seen
+        ]
+        depth = record.budget + min(record.spare, round(np.mean([*map(len, absent)])))
+        return Estimate(self._basis.answers, muted, depth, record.rank)
+
+    def _weigh(self, record: EpochRecord, sample: Sample, stallers: list[int]) -> _Option:
+        estimate = self._estimate(record, sample)
+        sizes = estimate.sizes(sample)
+        held, filled = self._holdups.harm(frozenset(stallers) - self._nodes(record.muted))
+        slowness = min(1 + _HOLDUP_PRICE * held, MOST_GROWTH)
+        size = float(np.average(sizes, weights=sample.weights))
+        return _Option(record, estimate, size, sizes * slowness + filled, slowness)
+
+    def _propose(
+        self, current: _Option, best: _Option, sample: Sample, stallers: list[int], now_s: float
+    ) -> Proposal:
+        before, after = self._nodes(self._record.muted), self._nodes(best.draft.muted)
+        sizes = (
+            f"{len(sample.seen)} live sets held about {current.size:.1f} candidates, and would "
+            f"hold {best.size:.1f} with this group of {len(after - before)} muted"
         )
-        if self._are_missed(first, views):
-            nodes = self._behaving(first, views)
-            if self._are_missed(nodes, views):
-                return self._releasing(nodes, "make sets smaller when they are heard")
-        return None
-
-    def _are_missed(self, nodes: Nodes, views: Sequence[tuple[Comparison, Bar]]) -> bool:
-        if not nodes or not views:
-            return False
-        muted, (comparison, _) = self._nodes(self._record.muted), views[0]
-        return comparison.effect(muted, muted - nodes, AT_THE_CUTOFF).gain >= _APPEAL_GAIN
-
-    def _behaving(self, nodes: Nodes, views: Sequence[tuple[Comparison, Bar]]) -> Nodes:
-        if nodes:
-            nodes = prompt(self._window.timings, nodes, self._record.budget)
-        for comparison, bar in views:
+        held, _ = self._holdups.harm(stalling := (after - before).intersection(stallers))
+        waits = f"it is one of {len(stalling)} that held up {held:.1%} of live questions"
+        mutes, changes = Mutes.of(self._record).releasing(self._named(before - after)), []
+        charges: dict[Cause, tuple[Nodes, str]] = {
+            "swelling": (after - before - stalling, sizes),
+            "stalling": (stalling, waits),
+        }
+        for cause, (nodes, detail) in charges.items():
             if nodes:
-                nodes = comparison.harmless(self._nodes(self._record.muted), nodes, bar)
-        return nodes
-
-    def _releasing(self, nodes: Nodes, why: str) -> Proposal:
-        names = self._named(nodes)
-        draft = Mutes.of(self._record).releasing(names).applied_to(self._record)
-        return Proposal(draft, f"releasing {', '.join(names)}, which {why}")
+                mutes = mutes.muting(self._named(nodes), cause, detail, now_s)
+                changes.append(f"muting {', '.join(self._named(nodes))} for {cause}: {detail}")
+        if before - after:
+            why = "to make room" if after - before else "after their terms"
+            changes.append(f"releasing {', '.join(self._named(before - after))} {why}")
+        draft = mutes.applied_to(self._record, self._basis.questions)
+        return Proposal(
+            replace(draft, promised_size=best.size) if draft.format_version > 1 else draft,
+            "; ".join(changes),
+            [(each.responses, each.choices) for each in sample.seen],
+            sample.weights,
+            max(current.slowness / best.slowness, 1 + CLEAR_SAVING),
+        )
 
     def _nodes(self, mutes: Iterable[Mute]) -> Nodes:
         return frozenset(self._names.index(mute.name) for mute in mutes)
 
     def _named(self, nodes: Nodes) -> list[str]:
         return [self._names[node] for node in sorted(nodes)]
+
+
+def _standouts(suspicion: Floats) -> list[int]:
+    """The most suspect first."""
+    worst = suspicion.max(axis=0)
+    return [node for node in np.argsort(-worst).tolist() if worst[node] > _STANDS_OUT]

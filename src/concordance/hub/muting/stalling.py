@@ -1,69 +1,91 @@
-"""Finds the nodes that keep holding up answers.
+"""Finds the nodes that keep holding up answers, or leaving them unfinished.
 
-A node holds a question up if it takes far longer than the slowest node outside the budget's worth
-of slowest ones. So an overloaded hub or a slow network blames nobody. Nor do random stragglers,
-since muting a few of them would not help.
+A node holds a question up if it takes far longer than the slowest of the nodes that can't all be
+bad. So an overloaded hub or a slow network blames nobody. Nor do random stragglers, or one question
+that some scorers choke on.
 """
 
+from collections import Counter, deque
 from collections.abc import Sequence
-from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
-from concordance.hub.muting.forecast import Nodes
-from concordance.hub.muting.suspicion import Places, Suspicion
+from concordance.epoch.record import EpochRecord
+from concordance.hub.muting.estimate import Nodes
+from concordance.hub.muting.evidence import REVIEWS_REMEMBERED, Reading, Topic, Topics
 
-# Longer than a paused node takes to fail its heartbeats. After that it is missing, and not asked.
-_FEWEST_REVIEWS = 5
-_FEWEST_HOLDUPS = 20
-_LEAST_SHARE = 0.02  # of questions, held up by the group. Half of this already sets the p99.
-_TIMES_THE_OTHERS = 5
+_FEWEST_HOLDUPS = 8  # distinct questions
+_FEWEST_REVIEWS = 5  # longer than a paused node takes to fail its heartbeats, and not be asked
+_TIMES_ITS_PEERS = 5
 
 
-@dataclass(frozen=True)
-class Timings:
-    """Counts for each node, over the questions sampled between two reviews."""
-
-    questions: int
-    asked: NDArray[np.int64]
-    held: NDArray[np.bool_]  # (questions, nodes)
-
-    @staticmethod
-    def of(waits_ms: NDArray[np.float64], budget: int, deadline_ms: int) -> "Timings":
-        """`waits_ms` is (questions, nodes): NaN if not asked, infinite if there was no reply."""
-        waits = np.nan_to_num(waits_ms.clip(0, deadline_ms))
-        others = np.sort(waits, axis=1)[:, [-budget - 1]]
-        held = waits > 1.5 * others + deadline_ms / 8
-        return Timings(len(waits), (~np.isnan(waits_ms)).sum(axis=0), held)
+class _Holdup(NamedTuple):
+    caller: str
+    key: int
+    topic: Topic
+    nodes: Nodes
+    filled: dict[int, int]  # by unfinished node: the candidates that it may have put in the set
 
 
-def find_stalling(history: Sequence[Timings], places: Places, budget: int) -> Suspicion | None:
-    """`history` has the newest last."""
-    if len(history) < _FEWEST_REVIEWS:
-        return None
-    held = np.concatenate([each.held for each in history])
-    holdups = held.sum(axis=0)
-    reviews = np.sum([each.held.any(axis=0) for each in history], axis=0)
-    is_stalling = (
-        (holdups >= max(_FEWEST_HOLDUPS, _TIMES_THE_OTHERS * np.sort(holdups)[-budget - 1]))
-        & (reviews >= _FEWEST_REVIEWS)
-        & (history[-1].asked == history[-1].questions)
-    )
-    is_stalling[list(places.muted)] = False
-    group = [int(node) for node in np.argsort(-holdups) if is_stalling[node]][: places.free]
-    questions = int(held[:, group].any(axis=1).sum())
-    if questions < _LEAST_SHARE * len(held):
-        return None
-    detail = f"it is one of {len(group)} that held up {questions} of {len(held)} live questions"
-    return Suspicion(frozenset(group), detail)
+class Holdups:
+    """The questions that were held up in the latest reviews, and by whom."""
 
+    def __init__(self, topics: Topics, record: EpochRecord) -> None:
+        self._topics = topics
+        self._members, self._deadline_ms = len(record.members), record.deadline_ms
+        self._tolerated = record.budget + record.spare
+        self._asked: deque[Counter[str]] = deque(maxlen=REVIEWS_REMEMBERED)
+        self._held: deque[list[_Holdup]] = deque(maxlen=REVIEWS_REMEMBERED)
 
-def prompt(history: Sequence[Timings], nodes: Nodes, budget: int) -> Nodes:
-    """Those of `nodes` that are being asked, and hold up no more questions than the others do."""
-    holdups = np.sum([each.held.sum(axis=0) for each in history], axis=0)
-    questions = sum(each.questions for each in history)
-    if questions < _FEWEST_HOLDUPS:
-        return frozenset()
-    allowed = 2 * np.sort(holdups)[-budget - 1] + questions * _LEAST_SHARE / 4
-    return frozenset(node for node in nodes if holdups[node] <= allowed and history[-1].asked[node])
+    def add(self, readings: Sequence[Reading]) -> None:
+        waits = np.nan_to_num(np.clip([e.seen.waits_ms for e in readings], 0, self._deadline_ms))
+        usual = np.sort(waits, axis=1)[:, [-self._tolerated - 1]]
+        is_late = waits > 1.5 * usual + self._deadline_ms / 8
+        holdups = []
+        for (seen, topic, _), row in zip(readings, is_late, strict=True):
+            if nodes := frozenset(np.flatnonzero(row).tolist()):
+                filled = dict.fromkeys(nodes.intersection(seen.responses.unfinished), seen.choices)
+                holdups.append(_Holdup(seen.caller, seen.key, topic, nodes, filled))
+        self._asked.append(Counter(each.seen.caller for each in readings))
+        self._held.append(holdups)
+
+    def stallers(self) -> list[int]:
+        """The worst first."""
+        questions: list[dict[int, Topic]] = [{} for _ in range(self._members)]
+        reviews = Counter[int]()
+        for holdups in self._credible()[0]:
+            reviews.update(frozenset[int]().union(*(each.nodes for each in holdups)))
+            for each in holdups:
+                for node in each.nodes:
+                    questions[node][each.key] = each.topic
+        worst = sorted(range(self._members), key=lambda node: -len(questions[node]))
+        least = _TIMES_ITS_PEERS * len(questions[worst[self._tolerated]])
+        return [
+            node
+            for node in worst
+            if len(questions[node]) >= least
+            and reviews[node] >= _FEWEST_REVIEWS
+            and self._topics.make_up(questions[node].values(), _FEWEST_HOLDUPS)
+        ]
+
+    def harm(self, nodes: Nodes) -> tuple[float, float]:
+        """The share of questions that they held up, and the mean size that they may have added."""
+        reviews, asked = self._credible()
+        held = [each for holdups in reviews for each in holdups if each.nodes & nodes]
+        filled = sum(max(each.filled.get(node, 0) for node in nodes) for each in held)
+        return len(held) / max(asked, 1), filled / max(asked, 1)
+
+    def _credible(self) -> tuple[list[list[_Holdup]], int]:
+        """Each review's holdups, and the questions that they are of.
+
+        Among three callers or more, the one that is held up most is left out if the others asked
+        as much as it did. Its questions may be the cause.
+        """
+        asked = sum(self._asked, Counter[str]())
+        held = Counter(each.caller for holdups in self._held for each in holdups)
+        for caller, _ in held.most_common(len(asked) > 2):
+            if 2 * asked[caller] <= asked.total():
+                others = [[e for e in holdups if e.caller != caller] for holdups in self._held]
+                return others, asked.total() - asked[caller]
+        return list(self._held), asked.total()

@@ -1,19 +1,20 @@
 """Who is muted and for how long: terms, strikes, and the limit on places."""
 
 import time
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Sequence
 from dataclasses import dataclass
 from typing import Literal
 
-import msgspec
+from msgspec.structs import replace
 
 from concordance.epoch.record import EpochRecord, Mute
+from concordance.epoch.rule import rank_in
 
-FIRST_TERM_S = 120
+FIRST_TERM_S = 300
 LONGEST_TERM_S = 24 * 3600
 _STRIKES_LAST_S = 7 * 24 * 3600
 
-Cause = Literal["down", "useless", "swelling", "stalling", "operator"]
+Cause = Literal["down", "swelling", "stalling", "operator"]
 
 
 @dataclass(frozen=True)
@@ -25,11 +26,15 @@ class Mutes:
     def of(record: EpochRecord) -> "Mutes":
         return Mutes(record.muted, record.released)
 
-    def applied_to(self, record: EpochRecord) -> EpochRecord:
-        """The draft of an epoch that differs from `record` only in who is muted."""
-        return msgspec.structs.replace(
+    def applied_to(self, record: EpochRecord, questions: int) -> EpochRecord:
+        """A draft like `record`, with this muting and the rank that pays for it.
+
+        `questions` is `questions_for_table`. A rank of 0 means that they are too few.
+        """
+        draft = replace(
             record, number=0, parent=record.number, muted=self.muted, released=self.released
         )
+        return replace(draft, rank=rank_in(draft, questions))
 
     def free_places(self, budget: int) -> int:
         """Nodes that were down at calibration are muted on top of the budget's worth."""
@@ -49,6 +54,17 @@ class Mutes:
             added.append(Mute(name, cause, detail, int(now_s), term_s, strikes))
         changed = {mute.name for mute in added}
         return Mutes((*_without(self.muted, changed), *added), _without(self.released, changed))
+
+    def making_room(self, names: Sequence[str], budget: int, suspect: Collection[str]) -> "Mutes":
+        """Ends mutings until these names fit, or none is left that may end.
+
+        Liars may have filled the places with honest nodes. Those that are still `suspect` give up
+        theirs last, and before them repeat offenders.
+        """
+        ending = [mute for mute in self.muted if mute.cause not in ("down", "operator")]
+        ending.sort(key=lambda mute: (mute.name in suspect, mute.strikes, mute.since_s))
+        lacking = max(len(names) - self.free_places(budget), 0)
+        return self.releasing([mute.name for mute in ending[:lacking]])
 
     def releasing(self, names: Collection[str]) -> "Mutes":
         leaving = [mute for mute in self.muted if mute.name in names and mute.strikes]

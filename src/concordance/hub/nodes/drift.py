@@ -76,9 +76,7 @@ class DriftCheck:
         key = replay_key(record)
         if key in self._subjects:
             return
-        subject = _Subject(
-            record, calibration.set_aside or calibration.cutoff, calibration.catalogue
-        )
+        subject = _Subject(record, calibration.cutoff, calibration.catalogue)
         self._subjects[key] = subject
         if subject.catalogue:  # a node can't be checked, or asked, before it has prepared that
             fingerprints = {member.name: member.fingerprint for member in record.members}

@@ -7,8 +7,9 @@ while the replies in hand are too few to answer at all.
 """
 
 import math
-from collections.abc import Iterable, Set
+from collections.abc import Iterable, Sequence, Set
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from concordance.epoch.fence import enough
 from concordance.epoch.rule import Responses
@@ -41,6 +42,14 @@ class Panel:
         self.quorum = len(self.names) - self.budget
         self.tolerated = self.budget + self.spare  # bad nodes that must not count as load
         self.nearly_all = len(self.names) - self.tolerated
+
+
+class Asked(NamedTuple):
+    """A live question, as it went to the nodes."""
+
+    caller: str
+    question: str
+    candidates: Sequence[str]  # empty in an open epoch
 
 
 class Tally:
@@ -159,15 +168,17 @@ class Tally:
         """By seat, how long each node held the answer up, or would have if it were not muted.
 
         NaN if it was not asked. A node that widened the set by not finishing counts as never
-        replying, and one that was passed over counts only until the answer left.
+        replying, and one that was passed over counts only until the answer left. That is nothing
+        at all if there were spare places for it, since then others made the answer wait.
         """
         unfinished = self.unfinished_seats() if self.has_gaps and self.panel.spare else ()
+        was_awaited = len(self.roll.absent) > self.panel.spare
         costs_ms = []
         for seat, (name, wait_ms) in enumerate(zip(self.panel.names, self.waits_ms, strict=True)):
             if wait_ms is None:
                 wait_ms = math.inf if name in self.pending else math.nan
             if name in self.roll.absent:
-                wait_ms = min(wait_ms, self.settled_ms)
+                wait_ms = min(wait_ms, self.settled_ms if was_awaited else 0)
             costs_ms.append(math.inf if seat in unfinished else wait_ms)
         return costs_ms
 

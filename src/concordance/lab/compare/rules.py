@@ -7,7 +7,6 @@ from functools import cached_property
 from typing import Protocol
 
 from concordance.epoch.rule import EpochRule
-from concordance.hub.calibration.questions import FEWEST_TO_SET_ASIDE
 from concordance.lab.compare import rivals
 from concordance.lab.liars.band import Band, Replies
 from concordance.lab.liars.target import GroupTarget, Mask, Target
@@ -35,12 +34,12 @@ class GroupRule(GroupTarget):
         budget: int,
         power: int = 1,
         muted: Collection[int] = (),
-        built: EpochRule | None = None,
+        built: tuple[EpochRule, int] | None = None,  # with its rank
     ) -> None:
         answers = calibration.of_answer(sharpen(calibration.support, power))
-        nth = rank(len(calibration))
+        rule, nth = built or (None, rank(len(calibration)))
         super().__init__(answers, liars, budget=budget, rank=nth, power=power, muted=muted)
-        self._rule = built or Rule(
+        self._rule = rule or Rule(
             answers, budget=budget, rank=nth, power=power, muted=muted, threads=1
         )
 
@@ -76,16 +75,13 @@ class Recorded:
 
     def product(self, band: Band | None, watched_s: float) -> GroupRule:
         """The epoch that hubs with default settings serve after watching traffic for so long."""
-        if len(self.calibration) < FEWEST_TO_SET_ASIDE:
-            return self.bare
         consortium = self.consortium
         traffic = SimulatedTraffic(duration_s=watched_s, rate_per_s=_WATCHED_RATE_PER_S)
         simulation = Simulation(consortium, self.heldout, band, traffic, seed=0)
         simulation.run()
-        muted = consortium.muted_in(simulation.record)
-        cutoff = SupportTable.from_records(consortium.calibration.cutoff, len(consortium.names))
-        power, rule = simulation.record.power, consortium.rule(muted, band)
-        return GroupRule(cutoff, self.liars, self.budget, power, muted, rule)
+        record, muted = simulation.record, consortium.muted_in(simulation.record)
+        built = simulation.rule(record), record.rank
+        return GroupRule(self.calibration, self.liars, self.budget, record.power, muted, built)
 
 
 def _certified(recorded: Recorded) -> Merging:

@@ -9,14 +9,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from concordance.epoch.record import Calibration, EpochRecord
-from concordance.epoch.rule import EpochRule, Responses, support_for_answers
+from concordance.epoch.rule import EpochRule, Responses, rank_in, support_for_answers
 from concordance.lab.liars import calibrating, flooding, simple
 from concordance.lab.liars.instructions import HiddenInstructions
 from concordance.lab.liars.lies import parse
 from concordance.lab.liars.target import GroupTarget, Mask, Target
 from concordance.lab.liars.turn import Strategy, Turn
 from concordance.measure.support_table import Support, SupportTable, largest_stratum
-from concordance.merge.rank import fewest_questions, rank
 from concordance.merge.rule import Rule
 
 STRATEGIES: dict[str, Strategy] = {
@@ -31,11 +30,13 @@ STRATEGIES: dict[str, Strategy] = {
     "back": flooding.Flood(spend=0.8, backs_answer=True),
     "nudge": flooding.Flood(spend=0.25, backs_answer=True),
     "feint": flooding.Flood(spend=0.2, backs_answer=True, decoys=0.3),
+    "solo": flooding.Flood(squads=8),
     "creep": flooding.Flood(spend=0.15),
     "some": flooding.Some(),
     "turns": flooding.Turns(),
     "lurk": flooding.Lurk(),
     "frame": flooding.Frame(),
+    "bait": flooding.Bait(),
     "split": flooding.Split(),
     "swamp": flooding.swamp,
     "alarm": flooding.alarm,
@@ -148,10 +149,11 @@ class Band:
         rows = dict(zip(members, support_for_answers(questions, record.power), strict=True))
         support = np.stack([rows.get(name, np.zeros(len(questions), np.uint16)) for name in nodes])
         dropped = {mute.name for mute in record.muted} | (set(nodes) - set(members))
+        absent = sum(nodes[index] not in dropped for index in missing)
         target = partial(
             GroupTarget,
             liars=self.liars,
-            budget=record.budget,
+            budget=record.budget + min(record.spare, absent),
             power=record.power,
             muted=[index for index, name in enumerate(nodes) if name in dropped],
             missing=missing,
@@ -161,8 +163,8 @@ class Band:
         if calibration.catalogue and self.lie.strategy == "swamp":
             answers = [each.asked.answer for each in questions]
             own = support[:, np.isin(answers, largest_stratum(calibration.catalogue))]
-            if own.shape[1] >= fewest_questions(record.alpha):
-                self._stratum_target = target(own, rank=rank(own.shape[1], record.alpha))
+            if rank := rank_in(record, own.shape[1]):
+                self._stratum_target = target(own, rank=rank)
 
     def reply(self, honest: SupportTable, now_s: float = 0.0, hub: int = 0) -> Replies:
         rows = self.strategy(self.turn(honest, now_s, hub))

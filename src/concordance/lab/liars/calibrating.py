@@ -50,7 +50,7 @@ class Cliff:
     up to the level that they want, and back the answer to every other question.
     """
 
-    margin: float = 0.003  # on top of the rank's share of the questions, as some will be set aside
+    margin: float = 0.001  # on top of the rank's share of the questions
     elsewhere: float = 1.0  # the share of a unit that the other answers get
     power: int = _LIKELY_POWER
 
@@ -65,7 +65,7 @@ class Cliff:
         self, known: SupportTable, liars: tuple[int, ...], asked: SupportTable
     ) -> NDArray[np.float64]:
         """What each liar must give an answer to bring it up to the level. Negative if it's over."""
-        study, counted = _study(known, liars, self.power), _counted(known)
+        study, counted = _study(known, liars, self.power), len(known)
         level = study.ease_at(rank(counted) / counted + self.margin)
         return (level - study.ease(asked)) / len(liars)
 
@@ -159,13 +159,8 @@ def _totals(table: SupportTable, nodes: Integers, power: int) -> Integers:
     return totals
 
 
-def _counted(known: SupportTable) -> int:
-    """How many questions will set the cutoffs, once a hub has set a fifth aside."""
-    return len(known) * 4 // 5
-
-
 def _knows_enough(known: SupportTable) -> bool:
-    return _counted(known) >= fewest_questions()
+    return len(known) >= fewest_questions()
 
 
 @lru_cache(maxsize=2)
@@ -178,5 +173,5 @@ def _expected(
     if cliff:
         gap = cliff.gap(known, liars, known)
         support[list(liars)] = np.where(gap >= 0, gap, UNIT + gap).clip(0, UNIT)
-    nth = rank(_counted(known)) * len(known) // _counted(known)
+    nth = rank(len(known))
     return GroupTarget(support, liars, budget=len(support) // 5, rank=nth, power=power)

@@ -19,6 +19,7 @@ class Flood:
     spend: float = 1.0  # the share of each liar's unit that may go to the flood
     backs_answer: bool = False  # what is left goes to the answer, not to the liar's true scores
     decoys: float = 0.0  # the share of the answer's part that goes to decoys instead
+    squads: int = 1  # at least so many, each of which pays for candidates of its own
 
     def __call__(self, turn: Turn) -> Support:
         target, asked = turn.target, turn.asked
@@ -30,7 +31,9 @@ class Flood:
             lifted = (wrong | asked.is_answer & self.backs_answer) * np.uint16(UNIT)
             return np.repeat(lifted[:, None], len(turn.liars), axis=1)
         other_names = self.backs_answer + bool(self.decoys)
-        paid = purchases(turn, target, self.spend * UNIT, other_names=other_names)
+        paid = purchases(
+            turn, target, self.spend * UNIT, other_names=other_names, squads=self.squads
+        )
         if self.backs_answer:
             return unsharpen(with_change_spent(turn, paid, self.decoys), target.power)
         if self.spend == 1:
@@ -83,7 +86,12 @@ def alarm(turn: Turn) -> Support:
 
 
 def purchases(
-    turn: Turn, target: Target, funds: Funds, dearest: Funds = UNIT, other_names: int = 0
+    turn: Turn,
+    target: Target,
+    funds: Funds,
+    dearest: Funds = UNIT,
+    other_names: int = 0,
+    squads: int = 1,
 ) -> Floats:
     """What each liar pays for each wrong candidate: (questions, liars, candidates).
 
@@ -94,9 +102,9 @@ def purchases(
     asked, most = turn.asked, turn.asked.most_named
     funds, dearest = (np.broadcast_to(each, asked.is_wrong.shape) for each in (funds, dearest))
     most = most if asked.catalogue is None else most - other_names
-    paid = tried = _in_squads(turn, target, 1, funds, dearest, most)
-    rows, squads = np.arange(len(asked)), 1
     counted = len(set(turn.liars.tolist()) - set(target.muted))
+    rows, squads = np.arange(len(asked)), min(squads, max(counted, 1))
+    paid = tried = _in_squads(turn, target, squads, funds, dearest, most)
     while squads < counted and len(rows := rows[((tried > 0).sum(axis=2) >= most).any(axis=1)]):
         squads = min(2 * squads, counted)
         some = replace(turn, asked=asked.take(rows))
@@ -197,6 +205,18 @@ class Split:
     def __call__(self, turn: Turn) -> Support:
         resting = np.arange(len(turn.liars)) % self.squads == turn.hub % self.squads
         return _only(~resting, self.flood, turn)
+
+
+@dataclass(frozen=True)
+class Bait:
+    """Frames honest nodes until some are muted, and floods while those hold the places."""
+
+    frame: Strategy = Frame()
+    flood: Strategy = Flood(squads=8)
+
+    def __call__(self, turn: Turn) -> Support:
+        framed = set(turn.target.muted if turn.target else ()) - set(turn.liars.tolist())
+        return self.flood(turn) if framed else self.frame(turn)
 
 
 @dataclass(frozen=True)

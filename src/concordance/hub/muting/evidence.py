@@ -1,0 +1,175 @@
+"""A fair sample of a hub's recent questions, in which no caller and no topic weighs much.
+
+A muting that suits one topic or one caller's questions may be wrong for all others. A question's
+topic is the candidate that most nodes favour, which rewording the question does not change.
+"""
+
+import random
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Sequence
+from typing import Generic, NamedTuple, TypeVar
+
+import numpy as np
+from numpy.typing import NDArray
+
+from concordance.epoch.record import Calibration
+from concordance.epoch.rule import Responses
+from concordance.merge.sharpening import sharpen
+from concordance.merge.sparse import gather
+
+Item = TypeVar("Item")
+Floats = NDArray[np.floating]
+Topic = str | int | None  # a text, a place in the catalogue, or None for all the unusual ones
+
+BATCH = 128  # questions sampled between two reviews
+FEWEST_QUESTIONS = 60
+WINDOW = 512  # questions kept, and candidates kept of each
+REVIEWS_REMEMBERED = 120  # of those that had any questions
+
+
+class Observation(NamedTuple):
+    """One answered question, once every node that was asked has replied or run out of time."""
+
+    caller: str
+    key: int  # the same for each asking of a question. Its text is not kept.
+    candidates: Sequence[str]  # empty in an open epoch
+    choices: int  # how many a full set would hold
+    responses: Responses  # of every member, muted or not
+    waits_ms: Sequence[float]  # as `Tally.costs_ms` gives them
+
+
+class Reading(NamedTuple):
+    """An observation, with its replies as numbers."""
+
+    seen: Observation
+    topic: Topic
+    support: NDArray[np.uint16]  # sharpened, as (candidates, nodes). Silence is zero.
+
+
+class Sampler(Generic[Item]):
+    """A reservoir for each caller, so that a busy one can't crowd the others out."""
+
+    def __init__(self, chance: random.Random) -> None:
+        self._chance = chance
+        self._batches: dict[str, list[Item]] = defaultdict(list)
+        self._seen = Counter[str]()
+
+    def offer(self, caller: str, item: Item) -> None:
+        self._seen[caller] += 1
+        if len(batch := self._batches[caller]) < BATCH:
+            batch.append(item)
+        elif (place := int(self._chance.random() * self._seen[caller])) < BATCH:
+            batch[place] = item
+
+    def take(self) -> list[Item]:
+        """Callers take turns until the batch is full."""
+        turns: list[tuple[float, Item]] = []
+        for batch in self._batches.values():
+            self._chance.shuffle(batch)
+            turns += [(turn + self._chance.random(), item) for turn, item in enumerate(batch)]
+        self._batches.clear()
+        self._seen.clear()
+        return [item for _, item in sorted(turns, key=lambda each: each[0])[:BATCH]]
+
+
+class Topics:
+    """How much each topic may count: twice its share of the calibration's answers.
+
+    Answers that occur once are one topic with all that never occur, so a caller gains nothing by
+    inventing candidates.
+    """
+
+    def __init__(self, calibration: Calibration) -> None:
+        asked = [each.asked for each in calibration.cutoff]
+        counts = Counter[Topic](e.candidates[e.answer] if e.candidates else e.answer for e in asked)
+        self._shares = {topic: count / len(asked) for topic, count in counts.items() if count > 1}
+        self._shares[None] = 1 - sum(self._shares.values())
+
+    def read(self, seen: Observation, power: int) -> Reading:
+        names: Sequence[Topic] = seen.candidates
+        replies = seen.responses.replies
+        if not names:
+            names, replies = gather(replies, [0])  # so that there is always a candidate
+        joined = b"".join([reply or bytes(2 * len(names)) for reply in replies])
+        support = sharpen(np.frombuffer(joined, "<u2").reshape(len(replies), -1), power).T
+        favour = np.sqrt(support).sum(axis=1)  # roots, so that a few nodes count for little
+        best = np.argsort(-favour)[: min(WINDOW, np.count_nonzero(favour))]
+        topic = names[int(favour.argmax())]
+        return Reading(seen, topic if topic in self._shares else None, support[best])
+
+    def most(self, topic: Topic, total: float) -> float:
+        """How much of `total` questions one topic may make up."""
+        return max(1, 2 * self._shares[topic] * total)
+
+    def make_up(self, topics: Iterable[Topic], total: int) -> bool:
+        """Whether questions on these topics are varied enough to count as `total`."""
+        return sum(min(n, self.most(each, total)) for each, n in Counter(topics).items()) >= total
+
+
+class Sample:
+    """Some questions' candidates in one table, and how much each question weighs."""
+
+    def __init__(self, readings: Sequence[Reading], topics: Topics) -> None:
+        self.seen = [each.seen for each in readings]
+        self.support = np.concatenate([each.support for each in readings]).astype(np.float32)
+        self.question = np.repeat(np.arange(len(readings)), [len(e.support) for e in readings])
+        self.choices = np.array([each.choices for each in self.seen], np.float64)
+        self.callers = np.unique([each.caller for each in self.seen], return_inverse=True)[1]
+        weights = (FEWEST_QUESTIONS / np.bincount(self.callers)).clip(max=1)[self.callers]
+        by_topic: dict[Topic, float] = defaultdict(float)
+        for each, weight in zip(readings, weights.tolist(), strict=True):
+            by_topic[each.topic] += weight
+        total = weights.sum()
+        caps = [min(1, topics.most(each.topic, total) / by_topic[each.topic]) for each in readings]
+        self.weights: Floats = weights * caps
+
+    def saving(self, before: Floats, after: Floats) -> tuple[float, float]:
+        """The share of these costs that a change saves, and its standard error.
+
+        Each caller's saving is a share of its own costs, so none can count for more by asking
+        costly questions. The caller who saves most is left out if the others outweigh any one.
+        """
+        callers, weights = self.callers, self.weights
+        own = np.bincount(callers, weights)
+        scale = np.maximum(*(np.bincount(callers, weights * each) for each in (before, after)))
+        saved = (before - after) * (own / scale)[callers]
+        keenest = np.bincount(callers, weights * saved).argmax()
+        if round(own.sum() - own[keenest]) > FEWEST_QUESTIONS:
+            weights = weights * (callers != keenest)
+        weights = weights / weights.sum()
+        mean = float(weights @ saved)
+        return mean, float(np.linalg.norm(weights * (saved - mean)))
+
+
+class Window:
+    """The latest distinct questions. A new one displaces its own caller's on the same topic."""
+
+    def __init__(self, topics: Topics) -> None:
+        self._topics = topics
+        self._reviews = 0
+        # Oldest first, by key, each with the review that brought it.
+        self._by_caller: dict[str, dict[int, tuple[int, Reading]]] = defaultdict(dict)
+
+    def add(self, readings: Iterable[Reading]) -> None:
+        self._reviews += 1
+        for each in readings:
+            # The latest asking stands for a question, or liars could behave the first time only.
+            kept = self._by_caller[each.seen.caller]
+            kept.pop(each.seen.key, None)
+            kept[each.seen.key] = self._reviews, each
+            alike = [key for key, (_, other) in kept.items() if other.topic == each.topic]
+            if len(alike) > self._topics.most(each.topic, WINDOW):
+                del kept[alike[0]]
+            if sum(map(len, self._by_caller.values())) > WINDOW:
+                fullest = max(self._by_caller.values(), key=len)
+                del fullest[next(iter(fullest))]
+        for kept in self._by_caller.values():
+            for key, (review, _) in list(kept.items()):
+                if review <= self._reviews - REVIEWS_REMEMBERED:
+                    del kept[key]
+
+    def sample(self) -> Sample | None:
+        """None while the questions are too few or too alike to judge by."""
+        readings = [each for kept in self._by_caller.values() for _, each in kept.values()]
+        is_enough = self._topics.make_up((each.topic for each in readings), FEWEST_QUESTIONS)
+        return Sample(readings, self._topics) if is_enough else None

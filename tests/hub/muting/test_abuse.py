@@ -1,0 +1,154 @@
+"""Callers and liars that try to turn the muting policy against honest nodes, or to slip past it."""
+
+import math
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from concordance.lab.liars.band import Band
+from concordance.lab.liars.flooding import Flood
+from concordance.lab.simulation import SimulatedConsortium
+from concordance.measure.support_table import SupportTable
+from concordance.merge.binomial import binomial_at_most
+from tests.hub.muting.stage import (
+    HONEST,
+    HONEST_NAMES,
+    LIAR_NAMES,
+    NOT_ASKED,
+    STALLING,
+    Stage,
+    heldout,
+    labelled,
+)
+from tests.lab.made_up_scores import BUDGET, LIARS, NODES
+
+
+def reworded(table, round_number):
+    """The same scores, under texts that were never asked before."""
+    questions = [
+        replace(asked, question=f"{asked.question} ({round_number}.{at})")
+        for at, asked in enumerate(table.questions)
+    ]
+    return SupportTable(tuple(questions), table.support)
+
+
+def unlucky_for(stage, victims, asked):
+    """Questions on which these honest nodes happen to back many runners-up."""
+    return asked.with_rows(victims, stage.band("flood", victims).reply(asked).support[:, victims])
+
+
+@pytest.mark.parametrize("after_others", [False, True])
+@pytest.mark.parametrize("distinct", [1, 30])
+def test_one_reworded_question_or_a_burst_about_one_condition_mutes_nobody(distinct, after_others):
+    stage = Stage()
+    on_one_topic = heldout().take(np.flatnonzero(heldout().support.sum(axis=1).argmax(axis=1) == 0))
+    easiest = np.argsort(-on_one_topic.answer_support.sum(axis=0))[:distinct]
+    burst = unlucky_for(stage, HONEST[:BUDGET], on_one_topic.take(np.resize(easiest, 120)))
+    if after_others:
+        stage.review()
+    for number in range(8):
+        stage.review(reworded(burst, number))
+    assert stage.epochs_s == []
+
+
+def test_one_caller_among_several_mutes_nobody_however_much_it_asks():
+    stage = Stage()
+    for _ in range(8):
+        hostile = unlucky_for(stage, HONEST[:BUDGET], stage.fresh(120))
+        batch = stage.observe(hostile, slow={HONEST[0]: 390}, caller="hostile")
+        for caller in ("ward", "clinic"):
+            batch += stage.observe(stage.fresh(70), caller=caller)
+        stage.review_all(batch)
+    assert stage.epochs_s == []
+
+
+def test_a_staller_takes_a_place_from_honest_nodes_that_fill_them_all():
+    stage = Stage()
+    stage.mute(HONEST_NAMES[:BUDGET], "swelling")
+    for _ in range(6):
+        stage.review(slow={LIARS[0]: 390})
+    assert LIAR_NAMES[0] in stage.muted
+
+
+def test_no_muting_takes_the_smallest_cutoff_to_zero():
+    """Some answers are known to only five nodes, three of which then turn slow."""
+    support = labelled().support.copy()
+    few = np.arange(0, len(support), 22)
+    support[few[:, None], HONEST[2:], labelled().answers[few, None]] = 0
+    support[few[:, None], [*LIARS, *HONEST[:2]], labelled().answers[few, None]] = 1000
+    # The first fifth has no such answer, so an estimate made from that part alone is fooled.
+    support[:400] = labelled().support[:400]
+    stage = Stage(SimulatedConsortium(SupportTable(labelled().questions, support), BUDGET))
+    assert stage.consortium.rule(frozenset(LIARS)).smallest_cutoff == 0
+    for _ in range(8):
+        stage.review(slow=dict.fromkeys(LIARS, 390))
+    assert stage.consortium.rule(stage.consortium.muted_in(stage.record)).smallest_cutoff > 0
+
+
+def test_liars_gain_nothing_by_knowing_which_questions_are_replayed():
+    """They behave on a fifth of the labelled questions, and hide the answer on the rest."""
+    calibrated = Band("flood:zero", LIARS, labelled()).calibrate(labelled())
+    calibrated.support[:400] = labelled().support[:400]
+    stage = Stage(SimulatedConsortium(calibrated, BUDGET))
+    band = stage.band("flood")
+    band.switch_to(Flood(0.15))
+    for _ in range(5):
+        stage.review(band=band)
+    assert stage.muted == LIAR_NAMES
+
+
+def test_a_staller_that_drops_out_for_a_tenth_of_each_second_is_muted():
+    stage = Stage()
+    for _ in range(6):
+        stage.review(slow={LIARS[0]: np.where(np.arange(100) % 10, math.inf, NOT_ASKED)})
+    assert stage.muted == LIAR_NAMES[:1]
+
+
+def test_late_liars_are_muted_although_an_honest_node_is_slow_on_every_question():
+    stage = Stage()
+    for _ in range(6):
+        turn = HONEST[0] + np.arange(100) % 2
+        slow = {node: np.where(turn == node, 390, 3) for node in HONEST[:2]}
+        stage.review(slow=slow | dict.fromkeys(LIARS, 340))
+    assert stage.muted == []  # muting three of five would end no wait
+    stage = Stage()
+    for number in range(6):
+        stage.review(slow={HONEST[number]: 390} | dict.fromkeys(LIARS, 340))
+    assert stage.muted == LIAR_NAMES
+
+
+def test_p1_the_rank_holds_for_every_group_that_a_muting_could_leave():
+    stage = Stage()
+    stage.review(band=stage.band("flood"))
+    assert stage.muted == LIAR_NAMES
+    questions = len(stage.consortium.calibration.cutoff)
+    groups = sum(math.comb(NODES - BUDGET, muted) for muted in range(BUDGET + 1))
+    assert groups * binomial_at_most(stage.record.rank - 1, questions, 0.05) <= 0.001
+
+
+@pytest.mark.parametrize("share", [1, 0.01])
+def test_liars_that_leave_questions_unfinished_are_muted(share):
+    stage = Stage()
+    for _ in range(12):
+        waits_ms = np.where(np.arange(100) < 100 * share, math.inf, 3)
+        stage.review(reworded(stage.fresh(100), stage.now_s), slow=dict.fromkeys(LIARS, waits_ms))
+        stage.fresh(1)
+        if stage.muted:
+            break
+    assert stage.muted == LIAR_NAMES
+
+
+def test_one_poison_question_mutes_nobody_however_it_is_worded():
+    stage = Stage()
+    for number in range(10):
+        poison = reworded(heldout().take([0] * 30), number)
+        stage.review_all(stage.observe() + stage.observe(poison, slow=STALLING))
+    assert stage.epochs_s == []
+
+
+def test_a_hub_under_load_mutes_nobody_although_the_same_nodes_miss_the_deadline():
+    stage = Stage()
+    for _ in range(10):
+        stage.review(slow=dict.fromkeys(HONEST, 300) | STALLING)
+    assert stage.epochs_s == []
