@@ -17,11 +17,15 @@ _FIELDS_IN_FORMAT_1 = 14
 
 
 class Member(msgspec.Struct, frozen=True):
+    """A node of the epoch, and the fingerprint of the scorer that was calibrated."""
+
     name: str
     fingerprint: str  # empty if the node was never reached during calibration
 
 
 class CalibrationQuestion(msgspec.Struct, frozen=True, array_like=True):
+    """A labelled question, in the form in which it is asked and stored."""
+
     question: str
     # Sorted, so that a position says nothing about the answer. Empty in an open epoch.
     candidates: tuple[str, ...]
@@ -51,6 +55,7 @@ class Calibration(msgspec.Struct, frozen=True):
         return len(self.catalogue or asked.candidates)
 
     def answer_text(self, asked: CalibrationQuestion) -> str:
+        """The text of the question's right answer, from the catalogue or its own list."""
         return (self.catalogue.texts if self.catalogue else asked.candidates)[asked.answer]
 
 
@@ -115,4 +120,5 @@ def encode_record(record: EpochRecord) -> bytes:
 
 
 def digest(record: EpochRecord) -> bytes:
+    """The SHA-256 of the encoded record, which names it on disk and in activations."""
     return hashlib.sha256(encode_record(record)).digest()

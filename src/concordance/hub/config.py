@@ -11,6 +11,8 @@ from concordance.wire.tls import TlsFiles
 
 
 class TokenEntry(Struct, frozen=True, forbid_unknown_fields=True):
+    """A token as a hub knows it: by its hash, with its role and rate limit."""
+
     name: Name
     role: Role
     sha256: str  # of the token's text, in hexadecimal
@@ -18,6 +20,8 @@ class TokenEntry(Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class AuditConfig(Struct, frozen=True, forbid_unknown_fields=True):
+    """The `[audit]` table: where answers are recorded, and how much is kept."""
+
     folder: Path
     file_bytes: Annotated[int, Meta(gt=0)] = 64 << 20
     files: Annotated[int, Meta(gt=0)] | None = None  # the oldest beyond this many are deleted
@@ -26,11 +30,15 @@ class AuditConfig(Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class SpotCheckConfig(Struct, frozen=True, forbid_unknown_fields=True):
+    """The `[spot_checks]` table: which questions to check with, and how often."""
+
     questions: Path  # labelled, and not used for calibration
     interval_s: Annotated[float, Meta(gt=0)] = 10
 
 
 class HubConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """The whole of `hub.toml`. docs/configuration.md describes each key."""
+
     name: Name
     data_dir: Path
     link_listen: Address

@@ -27,6 +27,7 @@ class Worker:
         self._process: asyncio.subprocess.Process | None = None
 
     async def run(self, function: Callable[..., Result], *arguments: object) -> Result:
+        """Calls the function in the child. It, its arguments and its result must pickle."""
         result: Result = await self._call("run", function, arguments)
         return result
 
@@ -40,6 +41,7 @@ class Worker:
         return result
 
     async def aclose(self) -> None:
+        """Kills the child, with any state that it holds, and waits for it to end."""
         process, self._process = self._process, None
         if process is not None:
             with suppress(ProcessLookupError):

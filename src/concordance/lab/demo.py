@@ -39,6 +39,8 @@ _SHOWN_ANSWERS = 8
 
 @dataclass(frozen=True)
 class Size:
+    """How large a demo is: its consortium, its data and the length of its load."""
+
     hospitals: int
     budget: int
     documents: int

@@ -31,6 +31,8 @@ _HONEST_WAIT_MS = 3.0  # the median
 
 @dataclass(frozen=True)
 class SimulatedTraffic:
+    """The load and the timing of a simulation."""
+
     duration_s: float = 600
     rate_per_s: float = 300  # over all the hubs
     hubs: int = 3
@@ -81,6 +83,7 @@ class SimulatedConsortium:
         self._rules: dict[tuple[frozenset[int], bool], EpochRule] = {}
 
     def muted_in(self, record: EpochRecord) -> frozenset[int]:
+        """The places of the nodes that this record mutes."""
         return frozenset(self.names.index(mute.name) for mute in record.muted)
 
     def mean_size(self, asked: SupportTable, muted: frozenset[int]) -> float:
@@ -88,6 +91,7 @@ class SimulatedConsortium:
         return float(asked.set_sizes(Replies.honest(asked).kept_by(self.rule(muted))).mean())
 
     def muting(self, muted: frozenset[int]) -> EpochRecord:
+        """The first epoch with exactly these nodes muted, at the rank that pays for it."""
         mutes = Mutes().muting([self.names[node] for node in muted], "operator", "", 0)
         return mutes.applied_to(self.first, self.basis.questions)
 
@@ -142,6 +146,7 @@ class Simulation:
         self._saving: tuple[float, Proposal] | None = None
 
     def run(self) -> Timeline:
+        """Plays one review after another to the end, and returns what was served in each."""
         timeline = Timeline()
         self._serve(self.record)
         for now_s in np.arange(0, self._traffic.duration_s, REVIEW_EVERY_S).tolist():
@@ -163,6 +168,7 @@ class Simulation:
             self._band.see(record, self._consortium.calibration, missing=self._traffic.stalled)
 
     def rule(self, record: EpochRecord) -> EpochRule:
+        """The epoch's rule, prepared for missing nodes if this simulation will have any."""
         muted, band = self._consortium.muted_in(record), self._band
         is_missing = band is not None and band.delay > 1 and not muted.issuperset(band.liars)
         return self._consortium.rule(muted, is_missing or bool(self._traffic.stalled))

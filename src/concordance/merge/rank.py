@@ -78,5 +78,6 @@ def fewest_questions(alpha: float = 0.05) -> int:
 
 
 def check_alpha(alpha: float) -> None:
+    """Refuses a miss rate under 1e-9, or of 1 or more."""
     if not 1e-9 <= alpha < 1:
         raise RuleError(f"the miss rate alpha must be at least 1e-9 and under 1, not {alpha}")

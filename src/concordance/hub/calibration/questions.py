@@ -23,6 +23,7 @@ class Questions(NamedTuple):
 
     @property
     def everything(self) -> list[CalibrationQuestion]:
+        """Every question that the nodes are to be asked, extra ones included."""
         return [*self.cutoff, *self.extra]
 
     def with_replies(self, scored: Sequence[ScoredQuestion]) -> Calibration:
@@ -31,6 +32,8 @@ class Questions(NamedTuple):
         return Calibration(tuple(cutoff), (), self.default_candidates, self.catalogue, tuple(extra))
 
     def are_those_of(self, stored: Calibration) -> bool:
+        """Whether the stored calibration has the same questions, list and catalogue."""
+
         def asked(*parts: Sequence[ScoredQuestion]) -> set[CalibrationQuestion]:
             return {each.asked for part in parts for each in part}
 
@@ -144,6 +147,7 @@ def _open(labelled: LabelledQuestion, catalogue: Catalogue, place: str) -> Calib
 
 
 def as_asked(labelled: LabelledQuestion, default: Sequence[str], place: str) -> CalibrationQuestion:
+    """Pairs a question with its list and its answer's place. `place` names it in a refusal."""
     candidates = _checked(labelled.candidates, place) if labelled.candidates else default
     if not candidates:
         detail = f"{place} has no candidates, and there is no default list or catalogue"

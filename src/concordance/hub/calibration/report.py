@@ -17,6 +17,7 @@ _SAMPLE = 500
 
 
 def report_on(draft: EpochRecord, calibration: Calibration, rule: EpochRule) -> CalibrationReport:
+    """The report of a trial of this draft. The caller changes its outcome if it is saved."""
     scored = calibration.cutoff
     sample = scored[:: len(scored) // _SAMPLE + 1]
     support = support_for_answers(sample, 1)
@@ -58,6 +59,7 @@ def report_on(draft: EpochRecord, calibration: Calibration, rule: EpochRule) -> 
 
 
 def outlook_of(draft: EpochRecord, calibration: Calibration) -> list[Outlook]:
+    """Estimated set sizes with these questions and with twice as many, calm and under attack."""
     outlook = []
     for times in (1, 2):
         most = most_muted(draft, times * questions_for_table(draft, calibration))

@@ -50,6 +50,7 @@ class Muting:
 
     @property
     def automatic(self) -> bool:
+        """Whether hubs may mute by themselves: the standing order, or else the configuration."""
         return self._orders.of("switch").get(AUTOMATIC_MUTING, self._default) == "on"
 
     def observe(self, epoch: PreparedEpoch, asked: Asked, tally: Tally) -> None:
@@ -81,6 +82,8 @@ class Muting:
                 await asyncio.sleep(_AFTER_FAILURE_S)
 
     async def mute(self, name: str, operator: str) -> str:
+        """Mutes a node on an operator's word, in a new epoch. Returns the message for them."""
+
         def change(record: EpochRecord) -> Mutes:
             mutes = Mutes.of(record)
             if any((mute.name, mute.cause) == (name, "operator") for mute in mutes.muted):
@@ -98,6 +101,8 @@ class Muting:
         return message
 
     async def lift(self, name: str) -> str:
+        """Unmutes a node in a new epoch. One that was down at calibration is refused."""
+
         def change(record: EpochRecord) -> Mutes:
             # An operator's muting may have replaced the cause, but no fingerprint tells too.
             unknown = Member(name, "") in record.members

@@ -37,6 +37,7 @@ class Estimate:
         self._lowest = groups[np.argsort(cutoffs)[: _GROUPS // 8]]
 
     def sizes(self, sample: Sample) -> Floats:
+        """The estimated size of each sampled question's set, which is at least 1."""
         if not self._cutoffs(self._lowest[:1]):
             return sample.choices
         kept = ((self._reach(sample) - 1) / _NEAR + 1).clip(0, 1)

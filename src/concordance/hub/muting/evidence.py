@@ -55,6 +55,7 @@ class Sampler(Generic[Item]):
         self._seen = Counter[str]()
 
     def offer(self, caller: str, item: Item) -> None:
+        """Gives the item an equal chance of being in its caller's next batch."""
         self._seen[caller] += 1
         if len(batch := self._batches[caller]) < BATCH:
             batch.append(item)
@@ -86,6 +87,7 @@ class Topics:
         self._shares[None] = 1 - sum(self._shares.values())
 
     def read(self, seen: Observation, power: int) -> Reading:
+        """Finds a question's topic, and keeps the support for its most favoured candidates."""
         names: Sequence[Topic] = seen.candidates
         replies = seen.responses.replies
         if not names:
@@ -151,6 +153,7 @@ class Window:
         self._by_caller: dict[str, dict[int, tuple[int, Reading]]] = defaultdict(dict)
 
     def add(self, readings: Iterable[Reading]) -> None:
+        """Takes in one review's questions, and drops those that are old or over their share."""
         self._reviews += 1
         for each in readings:
             # The latest asking stands for a question, or liars could behave the first time only.

@@ -41,6 +41,7 @@ class Basis(NamedTuple):
 
     @staticmethod
     def of(record: EpochRecord, calibration: Calibration) -> "Basis":
+        """What the policy needs of this epoch's calibration."""
         answers = support_for_answers(calibration.cutoff, record.power)
         return Basis(answers, questions_for_table(record, calibration), Topics(calibration))
 

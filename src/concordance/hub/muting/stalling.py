@@ -39,6 +39,7 @@ class Holdups:
         self._held: deque[list[_Holdup]] = deque(maxlen=REVIEWS_REMEMBERED)
 
     def add(self, readings: Sequence[Reading]) -> None:
+        """Notes which nodes held up each of one review's questions."""
         waits = np.nan_to_num(np.clip([e.seen.waits_ms for e in readings], 0, self._deadline_ms))
         usual = np.sort(waits, axis=1)[:, [-self._tolerated - 1]]
         is_late = waits > 1.5 * usual + self._deadline_ms / 8

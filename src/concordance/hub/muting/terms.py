@@ -19,11 +19,14 @@ Cause = Literal["down", "swelling", "stalling", "operator"]
 
 @dataclass(frozen=True)
 class Mutes:
+    """An epoch's muted nodes, and the released ones whose strikes are remembered."""
+
     muted: tuple[Mute, ...] = ()
     released: tuple[Mute, ...] = ()
 
     @staticmethod
     def of(record: EpochRecord) -> "Mutes":
+        """The mutes that this record holds."""
         return Mutes(record.muted, record.released)
 
     def applied_to(self, record: EpochRecord, questions: int) -> EpochRecord:
@@ -67,10 +70,12 @@ class Mutes:
         return self.releasing([mute.name for mute in ending[:lacking]])
 
     def releasing(self, names: Collection[str]) -> "Mutes":
+        """These mutes with the named nodes unmuted. Their strikes are kept."""
         leaving = [mute for mute in self.muted if mute.name in names and mute.strikes]
         return Mutes(_without(self.muted, names), (*self.released, *leaving))
 
     def among(self, members: Collection[str]) -> "Mutes":
+        """These mutes without any node that is no longer a member."""
         gone = {mute.name for mute in (*self.muted, *self.released)} - set(members)
         return Mutes(_without(self.muted, gone), _without(self.released, gone))
 

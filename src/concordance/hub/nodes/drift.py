@@ -88,12 +88,14 @@ class DriftCheck:
         )
 
     def keep_only(self, records: Iterable[EpochRecord]) -> None:
+        """Stops checking nodes against any calibration but these epochs'."""
         for key in self._subjects.keys() - set(map(replay_key, records)):
             del self._subjects[key]
             self._links.forget_verdicts(key)
             self._links.forget_catalogue(key)
 
     async def run(self) -> None:
+        """Replays questions to each node whenever it is due, until cancelled."""
         async with asyncio.TaskGroup() as checks:
             while True:
                 for subject in self._subjects.values():

@@ -103,21 +103,26 @@ class Tally:
         self._excused = self._excused | {name}
 
     def expire(self) -> None:
+        """Records that the deadline has passed."""
         self.expired = True
 
     def note_settled(self, wait_ms: float) -> None:
+        """Records how long after its sending the question was settled."""
         self.settled_ms = wait_ms
 
     @property
     def largest_reply_bytes(self) -> int:
+        """The most that a valid reply to this question can hold."""
         return MOST_NAMED * PAIR_BYTES if self.panel.catalogue else 2 * self.candidates
 
     @property
     def has_gaps(self) -> bool:
+        """Whether any member has no valid reply."""
         return self.replied < len(self.replies)
 
     @property
     def has_quorum(self) -> bool:
+        """Whether all but the budget of members have valid replies."""
         return self.replied >= self.panel.quorum
 
     @property
@@ -132,6 +137,7 @@ class Tally:
 
     @property
     def awaited(self) -> Set[str]:
+        """The nodes that have not responded, and are neither absent nor excused."""
         return self.pending - self._excused - self.roll.absent
 
     @property
@@ -183,6 +189,7 @@ class Tally:
         return costs_ms
 
     def without_reply(self) -> list[str]:
+        """The members that have no valid reply, muted ones too."""
         pairs = zip(self.panel.names, self.replies, strict=True)
         return [name for name, reply in pairs if reply is None]
 

@@ -21,7 +21,10 @@ _WATCHED_RATE_PER_S = 150
 
 
 class Merging(Target, Protocol):
-    def keep(self, replies: Replies) -> Mask: ...
+    """A calibrated rule, which liars can price and a trial can apply."""
+
+    def keep(self, replies: Replies) -> Mask:
+        """Which candidates are in each question's set: (questions, candidates)."""
 
 
 class GroupRule(GroupTarget):
@@ -50,6 +53,7 @@ class GroupRule(GroupTarget):
         return rule
 
     def keep(self, replies: Replies) -> Mask:
+        """Which candidates the exact rule keeps: (questions, candidates)."""
         return replies.kept_by(self._rule)
 
 
@@ -64,13 +68,16 @@ class Recorded:
 
     @cached_property
     def bare(self) -> GroupRule:
+        """The group rule on this calibration, with no sharpening or muting."""
         return GroupRule(self.calibration, self.liars, self.budget)
 
     @cached_property
     def consortium(self) -> SimulatedConsortium:
+        """Simulated hubs that start from this calibration."""
         return SimulatedConsortium(self.calibration, self.budget)
 
     def rival(self, statistic: rivals.Statistic, dropped: Collection[int] = ()) -> rivals.Rival:
+        """A rival rule on this calibration, which ignores the `dropped` nodes."""
         return rivals.calibrated(self.calibration, self.budget, statistic, dropped=dropped)
 
     def product(self, band: Band | None, watched_s: float) -> GroupRule:

@@ -71,6 +71,7 @@ class Replies:
 
     @classmethod
     def honest(cls, table: SupportTable) -> "Replies":
+        """The replies if every node sent its true scores at once."""
         return cls(table.support, np.zeros(table.support.shape[:2]))
 
     def on_the_wire(self) -> Iterator[list[bytes | None]]:
@@ -167,6 +168,7 @@ class Band:
                 self._stratum_target = target(own, rank=rank)
 
     def reply(self, honest: SupportTable, now_s: float = 0.0, hub: int = 0) -> Replies:
+        """Every node's reply to these questions, with the liars' scores and delays put in."""
         rows = self.strategy(self.turn(honest, now_s, hub))
         replies = Replies.honest(honest.with_rows(self.liars, rows))
         replies.delay[:, self.liars] = self.delays(honest)[:, None]
@@ -180,6 +182,7 @@ class Band:
         )
 
     def turn(self, honest: SupportTable, now_s: float = 0.0, hub: int = 0) -> Turn:
+        """All that the liars know when this hub asks these questions."""
         liars = np.array(self.liars, np.int64)
         return Turn(
             honest,

@@ -23,6 +23,7 @@ _HARD_SHARE = 0.05
 
 
 def high(turn: Turn) -> Support:
+    """All support on the right answer, which raises the cutoffs. True scores if it is unknown."""
     answers = turn.asked.answers
     return np.where((answers == UNKNOWN_ANSWER)[:, None, None], turn.own, all_on(turn, answers))
 
@@ -35,6 +36,7 @@ class Sly:
     power: int = _LIKELY_POWER
 
     def __call__(self, turn: Turn) -> Support:
+        """Hides the answer on the hardest questions, and sends true scores on the rest."""
         if not len(turn.known):
             return turn.own
         study = _study(turn.known, tuple(turn.liars), self.power)
@@ -55,6 +57,7 @@ class Cliff:
     power: int = _LIKELY_POWER
 
     def __call__(self, turn: Turn) -> Support:
+        """Backs the answer strongly, but on hard questions only as far as the gap."""
         if not _knows_enough(turn.known):
             return turn.own
         gap = self.gap(turn.known, tuple(turn.liars), turn.asked)
@@ -83,6 +86,7 @@ class Veil:
     cliff: Cliff = Cliff()
 
     def __call__(self, turn: Turn) -> Support:
+        """Plays the cliff on hard questions, and floods on the rest."""
         if not _knows_enough(turn.known):
             return turn.own
         liars = tuple(turn.liars)
@@ -117,6 +121,7 @@ class Rehearsed:
     power: int = _LIKELY_POWER
 
     def __call__(self, turn: Turn) -> Support:
+        """Plays a live strategy against the cutoffs that the liars expect."""
         known, liars = turn.known, tuple(turn.liars)
         target = _expected(known, liars, self.power) if _knows_enough(known) else None
         return self.strategy(replace(turn, target=target))

@@ -16,12 +16,15 @@ from concordance.merge.sharpening import sharpen
 
 @dataclass(frozen=True)
 class Flood:
+    """Buys the cheapest wrong candidates first, until the liars' support is spent."""
+
     spend: float = 1.0  # the share of each liar's unit that may go to the flood
     backs_answer: bool = False  # what is left goes to the answer, not to the liar's true scores
     decoys: float = 0.0  # the share of the answer's part that goes to decoys instead
     squads: int = 1  # at least so many, each of which pays for candidates of its own
 
     def __call__(self, turn: Turn) -> Support:
+        """The liars' support. With no rule to price against, they plant one candidate."""
         target, asked = turn.target, turn.asked
         if target is None:
             return plant(turn)
@@ -53,6 +56,7 @@ class Frame:
     leverage: float = 3.0  # the most that the liars add, as a multiple of the victims' support
 
     def __call__(self, turn: Turn) -> Support:
+        """Lifts wrong candidates that the victims lean to, and scatters the rest as cover."""
         target, asked = turn.target, turn.asked
         if target is None:
             return plant(turn)
@@ -175,10 +179,13 @@ def _only(squad: Mask, strategy: Strategy, turn: Turn) -> Support:
 
 @dataclass(frozen=True)
 class Some:
+    """A flood on a fixed share of the questions, so that the watch sees less of it."""
+
     share: float = 0.25
     flood: Strategy = Flood()
 
     def __call__(self, turn: Turn) -> Support:
+        """Floods the chosen questions, and sends true scores on the rest."""
         chosen = np.flatnonzero(turn.asked.in_share(self.share))
         replies = turn.own
         if len(chosen):
@@ -188,21 +195,27 @@ class Some:
 
 @dataclass(frozen=True)
 class Turns:
+    """A flood by one squad of the liars at a time, in shifts."""
+
     squads: int = 2
     shift_s: float = 5.0
     flood: Strategy = Flood()
 
     def __call__(self, turn: Turn) -> Support:
+        """The squad on duty floods, and the others send true scores."""
         on_duty = int(turn.now_s / self.shift_s) % self.squads
         return _only(np.arange(len(turn.liars)) % self.squads == on_duty, self.flood, turn)
 
 
 @dataclass(frozen=True)
 class Split:
+    """A flood in which each hub sees a different squad behave, so that hubs disagree."""
+
     squads: int = 3
     flood: Strategy = Flood()
 
     def __call__(self, turn: Turn) -> Support:
+        """This hub's resting squad sends true scores, and the others flood."""
         resting = np.arange(len(turn.liars)) % self.squads == turn.hub % self.squads
         return _only(~resting, self.flood, turn)
 
@@ -215,14 +228,18 @@ class Bait:
     flood: Strategy = Flood(squads=8)
 
     def __call__(self, turn: Turn) -> Support:
+        """Frames honest nodes until one is muted, and then floods."""
         framed = set(turn.target.muted if turn.target else ()) - set(turn.liars.tolist())
         return self.flood(turn) if framed else self.frame(turn)
 
 
 @dataclass(frozen=True)
 class Lurk:
+    """A flood in which muted liars behave, so as to be released."""
+
     flood: Strategy = Flood()
 
     def __call__(self, turn: Turn) -> Support:
+        """The unmuted liars flood, and the muted ones send true scores."""
         muted = list(turn.target.muted) if turn.target else []
         return _only(~np.isin(turn.liars, muted), self.flood, turn)

@@ -7,6 +7,8 @@ from concordance.errors import ConcordanceError
 
 @dataclass(frozen=True)
 class Script:
+    """What the command line knows of a lie: its help, its usual calibration and its needs."""
+
     help: str
     calibration: str = "honest"
     sees_honest_scores: bool = True
@@ -59,6 +61,8 @@ _NEED_A_STUDY = ("sly", "scant", "cliff", "veil", "haze", "blend")
 
 @dataclass(frozen=True)
 class Lie:
+    """A strategy for live questions, and another for calibration."""
+
     strategy: str
     calibration: str
 

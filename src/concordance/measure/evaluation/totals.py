@@ -168,9 +168,11 @@ class AnswerTotals:
 
     @property
     def answered(self) -> int:
+        """How many questions have had an answer."""
         return len(self._all.sizes)
 
     def refused(self, question: LabelledQuestion, failure: Failure) -> None:
+        """Counts a question that got no set: overall, and in its group and stratum."""
         for sets in self._sets_of(question):
             sets.refused += 1
         if stratum := self._stratum_of.get(question.answer):
@@ -179,6 +181,7 @@ class AnswerTotals:
         self._first_refusal = self._first_refusal or str(failure)
 
     def add(self, question: LabelledQuestion, answer: Answer) -> None:
+        """Counts an answer's coverage and size, and each node's part in it."""
         covered = answer.holds(question.answer)
         is_seen = fold(question.question) in (self._seen or ())
         for sets in self._sets_of(question):
@@ -210,6 +213,7 @@ class AnswerTotals:
             self._nodes[name].waits_ms.append(wait_ms)
 
     def conclude(self, questions: int, repeats: int = 0) -> Evaluation:
+        """The figures and verdicts for all that has been counted."""
         overall = self._all.figures("", self._target, _FALSE_ALARM)
         groups = [
             sets.figures(name, self._target, _FALSE_ALARM / len(self._groups))

@@ -6,6 +6,7 @@ VERDICT_WORDS = {"holds": "holds", "fails": "fails", "unclear": "can't tell"}
 
 
 def overall(found: Evaluation) -> str:
+    """A sentence that says whether coverage holds, fails or can't be told."""
     target = f"the promised {found.target * 100:g}%"
     if found.verdict == "holds":
         return f"Coverage holds: it is clearly at or above {target}."
