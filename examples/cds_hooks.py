@@ -140,7 +140,10 @@ async def card_for(client, question, wait_s=WAIT_S):
     supported = as_list(each for each in answer.answers if not each.precaution)
     if precautions := as_list(each for each in answer.answers if each.precaution):
         precautions = f"Kept as a precaution, since hospitals did not finish:\n\n{precautions}"
-    return card(summary, supported, precautions, note, *not_excluded)
+    unusual = (
+        answer.unusual and "These findings are unlike the checked cases: this may mean little."
+    )
+    return card(summary, unusual, supported, precautions, note, *not_excluded)
 
 
 async def cards_for(client, bundle, wait_s=WAIT_S):

@@ -45,6 +45,12 @@ def test_ask_then_explain(shared_cluster):
     explained = run("explain", answer["answer_id"]).stdout
     assert "The recomputed set equals the recorded one" in explained
     assert answer["answers"] and all(kept["text"] in explained for kept in answer["answers"])
+    dropped = json.loads(run("explain", answer["answer_id"], "--json").stdout)["dropped"]
+    assert {each["text"] for each in dropped + answer["answers"]} == set(case.candidates)
+    nearest = dropped[0]
+    alone = run("explain", answer["answer_id"], "-c", nearest["text"].upper()).stdout
+    assert f"dropped: has {nearest['support']:,}, short by {nearest['shortfall']:,}" in alone
+    assert alone.count("dropped:") < explained.count("dropped:") == len(dropped)
     assert "listed twice" in one_line(run("ask", "q", "-c", "a", "-c", "a", check=False))
 
 

@@ -87,6 +87,9 @@ def test_p5_another_replica_explains_an_open_answer(cluster, client):
             text: {node: row[at] for node, row in answer.trace.support.items() if row[at]}
             for at, text in enumerate(answer.trace.candidates)
         }
+        kept = [each.text for each in explained.answers] + explained.filtered
+        dropped = [each.text for each in explained.dropped if each.shortfall > 0]
+        assert sorted(kept + dropped) == sorted({*explained.supporters, *(candidates or ())})
         assert not client.recompute(replace(explained.entry, kept=[])).matches
 
 

@@ -201,6 +201,16 @@ def test_a_precaution_counts_in_the_set_and_is_listed_last():
     with_service(test)
 
 
+def test_an_unusual_question_is_said_to_be_so_above_its_set():
+    async def test(ehr, cards, hubs):
+        for hub in hubs:
+            hub.reply.unusual = True
+        [card] = await cards(bundle_of({}))
+        assert card["detail"].startswith("These findings are unlike") and "- a" in card["detail"]
+
+    with_service(test)
+
+
 def test_paused_hubs_get_a_card_before_the_client_gives_up():
     async def test(ehr, cards, hubs):
         for hub in hubs:

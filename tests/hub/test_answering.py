@@ -27,6 +27,7 @@ def make_epoch(number=1, deadline_ms=20_000, spare=0):
             decision=lambda responses, candidates: Decision([], frozenset(), True, 1),
             not_excluded=lambda responses, kept: [],
         ),
+        is_unusual=lambda question: False,
         missing=lambda replies: [n for n, each in zip(NAMES, replies, strict=True) if not each],
     )
 

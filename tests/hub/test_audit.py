@@ -144,6 +144,17 @@ def test_the_record_leaves_room_for_an_epoch_and_a_stop_saves_what_waits(small_d
     assert len(found(small_disk, range(45))) == 45
 
 
+def test_the_alert_clears_once_there_is_room_and_the_losses_stay_counted(small_disk):
+    audit = audit_in(small_disk)
+    (small_disk / "other").write_bytes(bytes(shutil.disk_usage(small_disk).free))
+    record(audit, *range(20_005))
+    assert audit.alert
+    (small_disk / "other").unlink()
+    audit._writer.append = lambda *block: None  # this disk could never hold so many
+    asyncio.run(audit.flush())
+    assert (audit.alert, audit.lost) == (None, 5)
+
+
 def test_on_a_full_disk_every_answer_is_recorded_or_counted_in_the_log(small_disk, caplog):
     audit = audit_in(small_disk)
     record(audit, *range(10))

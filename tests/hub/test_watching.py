@@ -23,7 +23,7 @@ def test_p1_spot_checks_notice_more_liars_than_the_budget(make_cluster, small_wo
     eventually(lambda: "coverage_low" in alerts(cluster), limit_s=60)
 
 
-def test_p1_lists_that_run_longer_than_at_calibration_raise_an_alert(make_cluster):
+def test_p1_lists_that_run_longer_than_at_calibration_raise_an_alert_until_they_stop(make_cluster):
     cluster = make_cluster(hubs=1)
     cases = labelled(cluster, "calibration")
     long, rest = cases[:150], cases[150:450]
@@ -35,7 +35,10 @@ def test_p1_lists_that_run_longer_than_at_calibration_raise_an_alert(make_cluste
         assert "lists_longer" not in alerts(cluster)
         for each in rest[:120]:
             client.ask(each.question, each.candidates)
-    assert "lists_longer" in alerts(cluster)
+        assert "lists_longer" in alerts(cluster)
+        for each in short[:30]:
+            client.ask(each.question, each.candidates)
+    assert "lists_longer" not in alerts(cluster)
 
 
 def test_spot_checks_may_rely_on_the_default_list(make_cluster, tmp_path):

@@ -109,11 +109,15 @@ class Hub:
 
 def node_with(scorer):
     versions = SimpleNamespace(
-        find={FINGERPRINT: opened(scorer)}.get, fingerprints=(FINGERPRINT,), mark_in_use=str
+        find={FINGERPRINT: opened(scorer)}.get,
+        fingerprints=(FINGERPRINT,),
+        snapshots=(),
+        mark_in_use=str,
     )
     workers = Workers(ScorerConfig())
     return HubLinks(
         SimpleNamespace(hubs=[0, 1, 2]),
+        None,
         versions,
         workers.consider,
         workers.submit,

@@ -23,10 +23,15 @@ class Hub:
     def __init__(self, score, inline=False):
         config = ScorerConfig()
         self.scorer = OpenScorer(SimpleNamespace(score=score, inline=inline), None, "f", 1, config)
-        versions = SimpleNamespace(find=lambda _: self.scorer, fingerprints=())
+        versions = SimpleNamespace(find=lambda _: self.scorer, fingerprints=(), snapshots=())
         workers = Workers(config)
         self.node = HubLinks(
-            SimpleNamespace(hubs=[0]), versions, workers.consider, workers.submit, workers.in_scorer
+            SimpleNamespace(hubs=[0]),
+            None,
+            versions,
+            workers.consider,
+            workers.submit,
+            workers.in_scorer,
         )
         self.peer, self.version = SimpleNamespace(name="hub"), ""
         self.queued, self.heard, self.news, self.asked = [], [], asyncio.Event(), 0

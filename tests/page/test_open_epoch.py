@@ -80,6 +80,15 @@ def test_a_question_alone_gets_the_hubs_set_with_rare_conditions_apart(page, cas
     expect(page.get_by_text(QUINCKE)).to_be_visible()
 
 
+def test_a_recipe_for_bread_gets_a_notice_beside_the_hubs_whole_set(page, client):
+    recipe = "Knead flour, yeast and warm water for ten minutes, and bake until golden."
+    answer = client.ask(recipe)
+    ask(page, recipe)
+    expect(page.locator("#unusual")).to_be_in_viewport()
+    expect(names(page, "supported")).to_have_text(texts(answer.answers)[:20])
+    assert answer.unusual
+
+
 def test_the_catalogue_is_searched_and_a_choice_narrows_the_set_but_loses_nothing(page, case):
     question, answer = case
     first, *others = texts(answer.answers)

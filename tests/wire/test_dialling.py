@@ -11,6 +11,8 @@ import pytest
 from concordance.wire import dialling
 from concordance.wire.consortium import HubEntry
 
+HUBS = {"hub-0": HubEntry("hub-0", "place:1", "", "")}
+
 
 def test_each_lost_link_is_logged_and_a_repeated_failure_to_dial_only_once(monkeypatch, caplog):
     ended = asyncio.Event()
@@ -29,7 +31,7 @@ def test_each_lost_link_is_logged_and_a_repeated_failure_to_dial_only_once(monke
     monkeypatch.setattr(dialling, "dial", dial)
     monkeypatch.setattr(dialling, "_RETRY_S", (0, 0))
     with pytest.raises(asyncio.CancelledError):
-        asyncio.run(dialling.keep_linked(HubEntry("hub-0", "place:1", "", ""), None, None))
+        asyncio.run(dialling.keep_linked("hub-0", HUBS, None, None))
     assert [message.removeprefix("hub-0 at place:1 ") for message in caplog.messages] == [
         "fell silent",
         "fell silent",
@@ -55,7 +57,7 @@ def waits_between_attempts(monkeypatch, status):
         async with await asyncio.start_server(refuse, "127.0.0.1", 0) as server:
             proxy = f"http://site:wrong@127.0.0.1:{server.sockets[0].getsockname()[1]}"
             monkeypatch.setattr(asyncio, "sleep", sleep)
-            await dialling.keep_linked(HubEntry("hub-0", "place:1", "", ""), None, None, proxy)
+            await dialling.keep_linked("hub-0", HUBS, None, None, proxy)
 
     with pytest.raises(asyncio.CancelledError):
         asyncio.run(run())
@@ -116,7 +118,7 @@ def test_a_hub_is_dialled_again_once_before_its_certificate_expires(monkeypatch,
         )
 
     monkeypatch.setattr(dialling, "dial", dial)
-    linking = dialling.keep_linked(HubEntry("hub-0", "place:1", "", ""), None, None)
+    linking = dialling.keep_linked("hub-0", HUBS, None, None)
     with pytest.raises(TimeoutError):
         asyncio.run(asyncio.wait_for(linking, 0.2))
     assert ending in reasons[0]

@@ -7,7 +7,7 @@ import time
 import weakref
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
-from typing import Self, TypeVar
+from typing import TYPE_CHECKING, Self, TypeVar
 
 import msgspec
 
@@ -21,6 +21,9 @@ from concordance.client.transport import Dropped, Request
 from concordance.errors import ConcordanceError
 from concordance.wire import api
 from concordance.wire.catalogue import Condition
+
+if TYPE_CHECKING:  # it loads the certificate library
+    from concordance.wire.addresses import Addresses
 
 Body = TypeVar("Body")
 Candidates = Iterable[str | api.Candidate | Mapping[str, str]]
@@ -174,6 +177,11 @@ class AsyncClient:
     async def prune(self, keep: int) -> api.Done:
         """Deletes all but the last `keep` calibrations from every hub, for good."""
         call = Request("POST", "/v1/prunings", self._admin_token, _encode(api.PruningRequest(keep)))
+        return _decode(await self._hubs.once(await self._choose(), call), api.Done)
+
+    async def move_hubs(self, addresses: "Addresses") -> api.Done:
+        """Passes on the addresses that `concordance hub move` had the authority sign."""
+        call = Request("PUT", "/v1/addresses", self._admin_token, _encode(addresses))
         return _decode(await self._hubs.once(await self._choose(), call), api.Done)
 
     async def add_member(self, name: str) -> api.Done:

@@ -132,6 +132,7 @@ class Client:
     mute = _blocking(AsyncClient.mute)
     set_automatic_muting = _blocking(AsyncClient.set_automatic_muting)
     prune = _blocking(AsyncClient.prune)
+    move_hubs = _blocking(AsyncClient.move_hubs)
     add_member = _blocking(AsyncClient.add_member)
     remove_member = _blocking(AsyncClient.remove_member)
     revoke_certificate = _blocking(AsyncClient.revoke_certificate)

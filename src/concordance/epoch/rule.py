@@ -11,7 +11,7 @@ from concordance.epoch.lengths import questions_for_rank
 from concordance.epoch.record import Calibration, CalibrationQuestion, EpochRecord, ScoredQuestion
 from concordance.merge.cutoffs import DEFAULT_THREADS
 from concordance.merge.rank import fewest_questions, paid_rank
-from concordance.merge.rule import Decision, Rule, answer_support
+from concordance.merge.rule import Decision, Margin, Rule, answer_support
 from concordance.merge.scaling import UNIT
 from concordance.merge.sparse import gather
 
@@ -123,6 +123,19 @@ class EpochRule:
         if floors := self._floors_for_length(candidates):
             return _union(decision, floors.decision(replies, candidates, *statuses))
         return decision
+
+    def margins(
+        self, responses: Responses, candidates: int, listed: Sequence[int] = ()
+    ) -> dict[int, Margin]:
+        """By index. In an open epoch, only for conditions that were named or are `listed`."""
+        replies, statuses = responses.replies, (responses.unfinished, responses.quarantined)
+        if self._catalogue is not None:
+            places, dense = gather(replies, listed)
+            found = self._table.margins(dense, len(places), *statuses)
+            return dict(zip(places, found, strict=True))
+        rules = filter(None, (self._table, self._floors_for_length(candidates)))
+        by_rule = (rule.margins(replies, candidates, *statuses) for rule in rules)
+        return dict(enumerate(map(min, zip(*by_rule, strict=True))))
 
     def not_excluded(self, responses: Responses, kept: Kept) -> list[tuple[int, bool]]:
         """The strata's conditions that are not `kept`, but that their own floors can't rule out.

@@ -32,9 +32,11 @@ from concordance.hub.nodes.drift import DriftCheck
 from concordance.hub.nodes.fanout import Fanout
 from concordance.hub.nodes.flights import Flights
 from concordance.hub.nodes.links import NodeLinks
+from concordance.hub.orders.addresses import follow_moves
 from concordance.hub.orders.pins import OrderPins
 from concordance.hub.orders.standing import StandingOrders
 from concordance.hub.orders.tokens import Tokens
+from concordance.wire.addresses import AddressBook
 from concordance.wire.channel import Handler
 from concordance.wire.dialling import keep_linked
 from concordance.wire.frames import Violation
@@ -57,6 +59,7 @@ class Hub:
         secret = read_secret(config)
         make_folder(config.data_dir, 0o700)
         credentials = Credentials(config.tls)
+        addresses = AddressBook(config.consortium, config.tls.authority, config.data_dir)
         https_certificate = HttpsCertificate(*config.https_files)
         orders = StandingOrders(config.data_dir)
         tokens = Tokens(config.tokens, orders)
@@ -84,6 +87,7 @@ class Hub:
         self.services = Services(
             config=config,
             credentials=credentials,
+            addresses=addresses,
             https_certificate=https_certificate,
             orders=orders,
             tokens=tokens,
@@ -108,13 +112,14 @@ class Hub:
             access.run,
             drift.run,
             muting.run,
+            partial(follow_moves, orders, addresses),
             partial(_follow_certificates, credentials, https_certificate),
             *(part.run for part in (audit, spot_checks) if part is not None),
             # Of each pair of replicas, the one with the lower name dials.
             *(
-                partial(keep_linked, peer, credentials, peers)
-                for peer in config.consortium.hubs
-                if config.name < peer.name
+                partial(keep_linked, peer, addresses.hubs, credentials, peers)
+                for peer in addresses.hubs
+                if config.name < peer
             ),
         ]
 

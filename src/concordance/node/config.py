@@ -7,7 +7,7 @@ from urllib.parse import urlsplit
 from msgspec import Meta, Struct
 
 from concordance.wire.api import Name
-from concordance.wire.consortium import Consortium
+from concordance.wire.consortium import Address, Consortium
 from concordance.wire.tls import TlsFiles
 
 BUILT_IN_SCORER = "concordance.node.search.scorer:open_scorer"
@@ -34,6 +34,7 @@ class NodeConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     each_note_is_a_patient: bool = False
     support_step: Annotated[int, Meta(ge=1, le=16)] = 8  # support is rounded down to a multiple
     proxy: Annotated[str, Meta(pattern=r"^http://.")] | None = None
+    metrics_listen: Address | None = None  # plain HTTP, with no token
     scorer: ScorerConfig = ScorerConfig()
     tls: TlsFiles
     consortium: Consortium

@@ -13,6 +13,7 @@ from concordance.node.pin import Pin
 from concordance.node.scorer import OpenScorer
 from concordance.node.versions import ScorerVersions
 from concordance.wire.activation import verify
+from concordance.wire.addresses import AddressBook
 from concordance.wire.channel import WITH_HUB, Channel
 from concordance.wire.consortium import Consortium
 from concordance.wire.frames import Violation
@@ -70,6 +71,7 @@ class _Link:
 
     digest: bytes | None = None  # of the activation that the hub last announced
     orders_probe: int = 0  # from that announcement
+    addresses: str = ""  # from that announcement too
     orders_shown: OrdersPin | None = None  # the last that this node sent
     clock: HubClock = field(default_factory=HubClock)
 
@@ -82,12 +84,14 @@ class HubLinks:
     def __init__(
         self,
         consortium: Consortium,
+        addresses: AddressBook,
         versions: ScorerVersions,
         consider: Consider,
         handle: Callable[[Job], None],
         in_scorer: Callable[[OpenScorer], Set[str]],
     ) -> None:
         self._consortium = consortium
+        self._addresses = addresses
         self._versions = versions
         self._consider = consider
         self._handle = handle
@@ -95,6 +99,12 @@ class HubLinks:
         self._catalogues = Catalogues(versions.find, self._tell_standing)
         self._pin = Pin(len(consortium.hubs))
         self._links: dict[Channel, _Link] = {}
+        self.taken = self.declined = 0  # questions
+
+    @property
+    def linked(self) -> set[str]:
+        """The names of the hubs that have a link now."""
+        return {channel.peer.name for channel in list(self._links)}
 
     def opened(self, channel: Channel) -> None:
         """Starts to follow a link, and tells the hub where this node stands."""
@@ -137,7 +147,10 @@ class HubLinks:
     def standing(self) -> Standing:
         """What this node has pinned, and the scorers and catalogues that it can serve."""
         pin, held = self._pin, (self._versions.fingerprints, self._catalogues.prepared)
-        return Standing(pin.activation, pin.confirmed, *held, sends_receipts=True)
+        snapshots = self._versions.snapshots
+        return Standing(
+            pin.activation, pin.confirmed, *held, sends_receipts=True, snapshots=snapshots
+        )
 
     def _tell_standing(self) -> None:
         for channel in self._links:
@@ -156,6 +169,9 @@ class HubLinks:
         activation = announcement.activation
         if activation is not None and not verify(activation, self._consortium):
             raise Violation("announced an activation that this consortium did not sign")
+        if announcement.addresses not in ("", self._links[channel].addresses):
+            self._links[channel].addresses = announcement.addresses
+            self._addresses.take(announcement.addresses)
         before = self.standing()
         self._pin.take(
             channel.peer.name, activation, announcement.vouches, announcement.orders_mark
@@ -207,9 +223,11 @@ class HubLinks:
         questions = _decode_questions(batch.questions)
         if scorer is None or intake != "taken":
             reason: DeclineReason = "other_epoch" if fenced else "failed" if scorer else "changed"
+            self.declined += len(questions)
             for question in questions:
                 channel.send(Decline(question.id, reason))
             return
+        self.taken += len(questions)
         terms = batch.epoch, self._pin.confirmed, scorer
         is_backlog = is_live and queued_ms > _BACKLOG_SHARE * batch.deadline_ms
         for each in questions:

@@ -2,6 +2,7 @@
 
 import asyncio
 import sys
+from contextlib import AbstractContextManager, nullcontext
 
 from concordance.node.config import NodeConfig
 from concordance.node.job import Job
@@ -9,6 +10,7 @@ from concordance.node.links import HubLinks
 from concordance.node.scorer import OpenScorer
 from concordance.node.versions import ScorerVersions
 from concordance.node.workers import Workers
+from concordance.wire.addresses import AddressBook
 from concordance.wire.channel import Handler
 from concordance.wire.dialling import keep_linked
 from concordance.wire.messages import Capacity, Intake
@@ -52,16 +54,28 @@ class Node:
         """Keeps a link to every hub until `stopping`, and then finishes the questions it holds."""
         sys.setswitchinterval(_SWITCH_INTERVAL_S)
         config = self._config
+        book = AddressBook(config.consortium, config.tls.authority, config.data_dir)
         links = HubLinks(
-            config.consortium, self._versions, self.consider, self.handle, self._in_scorer
+            config.consortium, book, self._versions, self.consider, self.handle, self._in_scorer
         )
+        with self._metrics(links):
+            await self._serve(links, book, stopping)
+
+    def _metrics(self, links: HubLinks) -> AbstractContextManager[None]:
+        if (address := self._config.metrics_listen) is None:
+            return nullcontext()
+        from concordance.node.metrics import NodeMetrics  # most nodes needn't load an HTTP server
+
+        return NodeMetrics(self._config, self._credentials, links, self._workers).served_at(address)
+
+    async def _serve(self, links: HubLinks, book: AddressBook, stopping: asyncio.Event) -> None:
         handler = self.wrap(links)
         duties = [
             self._versions.run(links.versions_changed),
             self._follow_certificate(links),
             *(
-                keep_linked(hub, self._credentials, handler, config.proxy)
-                for hub in config.consortium.hubs
+                keep_linked(hub, book.hubs, self._credentials, handler, self._config.proxy)
+                for hub in book.hubs
             ),
         ]
         async with asyncio.TaskGroup() as group:

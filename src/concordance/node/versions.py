@@ -17,9 +17,10 @@ from concordance.errors import ConcordanceError
 from concordance.node import in_use, snapshots
 from concordance.node.config import NodeConfig
 from concordance.node.scorer import OpenScorer, open_configured
+from concordance.node.search.format2.scorer import SearchScorer
 from concordance.node.search.manifest import FILE_NAME
 from concordance.node.workers import in_thread
-from concordance.wire.messages import MAX_FINGERPRINTS
+from concordance.wire.messages import MAX_FINGERPRINTS, SnapshotFacts
 
 log = logging.getLogger(__name__)
 
@@ -59,6 +60,19 @@ class ScorerVersions:
         """Oldest first. Past the limit, the oldest stay, since one of them is in use."""
         every = [each.scorer.fingerprint for each in self._versions]
         return (*every[:-1][: MAX_FINGERPRINTS - 1], *every[-1:])
+
+    @property
+    def snapshots(self) -> tuple[SnapshotFacts, ...]:
+        """For each of `fingerprints` that has a snapshot."""
+        return tuple(
+            SnapshotFacts(
+                fingerprint,
+                max(version.snapshot.written_ns // 10**9, 0),
+                type(version.scorer.scorer) is SearchScorer,
+            )
+            for fingerprint in self.fingerprints
+            if (version := self._find(fingerprint)) and version.snapshot
+        )
 
     def find(self, fingerprint: str) -> OpenScorer | None:
         """The scorer with this fingerprint, or the newest for an empty one."""

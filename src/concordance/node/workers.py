@@ -79,6 +79,9 @@ class Workers:
         self._last_expiry_s = 0.0
         self._retry_budget = Bucket(_RETRIES_PER_S, _RETRY_BURST)
         self._complaints = Bucket(rate_per_s=0.1, burst=3)
+        self.scored = 0  # questions
+        self.failures = 0  # calls
+        self.scoring_s = 0.0
 
     def consider(
         self, scorer: OpenScorer, deadline_s: float, left_s: float
@@ -196,12 +199,15 @@ class Workers:
 
     def _conclude(self, call: _Call, outcome: _Outcome) -> list[_Call]:
         """Send what can be sent, and return the calls to make again."""
+        self.scoring_s += outcome.took_s
         if outcome.replies is not None:
+            self.scored += len(call.jobs)
             for job, reply in zip(call.jobs, outcome.replies, strict=True):
                 job.reply(reply)
             self._outages.succeeded(call.jobs[-1])
             self._retry_budget.add(_RETRIES_PER_SUCCESS * len(call.jobs))
             return []
+        self.failures += 1
         failed = []
         for job in call.jobs:
             if call.retries and job.time_left_s() > outcome.took_s:

@@ -2,11 +2,13 @@
 
 authority/consortium.toml            the public facts
 authority/authority.crt, .key
+authority/addresses.json             the last move of a hub, signed
 authority/issued/NAME/SERIAL.crt     every certificate, so that it can be renewed or revoked
 authority/revoked/NAME/SERIAL.crt    its key is never signed again
 kits/NAME/                           what is sent to a hub's or a hospital's host
 """
 
+import time
 from pathlib import Path
 from typing import Literal
 from urllib.parse import urlsplit
@@ -14,7 +16,7 @@ from urllib.parse import urlsplit
 from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric import ec, rsa
 from cryptography.hazmat.primitives.asymmetric.types import PublicKeyTypes
-from msgspec import Struct
+from msgspec import Struct, json
 
 from concordance.durable import make_folder, sync_path
 from concordance.errors import ConcordanceError
@@ -22,6 +24,7 @@ from concordance.files.settings import read_settings
 from concordance.provision import certificates
 from concordance.provision.plan import check_name
 from concordance.provision.storage import read_certificate, read_key, write_file, write_settings
+from concordance.wire.addresses import AddressBook, Addresses, sign_addresses
 from concordance.wire.consortium import Consortium
 from concordance.wire.tls import TlsFiles
 
@@ -101,6 +104,17 @@ class Authority:
         if not issued:
             raise ConcordanceError(f"{name} has no certificate to renew, or it was revoked")
         return self.issue(name, issued[-1].public_key(), days)
+
+    def readdress(self, consortium: Consortium) -> Addresses:
+        """Record and sign the hubs' new addresses."""
+        book = AddressBook(self.consortium, self.certificate_path, self._folder)
+        # The clock keeps the number rising even after this folder is restored from a backup.
+        number = max(book.number + 1, int(time.time()))
+        addresses = sign_addresses(consortium, number, self._read_key())
+        book.take(json.encode(addresses))
+        write_settings(self._folder / "consortium.toml", _Facts(1, consortium))
+        self.consortium = consortium
+        return addresses
 
     def revoke(self, name: str) -> list[x509.Certificate]:
         """Enter every certificate of a hospital as revoked, and return all that ever were."""

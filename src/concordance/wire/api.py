@@ -132,6 +132,8 @@ class Answer(Struct, omit_defaults=True):
     not_excluded: list[NotExcluded] = field(default_factory=_always_sent)
     unfinished: list[str] = field(default_factory=_always_sent)  # those of `missing`
     liars_tolerated: int | None = None  # among the nodes counted. None only from a 0.1.0 hub.
+    # Its words are unlike the calibration's. That changes nothing in the set.
+    unusual: bool = field(default_factory=_always_sent_false)
 
     def holds(self, candidate: str) -> bool:
         """Whether the set has a candidate with this text or id."""
@@ -246,6 +248,8 @@ class NodeStatus(Struct, kw_only=True):
     new_snapshot: bool = False  # it offers a fingerprint that the epoch does not name
     version: str | None = None
     certificate_expires_s: int | None = None  # Unix time
+    snapshot_made_s: int | None = None  # Unix time, of the one in use, as the node says
+    outdated_index: bool = False  # its newest has an old format, which scores worse
 
 
 class ReplicaStatus(Struct):
@@ -275,6 +279,9 @@ class Status(Struct, kw_only=True):
     replicas: list[ReplicaStatus]
     nodes: list[NodeStatus]
     alerts: list[str]
+    disk_free_bytes: int | None = None  # under `data_dir`
+    unrecorded_answers: int = 0  # that the audit record lost since this hub began
+    to_do: list[str] = []  # the steps that are left after an upgrade
 
 
 class Done(Struct):
@@ -336,6 +343,14 @@ class AuditEntry(Struct):
     quarantined: list[int] = []
 
 
+class Dropped(Struct):
+    """A candidate that is not in the set. Both figures are in sharpened support, 1,024 a node."""
+
+    text: str
+    support: int  # the sum over the nodes that counted
+    shortfall: int  # what the group that came nearest to its cutoff lacked
+
+
 class Explanation(Struct):
     entry: AuditEntry
     matches: bool  # whether this replica computes the recorded set
@@ -346,3 +361,6 @@ class Explanation(Struct):
     not_excluded: list[NotExcluded] = []
     unfinished: list[str] = []
     liars_tolerated: int | None = None
+    # Nearest first. In an open epoch, only those that a node named or the caller listed.
+    dropped: list[Dropped] = []
+    filtered: list[str] = []  # in the set, but not on the caller's list

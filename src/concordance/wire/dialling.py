@@ -6,6 +6,7 @@ import logging
 import random
 import socket
 import time
+from collections.abc import Mapping
 from urllib.parse import unquote, urlsplit
 
 from aiohappyeyeballs import start_connection
@@ -63,12 +64,19 @@ async def dial(
 
 
 async def keep_linked(
-    hub: HubEntry, credentials: Credentials, handler: Handler, proxy: str | None = None
+    name: str,
+    hubs: Mapping[str, HubEntry],
+    credentials: Credentials,
+    handler: Handler,
+    proxy: str | None = None,
 ) -> None:
-    """Keep one link up until cancelled. A cause of failure is logged once, not at each retry."""
+    """Keep one link up until cancelled. A cause of failure is logged once, not at each retry.
+
+    Each attempt looks the hub up afresh, since it may have moved.
+    """
     logged, denied_wait_s = None, _FIRST_DENIED_WAIT_S
     while True:
-        wait_s = random.uniform(*_RETRY_S)
+        hub, wait_s = hubs[name], random.uniform(*_RETRY_S)
         try:
             channel = await dial(hub, credentials, handler, proxy)
         except ProxyDenied as error:

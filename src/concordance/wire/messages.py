@@ -47,6 +47,7 @@ class Announcement(Message, tag=1):
     fingerprint: str  # the one that this activation's epoch names for the node, if known
     orders_mark: bytes = b""  # names the standing orders that it knows to be saved
     orders_probe: int = 0  # for an `OrdersPin` to echo. 0: the hub is too old to take one.
+    addresses: str = ""  # once a hub has moved, the signed `Addresses` as JSON
 
 
 class Question(Struct, array_like=True, gc=False):
@@ -78,6 +79,14 @@ class Preparation(Struct, frozen=True, array_like=True):
     catalogue: Digest
 
 
+class SnapshotFacts(Struct, frozen=True, array_like=True):
+    """What a node says of the snapshot behind one fingerprint. Only `status` reads it."""
+
+    fingerprint: Fingerprint
+    made_s: Annotated[int, Meta(ge=0, le=1 << 35)]  # Unix time
+    is_outdated: bool  # whether the built-in scorer would do better on a new index
+
+
 class Standing(Message, tag=3):
     """Node to hub, at the start and after each change."""
 
@@ -88,6 +97,7 @@ class Standing(Message, tag=3):
     # The catalogues that it is ready to score. None: it is too old to score any.
     prepared: Annotated[tuple[Preparation, ...], Meta(max_length=MAX_PREPARATIONS)] | None = None
     sends_receipts: bool = False
+    snapshots: Annotated[tuple[SnapshotFacts, ...], Meta(max_length=MAX_FINGERPRINTS)] = ()
 
 
 class Reply(Message, tag=4):

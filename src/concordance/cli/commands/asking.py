@@ -13,6 +13,7 @@ if TYPE_CHECKING:
     from concordance.wire.api import Answer, Explanation, KeptCandidate, NotExcluded
 
 _SUPPORTERS_SHOWN = 6
+_DROPPED_SHOWN = 50
 
 
 @app.command()
@@ -37,6 +38,8 @@ def ask(
         answer = client.ask(question, listed or None)
     if as_json:
         return say_json(answer)
+    if answer.unusual:
+        say("This question is unlike the calibration's, so its set may mean little.")
     if answer.answers:
         rows = [(_assured(kept), kept.text) for kept in answer.answers]
         say_table([("Assured support", "Candidate"), *rows])
@@ -54,10 +57,16 @@ def ask(
 @app.command()
 def explain(
     answer_id: Annotated[str, typer.Argument(metavar="ID")],
+    candidate: Annotated[
+        list[str] | None,
+        typer.Option(
+            "--candidate", "-c", help="Show only candidates with this text in their name."
+        ),
+    ] = None,
     as_json: JsonOption = False,
     profile: ProfileOption = None,
 ) -> None:
-    """Recompute a past answer from the audit record, and show who supported what."""
+    """Recompute a past answer from the audit record, and say why candidates were dropped."""
     from datetime import UTC, datetime
 
     from concordance.client.blocking import Client
@@ -74,18 +83,35 @@ def explain(
         say(f"Epoch {entry.epoch}. The recomputed set {verdict} the recorded one.")
         _say_uncounted(explanation)
         say()
-        assured = {kept.text: _assured(kept) for kept in explanation.answers}
-        supporters = explanation.supporters
-        dropped = [text for text in supporters if supporters[text] and text not in assured]
-        dropped.sort(key=lambda text: -sum(supporters[text].values()))
-        rows = [
-            (text, assured.get(text, "dropped"), _strongest(supporters.get(text, {})))
-            for text in [*assured, *dropped]
-        ]
-        say_table([("Candidate", "Assured", "Support, of 1024 a node"), *rows])
+        _say_support(explanation, candidate or [])
         _say_not_excluded(explanation.not_excluded)
     if not explanation.matches:
         raise ConcordanceError(f"the recomputed set of {answer_id} differs from the recorded one")
+
+
+def _say_support(explanation: "Explanation", wanted: list[str]) -> None:
+    from concordance.wire.catalogue import fold
+
+    outcomes = [(each.text, f"kept, assured {_assured(each)}") for each in explanation.answers]
+    outcomes += [(text, "kept, but not on the caller's list") for text in explanation.filtered]
+    most = None if wanted else len(outcomes) + _DROPPED_SHOWN
+    outcomes += [
+        (each.text, f"dropped: has {each.support:,}, short by {each.shortfall:,}")
+        for each in explanation.dropped
+    ]
+    rows = [
+        (text, outcome, _strongest(explanation.supporters.get(text, {})) or "nobody")
+        for text, outcome in outcomes
+        if not wanted or any(fold(part) in fold(text) for part in wanted)
+    ]
+    say_table([("Candidate", "Outcome", "Support as sent, of 1024 a node"), *rows[:most]])
+    if most and len(rows) > most:
+        say(f"{len(rows) - most:,} more fell further short. --candidate or --json shows them.")
+    if not explanation.entry.candidates:
+        say("No node gave any support to the catalogue's other conditions.")
+    say()
+    say("A dropped candidate has the sum of the counted nodes' support, after sharpening. It is")
+    say("short by what the group of nodes that came nearest lacked, to reach that group's cutoff.")
 
 
 def _say_not_excluded(conditions: "list[NotExcluded]") -> None:

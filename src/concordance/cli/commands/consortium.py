@@ -1,11 +1,11 @@
-"""`concordance consortium` and `node request`: keys and certificates. None needs a running hub."""
+"""`concordance consortium`, `node request` and `hub move`: all that the authority signs."""
 
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
-from concordance.cli.app import group, node_app
+from concordance.cli.app import ProfileOption, group, hub_app, node_app
 from concordance.cli.terminal import say
 
 consortium_app = group("consortium", "Found a consortium, and sign and renew its certificates.")
@@ -91,3 +91,30 @@ def renew(
             f"Renewed {name} until {certificate.not_valid_after_utc:%Y-%m-%d}. "
             f"Copy {authority.kit(name) / KIT_FILES.certificate} over the old one."
         )
+
+
+@hub_app.command()
+def move(
+    directory: Directory,
+    hub: Annotated[
+        str, typer.Argument(metavar="NAME=HOST", help="As for `consortium init --hub`.")
+    ],
+    days: Days = 365,
+    profile: ProfileOption = None,
+) -> None:
+    """Give a hub a new address. The other hubs and the nodes follow, with no edit or restart."""
+    from concordance.client.blocking import Client
+    from concordance.provision.authority import Authority
+    from concordance.provision.founding import PROFILE
+    from concordance.provision.moving import move_hub, update_profile
+    from concordance.provision.plan import parse_hub
+
+    authority, plan = Authority(directory), parse_hub(hub)
+    own_profile = directory / PROFILE if (directory / PROFILE).exists() else None
+    with Client.from_profile(profile or own_profile) as client:
+        say(client.move_hubs(move_hub(authority, plan, days)).message)
+    update_profile(authority)
+    kit = authority.kit(plan.name)
+    say(f"Start {plan.name} at {plan.link_address} with its own folder and {kit}/tls.crt.")
+    say(f"If its ports have changed, copy `link_listen` and `http_listen` from {kit}/hub.toml.")
+    say(f"Callers should now ask it at {plan.url}. Until they do, they use the other hubs.")

@@ -1,5 +1,6 @@
 """`concordance status`."""
 
+import time
 from typing import TYPE_CHECKING
 
 from concordance.cli.app import JsonOption, ProfileOption, app
@@ -30,12 +31,21 @@ def status(as_json: JsonOption = False, profile: ProfileOption = None) -> None:
     _say_epoch(best)
     say()
     rows = [_hub_row(url, view) for url, view in views.items()]
-    say_table([("Hub", "URL", "Version", "Epoch", "State", "Nodes", "Certificate"), *rows])
+    say_table([("Hub", "URL", "Version", "Epoch", "State", "Nodes", "Certificate", "Disk"), *rows])
     for url in sorted(outcomes.keys() - views.keys()):
         say(f"No status from {url}: {str(outcomes[url]).removeprefix(f'{url}: ')}")
     say()
     nodes = [_node_row(node, best.epoch is not None) for node in best.nodes]
-    say_table([("Node", "Version", "Certificate", f"State, as {best.hub} sees it"), *nodes])
+    say_table(
+        [("Node", "Version", "Certificate", "Snapshot", f"State, as {best.hub} sees it"), *nodes]
+    )
+    for view in views.values():
+        if view.unrecorded_answers:
+            say(
+                f"{view.hub} has left {view.unrecorded_answers:,} answers unrecorded since it began"
+            )
+    for step in max(views.values(), key=lambda view: (_number(view), len(view.to_do))).to_do:
+        say(f"TO DO: {step}")
     for alert in dict.fromkeys(alert for view in views.values() for alert in view.alerts):
         say(f"ALERT: {alert}")
     return None
@@ -72,7 +82,8 @@ def _hub_row(url: str, view: "Status") -> tuple[str, ...]:
         state += f", no link to {', '.join(apart)}"
     connected = f"{sum(node.connected for node in view.nodes)} of {len(view.nodes)}"
     expiry = _expiry(view.certificate_expires_s)
-    return view.hub, url, view.version, str(_number(view) or "-"), state, connected, expiry
+    disk = "-" if view.disk_free_bytes is None else f"{view.disk_free_bytes / 2**30:,.1f} GiB free"
+    return view.hub, url, view.version, str(_number(view) or "-"), state, connected, expiry, disk
 
 
 def _node_row(node: "NodeStatus", calibrated: bool) -> tuple[str, ...]:
@@ -87,7 +98,15 @@ def _node_row(node: "NodeStatus", calibrated: bool) -> tuple[str, ...]:
         (node.member and not node.next_member, "leaves at the next calibration"),
     ]
     state = "; ".join(text for holds, text in states if holds) or "ok"
-    return node.name, node.version or "-", _expiry(node.certificate_expires_s), state
+    expiry, age = _expiry(node.certificate_expires_s), _age(node.snapshot_made_s)
+    return node.name, node.version or "-", expiry, age, state
+
+
+def _age(made_s: int | None) -> str:
+    if made_s is None:
+        return "-"
+    days = max(int(time.time() - made_s) // 86_400, 0)
+    return {0: "under a day old", 1: "1 day old"}.get(days, f"{days:,} days old")
 
 
 def _expiry(expires_s: int | None) -> str:

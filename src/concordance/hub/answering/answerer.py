@@ -159,6 +159,7 @@ class Answerer:
             describe_not_excluded(epoch, choices, not_excluded),
             [epoch.panel.names[seat] for seat in responses.unfinished],
             decision.liars_tolerated,
+            epoch.is_unusual(request.question),
         )
 
 

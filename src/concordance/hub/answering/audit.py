@@ -37,18 +37,19 @@ class Audit:
         self._added = asyncio.Event()
         self._writing = asyncio.Lock()
         self._problem: str | None = None
-        self._lost = 0
+        self.lost = 0  # answers that will never be on record
         self._lost_in_log = 0
         self._first_lost = self._last_lost = ""  # of the answers that the log has yet to count
 
     @property
     def alert(self) -> str | None:
-        """What an operator must know. A loss stays in it until the hub restarts."""
-        lost = f"{self._lost:,} answers went unrecorded"
-        if self._problem is None:
-            return f"{lost} while the disk was full, failing or slow" if self._lost else None
+        """Why the record is behind, for as long as it is. `lost` goes on counting afterwards."""
+        is_full = len(self._unwritten) >= _MAX_UNWRITTEN
+        if (problem := self._problem or ("the disk is too slow" if is_full else None)) is None:
+            return None
+        lost = f"{self.lost:,} answers went unrecorded"
         waiting = f"{len(self._unwritten):,} answers wait in memory, of at most {_MAX_UNWRITTEN:,}"
-        return f"{self._problem}; {waiting}" + (f"; {lost}" if self._lost else "")
+        return f"{problem}; {waiting}" + (f"; {lost}" if self.lost else "")
 
     def hash_question(self, question: str) -> str:
         """A keyed hash, which lets the holder of the secret recognise a question."""
@@ -113,13 +114,13 @@ class Audit:
         self._problem = problem
 
     def _lose(self, answer_id: str) -> None:
-        if self._lost == self._lost_in_log:
+        if self.lost == self._lost_in_log:
             self._first_lost = answer_id
         self._last_lost = answer_id
-        self._lost += 1
+        self.lost += 1
 
     def _log_losses(self) -> None:
-        if count := self._lost - self._lost_in_log:
+        if count := self.lost - self._lost_in_log:
             span = f"from {self._first_lost} to {self._last_lost}"
-            log.error("%d answers went unrecorded, %s; %d in all", count, span, self._lost)
-            self._lost_in_log = self._lost
+            log.error("%d answers went unrecorded, %s; %d in all", count, span, self.lost)
+            self._lost_in_log = self.lost

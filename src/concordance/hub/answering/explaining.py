@@ -1,5 +1,7 @@
 """Computes an audited answer again, in its own epoch, and shows who supported what."""
 
+import asyncio
+
 from concordance.epoch.rule import Responses
 from concordance.hub.answering.candidates import Choices, describe_kept, describe_not_excluded
 from concordance.hub.epochs.lifecycle import Epochs
@@ -8,7 +10,7 @@ from concordance.hub.nodes.tally import Tally
 from concordance.hub.refusal import HubRefusal
 from concordance.merge.errors import RuleError
 from concordance.merge.sparse import compact, pairs
-from concordance.wire.api import AuditEntry, Candidate, Explanation
+from concordance.wire.api import AuditEntry, Candidate, Dropped, Explanation
 from concordance.wire.catalogue import MAX_CONDITIONS
 
 
@@ -40,6 +42,10 @@ async def explain(epochs: Epochs, entry: AuditEntry) -> Explanation:
     for name, reply in zip(epoch.panel.names, entry.replies, strict=True):
         for index, support in pairs((reply or b"") if catalogue else compact(reply or b"")):
             supporters.setdefault(texts[index], {})[name] = support
+    margins = await asyncio.to_thread(
+        epoch.rule.margins, responses, tally.candidates, entry.listed or ()
+    )
+    dropped = [Dropped(texts[at], *margin) for at, margin in margins.items() if margin.shortfall]
     return Explanation(
         entry,
         matches=([index for index, _ in decision.kept], len(not_excluded))
@@ -51,6 +57,10 @@ async def explain(epochs: Epochs, entry: AuditEntry) -> Explanation:
         not_excluded=describe_not_excluded(epoch, choices, not_excluded),
         unfinished=[epoch.panel.names[seat] for seat in entry.unfinished],
         liars_tolerated=decision.liars_tolerated,
+        dropped=sorted(dropped, key=lambda each: (each.shortfall, each.text)),
+        filtered=[
+            texts[at] for at, _ in decision.kept if choices.named and at not in choices.named
+        ],
     )
 
 

@@ -1,12 +1,11 @@
 """Watches the length of live candidate lists. Longer lists dilute support, and so coverage."""
 
-from collections import deque
 from statistics import fmean, pstdev
 
+from concordance.hub.answering.recent import Recent
 from concordance.hub.epochs.prepared import PreparedEpoch
 from concordance.hub.nodes.tally import Asked, Tally
 
-_RECENT = 500
 _FEWEST = 30
 _STANDARD_ERRORS = 4
 _MARGIN = 1.05
@@ -16,18 +15,19 @@ class ListLengths:
     """The lengths of the latest lists."""
 
     def __init__(self) -> None:
-        self._recent: deque[int] = deque(maxlen=_RECENT)
+        self._recent = Recent()
 
     def observe(self, epoch: PreparedEpoch, asked: Asked, tally: Tally) -> None:
         if tally.panel.catalogue is None:
-            self._recent.append(tally.candidates)
+            self._recent.add(tally.candidates)
 
     def excess(self, epoch: PreparedEpoch) -> str | None:
         """A description of the excess, if recent lists are clearly longer than at calibration."""
-        if len(self._recent) < _FEWEST or epoch.panel.catalogue:
+        lengths, then = self._recent.values, epoch.mean_list_length
+        if len(lengths) < _FEWEST or epoch.panel.catalogue:
             return None
-        mean, then = fmean(self._recent), epoch.mean_list_length
-        error = pstdev(self._recent) / len(self._recent) ** 0.5
-        if mean - _STANDARD_ERRORS * error <= then * _MARGIN:
+        mean, limit = fmean(lengths), then * _MARGIN
+        error = pstdev(lengths) / len(lengths) ** 0.5
+        if mean - _STANDARD_ERRORS * error <= limit or not self._recent.is_still_over(limit):
             return None
         return f"live lists average {mean:.1f} candidates, against {then:.1f} at calibration"

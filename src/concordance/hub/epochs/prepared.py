@@ -6,6 +6,7 @@ from statistics import fmean
 from concordance.epoch.lengths import length_bands
 from concordance.epoch.record import Calibration, EpochRecord, digest
 from concordance.epoch.rule import EpochRule
+from concordance.hub.epochs.vocabulary import Vocabulary
 from concordance.hub.nodes.drift import replay_key
 from concordance.hub.nodes.tally import Panel
 from concordance.merge.rank import fewest_questions
@@ -16,10 +17,17 @@ from concordance.wire.api import MAX_CANDIDATES, EpochSummary
 class PreparedEpoch:
     """Holds an epoch's record, calibration, rule and panel. None of them ever changes."""
 
-    def __init__(self, record: EpochRecord, calibration: Calibration, rule: EpochRule) -> None:
+    def __init__(
+        self,
+        record: EpochRecord,
+        calibration: Calibration,
+        rule: EpochRule,
+        vocabulary: Vocabulary | None = None,
+    ) -> None:
         self.record = record
         self.calibration = calibration
         self.rule = rule
+        self._vocabulary = vocabulary  # only an epoch that serves needs one
         self.summary = summarise(record, calibration)
         self.mean_list_length = fmean(len(each.asked.candidates) for each in calibration.cutoff)
         self.panel = Panel(
@@ -35,6 +43,10 @@ class PreparedEpoch:
         )
         # The fewest honest nodes whose support can count, times the support that each has.
         self._assured_unit = UNIT * (len(record.members) - len(record.muted) - record.budget)
+
+    def is_unusual(self, question: str) -> bool:
+        """Whether its words are unlike those of the calibration's questions."""
+        return self._vocabulary is not None and self._vocabulary.is_unusual(question)
 
     def assured_share(self, assured: int) -> float:
         """Assured support as a caller sees it: from 0 to 1, rounded down."""

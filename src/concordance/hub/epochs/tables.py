@@ -9,6 +9,7 @@ from weakref import WeakValueDictionary
 from concordance.epoch.record import Calibration, EpochRecord
 from concordance.epoch.rule import EpochRule
 from concordance.hub.epochs.prepared import PreparedEpoch
+from concordance.hub.epochs.vocabulary import Vocabulary
 from concordance.hub.nodes.drift import DriftCheck
 
 log = logging.getLogger(__name__)
@@ -20,6 +21,7 @@ class Tables:
     def __init__(self, drift: DriftCheck) -> None:
         self._drift = drift
         self._rules: WeakValueDictionary[tuple[object, ...], EpochRule] = WeakValueDictionary()
+        self._vocabularies: WeakValueDictionary[bytes, Vocabulary] = WeakValueDictionary()
         self._last_built: EpochRule | None = None  # a calibration's, which its epoch will soon want
         self._building = asyncio.Lock()
 
@@ -37,10 +39,18 @@ class Tables:
     async def prepare(self, record: EpochRecord, calibration: Calibration) -> PreparedEpoch:
         """Builds the rule, and meanwhile checks that the nodes still score as calibrated."""
         # Nodes are checked before the switch, so that none is missing because of it.
-        rule, _ = await asyncio.gather(
-            self.rule(record, calibration), self._drift.include(record, calibration)
+        rule, vocabulary, _ = await asyncio.gather(
+            self.rule(record, calibration),
+            self._vocabulary(record.calibration_digest, calibration),
+            self._drift.include(record, calibration),
         )
-        return PreparedEpoch(record, calibration, rule)
+        return PreparedEpoch(record, calibration, rule, vocabulary)
+
+    async def _vocabulary(self, digest: bytes, calibration: Calibration) -> Vocabulary:
+        if (found := self._vocabularies.get(digest)) is None:
+            questions = [each.asked.question for each in calibration.cutoff]
+            found = self._vocabularies[digest] = await asyncio.to_thread(Vocabulary, questions)
+        return found
 
     def keep_only(self, records: Iterable[EpochRecord]) -> None:
         """Stop checking nodes against any other epoch."""

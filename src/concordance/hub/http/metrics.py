@@ -41,6 +41,7 @@ class Metrics(Collector):
             ("budget", "Nodes that may lie or be missing.", epoch.budget if epoch else 0),
             ("budget_in_use", "Members that would give no reply now.", status.budget_in_use),
             ("voting", "1 if this replica votes.", status.voting),
+            ("disk_free_bytes", "On the disk of `data_dir`.", status.disk_free_bytes or 0),
         ):
             yield GaugeMetricFamily(f"concordance_{name}", summary, value=value)
         expiries = expiries_of(self._hub, status)
@@ -52,6 +53,12 @@ class Metrics(Collector):
                 {n.name: bool(n.missing) for n in members},
             ),
             ("node_muted", "1 if muted.", "node", {n.name: bool(n.muted) for n in members}),
+            (
+                "node_snapshot_timestamp_seconds",
+                "When the snapshot in use was made, as the node says.",
+                "node",
+                {n.name: n.snapshot_made_s for n in members if n.snapshot_made_s},
+            ),
             ("certificate_expiry_timestamp_seconds", "When it expires.", "name", expiries),
             (
                 "alert",
@@ -65,6 +72,8 @@ class Metrics(Collector):
         summary = "Questions without a valid reply in time."
         unanswered = self._hub.answerer.unanswered
         yield _family(CounterMetricFamily, "node_unanswered", summary, "node", unanswered)
+        summary, lost = "Answers that the audit record lacks.", status.unrecorded_answers
+        yield CounterMetricFamily("concordance_unrecorded_answers", summary, value=lost)
         if checks is not None:
             outcomes = {"covered": checks.covered, "missed": checks.missed}
             yield _family(CounterMetricFamily, "spot_checks", "Spot checks.", "outcome", outcomes)

@@ -9,6 +9,7 @@ import msgspec
 
 from concordance.version import __version__
 from concordance.wire import api
+from concordance.wire.addresses import Addresses
 from concordance.wire.catalogue import Condition
 
 _JSON = "application/json"
@@ -72,6 +73,8 @@ _OPERATIONS = {
     "lift_mute": _Operation("delete", "/v1/mutes/{name}", "Unmute a node", codes=_NEW_EPOCH),
     "start_automatic_muting": _Operation("put", "/v1/automatic-muting", "Let hubs mute nodes"),
     "stop_automatic_muting": _Operation("delete", "/v1/automatic-muting", "Stop hubs muting"),
+    "move_hubs": _Operation(
+        "put", "/v1/addresses", "Say where the hubs now are", body=Addresses, codes=("conflict",)),
     "add_member": _Operation("put", "/v1/members/{name}", "Add a node at the next calibration"),
     "remove_member": _Operation("delete", "/v1/members/{name}", "Drop one at the next calibration"),
     "revoke_certificate": _Operation("put", "/v1/revocations/{serial}", "Revoke a certificate"),

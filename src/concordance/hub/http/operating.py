@@ -16,10 +16,13 @@ from concordance.hub.http.bodies import Request, Response, as_json, read_body
 from concordance.hub.http.services import Services
 from concordance.hub.http.status import status_of
 from concordance.hub.muting.driver import AUTOMATIC_MUTING
+from concordance.hub.orders.addresses import moving
 from concordance.hub.orders.standing import Values, key_of
 from concordance.hub.orders.tokens import draw_token
 from concordance.hub.refusal import HubRefusal
+from concordance.version import FIRST_VERSION
 from concordance.wire import api
+from concordance.wire.addresses import Addresses
 
 log = logging.getLogger(__name__)
 
@@ -140,6 +143,18 @@ class Operating:
         key = key_of("revocation", f"{int(serial, 16):x}")
         note = await self._access.restrict({key: caller.name})
         return _done(caller, f"certificate {serial} is revoked{note}")
+
+    async def move_hubs(self, request: Request, caller: TokenEntry) -> Response:
+        """Pass on the authority's word of where the hubs are, and name the nodes that miss it."""
+        addresses = await read_body(request, Addresses)
+        self._hub.peers.require_upgraded("can't follow a hub that moves")
+        note = await self._access.give(lambda: moving(self._hub.addresses, addresses), caller)
+        nodes = status_of(self._hub).nodes
+        if away := [node.name for node in nodes if not node.connected]:
+            note += f"; not connected, and told when they next reach a hub: {', '.join(away)}"
+        if old := [node.name for node in nodes if node.version == FIRST_VERSION]:
+            note += f"; too old to follow until they are upgraded: {', '.join(old)}"
+        return _done(caller, f"the hubs have saved the new address, and told the nodes{note}")
 
     async def tokens(self, request: Request, caller: TokenEntry) -> Response:
         tokens = self._hub.tokens

@@ -41,7 +41,7 @@ class Routes:
         self._access = hub.access
         self._metrics = Metrics(hub)
         self._complaints = Bucket(rate_per_s=0.1, burst=5)
-        self._page = Page(lambda: [each.url for each in hub.config.consortium.hubs])
+        self._page = Page(lambda: [each.url for each in hub.addresses.hubs.values()])
         asking, operating = Asking(hub, self._metrics), Operating(hub)
         route = self._guarded
         self._routes = [
@@ -66,6 +66,7 @@ class Routes:
             route("PUT DELETE", "/v1/automatic-muting", "admin", operating.automatic_muting),
             route("PUT DELETE", "/v1/members/{name}", "admin", operating.member),
             route("PUT", "/v1/revocations/{serial}", "admin", operating.revoke_certificate),
+            route("PUT", "/v1/addresses", "admin", operating.move_hubs),
             route("GET POST", "/v1/tokens", "admin", operating.tokens),
             route("DELETE", "/v1/tokens/{name}", "admin", operating.revoke_token),
         ]

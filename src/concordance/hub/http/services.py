@@ -16,6 +16,7 @@ from concordance.hub.muting.driver import Muting
 from concordance.hub.nodes.links import NodeLinks
 from concordance.hub.orders.standing import StandingOrders
 from concordance.hub.orders.tokens import Tokens
+from concordance.wire.addresses import AddressBook
 from concordance.wire.tls import Credentials
 
 
@@ -25,6 +26,7 @@ class Services:
 
     config: HubConfig
     credentials: Credentials
+    addresses: AddressBook
     https_certificate: HttpsCertificate
     orders: StandingOrders
     tokens: Tokens

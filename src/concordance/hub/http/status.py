@@ -1,15 +1,19 @@
 """One hub's view of the consortium, with a reason for everything that is amiss."""
 
+import shutil
 import time
 
 from cryptography import x509
 
 from concordance.hub.epochs.prepared import PreparedEpoch
 from concordance.hub.http.services import Services
+from concordance.hub.http.upgrading import steps_after_upgrade
 from concordance.hub.muting.terms import reason
 from concordance.version import __version__
 from concordance.wire.api import NodeStatus, ReplicaStatus, Status
 from concordance.wire.tls import EXPIRY_WARNING_DAYS
+
+_LOW_DISK_BYTES = 2 << 30  # the audit record stops at half of this
 
 
 def status_of(hub: Services) -> Status:
@@ -32,7 +36,11 @@ def status_of(hub: Services) -> Status:
         replicas=[_replica(hub, entry.name) for entry in hub.config.consortium.hubs],
         nodes=nodes,
         alerts=[],
+        disk_free_bytes=_free_bytes(hub),
+        unrecorded_answers=hub.audit.lost if hub.audit else 0,
     )
+    is_old_epoch = epoch is not None and epoch.record.format_version == 1
+    status.to_do = steps_after_upgrade(status, is_old_epoch=is_old_epoch)
     status.alerts = [
         f"{kind}: {detail}" for kind, detail in alerts_of(hub, status).items() if detail
     ]
@@ -47,6 +55,7 @@ def alerts_of(hub: Services, status: Status) -> dict[str, str | None]:
     expiring = [name for name, expires_s in expiries_of(hub, status).items() if expires_s < soon_s]
     spent = epoch is not None and status.budget_in_use >= max(epoch.record.budget, 1)
     lagging = hub.epochs.problem, hub.access.problem
+    free_bytes = status.disk_free_bytes or 0
     raised = {
         "coverage_low": checks
         and checks.coverage_low
@@ -63,6 +72,8 @@ def alerts_of(hub: Services, status: Status) -> dict[str, str | None]:
         "muting": hub.muting.problem,
         "certificate_expiring": expiring
         and f"within {EXPIRY_WARNING_DAYS} days for {', '.join(expiring)}",
+        "disk_low": free_bytes < _LOW_DISK_BYTES
+        and f"{status.hub} has {free_bytes / 2**30:.1f} GiB free",
         "audit": audit and audit.alert,
     }
     return {kind: detail if isinstance(detail, str) else None for kind, detail in raised.items()}
@@ -75,6 +86,13 @@ def expiries_of(hub: Services, status: Status) -> dict[str, int]:
     if hub.config.http_certificate:
         expiries[f"{status.hub} (http_certificate)"] = hub.https_certificate.expires_s
     return expiries
+
+
+def _free_bytes(hub: Services) -> int | None:
+    try:
+        return shutil.disk_usage(hub.config.data_dir).free
+    except OSError:  # status must work on a failing disk too
+        return None
 
 
 def _node(hub: Services, epoch: PreparedEpoch | None, name: str, next_member: bool) -> NodeStatus:
@@ -98,6 +116,10 @@ def _node(hub: Services, epoch: PreparedEpoch | None, name: str, next_member: bo
         node.new_snapshot = seat is not None and link.fingerprints[-1:] not in ((), (fingerprint,))
         node.version = link.channel.version
         node.certificate_expires_s = link.channel.peer.expires_s
+        if link.snapshots:
+            made_s = {each.fingerprint: each.made_s for each in link.snapshots}
+            node.snapshot_made_s = made_s.get(fingerprint or link.snapshots[-1].fingerprint)
+            node.outdated_index = link.snapshots[-1].is_outdated
     return node
 
 

@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 from concordance.hub.nodes.catalogues import CatalogueSupply
 from concordance.hub.nodes.flights import Flights
 from concordance.hub.nodes.tally import Panel
+from concordance.hub.orders.addresses import ordered_addresses
 from concordance.hub.orders.pins import EVERY_PROBE, OrderPins
 from concordance.hub.orders.standing import StandingOrders
 from concordance.hub.refusal import HubRefusal
@@ -26,6 +27,7 @@ from concordance.wire.messages import (
     FromNode,
     OrdersPin,
     Preparation,
+    SnapshotFacts,
     Standing,
 )
 from concordance.wire.tls import Identity
@@ -48,6 +50,7 @@ class Link:
     confirmed: bool = False
     fingerprints: tuple[str, ...] = ()
     sends_receipts: bool = False
+    snapshots: tuple[SnapshotFacts, ...] = ()  # oldest first
     # Each fingerprint and catalogue digest that it is ready for. None: it can't score catalogues.
     prepared: frozenset[tuple[str, bytes]] | None = None
     wanted: tuple[Preparation, ...] | None = None  # as it was last told
@@ -253,7 +256,8 @@ class NodeLinks:
         fingerprint = self._named_fingerprints.get(channel.peer.name, "")
         (activation, vouches), (may_vouch, mark, probe) = self._announced, self._pins.announcement
         channel.allow(1, 0)  # for the `OrdersPin` that it may bring
-        channel.send(Announcement(activation, vouches and may_vouch, fingerprint, mark, probe))
+        orders = mark, probe, ordered_addresses(self._orders)
+        channel.send(Announcement(activation, vouches and may_vouch, fingerprint, *orders))
 
     def _take_standing(self, link: Link, standing: Standing) -> None:
         activation = standing.activation
@@ -266,7 +270,7 @@ class NodeLinks:
             if self.shown is None or activation.number > self.shown.number:
                 self.shown = activation
         link.confirmed, link.fingerprints = standing.confirmed, standing.fingerprints
-        link.sends_receipts = standing.sends_receipts
+        link.sends_receipts, link.snapshots = standing.sends_receipts, standing.snapshots
         if link.channel.version == FIRST_VERSION:  # it pins no orders, and is taken at its word
             pin = OrdersPin(b"", EVERY_PROBE, link.pinned, link.confirmed)
             self._pins.take(link.channel.peer.name, pin)

@@ -11,6 +11,8 @@ from concordance.hub.config import HubConfig
 from concordance.node.config import NodeConfig
 from concordance.provision.doctor import local, network, scoring
 from concordance.provision.doctor.results import CheckResult, Verdicts, run_check
+from concordance.wire.addresses import AddressBook
+from concordance.wire.consortium import HubEntry
 
 Checks = Iterator[tuple[str, Callable[[], Verdicts]]]
 
@@ -25,13 +27,17 @@ def examine(path: Path) -> Iterator[CheckResult]:
         yield from run_check(subject, check)
 
 
+def _hubs(config: HubConfig | NodeConfig) -> list[HubEntry]:
+    return [*AddressBook(config.consortium, config.tls.authority, config.data_dir).hubs.values()]
+
+
 def _common_checks(config: HubConfig | NodeConfig, role: str) -> Checks:
     yield "identity", partial(local.identity, config.tls, config.name, role)
     yield "expiry", partial(local.validity, config.tls.certificate)
     yield "expiry", partial(local.validity, config.tls.authority)
     yield "permissions", partial(local.permissions, config.tls.key)
     yield "disk", partial(local.disk, config.data_dir)
-    for hub in config.consortium.hubs:
+    for hub in _hubs(config):
         yield "link", partial(network.link, config, hub)
 
 
@@ -53,7 +59,7 @@ def _hub_checks(config: HubConfig) -> Checks:
     if config.spot_checks:
         yield "spot checks", partial(_spot_checks, config.spot_checks.questions)
     yield "ports", partial(network.ports, config)
-    for hub in config.consortium.hubs:
+    for hub in _hubs(config):
         yield "url", partial(network.url_and_clock, config, hub)
 
 

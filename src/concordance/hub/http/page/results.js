@@ -21,10 +21,6 @@ const REFUSALS = {
   too_large: "The question and the list are too long to send. Shorten them.",
   invalid_request: "The service could not take this question and list. Check both, and try again.",
 };
-const NOTICES = {
-  no_resemblance: "Most hospitals found no condition whose records resemble this question.",
-  unfamiliar_words: "Much of its wording is unlike the cases that the service was checked on.",
-};
 // What the hub's own alerts mean for a clinician.
 const DOUBTS = {
   coverage_low: "In recent checks, sets missed the right answer more often than they should.",
@@ -90,16 +86,16 @@ function headline(supported, precautions, chosen) {
   return precautions ? `${first}, and ${number(precautions)} kept as a precaution` : first;
 }
 
-function cautions({ notices = [] }, { alerts }) {
-  const signs = Object.keys(NOTICES).filter((kind) => notices.includes(kind));
+function cautions(answer, { alerts }) {
   const doubts = Object.keys(DOUBTS).filter((kind) => alerts.some((each) => each.startsWith(kind)));
   const unusual = element(
     "p",
     { id: "unusual", className: "notice" },
     element("strong", {}, "This question is unusual, so its set may mean little. "),
-    signs.map((kind) => NOTICES[kind]).join(" "),
+    "Many of its words are rare or absent in the cases that the service was checked on, and " +
+      "the hospitals' records may hold nothing like it.",
   );
-  return [signs.length && unusual, ...doubts.map((kind) => caution(DOUBTS[kind]))];
+  return [answer.unusual && unusual, ...doubts.map((kind) => caution(DOUBTS[kind]))];
 }
 
 function narrowing(listed, chosen, hidden) {

@@ -1,0 +1,28 @@
+"""What is left to do after an upgrade from the first version, in words."""
+
+from concordance.version import FIRST_VERSION
+from concordance.wire.api import Status
+
+
+def steps_after_upgrade(status: Status, *, is_old_epoch: bool) -> list[str]:
+    """`is_old_epoch` says that the first version made the active epoch's calibration."""
+    steps = []
+    if is_old_epoch:
+        versions = {each.name: each.version for each in status.replicas}
+        versions |= {each.name: each.version for each in status.nodes if each.next_member}
+        waits = [
+            f"{verb} {', '.join(names)}"
+            for verb, version in (("upgrade", FIRST_VERSION), ("bring back", None))
+            if (names := [name for name in versions if versions[name] == version])
+        ]
+        when = f"First {' and '.join(waits)}. Then run" if waits else "It is time to run"
+        steps.append(
+            f"This epoch has the defaults of version {FIRST_VERSION}. {when} `concordance "
+            "calibrate` with no file, which turns on the new ones, such as spare places."
+        )
+    if outdated := [each.name for each in status.nodes if each.outdated_index]:
+        steps.append(
+            f"These hospitals search an index of version {FIRST_VERSION}, and would gain from "
+            f"`concordance node index` before a calibration: {', '.join(outdated)}."
+        )
+    return steps
