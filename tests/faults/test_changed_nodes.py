@@ -69,6 +69,8 @@ def test_p3_nodes_that_change_their_scorer_serve_the_old_one_until_the_next_epoc
     assert [ask(rig, hub).missing for hub in cluster.hubs] == [[]] * 3
     assert (ask(rig, trace=True).trace.support != before) == scores_differ
     assert if_changed(cluster)["outcome"] == "unchanged"
+    cluster.restart(NODE)  # so that it is checked again, under its new fingerprint alone
+    assert [ask(rig, hub).missing for hub in cluster.hubs] == [[]] * 3
 
 
 def test_p1_a_node_whose_fingerprint_hides_a_change_never_counts_after_a_restart(make_rig):

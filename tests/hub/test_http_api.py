@@ -123,6 +123,20 @@ def test_ids_come_back_with_their_candidates(shared_cluster):
     assert kept.answers and all(each.id == each.text[::-1] for each in kept.answers)
 
 
+def test_spellings_of_one_candidate_do_not_split_its_support(shared_cluster):
+    case = next(each for each in labelled(shared_cluster) if each.group == "common")
+    spellings = [case.answer.upper(), case.answer[0] + "\u0301" + case.answer[1:]]
+
+    def supports(candidates):
+        with Client.from_profile(shared_cluster.profile) as client:
+            answer = client.ask(case.question, candidates)
+        return {each.text: each.assured_support for each in answer.answers}
+
+    once = supports(case.candidates)
+    expected = once | dict.fromkeys(spellings, once[case.answer])
+    assert supports([*case.candidates, *spellings]) == expected
+
+
 def test_every_documented_operation_exists_and_checks_its_role(shared_cluster):
     assert call(shared_cluster, path="/openapi.json")[2] == json.loads(json.dumps(document()))
     for template, operations in document()["paths"].items():

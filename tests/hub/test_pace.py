@@ -1,10 +1,13 @@
-"""A calibration's pace, against simulated nodes."""
+"""A calibration's pace, against simulated nodes and a real one."""
 
 import heapq
 
 import pytest
 
 from concordance.hub.calibration.pace import Pace
+from concordance.node.config import ScorerConfig
+from tests.clusters import calibrate as calibrate_cluster
+from tests.faults.scorers import FACTORY, script
 
 DEADLINE_S = 0.4
 
@@ -63,3 +66,14 @@ def test_a_node_that_is_late_for_another_reason_slows_nothing(node):
 
 def test_a_liar_that_feigns_a_queue_cannot_go_below_the_lowest_rate():
     assert calibrate([lambda sent_s: 0.39 if sent_s else 0.001])[1] < 2500 / 25 + 1
+
+
+@pytest.mark.long
+def test_a_default_calibration_does_not_mute_a_real_node_that_is_only_slower(make_cluster):
+    cluster = make_cluster(start=False, hubs=1, scorer=FACTORY, deadline_ms=400)
+    cluster.configure(cluster.nodes[0], scorer=ScorerConfig(FACTORY, concurrency=1))
+    cluster.up()
+    script(cluster, cluster.nodes[0], delay_s=1 / 100)
+    report = calibrate_cluster(cluster, 1_000)
+    assert cluster.status("hub-0").epoch.muted == []
+    assert report.nodes[0].answered > 0.9
