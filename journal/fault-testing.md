@@ -66,6 +66,36 @@ A model that had not written the checker went through each change that its autho
 | Up to 5% of questions may fail with no fault to explain it | Kept, and tightened. Any cut between two hubs excused both, so one isolated hub excused all three. A cut now excuses only a hub that it leaves without a majority. Seeds 1 to 10 still show no such refusal, and seed 0 shows 632 in place of 597. |
 | Four named tests got a new set-up | Kept. The tests that assert 95% coverage still calibrate on every question, rare ones included. |
 
+## A second look at the tests that changed after 0.1.0
+
+A model that had written none of the changes read each one, from 87e40e9 to 59941fc. Changes that
+only follow a new name are not listed.
+
+| Test | Change | Verdict |
+|---|---|---|
+| Every cluster's workload | Written with `plain=True` | The same. For 7 and for 40 hospitals, the files are those of 0.1.0, byte for byte. |
+| `test_stale_hubs` | The rolled-back hub now refuses a calibration before it proposes, as it can't confirm its orders | As strict. The lagging hub still proposes, and needs its vote. The test fails if a replica votes without recovering, and if the fence is removed. |
+| `test_changed_nodes` | The case of a new scorer gave way to a test in which the scores change too | **Weaker; restored.** It was the only test of a new fingerprint with the same calibration, the first fault below. With that fault put back, it fails again, but only once a node restarts, so it now does that. |
+| `test_replay` | The return to an earlier calibration moved to the simulation, whose drift check is a stand-in | **Weaker; restored** in `test_drift`, on the real one. |
+| `test_http_connection` | Rewritten for the new server | Stricter, but for a head that stops for good, where only a trickling one was left. **Restored**, with a silent body and an idle connection. |
+| `test_recovery` | A failed fsync could give any refusal | **Weaker; restored**: it must be `not_saved`. |
+| | The number after a restore need only exceed 2 | Kept. A restore now skips numbers, and a new test shows that none is used twice. |
+| `test_store` | The clock is fixed while a damaged backup is restored | As strict. A restore reads the clock, and the bytes and steps are the same. |
+| `test_watching` | 150 long lists in place of one, and 120 live questions in place of 40 | Kept. One long list no longer licenses any, so the old test could not ask. The calibration's mean length is now much nearer to the live one. |
+| `test_slow_nodes`, `test_stalling_hub` | With spare places, a node may be missing if no budget is spent | As strict. With none, each runs with the old assertion. |
+| `test_bad_nodes` | The set is compared with that of a node that fails, and not of one that is away | As strict: still equal sets and equal support. A node that took the question is now unfinished. |
+| `test_channel` | A frame nested 60,000 deep may be skipped or refused | Kept. It fits Python 3.14's stack, and a new frame that fits none must close the link. |
+| `test_answering` | Two tests of a private judgement on load are gone, with that code | Kept. A hub that stands still, and load that is shed, are now tested through what nodes receive. |
+| `test_batching` | It compared a formula with its own constants | **Replaced.** It now watches what a node receives, and fails if the fan-out ignores the wait. |
+| `test_live_muting`, `test_operations` | More calibration questions, or fewer, so that the operator's muting is possible and the only one | Kept. The second fails if a calibration ignores the newest epoch's mutings. |
+| `test_policy` | Gone with the old policy: a flood of the hot questions alone is seen, and a framed node is released early | Not restored. The new policy gives no topic much weight, and tests that muted liars can't win their places back. Nothing now tests what a flood of hot questions costs. |
+| The explorer and the simulation | Real epochs and orders in place of a stand-in host | Stricter, with the same seeds, scopes and numbers of faults. |
+| The checker | P6, strata and orders; P5 compares answers only if their missing nodes have the same statuses | Stricter, with the same limits. A status is now part of a response. |
+
+To see that the fixes since 0.1.0 have tests, 34 of them were undone in a copy, one at a time. Two were
+noticed by no test that was tried: a calibration that ignores its pace, and a hub that scores two
+spellings of a candidate apart. Each now has a test on real processes, which fails without it.
+
 ## What the tests found in the product
 
 **A node could stay missing for good after a recalibration.** Replay checks were filed under the
@@ -152,4 +182,4 @@ now goes by the stamp too. The checker, the limits and the seed are unchanged.
 - Power loss. A killed process keeps its unsynced writes, so that needs separate machines.
 - Packet loss, and the back-off of real TCP after a long partition: a relay heals at once.
 - Cuts between clients and hubs, other than by pausing a hub.
-- Operator's orders during chaos. Quarantine has named tests only.
+- Operator's orders during random faults. `chaos` gives them in rounds of their own, after its episodes.

@@ -93,11 +93,20 @@ Granian's workers would have given us those processes, but not the link from the
    1 s is dropped. I had guessed that session tickets were the cost. Without them it was the same 1.8–2.1 ms.
 3. **llhttp forgets `Connection: close`** once the request has ended, so it must be read in the callback.
    It also accepts 5,000 leading zeros in a length, which Python's `int` refuses.
+4. **One token opened a connection for good.** After one request with a token, it could pipeline
+   `/health/live`, which no rate limits, and none of that was queued. With 600 such connections on a
+   real hub, other callers' p99 was 326 ms, against 59 with no token. Now only the request after one
+   with a token passes the queue, and the two were 18 and 8 ms, in a later run on the same shared VM.
+5. **A caller that closed its own end got no reply**, as the event loop closes a connection at its
+   end of file. 0.1.0 answered such health probes, because it happened to write first.
+6. **No hub started on conda-forge's Python**, whose `socket` has no `TCP_NOTSENT_LOWAT`.
 
 ## What is still missed
 
 - A new connection from the flood's own address shares its turns. Under stalled heads that reconnect
-  at once, 85% of such questions were answered on the stub, and 40% on the real hub.
+  at once, 85% of such questions were answered on the stub, and 40% on the real hub; 5% in a later
+  run at a load of 30. Serving short, whole heads first would help only plain HTTP, which is for
+  loopback. Over TLS, nothing tells such a caller from the flood until its handshake is paid for.
 - Accepting costs about 0.1 ms, outside the queue. A flood of bare connections can outrun that and fill
   the kernel's backlog, and newcomers then waited up to 1.2 s for TCP to try again.
 - Floods from many addresses were not tried. Each address gets a turn, so they would dilute a newcomer's.
