@@ -7,33 +7,104 @@ from pathlib import Path
 
 import checks
 import rule
-from history import History, texts
+from history import History, statuses, texts
+from rig import NODES
 
 
-def doctorings(history):
-    """For each check: the (dictionary, key, false value) edits that it must notice."""
-    events, last = history.events, history.answered[-1]["answer"]
+def emptied(calls, field="answers"):
+    return [(call["answer"], field, []) for call in calls]
+
+
+def set_forgeries(history):
+    """For each check: the lists of (dictionary, key, false value) edits that it must notice."""
+    sampled = checks.sample(history)
+    whole = next(
+        call
+        for call in sampled
+        if call["answer"]["exact"]
+        and 1 < len(texts(call)) < 20
+        and not call["answer"].get("unfinished")
+    )
+    kept = whole["answer"]["answers"]
+    extra = {"text": min(history.offered(whole) - set(texts(whole)))}
+    short = next(c for c in sampled if c["answer"]["missing"] and len(texts(c)) > 1)
+    doubted = [{**each, "precaution": True} for each in short["answer"]["answers"]]
     sound = [call for call in history.traced if history.within_budget(call)]
-    sampled = next(call for call in checks.sample(history) if len(texts(call)) > 1)
-    kept, offered = sampled["answer"]["answers"], sampled["answer"]["trace"]["candidates"]
-    extra = {"text": next(text for text in offered if text not in texts(sampled))}
-    refused = next(c for c in history.calls if len(c["silent"]) > 8 and "problem" in c)
+    slack = [call for call in history.traced if history.within_slack(call)]
+
+    def only(call, answers):
+        return [(call["answer"], "answers", answers), (vars(history), "traced", [call])]
+
+    forgeries = {
+        checks.p1_coverage: [emptied(history.answered[::15])],
+        checks.honest_set_is_contained: [emptied(sound[:5])],
+        checks.p5_sets_are_the_rule: [only(whole, kept[:-1]), only(whole, [*kept, extra])],
+        checks.plain_set_is_contained: [only(short, []), only(short, doubted)],
+        checks.sets_are_in_order: [only(whole, kept[::-1])],
+    }
+    if history.mode != "upgrade":
+        forgeries[checks.p6_coverage] = [emptied(history.answered[::10])]
+        forgeries[checks.honest_set_is_contained].append(emptied(slack[:5]))
+    if history.mode == "open":
+        some = history.answered[::5]
+        forgeries[checks.stratum_coverage] = [emptied(some) + emptied(some, "not_excluded")]
+        few = [call for call in sampled[:100] if call["answer"]["not_excluded"]][:5]
+        forgeries[checks.stratum_is_not_excluded] = [
+            [*emptied(few, "not_excluded"), (vars(history), "traced", few)]
+        ]
+    return forgeries
+
+
+def order_forgeries(history):
+    allowed = next(call for call in history.tries if call["status"] == 200)
+    saved = {event["name"] for event in history.events["order"] if event["acknowledged"]}
+    late = [call for call in history.tries if call["status"] == 401 and call["token"] in saved][-1]
+    shut = [call for call in history.traced if call["quarantined"]][-1]
+    name = min(shut["quarantined"])
+    forgeries = {
+        checks.revoked_tokens_stay_out: [[(late, "status", 200)]],
+        checks.distrusted_nodes_stay_out: [[(statuses(shut), name, "replied")]],
+    }
+    if history.mode != "upgrade":
+        forgeries[checks.revoked_tokens_stay_out].append([(allowed, "status", 401)])
+        revoked = next(call for call in history.traced if call["revoked"])
+        free = [call for call in history.traced if not call["revoked"]][-1]
+        lifted = next(e["name"] for e in history.events["order"] if e["action"] == "lift")
+        forgeries[checks.distrusted_nodes_stay_out] += [
+            [(statuses(revoked), min(revoked["revoked"]), "replied")],
+            [(statuses(free), lifted, "quarantined")],
+        ]
+    return forgeries
+
+
+def other_forgeries(history):
+    events, last = history.events, history.answered[-1]["answer"]
     short = next(c for c in history.answered if c["silent"] - set(c["answer"]["muted"]))
+    absent = [c for c in history.traced if c["silent"] - set(c["answer"]["muted"])][-1]["answer"]
     library = [call for call in history.answered if call["way"] == "async"]
     plain = [call for call in history.answered if call["way"] == "plain"]
-    acknowledged, older = history.acknowledged[-1], sorted(history.records)[-2]
-    support = sound[-1]["answer"]["trace"]["support"]
-    honest = next(name for name in support if name not in history.liars)
-    record, first = history.records[last["epoch"]], history.records[min(history.records)]
+    acknowledged, older = history.acknowledged[-1], min(history.records)
+    honest = min(set(NODES) - history.liars - set(last["muted"]))
+    shifted = [
+        (e["trace"]["support"], n, [row[0] + 8, *row[1:]])
+        for e in events["probe"]
+        for n, row in e["trace"]["support"].items()
+    ]
+    traced = history.traced[-1]["answer"]["trace"]["support"]
+    record, first = history.records[last["epoch"]], history.records[older]
+    highest = history.highest_rank(last["epoch"], len(history.cases(last["epoch"], "cutoff")))
     window = events["window"][0]
     early = [call for call in library if window["since"] < call["sent"] < window["at"]]
-    return {
-        checks.p1_coverage: [[(c["answer"], "answers", []) for c in history.answered[::15]]],
-        checks.p1_honest_set_is_contained: [[(c["answer"], "answers", []) for c in sound[:3]]],
-        checks.p1_epoch_settings: [[(record, "rank", record["rank"] + 1)]],
-        checks.p2_refusal: [[(refused, "answer", last)]],
+    middle = next(c for c in history.answered[500:] if len(texts(c)) > 1)
+    entry = history.audit[middle["answer"]["answer_id"]]
+    forgeries = {
+        checks.p1_epoch_settings: [[(record, "rank", highest + 1)], [(record, "spare", 2)]],
         checks.p2_missing_is_true: [[(short["answer"], "missing", [])]],
-        checks.p2_errors_are_explicit: [[(refused, "status", 500)]],
+        checks.silence_is_named_truly: [
+            [(absent, "unfinished", absent["missing"])],
+            [(absent, "liars_tolerated", absent["liars_tolerated"] + 1)],
+        ],
+        checks.p2_errors_are_explicit: [[(plain[0], "problem", {}), (plain[0], "status", 500)]],
         checks.p3_on_a_majority: [[(acknowledged, "disks", acknowledged["disks"][:1])]],
         checks.p3_never_changes: [
             [(events["copy"][-1], "calibration", "another")],
@@ -41,24 +112,26 @@ def doctorings(history):
         ],
         checks.p3_holds_what_was_sent: [
             [(acknowledged, "chosen", acknowledged["chosen"][1:])],
-            [(history.records, 10**6, first)],
+            [(history.records, 10**12, first)],
         ],
         checks.p4_order: [[(plain[-1]["answer"], "epoch", older)]],
         checks.p4_library_never_goes_back: [[(library[-1]["answer"], "epoch", older)]],
         checks.p4_answer_fits_its_epoch: [[(last, "muted", [*last["muted"], honest])]],
-        checks.honest_scores_never_change: [
-            [(support, honest, [support[honest][0] + 1, *support[honest][1:]])]
-        ],
-        checks.p5_sets_are_the_rule: [
-            [(sampled["answer"], "answers", false), (vars(history), "traced", [sampled])]
-            for false in (kept[:-1], [*kept, extra], kept[::-1])
-        ],
+        checks.honest_scores_never_change: [shifted],
         checks.p5_replicas_agree: [
-            [(events["explained"][0], "texts", ["another"])],
+            [(events["explained"][0]["reply"], "answers", [{"text": "another"}])],
             [(events["view"][-1], "table", "another")],
         ],
         checks.audit_holds_answers: [
             [(next(e for e in events["audit"] if e["same"]), "same", False)]
+        ],
+        checks.audit_files_hold_every_answer: [
+            [(history.audit, entry["answer_id"], None)],
+            [(entry, "kept", entry["kept"][1:])],
+        ],
+        checks.privacy_defaults_hold: [
+            [(traced, honest, [1])],
+            [(entry, "question_hash", history.heldout[middle["index"]]["question"])],
         ],
         checks.service_goes_on: [
             [(call, "answer", None) for call in early[::20]],
@@ -67,9 +140,13 @@ def doctorings(history):
         checks.load_was_on_time: [[(call, "due", 0) for call in history.calls[::50]]],
         checks.operators_get_the_documented_outcome: [
             [(events["calibration"][0], "acknowledged", False)],
-            [(events["expect"][-1], "got", 200)],
+            [(events["expect"][-1], "got", "another")],
         ],
     }
+    if history.mode != "upgrade":
+        refused = next(c for c in history.calls if len(c["silent"]) > 8 and "problem" in c)
+        forgeries[checks.p2_refusal] = [[(refused, "answer", last)]]
+    return forgeries
 
 
 @contextlib.contextmanager
@@ -89,7 +166,8 @@ def doctored(edits):
 def main(folder):
     history, failed = History(folder), False
     print(rule.compare_with_every_group(), checks.totals(history), sep="\n")
-    for check, forgeries in doctorings(history).items():
+    doctorings = set_forgeries(history) | order_forgeries(history) | other_forgeries(history)
+    for check, forgeries in doctorings.items():
         seen, caught = Counter(), 0
         violations = list(check(history, seen))
         for edits in forgeries:

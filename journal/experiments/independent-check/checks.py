@@ -4,13 +4,15 @@ import bisect
 import itertools
 import math
 import random
+import re
 from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import rule
-from history import hub_of, texts
+from history import BUDGET, hub_of, statuses, texts
 from rig import HUBS, NODES
+from workload import ORDINARY
 
 FALSE_ALARM = 0.001
 RECOMPUTED = 1500
@@ -22,8 +24,12 @@ REFUSALS = {"too_many_missing", "epoch_not_ready", "overloaded"}
 
 
 def brief(call):
-    answer = {k: v for k, v in call.get("answer", {}).items() if k not in ("trace", "answers")}
-    return {**call, "answer": answer, "silent": len(call["silent"])}
+    answer = {
+        k: v
+        for k, v in call.get("answer", {}).items()
+        if k not in ("trace", "answers", "not_excluded")
+    }
+    return {**call, "entry": None, "answer": answer, "silent": len(call["silent"])}
 
 
 def chance_of_so_few(covered, asked):
@@ -33,10 +39,11 @@ def chance_of_so_few(covered, asked):
     return sum(math.exp(top - w + k * hit + (asked - k) * miss) for k, w in enumerate(ways))
 
 
-def p1_coverage(history, seen):
+def coverage(history, seen, calls):
+    """Of distinct questions, in each epoch and under each lie."""
     groups, phases = defaultdict(dict), history.events["phase"]
-    for call in filter(history.within_budget, history.answered):
-        covered = history.heldout[call["index"]]["answer"] in texts(call)
+    for call, served in calls:
+        covered = history.heldout[call["index"]]["answer"] in served
         lie = [phase["lie"] for phase in phases if phase["at"] < call["sent"]][-1]
         for key in (call["answer"]["epoch"], lie):
             groups[key].setdefault(call["index"], covered)
@@ -47,24 +54,55 @@ def p1_coverage(history, seen):
             yield key, covered, asked
 
 
-def p1_honest_set_is_contained(history, seen):
-    for call in filter(history.within_budget, history.traced):
-        calibration, live = history.inputs(call, without=history.liars)
-        own = live.sum(0) >= rule.cutoff(calibration, rule.rank(calibration.shape[1]))
-        seen["sets"] += 1
-        if not set(itertools.compress(call["answer"]["trace"]["candidates"], own)) <= {
-            *texts(call)
-        }:
-            yield brief(call)
+def ordinary(history):
+    return [call for call in history.answered if call["index"] < ORDINARY]
+
+
+def p1_coverage(history, seen):
+    calls = filter(history.within_budget, ordinary(history))
+    yield from coverage(history, seen, [(call, texts(call)) for call in calls])
+
+
+def p6_coverage(history, seen):
+    """Of the questions answered, which is stricter than the promise's questions asked."""
+    calls = filter(history.within_slack, ordinary(history))
+    yield from coverage(history, seen, [(call, texts(call)) for call in calls])
+
+
+def stratum_coverage(history, seen):
+    calls = [
+        (call, texts(call) + texts(call, "not_excluded"))
+        for call in history.answered
+        if history.heldout[call["index"]]["answer"] in history.rare
+        and (history.within_budget(call) or history.within_slack(call))
+    ]
+    yield from coverage(history, seen, calls)
+
+
+def honest_set_is_contained(history, seen):
+    """For P1, for P6, and wherever `liars_tolerated` is at least the liars that were counted."""
+    for call in history.traced:
+        names, epoch = history.groups(call)[0], call["answer"]["epoch"]
+        tolerated = len(history.liars & set(names)) <= call["answer"].get("liars_tolerated", -1)
+        kind = "P1" if history.within_budget(call) else "P6" if history.within_slack(call) else None
+        if kind or tolerated:
+            calibration, live = history.inputs(call, [n for n in names if n not in history.liars])
+            own = live.sum(0) >= rule.cutoff(calibration, history.records[epoch]["rank"])
+            seen[kind or "liars_tolerated"] += 1
+            if {text for text, kept in history.by_text(call, own).items() if kept} - {*texts(call)}:
+                yield brief(call)
 
 
 def p1_epoch_settings(history, seen):
     for number, record in history.records.items():
-        seen[f"power {record['power']}"] += 1
-        chosen = [entry for entry in record["muted"] if entry["cause"] != "down"]
-        r = rule.rank(len(history.calibration(number)["cutoff"]))
-        if (record["rank"], record["budget"]) != (r, 8) or len(chosen) > 8:
-            yield number, record["rank"], r, record["muted"]
+        questions, muted = len(history.cases(number, "cutoff")), history.chosen_mutes(number)
+        r, highest = record["rank"], history.highest_rank(number, questions)
+        seen[f"power {record['power']}, {muted} muted: rank {r}, at most {highest}"] += 1
+        unpaid = highest == rule.rank(questions)
+        spare = 3 if history.calibration(number).get("format_version", 1) > 1 else 0
+        found = record["budget"], history.spare(number)
+        if found != (BUDGET, spare) or muted > BUDGET or r > highest or (unpaid and r != highest):
+            yield number, found, r, highest, record["muted"]
 
 
 def p2_refusal(history, seen):
@@ -82,13 +120,35 @@ def p2_missing_is_true(history, seen):
         missing, muted = set(call["answer"]["missing"]), set(call["answer"]["muted"])
         wrong = len(missing) > 8 or missing & muted or not call["silent"] <= missing | muted
         if trace := call["answer"].get("trace"):
-            replies = trace["support"]
+            replies, width = trace["support"], len(trace["candidates"])
             wrong = wrong or len(replies) < 32 or missing != set(NODES) - set(replies) - muted
             wrong = wrong or call["silent"] & set(replies)
-            wrong = wrong or any(sum(row) > 1024 or len(row) != 50 for row in replies.values())
+            wrong = wrong or any(sum(row) > 1024 or len(row) != width for row in replies.values())
+            wrong = wrong or set(replies) != {
+                n for n, s in statuses(call).items() if s == "replied"
+            }
+            if history.mode == "open":
+                wrong = wrong or any(np.count_nonzero(row) > 50 for row in replies.values())
         seen["answers"] += 1
         if wrong:
             yield brief(call)
+
+
+def silence_is_named_truly(history, seen):
+    """A node that a fault kept the question from is not unfinished, and the fields agree."""
+    for call in history.answered:
+        answer = call["answer"]
+        if "unfinished" in answer and history.spare(answer["epoch"]):
+            unfinished = set(answer["unfinished"])
+            seen[f"{min(len(unfinished), 2)} unfinished"] += 1
+            wrong = not unfinished <= set(answer["missing"]) - call["silent"]
+            wrong = wrong or (not unfinished and any(a["precaution"] for a in answer["answers"]))
+            if answer.get("trace"):
+                named = {name for name, status in statuses(call).items() if status == "unfinished"}
+                wrong = wrong or unfinished != named - set(answer["muted"])
+                wrong = wrong or answer["liars_tolerated"] != history.groups(call)[1]
+            if wrong:
+                yield brief(call)
 
 
 def p2_errors_are_explicit(history, seen):
@@ -143,21 +203,18 @@ def p3_holds_what_was_sent(history, seen):
         born.setdefault(record["calibration_digest"], number)
     for event in history.acknowledged:
         number = event["report"]["epoch"]
-        stored = history.calibration(number)
-        held = [(q, c, c[a] if isinstance(a, int) else a) for (q, c, a), _ in questions(stored)]
+        cases = history.cases(number, "cutoff") + history.cases(number, "set_aside")
+        held = [(case.question, sorted(case.candidates), case.answer) for case in cases]
         chosen = [history.labelled[i] for i in event["chosen"]]
         seen["calibrations"] += 1
         if sorted(held) != sorted(
-            (q["question"], sorted(q["candidates"]), q["answer"]) for q in chosen
+            (q["question"], sorted(history.conditions or q["candidates"]), q["answer"])
+            for q in chosen
         ):
             yield "other questions", number
         for later, record in history.records.items():
             if later > number > born[record["calibration_digest"]]:
                 yield "undone", number, later
-
-
-def questions(calibration):
-    return calibration["cutoff"] + calibration["set_aside"]
 
 
 def p4_order(history, seen):
@@ -181,44 +238,46 @@ def p4_library_never_goes_back(history, seen):
 
 def p4_answer_fits_its_epoch(history, seen):
     for call in history.answered:
-        answer, listed = call["answer"], history.heldout[call["index"]]["candidates"]
+        answer, others = call["answer"], texts(call, "not_excluded")
+        served = texts(call) + others
         seen["answers"] += 1
+        seen["not exact"] += not answer["exact"]
         if (
             set(answer["muted"]) != history.muted(answer["epoch"])
-            or (answer["exact"], answer["coverage"]) != (True, 0.95)
-            or len(set(texts(call)) & set(listed)) != len(texts(call))
+            or answer["coverage"] != 0.95
+            or not (answer["exact"] or answer["missing"])
+            or len(set(served) & history.offered(call)) != len(served)
+            or not set(others) <= history.rare
         ):
             yield brief(call)
 
 
 def honest_scores_never_change(history, seen):
-    """Across hubs, restarts, lost disks, candidate orders, calibrations and live questions."""
-    first = {}
+    """Across hubs, restarts, upgrades, lost disks, candidate orders, calibrations and questions."""
+    first, changes = {}, [f for f in history.events["fault"] if f["cause"] == "changed"]
 
     def replies():
-        changes = [fault for fault in history.events["fault"] if fault["cause"] == "changed"]
-        traces = [
-            (
-                history.heldout[call["index"]]["question"],
-                call["answer"]["trace"],
-                {fault["name"] for fault in changes if history.may_change(call, fault)},
-            )
-            for call in history.traced
-        ]
-        traces += [(e["question"], e["trace"], ()) for e in history.events["probe"]]
-        for question, trace, changed in traces:
-            for name, row in trace["support"].items():
-                if name not in changed:
-                    yield question, name, np.array(row, "<u2").tobytes()
-        for name in {record["calibration_digest"].hex() for record in history.records.values()}:
-            for (question, _, _), rows in questions(history.blob(name)):
-                yield from ((question, *pair) for pair in zip(NODES, rows, strict=True) if pair[1])
+        for call in history.traced:
+            question, trace = history.heldout[call["index"]]["question"], call["answer"]["trace"]
+            changed = {fault["name"] for fault in changes if history.may_change(call, fault)}
+            rows = {name: row for name, row in trace["support"].items() if name not in changed}
+            yield call["answer"]["epoch"], question, trace["candidates"], rows
+        for event in history.events["probe"]:
+            trace = event["trace"]
+            yield max(history.records), event["question"], trace["candidates"], trace["support"]
+        for epoch in {r["calibration_digest"]: n for n, r in history.records.items()}.values():
+            for part in ("cutoff", "set_aside", "extra"):
+                for case in history.cases(epoch, part):
+                    yield epoch, case.question, case.candidates, case.replies
 
-    for question, name, row in replies():
-        if name not in history.liars:
-            seen["repeated replies"] += (question, name) in first
-            if first.setdefault((question, name), row) != row:
-                yield question, name
+    for epoch, question, candidates, rows in replies():
+        places = np.array([hash(text) >> 16 for text in candidates])
+        for name in set(rows) - history.liars:
+            # After an upgrade, a calibration may take up a new scorer.
+            key = question, name, history.mode == "upgrade" and history.fingerprint(epoch, name)
+            seen["repeated replies"] += key in first
+            if first.setdefault(key, summary := int(places @ rows[name])) != summary:
+                yield epoch, question, name
 
 
 def sample(history):
@@ -230,34 +289,91 @@ def sample(history):
     return [call for calls in rounds for call in calls if call][:RECOMPUTED]
 
 
-def p5_sets_are_the_rule(history, seen):
-    def recompute(call):
-        calibration, live = history.inputs(call)
-        spare = len(live) - (len(NODES) - len(history.muted(call["answer"]["epoch"])) - 8)
-        verdicts = rule.keep(calibration, live, max(spare, 0), rule.rank(calibration.shape[1]))
-        return verdicts, np.sort(live, 0)[: len(live) - spare].sum(0)
+def in_parallel(work, calls):
+    with ThreadPoolExecutor(4) as threads:
+        yield from zip(calls, threads.map(work, calls), strict=True)
 
+
+def verdicts(history, call, plain=False, rare=False):
+    """For each text that was offered: 1 if the rule keeps it, 0 if not, and -1 if undecided."""
+    (names, spare), epoch = history.groups(call, plain), call["answer"]["epoch"]
+    calibration, live = history.inputs(call, names, rare)
+    r = (
+        history.highest_rank(epoch, calibration.shape[1])
+        if rare
+        else history.records[epoch]["rank"]
+    )
+    return history.by_text(call, rule.keep(calibration, live, spare, r))
+
+
+def p5_sets_are_the_rule(history, seen):
+    """A set contains the epoch's rule's, and equals it if it says that it is exact."""
     calls = sample(history)
-    with ThreadPoolExecutor(10) as threads:
-        for call, (verdicts, assured) in zip(calls, threads.map(recompute, calls), strict=True):
-            candidates, served = call["answer"]["trace"]["candidates"], texts(call)
-            seen.update(["sets"] + [("dropped", "kept", "undecided")[v] for v in verdicts])
-            mine = sorted(
-                (-assured[i], text)
-                for i, text in enumerate(candidates)
-                if verdicts[i] == 1 or (verdicts[i] == -1 and text in served)
-            )
-            if [text for _, text in mine] != served:
-                yield brief(call), served, mine
+    for call, mine in in_parallel(lambda call: verdicts(history, call), calls):
+        served, exact = set(texts(call)), call["answer"]["exact"]
+        kept, dropped = ({text for text in mine if mine[text] == v} for v in (1, 0))
+        seen[
+            "exact" if exact else "not exact, larger" if served & dropped else "not exact, equal"
+        ] += 1
+        seen["undecided"] += len(mine) - len(kept) - len(dropped)
+        if kept - served or (exact and served & dropped):
+            yield "lacks", kept - served, "adds", served & dropped, brief(call)
     if seen["undecided"] > UNDECIDED_SHARE * 50 * len(calls):
         yield "too many undecided"
 
 
+def plain_set_is_contained(history, seen):
+    """And none of it is marked as a precaution."""
+    calls = [call for call in sample(history) if call["answer"]["missing"]]
+    for call, mine in in_parallel(lambda call: verdicts(history, call, plain=True), calls):
+        firm = {kept["text"] for kept in call["answer"]["answers"] if not kept.get("precaution")}
+        seen["sets"] += 1
+        seen["undecided"] += list(mine.values()).count(-1)
+        if lacking := {text for text in mine if mine[text] == 1} - firm:
+            yield lacking, brief(call)
+    if seen["undecided"] > UNDECIDED_SHARE * 50 * len(calls):
+        yield "too many undecided"
+
+
+def sets_are_in_order(history, seen):
+    """By the support that is left without the strongest possible liars, and then by text."""
+    for call in history.traced:
+        names, spare = history.groups(call)
+        live = history.inputs(call, [n for n in names if statuses(call)[n] == "replied"])[1]
+        assured = history.by_text(call, np.sort(live, 0)[: len(live) - spare].sum(0))
+        seen["sets"] += 1
+        if texts(call) != sorted(texts(call), key=lambda text: (-assured.get(text, 0), text)):
+            yield [(text, assured.get(text)) for text in texts(call)[:8]], brief(call)
+
+
+def stratum_is_not_excluded(history, seen):
+    """Both lists together contain the stratum's own set, or all of it if it has too few cases."""
+
+    def required(call):
+        epoch = call["answer"]["epoch"]
+        if not history.highest_rank(epoch, history.answer_support(epoch, rare=True).shape[1]):
+            return "too few cases", history.offered(call)
+        mine = verdicts(history, call, rare=True)
+        return "own cutoffs", {text for text in mine if mine[text] == 1}
+
+    for call, (kind, needed) in in_parallel(required, sample(history)[: RECOMPUTED // 5]):
+        served = set(texts(call) + texts(call, "not_excluded"))
+        seen[kind] += 1
+        seen["with some excluded"] += bool(history.offered(call) & history.rare - served)
+        if lacking := needed & history.rare - served:
+            yield lacking, brief(call)
+
+
 def p5_replicas_agree(history, seen):
-    served = {call["answer"]["answer_id"]: texts(call) for call in history.traced}
+    calls = {call["answer"]["answer_id"]: call for call in history.traced}
     for event in history.events["explained"]:
-        seen["recomputed by a replica"] += 1
-        if event["texts"] != served[event["answer_id"]]:
+        call, again = calls[event["answer_id"]], {"answer": event["reply"]}
+        seen[
+            f"epoch format {history.records[call['answer']['epoch']].get('format_version', 1)}"
+        ] += 1
+        if not event["reply"].get("matches") or any(
+            texts(again, field) != texts(call, field) for field in ("answers", "not_excluded")
+        ):
             yield event
     tables = defaultdict(set)
     for event in history.events["view"]:
@@ -276,6 +392,77 @@ def audit_holds_answers(history, seen):
             seen["entries"] += 1
             if not event["same"]:
                 yield event
+
+
+def audit_files_hold_every_answer(history, seen):
+    """Read from the files themselves, which were copied before any disk was lost."""
+    kills = [e for e in history.events["signal"] if e["signal"] == "SIGKILL"]
+    for call in history.answered:
+        answer, hub = call["answer"], hub_of(call)
+        if entry := history.audit.get(answer["answer_id"]):
+            seen["entries"] += 1
+            names = entry["candidates"] or sorted(history.conditions)
+            kept = [k if isinstance(k, str) else names[k] for k in entry["kept"]]
+            kept = [text for text in kept if text in history.offered(call)]
+            if (entry["epoch"], kept) != (answer["epoch"], texts(call)):
+                yield entry, brief(call)
+        elif any(hub in e["names"] and abs(e["at"] - call["done"]) < AUDIT_GRACE_S for e in kills):
+            seen["lost in a kill"] += 1
+        else:
+            yield "not recorded", brief(call)
+
+
+def revoked_tokens_stay_out(history, seen):
+    """Also: a token is not called invalid before anyone has begun to revoke it."""
+    orders = {e["name"]: e for e in history.events["order"] if e["action"] == "revoke token"}
+    for call in history.tries:
+        order = orders.get(call["token"])
+        if order and order["acknowledged"] and call["sent"] > order["at"]:
+            seen[f"{call['status']} after"] += 1
+            if call["status"] not in (0, 401, 503):
+                yield call, order
+        elif not order or call["done"] < order["sent"]:
+            seen[f"{call['status']} before"] += 1
+            if call["status"] not in (0, 200, 503):
+                yield call
+
+
+def distrusted_nodes_stay_out(history, seen):
+    """From a quarantine's or a revocation's acknowledgement on, and only until a lift's."""
+    orders = [e for e in history.events["order"] if e["action"] in ("quarantine", "lift")]
+    for call in history.traced:
+        found = statuses(call)
+        seen["quarantined"] += len(call["quarantined"])
+        seen["revoked"] += len(call["revoked"])
+        wrong = any(found[name] in ("replied", "unfinished") for name in call["revoked"])
+        if call["answer"]["trace"].get("statuses"):
+            for name in call["quarantined"]:
+                # A muted node is in no group, so it has no spare place to be kept from.
+                muted = name in call["answer"]["muted"] and found[name] == "absent"
+                wrong = wrong or not (muted or found[name] == "quarantined")
+        for name in {name for name in found if found[name] == "quarantined"} - call["revoked"]:
+            last = [e for e in orders if e["name"] == name and e["sent"] < call["done"]][-1:]
+            lifted = last and last[0]["action"] == "lift" and last[0]["acknowledged"]
+            wrong = wrong or (lifted and last[0]["at"] < call["sent"])
+        if wrong:
+            yield {n: s for n, s in found.items() if s != "replied"}, brief(call)
+
+
+def privacy_defaults_hold(history, seen):
+    """Support is rounded, and no log or audit entry holds a live question."""
+    for call in history.traced:
+        for name, row in call["answer"]["trace"]["support"].items():
+            if name not in history.liars:
+                seen["replies"] += 1
+                if any(support % 8 for support in row):
+                    yield name, brief(call)
+    asked = {history.heldout[call["index"]]["question"][:60] for call in history.calls}
+    written = [path.read_text() for path in history.folder.glob("cluster/logs/*.log")]
+    for text in [*written, *map(str, history.audit.values())]:
+        seen["logs and entries"] += 1
+        for match in re.finditer(r"\d+-year-old", text):
+            if text[match.start() :][:60] in asked:
+                yield text[match.start() :][:60]
 
 
 def service_goes_on(history, seen):
@@ -324,5 +511,6 @@ def totals(history):
         f"{len(history.calls)} questions in {seconds:.0f} s, "
         f"answered by {dict(Counter(map(hub_of, history.answered)))}, "
         f"{sum(map(history.within_budget, history.answered))} within the budget, "
+        f"{sum(map(history.within_slack, history.answered))} more within the spare places, "
         f"{len(history.records)} epochs"
     )

@@ -1,14 +1,18 @@
 """One run's record, read from its folder."""
 
 import functools
-from collections import defaultdict
+import struct
+import zlib
+from collections import defaultdict, namedtuple
 
 import msgspec
 import numpy as np
 import rule
 from rig import NODES
 
+BUDGET, UNIT = 8, 1024
 decode = msgspec.json.decode
+Case = namedtuple("Case", "question candidates answer replies")
 
 
 def lines(path):
@@ -19,14 +23,32 @@ def hub_of(call):
     return call["answer"]["answer_id"][:5] if "answer" in call else call.get("hub")
 
 
-def texts(call):
-    return [kept["text"] for kept in call["answer"]["answers"]]
+def texts(call, field="answers"):
+    return [kept["text"] for kept in call["answer"].get(field, [])]
+
+
+def statuses(call):
+    """Version 0.1.0 has none in its trace, and leaves out every missing node."""
+    trace = call["answer"]["trace"]
+    return trace.get("statuses") or {
+        name: "replied" if name in trace["support"] else "absent" for name in NODES
+    }
+
+
+def audit_entries(data):
+    """The entries of one audit file, as docs/formats.md lays it out."""
+    data = data.partition(b"\n")[2]
+    while len(data) >= 20 and len(data) >= (end := 20 + struct.unpack_from("<I", data)[0]):
+        yield from msgspec.msgpack.decode(zlib.decompress(data[20:end]))
+        data = memoryview(data)[end:]
 
 
 class History:
     def __init__(self, folder):
         self.folder = folder
-        self.calls = lines(folder / "calls.jsonl")
+        everything = lines(folder / "calls.jsonl")
+        self.tries = [call for call in everything if "token" in call]
+        self.calls = [call for call in everything if "token" not in call]
         self.answered = [call for call in self.calls if "answer" in call]
         self.traced = [call for call in self.answered if call["answer"].get("trace")]
         self.heldout = lines(folder / "workload/heldout.jsonl")
@@ -34,63 +56,146 @@ class History:
         self.events = defaultdict(list)
         for event in decode((folder / "events.json").read_bytes()):
             self.events[event["kind"]].append(event)
-        self.liars = set(self.events["liars"][0]["names"])
+        self.mode, self.liars = self.events["run"][0]["mode"], set(self.events["run"][0]["liars"])
+        catalogue = lines(folder / "workload/catalogue.jsonl") if self.mode == "open" else []
+        self.conditions = {entry["text"] for entry in catalogue}
+        self.rare = {entry["text"] for entry in catalogue if entry.get("stratum")}
         self.acknowledged = [e for e in self.events["calibration"] if e["acknowledged"]]
-        self.blob = functools.cache(self.read_blob)
-        self.answer_support = functools.cache(self.read_answer_support)
+        self.blob, self.stored_cases = (
+            functools.cache(self.blob),
+            functools.cache(self.stored_cases),
+        )
+        self.answer_support = functools.cache(self.answer_support)
         self.records = {
             e["epoch"]: self.blob(e["record"]) for e in self.events["copy"] if e["record"]
         }
+        self.audit = {
+            entry["answer_id"]: {**entry, "replies": None}
+            for path in folder.glob("blobs/*.audit")
+            for entry in audit_entries(path.read_bytes())
+        }
         self.mark_silence()
 
-    def read_blob(self, name):
+    def blob(self, name):
         return msgspec.msgpack.decode((self.folder / "blobs" / name).read_bytes())
 
     def calibration(self, epoch):
         return self.blob(self.records[epoch]["calibration_digest"].hex())
 
+    def cases(self, epoch, part):
+        return self.stored_cases(self.records[epoch]["calibration_digest"].hex(), part)
+
+    def stored_cases(self, name, part):
+        """Format 1 has texts and a number for each. Format 2 has places, and (place, support)."""
+        stored, cases = self.blob(name), []
+        sparse = stored.get("format_version", 1) > 1
+        catalogue = [entry["text"] for entry in stored.get("catalogue") or []]
+        for *case, raw in stored.get(part, []):
+            question, listed, answer = case if sparse else case[0]
+            candidates = [c if isinstance(c, str) else stored["texts"][c] for c in listed]
+            candidates = candidates or catalogue or stored["default_candidates"]
+            replies = {}
+            for node, reply in zip(NODES, raw, strict=True):
+                if reply is not None:
+                    replies[node] = row = np.frombuffer(reply, "<u2")
+                    if sparse:
+                        replies[node] = np.zeros(len(candidates), "<u2")
+                        replies[node][row[::2]] = row[1::2]
+            answer = candidates[answer] if isinstance(answer, int) else answer
+            cases.append(Case(question, candidates, answer, replies))
+        return cases
+
     def muted(self, epoch):
         return {entry["name"] for entry in self.records[epoch]["muted"]}
 
-    def read_answer_support(self, epoch):
-        """(nodes, questions), from the raw replies that the epoch stores."""
-        columns = []
-        for (_, candidates, answer), replies in self.calibration(epoch)["cutoff"]:
-            silence = bytes(2 * len(candidates))
-            rows = np.frombuffer(b"".join(reply or silence for reply in replies), "<u2")
-            rows = rule.sharpen(rows.reshape(len(NODES), -1), self.records[epoch]["power"])
-            columns.append(rows[:, answer if isinstance(answer, int) else candidates.index(answer)])
-        return np.array(columns).T
+    def chosen_mutes(self, epoch):
+        return sum(entry["cause"] != "down" for entry in self.records[epoch]["muted"])
 
-    def inputs(self, call, without=()):
-        """Calibration and live support of the unmuted nodes that replied."""
-        epoch, support = call["answer"]["epoch"], call["answer"]["trace"]["support"]
-        left_out = self.muted(epoch) | set(without)
-        rows = [i for i, name in enumerate(NODES) if name in support and name not in left_out]
-        live = rule.sharpen([support[NODES[i]] for i in rows], self.records[epoch]["power"])
-        return self.answer_support(epoch)[rows], live
+    def highest_rank(self, epoch, questions):
+        record = self.records[epoch]
+        if record.get("format_version", 1) == 1:
+            return rule.rank(questions)
+        return rule.highest_paid_rank(questions, self.chosen_mutes(epoch), record["power"])
+
+    def spare(self, epoch):
+        return self.records[epoch].get("spare", 0)
+
+    def fingerprint(self, epoch, name):
+        return self.records[epoch]["members"][NODES.index(name)]["fingerprint"]
+
+    def answer_support(self, epoch, rare=False):
+        """(nodes, questions), from the raw replies that the epoch stores."""
+        cases, columns = self.cases(epoch, "cutoff"), []
+        if rare:
+            cases = [c for c in cases + self.cases(epoch, "extra") if c.answer in self.rare]
+        for case in cases:
+            silence = np.zeros(len(case.candidates), "<u2")
+            rows = [case.replies.get(name, silence) for name in NODES]
+            rows = rule.sharpen(rows, self.records[epoch]["power"])
+            columns.append(rows[:, case.candidates.index(case.answer)])
+        return np.array(columns).reshape(-1, len(NODES)).T
+
+    def offered(self, call):
+        """All that the call's set may hold."""
+        listed = self.heldout[call["index"]]["candidates"]
+        return set(listed) if call["listed"] else self.conditions
+
+    def groups(self, call, plain=False):
+        """The nodes that the rule's groups are drawn from, and how many a group may leave out."""
+        epoch = call["answer"]["epoch"]
+        spare = 0 if plain else self.spare(epoch)
+        unmuted = {n: s for n, s in statuses(call).items() if n not in self.muted(epoch)}
+        counted = ("replied", "unfinished") if spare else ("replied",)
+        names = [name for name in NODES if unmuted.get(name) in counted]
+        absent = sum(status == "absent" for status in unmuted.values())
+        return names, BUDGET + min(absent, spare) - (len(unmuted) - len(names))
+
+    def inputs(self, call, names, rare=False):
+        """These nodes' calibration and live support. A last column is for unnamed conditions."""
+        epoch, trace = call["answer"]["epoch"], call["answer"]["trace"]
+        live = np.full((len(names), len(trace["candidates"]) + 1), UNIT)
+        for row, name in zip(live, names, strict=True):
+            if statuses(call)[name] == "replied":
+                row[:] = rule.sharpen([*trace["support"][name], 0], self.records[epoch]["power"])
+        return self.answer_support(epoch, rare)[[NODES.index(name) for name in names]], live
+
+    def by_text(self, call, values):
+        """Values for the columns of `inputs`, under the texts that the call's set may hold."""
+        named = dict(zip(call["answer"]["trace"]["candidates"], values, strict=False))
+        return {text: named.get(text, values[-1]) for text in self.offered(call)}
 
     def mark_silence(self):
         """Give each call the nodes that a fault kept from its hub, from sending to reply."""
         sent, done = (np.array([call[key] for call in self.calls]) for key in ("sent", "done"))
         hubs = np.array([hub_of(call) or "" for call in self.calls])
         for call in self.calls:
-            call["silent"] = set()
+            call["silent"], call["quarantined"], call["revoked"] = set(), set(), set()
         for fault in self.events["fault"]:
             if fault["name"] in NODES:
                 during = (sent > fault["since"]) & (done < fault["at"]) & (hubs == fault["hub"])
-                for i in np.flatnonzero(during):
-                    if fault["cause"] != "changed" or not self.may_change(self.calls[i], fault):
-                        self.calls[i]["silent"].add(fault["name"])
+                for call in (self.calls[i] for i in np.flatnonzero(during)):
+                    if fault["cause"] != "changed" or not self.may_change(call, fault):
+                        call["silent"].add(fault["name"])
+                    if fault["cause"] in ("quarantined", "revoked"):
+                        call[fault["cause"]].add(fault["name"])
 
     def may_change(self, call, fault):
         """A node that was down at calibration is muted, and has no fingerprint to keep to."""
         if "answer" not in call or call["done"] < fault["since"] or call["sent"] > fault["at"]:
             return False
         epoch, name = call["answer"]["epoch"], fault["name"]
-        member = self.records[epoch]["members"][NODES.index(name)]
-        return not member["fingerprint"] and name in self.muted(epoch)
+        return not self.fingerprint(epoch, name) and name in self.muted(epoch)
 
     def within_budget(self, call):
         answer = call["answer"]
-        return len((self.liars | set(answer["missing"])) - set(answer["muted"])) <= 8
+        return len((self.liars | set(answer["missing"])) - set(answer["muted"])) <= BUDGET
+
+    def within_slack(self, call):
+        """Past the budget, but with no more honest nodes missing than there are spare places."""
+        honest = set(call["answer"]["missing"]) - self.liars
+        for name in honest:
+            # An operator who quarantines an honest node has declared a ninth liar.
+            orders = [e for e in self.events["order"] if e["name"] == name]
+            if orders and orders[0]["sent"] < call["done"] and call["sent"] < orders[-1]["at"]:
+                return False
+        return not self.within_budget(call) and len(honest) <= self.spare(call["answer"]["epoch"])

@@ -1,6 +1,11 @@
-"""Ask 300 questions a second, open loop, and record every call. Stops when stdin closes."""
+"""Usage: load.py FOLDER SEED MODE. Ask questions, open loop, and record every call.
+
+It also tries the tokens that the run revokes, most often the one last named on stdin. It stops when
+stdin closes.
+"""
 
 import asyncio
+import contextlib
 import json
 import random
 import sys
@@ -12,11 +17,14 @@ from pathlib import Path
 import aiohttp
 import msgspec
 import uvloop
+import workload
 
 from concordance import AsyncClient, Client
 
-RATE_PER_S = 300
-TRACE_EVERY = 10
+RATE_PER_S = 100
+TOKEN_TRIES_PER_S = 30
+TRACE_EVERY = 5
+RARE_SHARE = 0.1
 WAYS = ["async"] * 3 + ["sync"] + ["plain"] * 3 + ["min_epoch"] * 2
 
 
@@ -30,16 +38,40 @@ class Load:
             connector=aiohttp.TCPConnector(limit=0), timeout=aiohttp.ClientTimeout(total=30)
         )
         self.out, self.highest = out, 0
+        self.tokens = json.loads((folder / "tokens.json").read_text())
+        self.newest = next(iter(self.tokens))
+
+    def request(self, hub, path, token, body=None):
+        url = self.profile["hubs"][int(hub[-1])] + path
+        headers = {"Authorization": f"Bearer {token}"}
+        return self.session.request("POST" if body else "GET", url, json=body, headers=headers)
+
+    def follow_stdin(self):
+        for line in sys.stdin:
+            self.newest = line.strip()
+
+    async def try_token(self, call, body):
+        call["sent"], call["status"] = time.monotonic(), 0
+        path, token = "/v1/answers" if body else "/v1/tokens", self.tokens[call["token"]]
+        with contextlib.suppress(aiohttp.ClientError, TimeoutError):
+            async with self.request(call["hub"], path, token, body) as reply:
+                call["status"] = reply.status
+        call["done"] = time.monotonic()
+        self.out.write(msgspec.json.encode(call) + b"\n")
+
+    async def fetch_entry(self, call):
+        """Copy the audit entry now, so that it outlives the disk of the hub that answered."""
+        name, token = call["answer"]["answer_id"], self.profile["admin_token"]
+        with contextlib.suppress(aiohttp.ClientError, TimeoutError):
+            async with self.request(name[:5], f"/v1/answers/{name}", token) as reply:
+                if reply.status == 200:
+                    call["entry"] = json.loads(await reply.read())
 
     async def by_http(self, call, body):
         if call["way"] == "min_epoch":
             body["min_epoch"] = call["min_epoch"] = self.highest
         token = self.profile["admin_token" if body["trace"] else "token"]
-        async with self.session.post(
-            self.profile["hubs"][int(call["hub"][-1])] + "/v1/answers",
-            json=body,
-            headers={"Authorization": f"Bearer {token}"},
-        ) as reply:
+        async with self.request(call["hub"], "/v1/answers", token, body) as reply:
             call["status"] = reply.status
             call["answer" if reply.status == 200 else "problem"] = json.loads(await reply.read())
 
@@ -61,29 +93,42 @@ class Load:
         call["done"] = time.monotonic()
         if "answer" in call:
             self.highest = max(self.highest, call["answer"]["epoch"])
+            if body["trace"] and call["index"] % (4 * TRACE_EVERY) == 0:
+                await self.fetch_entry(call)
         self.out.write(msgspec.json.encode(call) + b"\n")
 
 
-async def offer(folder, seed, questions, out):
+async def offer(folder, seed, mode, out):
     load, dice, pending = Load(folder, out), random.Random(seed), set()
-    stop = asyncio.ensure_future(asyncio.to_thread(sys.stdin.read))
+    questions = workload.read(folder / "workload/heldout.jsonl")
+    stop = asyncio.ensure_future(asyncio.to_thread(load.follow_stdin))
     due, count = time.monotonic(), 0
     while not stop.done():
-        due += dice.expovariate(RATE_PER_S)
+        due += dice.expovariate(RATE_PER_S + TOKEN_TRIES_PER_S)
         if due > time.monotonic():
             await asyncio.sleep(due - time.monotonic())
-        index = count % len(questions)
-        count += 1
-        call = {"index": index, "due": due, "way": dice.choice(WAYS)}
-        if call["way"] in ("plain", "min_epoch"):
-            call["hub"] = f"hub-{dice.randrange(3)}"
-        candidates = questions[index]["candidates"]
-        body = {
-            "question": questions[index]["question"],
-            "candidates": dice.sample(candidates, len(candidates)),
-            "trace": index % TRACE_EVERY == 0,
-        }
-        task = asyncio.create_task(load.ask(call, body))
+        hub = f"hub-{dice.randrange(3)}"
+        if dice.random() < TOKEN_TRIES_PER_S / (RATE_PER_S + TOKEN_TRIES_PER_S):
+            token = dice.choice([load.newest, dice.choice(list(load.tokens))])
+            body = dice.choice([None, {k: questions[0][k] for k in ("question", "candidates")}])
+            work = load.try_token({"token": token, "hub": hub, "admin": body is None}, body)
+        else:
+            if mode == "open" and dice.random() < RARE_SHARE:
+                index = dice.randrange(workload.ORDINARY, len(questions))
+            else:
+                index, count = count % workload.ORDINARY, count + 1
+            call = {"index": index, "due": due, "way": dice.choice(WAYS)}
+            call["listed"] = mode != "open" or dice.random() < 0.25
+            if call["way"] in ("plain", "min_epoch"):
+                call["hub"] = hub
+            # The library of 0.1.0 drops the fields that a set is recomputed from.
+            traced = index % TRACE_EVERY == 0 and (mode != "upgrade" or "hub" in call)
+            body = {"question": questions[index]["question"], "trace": traced}
+            if call["listed"]:
+                candidates = questions[index]["candidates"]
+                body["candidates"] = dice.sample(candidates, len(candidates))
+            work = load.ask(call, body)
+        task = asyncio.create_task(work)
         pending.add(task)
         task.add_done_callback(pending.discard)
     await asyncio.gather(*pending)
@@ -92,6 +137,5 @@ async def offer(folder, seed, questions, out):
 
 if __name__ == "__main__":
     run = Path(sys.argv[1])
-    lines = (run / "workload/heldout.jsonl").read_text().splitlines()
     with (run / "calls.jsonl").open("wb") as calls:
-        uvloop.run(offer(run, int(sys.argv[2]), [json.loads(line) for line in lines], calls))
+        uvloop.run(offer(run, int(sys.argv[2]), sys.argv[3], calls))

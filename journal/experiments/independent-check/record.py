@@ -1,18 +1,21 @@
-"""Usage: record.py NEW_FOLDER SEED. Run the episodes under load, and record what callers see."""
+"""Usage: record.py NEW_FOLDER SEED lists|open, or record.py NEW_FOLDER SEED upgrade OLD_PYTHON.
 
-import base64
+Run the episodes under load, and record what callers see.
+"""
+
 import resource
-import struct
 import sys
 import threading
 import time
 from pathlib import Path
 
 import msgspec
+import upgrade
 from episodes import EPISODES, YES
-from rig import HUBS, NODES, Rig, digest, helper, now
+from rig import HUBS, Rig, command, digest, helper, now
 
-EXPLAINED_PER_EPOCH = 30
+EXPLAINED_PER_EPOCH = 15
+TOKENS = 12
 
 
 def fetch_epoch(rig, hub, number, final):
@@ -43,19 +46,20 @@ def watch(rig, hub, stop):
 def bad_requests(rig):
     asked = {key: rig.labelled[0][key] for key in ("question", "candidates")}
     candidates, few = asked["candidates"], {"questions": rig.labelled[:134]}
+    twice = {**asked, "candidates": candidates[:1] * 2}
     wrong = {"questions": [{**q, "answer": "no candidate"} for q in rig.labelled[:200]]}
     for what, path, body, token, want in [
         ("a wrong token", "answers", asked, "wrong", 401),
         ("a trace by a caller", "answers", {**asked, "trace": True}, rig.profile["token"], 403),
         ("calibration by a caller", "calibrations", {}, rig.profile["token"], 403),
         ("a longer list", "answers", {**asked, "candidates": [*candidates, "more"]}, None, 422),
-        ("duplicates", "answers", {**asked, "candidates": candidates[:1] * 2}, None, 422),
-        ("a future epoch", "answers", {**asked, "min_epoch": 10**6}, None, 503),
+        ("duplicates", "answers", twice, None, 200 if rig.mode == "open" else 422),
+        ("a future epoch", "answers", {**asked, "min_epoch": 10**12}, None, 503),
         ("134 questions", "calibrations", few, None, 422),
         ("answers outside the lists", "calibrations", wrong, None, 422),
     ]:
         status, reply = rig.json(HUBS[0], f"/v1/{path}", body, token=token)
-        rig.note("expect", what=what, got=status, want=[want], body=reply)
+        rig.expect(what, status, [want], reply)
 
 
 def ask_calibration_questions(rig):
@@ -65,47 +69,33 @@ def ask_calibration_questions(rig):
         rig.note("probe", question=labelled["question"], trace=answer.get("trace"))
 
 
-def as_entry(answer, epoch_digest):
-    """An audit entry made from a trace, so that it outlives the disk of the hub that answered."""
-    trace = answer["trace"]
-    rows = [trace["support"].get(name) for name in NODES]
-    packed = [row and base64.b64encode(struct.pack(f"<{len(row)}H", *row)).decode() for row in rows]
-    return {
-        "answer_id": answer["answer_id"],
-        "time_ms": 0,
-        "caller": "admin",
-        "epoch": answer["epoch"],
-        "epoch_digest": epoch_digest,
-        "question_hash": "0" * 64,
-        "candidates": trace["candidates"],
-        "replies": packed,
-        "kept": [trace["candidates"].index(kept["text"]) for kept in answer["answers"]],
-    }
-
-
 def question_replica(rig, hub, epochs):
-    for number, answers in sorted(epochs.items()):
+    for number, calls in sorted(epochs.items()):
         fetch_epoch(rig, hub, number, final=True)
-        record = rig.call(hub, f"/v1/epochs/{number}/record")[1]
-        for answer in answers[:: len(answers) // EXPLAINED_PER_EPOCH + 1]:
-            entry, answer_id = as_entry(answer, digest(record)), answer["answer_id"]
-            reply = rig.json(hub, "/v1/explanations", entry)[1]
-            texts = [kept["text"] for kept in reply["answers"]] if "answers" in reply else reply
-            rig.note("explained", hub=hub, answer_id=answer_id, texts=texts)
-        for answer in answers:
-            entry, answer_id = as_entry(answer, digest(record)), answer["answer_id"]
-            if answer_id.startswith(hub):
+        for call in calls[:: len(calls) // EXPLAINED_PER_EPOCH + 1]:
+            reply = rig.json(hub, "/v1/explanations", call["entry"])[1]
+            reply = {
+                key: value for key, value in reply.items() if key not in ("entry", "supporters")
+            }
+            rig.note("explained", hub=hub, answer_id=call["answer"]["answer_id"], reply=reply)
+        for call in calls:
+            if (answer_id := call["answer"]["answer_id"]).startswith(hub):
                 stored = rig.json(hub, f"/v1/answers/{answer_id}")[1]
-                keys = ("epoch", "epoch_digest", "candidates", "kept")
-                same = all(stored.get(key) == entry[key] for key in keys)
+                same = all(stored.get(key) == value for key, value in call["entry"].items())
                 rig.note("audit", hub=hub, answer_id=answer_id, same=same, code=stored.get("code"))
+    found = [event for event in rig.events if event["kind"] == "audit" and event["hub"] == hub]
+    for event in [event for event in found if event["same"]][:1]:
+        profile = rig.cluster / "client.toml"
+        done = command("explain", event["answer_id"], "--profile", profile, check=False)
+        rig.expect("the explain command", done.returncode, [0], done.stderr)
 
 
 def question_replicas(rig):
-    epochs = {e["report"]["epoch"]: [] for e in rig.events if e.get("acknowledged")}
+    saved = [e for e in rig.events if e["kind"] == "calibration" and e["acknowledged"]]
+    epochs = {event["report"]["epoch"]: [] for event in saved}
     for line in (rig.folder / "calls.jsonl").read_bytes().splitlines():
-        if answer := msgspec.json.decode(line).get("answer"):
-            epochs.setdefault(answer["epoch"], []).extend([answer] if answer.get("trace") else [])
+        if "answer" in (call := msgspec.json.decode(line)):
+            epochs.setdefault(call["answer"]["epoch"], []).extend([call] if "entry" in call else [])
     threads = [threading.Thread(target=question_replica, args=(rig, h, epochs)) for h in HUBS]
     for thread in threads:
         thread.start()
@@ -113,40 +103,47 @@ def question_replicas(rig):
         thread.join()
 
 
-def run(rig, seed):
+def run(rig):
     rig.insert_relays()
+    if rig.mode == "upgrade":
+        upgrade.use_a_plug_in(rig)
     rig.settle(calibrated=False)
+    rig.issue_tokens(TOKENS)
     rig.lie("flood", rig.liars)
     rig.calibrate(HUBS[0], YES).join()
     rig.settle()
     rig.note("phase", lie="flood")
-    rig.note("liars", names=rig.liars)
     stop = threading.Event()
     for hub in HUBS:
         threading.Thread(target=watch, args=(rig, hub, stop), daemon=True).start()
-    load, began = helper("load.py", rig.folder, seed), now()
+    stalls = threading.Thread(target=rig.keep_stalling, args=(stop,))
+    stalls.start()
+    rig.load, began = helper("load.py", rig.folder, rig.seed, rig.mode, python=rig.python), now()
     try:
-        for episode in EPISODES:
+        for episode in upgrade.EPISODES if rig.mode == "upgrade" else EPISODES:
             print(f"{now() - began:4.0f} s  {episode.__name__}", flush=True)
             rig.note("episode", name=episode.__name__)
             episode(rig)
             rig.settle()
             time.sleep(1)
     finally:
-        load.communicate()
+        rig.load.communicate()
         stop.set()
+        stalls.join()
     print(f"{now() - began:4.0f} s  questioning the replicas", flush=True)
     bad_requests(rig)
     ask_calibration_questions(rig)
     question_replicas(rig)
+    for episode in upgrade.AFTER_THE_LOAD if rig.mode == "upgrade" else []:
+        episode(rig)
 
 
 if __name__ == "__main__":
     resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
     folder = Path(sys.argv[1]).resolve()
     (folder / "blobs").mkdir(parents=True)
-    cluster = Rig(folder, int(sys.argv[2]))
+    cluster = Rig(folder, int(sys.argv[2]), *sys.argv[3:])
     try:
-        run(cluster, int(sys.argv[2]))
+        run(cluster)
     finally:
         cluster.close()

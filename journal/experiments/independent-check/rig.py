@@ -3,6 +3,7 @@
 A fault enters the ledger after it is in force, and leaves before it is undone.
 """
 
+import contextlib
 import hashlib
 import http.client
 import json
@@ -20,17 +21,23 @@ import urllib.request
 from pathlib import Path
 
 import tomli_w
+import workload
 
 HERE = Path(__file__).parent
 HUBS = [f"hub-{i}" for i in range(3)]
 NODES = [f"hospital-{i:02}" for i in range(40)]
 CALIBRATION_QUESTIONS = 1200
 SETTLE_LIMIT_S = 30
+REMARKS = ("too few nodes", "not saved")
 now = time.monotonic
 
 
-def command(*words):
-    subprocess.run([sys.executable, "-m", "concordance", *map(str, words)], check=True)
+def command(*words, python=sys.executable, check=True):
+    arguments = [python, "-m", "concordance", *map(str, words)]
+    done = subprocess.run(arguments, capture_output=True, text=True, check=False)
+    if check and done.returncode:
+        raise RuntimeError(f"{words}: {done.stderr}")
+    return done
 
 
 def spawn(arguments, **options):
@@ -38,8 +45,8 @@ def spawn(arguments, **options):
     return subprocess.Popen(arguments, start_new_session=True, **options)
 
 
-def helper(script, *words):
-    arguments = [sys.executable, HERE / script, *map(str, words)]
+def helper(script, *words, python=sys.executable):
+    arguments = [python, HERE / script, *map(str, words)]
     return spawn(arguments, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
 
 
@@ -56,17 +63,27 @@ def digest(data):
 
 
 class Rig:
-    def __init__(self, folder, seed):
+    """`mode` is lists, open or upgrade. `python` is the install that founds the cluster."""
+
+    def __init__(self, folder, seed, mode, python=sys.executable):
         self.folder, self.cluster, self.dice = folder, folder / "cluster", random.Random(seed)
         self.events, self.open_faults, self.pids, self.commands, self.relays = [], {}, {}, {}, {}
-        self.children = []
+        self.children, self.mode, self.python, self.seed = [], mode, python, seed
+        self.lock, self.stalled, self.paused, self.stalling = threading.RLock(), {}, set(), False
+        self.tokens, self.unrevoked, self.load, self.said = {}, [], None, ""
         self.liars = sorted(self.dice.sample(NODES, 8))
         self.honest = [name for name in NODES if name not in self.liars]
-        workload = folder / "workload"
-        command("synth", workload, "--documents", 600, "--heldout", 6000, "--seed", seed)
-        lines = (workload / "calibration.jsonl").read_text().splitlines()
-        self.labelled = [json.loads(line) for line in lines]
-        command("cluster", "up", self.cluster, "--workload", workload)
+        self.note("run", mode=mode, seed=seed, liars=self.liars)
+        data = folder / "workload"
+        # The search of 0.1.0 needs more notes to reach a privacy floor of 5.
+        documents = 8000 if mode == "upgrade" else 3000
+        sizes = ["--documents", documents, "--heldout", workload.GENERATED, "--jobs", 4]
+        command("synth", data, *sizes, "--seed", seed, python=python)
+        workload.cut(data, strata=mode == "open")
+        labelled = workload.read(data / "calibration.jsonl")
+        self.labelled, self.extra = labelled[: workload.LABELLED], labelled[workload.LABELLED :]
+        floor = [] if mode == "upgrade" else ["--min-patients", 5]
+        command("cluster", "up", self.cluster, "--workload", data, *floor, python=python)
         self.profile = tomllib.loads((self.cluster / "client.toml").read_text())
         self.adopt(HUBS + NODES)
 
@@ -101,6 +118,8 @@ class Rig:
                         hub["link_address"] = f"127.0.0.1:{ports[hub['name']][name]}"
 
             self.configure(name, redirect)
+        for name in NODES:
+            self.configure(name, lambda config: config.update(min_patients=5, support_step=8))
         self.start(HUBS + NODES)
 
     def begin(self, cause, names, hubs=HUBS):
@@ -123,15 +142,28 @@ class Rig:
                 time.sleep(0.002)
 
     def kill(self, names):
-        for name in names:
-            if thread_states(self.pids[name]) <= {"Z"}:
-                self.note("died", name=name)
+        with self.lock:
+            self.unstall(names)
+            for name in names:
+                if thread_states(self.pids[name]) <= {"Z"}:
+                    self.note("died", name=name)
+                    del self.pids[name]
+            running = [name for name in names if name in self.pids]
+            self.signal(running, signal.SIGKILL, {"Z", "X"})
+            for name in running:
                 del self.pids[name]
-        running = [name for name in names if name in self.pids]
-        self.signal(running, signal.SIGKILL, {"Z", "X"})
-        for name in running:
-            del self.pids[name]
-        self.begin("killed", names)
+            self.begin("killed", names)
+
+    def stop(self, name):
+        """An orderly stop, as a service manager makes."""
+        with self.lock:
+            self.unstall([name])
+            pid = self.pids.pop(name)
+        self.note("signal", names=[name], signal="SIGTERM")
+        os.kill(pid, signal.SIGTERM)
+        while not thread_states(pid) <= {"Z", "X"}:
+            time.sleep(0.01)
+        self.begin("killed", [name])
 
     def start(self, names):
         self.end("killed", names)
@@ -142,13 +174,46 @@ class Rig:
             self.pids[name] = child.pid
 
     def pause(self, names):
-        self.signal(names, signal.SIGSTOP, {"T", "Z"})
-        self.begin("paused", names)
+        with self.lock:
+            self.unstall(names)
+            self.signal(names, signal.SIGSTOP, {"T", "Z"})
+            self.paused.update(names)
+            self.begin("paused", names)
 
     def resume(self, names):
-        self.end("paused", names)
-        for name in names:
-            os.kill(self.pids[name], signal.SIGCONT)
+        with self.lock:
+            self.end("paused", names)
+            for name in names:
+                os.kill(self.pids[name], signal.SIGCONT)
+            self.paused.difference_update(names)
+
+    def unstall(self, names):
+        self.resume([name for name in list(names) if self.stalled.pop(name, None)])
+
+    def keep_stalling(self, stop):
+        """Keep 1 to 3 honest nodes paused, each for 0.05 to 1.5 s."""
+        dice, wanted, self.stalling = random.Random(self.seed), 1, True
+        while not stop.wait(0.02):
+            with self.lock:
+                if over := [name for name, until in self.stalled.items() if until < now()]:
+                    self.unstall(over)
+                    wanted = dice.randint(1, 3)
+                free = [n for n in self.honest if n in self.pids and n not in self.paused]
+                if self.stalling and free and len(self.stalled) < wanted:
+                    self.pause([name := dice.choice(free)])
+                    self.stalled[name] = now() + dice.uniform(0.05, 1.5)
+        with self.lock:
+            self.unstall(self.stalled)
+
+    @contextlib.contextmanager
+    def no_stalls(self):
+        """For episodes that use the whole budget by themselves."""
+        with self.lock:
+            self.stalling = False
+            self.unstall(self.stalled)
+        time.sleep(1)
+        yield
+        self.stalling = True
 
     def link(self, mode, names, hubs=HUBS):
         if mode == "open":
@@ -167,22 +232,30 @@ class Rig:
     def heal(self):
         self.link("open", HUBS + NODES)
 
-    def copy_disk(self, name):
+    def copy_disk(self, name, copy):
         self.pause([name])
-        shutil.copytree(self.processes[name]["data_dir"], self.folder / "old" / name)
+        shutil.copytree(self.processes[name]["data_dir"], self.folder / copy / name)
         self.resume([name])
 
-    def lose_disk(self, name, old=False):
+    def keep_audit(self, hub):
+        """Copy the audit record, so that it can be checked after the disk is gone."""
+        for path in Path(self.processes[hub]["data_dir"]).glob("audit/*.audit"):
+            shutil.copy(path, self.folder / "blobs" / f"{digest(path.read_bytes())}.audit")
+
+    def lose_disk(self, name, copy=None):
+        self.keep_audit(name)
         shutil.rmtree(self.processes[name]["data_dir"])
-        if old:
-            shutil.copytree(self.folder / "old" / name, self.processes[name]["data_dir"])
-        self.note("disk", name=name, old=old)
+        if copy:
+            shutil.copytree(self.folder / copy / name, self.processes[name]["data_dir"])
+        self.note("disk", name=name, copy=copy)
 
     def lie(self, strategy, names):
         self.kill(names)
         self.end("killed", names)
         try:
-            command("cluster", "restart", self.cluster, *names, "--lie", strategy)
+            words = ["cluster", "restart", self.cluster, *names, "--lie", strategy]
+            done = command(*words, python=self.python, check=False)
+            self.note("restart", code=done.returncode, said=done.stderr)
         finally:
             self.adopt(names)
 
@@ -221,12 +294,17 @@ class Rig:
                         holders.append([hub, digest(record)])
         return holders
 
-    def calibrate(self, hub, expect):
+    def calibrate(self, hub, expect, extra=True):
         """Start a calibration, and return its thread. `expect` is acknowledged, refused or any."""
         chosen = self.dice.sample(range(len(self.labelled)), CALIBRATION_QUESTIONS)
 
         def work():
             sent, body = now(), {"questions": [self.labelled[i] for i in chosen]}
+            if self.mode == "open":
+                body["catalogue"] = workload.read(self.folder / "workload/catalogue.jsonl")
+                body["extra_questions"] = self.extra if extra else []
+                for key in ("questions", "extra_questions"):
+                    body[key] = [{k: q[k] for k in ("question", "answer")} for q in body[key]]
             status, report = self.json(hub, "/v1/calibrations", body)
             done = now()
             report.pop("nodes", None)
@@ -241,45 +319,86 @@ class Rig:
         thread.start()
         return thread
 
-    def quarantine(self, names, force=False):
-        for name in names:
-            for hub in HUBS:
-                path = f"/v1/quarantines/{name}" + ("?force=true" if force else "")
-                status, body = self.json(hub, path, method="PUT")
-                self.note("expect", what=f"quarantine {name}", got=status, want=[200], body=body)
-                if status == 200:
-                    self.begin("quarantined", [name], [hub])
+    def expect(self, what, got, want, body=None):
+        self.note("expect", what=what, got=got, want=want, body=body)
 
-    def lift(self, names):
+    def order(self, hub, action, name, path, method, want=200):
+        """Give an order to one hub only. True if it is acknowledged: a success with no remark."""
+        sent = now()
+        status, body = self.json(hub, path, method=method)
+        remark = any(words in body.get("message", "") for words in REMARKS)
+        acknowledged = status == 200 and not remark
+        self.note(
+            "order", action=action, name=name, hub=hub, sent=sent, status=status, body=body,
+            acknowledged=acknowledged,
+        )  # fmt: skip
+        self.expect(f"{action} {name}", status, [want], body)
+        return acknowledged
+
+    def issue_tokens(self, count):
+        for name in (f"probe-{i}" for i in range(count)):
+            body = self.json(HUBS[0], "/v1/tokens", {"name": name, "role": "admin"})[1]
+            self.tokens[name] = body["token"]
+        self.unrevoked = list(self.tokens)
+        (self.folder / "tokens.json").write_text(json.dumps(self.tokens))
+
+    def revoke_token(self, hub, want=200):
+        name = self.unrevoked.pop()
+        print(name, file=self.load.stdin, flush=True)
+        self.order(hub, "revoke token", name, f"/v1/tokens/{name}", "DELETE", want)
+        return name
+
+    def quarantine(self, hub, names, force=False):
+        for name in names:
+            path = f"/v1/quarantines/{name}" + ("?force=true" if force else "")
+            if self.order(hub, "quarantine", name, path, "PUT"):
+                self.begin("quarantined", [name])
+
+    def lift(self, hub, names):
         self.end("quarantined", names)
         for name in names:
-            for hub in HUBS:
-                self.call(hub, f"/v1/quarantines/{name}", method="DELETE")
+            self.order(hub, "lift", name, f"/v1/quarantines/{name}", "DELETE")
 
-    def serve(self, seconds, why):
-        """A window in which the docs say that questions are answered."""
+    def revoke_certificate(self, hub, name):
+        serial = next((self.cluster / "authority/issued" / name).glob("*.crt")).stem
+        if self.order(hub, "revoke certificate", name, f"/v1/revocations/{serial}", "PUT"):
+            self.begin("revoked", [name])
+
+    @contextlib.contextmanager
+    def window(self, why):
+        """A time in which the docs say that questions are answered."""
         since = now()
-        time.sleep(seconds)
+        yield
         self.note("window", why=why, since=since)
 
+    def serve(self, seconds, why):
+        with self.window(why):
+            time.sleep(seconds)
+
     def settle(self, calibrated=True):
-        """Wait until every hub votes, in one epoch, and counts every honest node."""
+        """Wait until every hub votes, in one epoch, and has counted every honest node."""
         since, settled = now(), False
+        waiting = {(hub, name) for hub in HUBS for name in self.honest if calibrated}
         while not settled and now() < since + SETTLE_LIMIT_S:
             time.sleep(0.2)
             views = [self.json(hub, "/v1/status", timeout_s=2)[1] for hub in HUBS]
-            settled = all(view.get("voting") for view in views)
-            if settled and calibrated:
-                settled = len({(view["epoch"] or {}).get("number") for view in views}) == 1 and all(
-                    node["connected"] and node["confirmed"] and not node["missing"]
+            if all(view.get("voting") for view in views):
+                waiting -= {
+                    (view["hub"], node["name"])
                     for view in views
                     for node in view["nodes"]
-                    if node["name"] in self.honest
-                )
+                    if node["connected"] and node["confirmed"] and not node["missing"]
+                }
+                epochs = {(view["epoch"] or {}).get("number") for view in views}
+                settled = not waiting and len(epochs) == 1
         self.note("settle", since=since, settled=settled, views=None if settled else views)
 
     def close(self):
         self.kill(list(self.pids))
+        for cause, name, hub in list(self.open_faults):
+            self.end(cause, [name], [hub])
+        for hub in HUBS:
+            self.keep_audit(hub)
         for relay in self.relays.values():
             relay.kill()
         (self.folder / "events.json").write_text(json.dumps(self.events))

@@ -31,6 +31,23 @@ def rank(questions):
     return None
 
 
+@functools.cache
+def highest_paid_rank(questions, muted, power):
+    """No higher rank keeps the risk of every group and power within 1/1000 in all.
+
+    The docs don't say how the risk is shared out. But an epoch's rank is at most that of each pair
+    with no more nodes muted, so all those pairs together must be able to afford it.
+    """
+    first = rank(questions)
+    if (muted, power) == (0, 1):
+        return first
+    chances = (math.comb(questions, k) * 19 ** (questions - k) for k in range(first))
+    below = [0, *itertools.accumulate(chances)]
+    pairs = 3 * sum(math.comb(32, k) for k in range(muted + 1)) - 1
+    affordable = 20**questions - 1000 * below[first]
+    return max(r for r in range(first + 1) if 1000 * pairs * below[r] <= affordable)
+
+
 def sharpen(support, power):
     support = np.asarray(support, np.int64)
     if power == 1:
@@ -44,10 +61,14 @@ def cutoff(calibration, r):
 
 
 def keep(calibration, live, spare, r):
-    """For each candidate 1, 0, or -1 if undecided. Rows are the unmuted nodes that replied."""
+    """For each candidate 1, 0, or -1 if undecided. A group may leave out `spare` of the rows."""
+    lowest = cutoff(np.sort(calibration, 0)[: len(calibration) - spare], r)
     hardest = calibration[:, np.argsort(calibration.sum(0))[: 2 * r]].mean(1)
     verdicts = []
     for support in live.T:
+        if support.sum() < lowest:
+            verdicts.append(0)
+            continue
         order = np.argsort(support - hardest)
         excess = np.ascontiguousarray((calibration - support[:, None])[order], np.int32)
         verdicts.append(scan(excess.ctypes.data, *excess.shape, spare, r, WORK_LIMIT))

@@ -1,0 +1,25 @@
+"""Cut a synthetic workload down to the questions that a run uses, with extra rare ones."""
+
+import json
+
+GENERATED, ORDINARY, LABELLED, EXTRA = 60_000, 4000, 2500, 250
+
+
+def read(path):
+    return [json.loads(line) for line in path.read_text().splitlines()]
+
+
+def write(path, rows):
+    path.write_text("".join(json.dumps(row) + "\n" for row in rows))
+
+
+def cut(folder, strata):
+    """Rare questions go after the ordinary ones in both files, where the liars can learn them."""
+    heldout, rare = read(folder / "heldout.jsonl"), []
+    if strata:
+        names = {c["text"] for c in read(folder / "catalogue.jsonl") if c.get("stratum")}
+        rare = [question for question in heldout[ORDINARY:] if question["answer"] in names]
+    else:
+        (folder / "catalogue.jsonl").unlink(missing_ok=True)
+    write(folder / "heldout.jsonl", heldout[:ORDINARY] + rare[EXTRA:])
+    write(folder / "calibration.jsonl", read(folder / "calibration.jsonl") + rare[:EXTRA])
