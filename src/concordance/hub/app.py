@@ -124,6 +124,7 @@ class Hub:
         ]
 
     async def run(self, stopping: asyncio.Event) -> None:
+        """Serves and runs every part's duty until `stopping`, then saves the audit record."""
         async with asyncio.TaskGroup() as group:
             tasks = [group.create_task(duty()) for duty in self._duties]
             await self.server.serve_until(stopping)
@@ -134,6 +135,7 @@ class Hub:
 
 
 async def run(config: HubConfig, stopping: asyncio.Event) -> None:
+    """Builds a hub from its configuration, and runs it as this process's only job."""
     hub = Hub(config)
     gc.freeze()
     sys.setswitchinterval(_SWITCH_INTERVAL_S)

@@ -64,6 +64,8 @@ class Problem(Struct, omit_defaults=True):
 
 
 class Candidate(Struct, forbid_unknown_fields=True, omit_defaults=True):
+    """A possible answer, with an id of the caller's that comes back with it."""
+
     text: CandidateText
     id: Annotated[str, Meta(max_length=MAX_CANDIDATE_CHARACTERS)] | None = None
 
@@ -90,6 +92,8 @@ def _always_sent_false() -> bool:
 
 
 class KeptCandidate(Struct, omit_defaults=True):
+    """A candidate that is in the set."""
+
     text: str
     assured_support: float  # the floor on the honest nodes' mean support, from 0 to 1
     id: str | None = None
@@ -121,6 +125,8 @@ class Trace(Struct):
 
 
 class Answer(Struct, omit_defaults=True):
+    """The reply to POST /v1/answers: the set, its epoch, and which nodes were not counted."""
+
     answer_id: str
     epoch: int
     coverage: float
@@ -141,6 +147,8 @@ class Answer(Struct, omit_defaults=True):
 
 
 class LabelledQuestion(Struct, omit_defaults=True):
+    """A question with its confirmed answer, for calibration or evaluation."""
+
     question: QuestionText
     answer: CandidateText  # with a catalogue, a condition's id or text
     candidates: CandidateTexts | None = None  # None: the default list. A catalogue overrides it.
@@ -176,6 +184,8 @@ class CalibrationRequest(Struct, forbid_unknown_fields=True, omit_defaults=True)
 
 
 class NodeCalibration(Struct):
+    """How one node did in a calibration."""
+
     name: str
     answered: float  # share of the questions answered in time
     usefulness: float  # mean support for the right answer, from 0 to 1
@@ -191,6 +201,8 @@ class Outlook(Struct):
 
 
 class CalibrationReport(Struct, kw_only=True):
+    """The reply to POST /v1/calibrations: how it ended, and what the epoch is like."""
+
     # "saved": on a majority of hubs, but too few nodes have pinned it yet.
     outcome: Literal["acknowledged", "saved", "trial", "unchanged"]
     epoch: int | None  # None after a trial
@@ -209,6 +221,8 @@ class CalibrationReport(Struct, kw_only=True):
 
 
 class EpochSummary(Struct, kw_only=True):
+    """An epoch's members and settings, without its calibration."""
+
     number: int
     parent: int
     digest: str
@@ -236,6 +250,8 @@ class EpochDetail(Struct):
 
 
 class NodeStatus(Struct, kw_only=True):
+    """One node as a hub sees it now."""
+
     name: str
     connected: bool
     member: bool  # of the active epoch
@@ -253,12 +269,16 @@ class NodeStatus(Struct, kw_only=True):
 
 
 class ReplicaStatus(Struct):
+    """One hub replica as a hub sees it now."""
+
     name: str
     connected: bool
     version: str | None
 
 
 class Progress(Struct):
+    """How many of a running calibration's questions have been asked."""
+
     done: int
     total: int
 
@@ -352,6 +372,8 @@ class Dropped(Struct):
 
 
 class Explanation(Struct):
+    """The reply to POST /v1/explanations: a past set computed again, and its supporters."""
+
     entry: AuditEntry
     matches: bool  # whether this replica computes the recorded set
     answers: list[KeptCandidate]

@@ -69,6 +69,10 @@ class Answerer:
             raise _overloaded()
 
     async def answer(self, request: AskRequest, caller: str) -> Answer:
+        """Asks the nodes and applies the rule, or raises `HubRefusal`.
+
+        The question is asked again if the epoch or the orders changed while it was out.
+        """
         if request.question.isspace():
             raise HubRefusal("invalid_request", "the question is blank")
         self._in_progress += 1

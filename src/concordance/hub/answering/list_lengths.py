@@ -18,6 +18,7 @@ class ListLengths:
         self._recent = Recent()
 
     def observe(self, epoch: PreparedEpoch, asked: Asked, tally: Tally) -> None:
+        """Notes the length of a question's list. Open epochs have none."""
         if tally.panel.catalogue is None:
             self._recent.add(tally.candidates)
 

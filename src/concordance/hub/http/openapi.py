@@ -89,6 +89,7 @@ _OPERATIONS = {
 
 @cache
 def document() -> dict[str, Any]:
+    """The OpenAPI 3.1 document of every endpoint, ready to encode as JSON."""
     kinds = {api.Problem: None} | {
         kind: None for each in _OPERATIONS.values() for kind in (each.reply, each.body) if kind
     }

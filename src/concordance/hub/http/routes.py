@@ -72,6 +72,7 @@ class Routes:
         ]
 
     async def respond(self, head: Head, caller: Caller) -> Response:
+        """Replies to one request, with CORS headers if it came from another hub's page."""
         if "origin" not in head.headers or not (allowed := self._page.cross_origin_headers(head)):
             return await self._respond(head, caller)
         if head.method == "OPTIONS":
