@@ -31,7 +31,7 @@ def untyped_messages(link):
             yield from payload if isinstance(payload, list) else [payload]
 
 
-def test_only_rounded_scores_and_a_fingerprint_leave_a_node(tmp_path, make_cluster):
+def test_only_rounded_scores_a_fingerprint_and_its_date_leave_a_node(tmp_path, make_cluster):
     corpus = tmp_path / "notes.csv"
     rows = [
         f"note-{n},Quill has a fever. {'flu' if n < 8 else 'gout'},quill-{n}" for n in range(13)
@@ -54,7 +54,9 @@ def test_only_rounded_scores_and_a_fingerprint_leave_a_node(tmp_path, make_clust
             assert list(sent) == []
     assert hello == {"protocol": PROTOCOL, "version": __version__}
     fingerprint = standing[3][0]
-    assert standing == [STANDING, None, False, [fingerprint], [], True]
+    [manifest] = cluster.config(NODE).data_dir.glob("snapshots/*/snapshot.json")
+    snapshot = [fingerprint, manifest.stat().st_mtime_ns // 10**9, False]
+    assert standing == [STANDING, None, False, [fingerprint], [], True, [snapshot]]
     assert re.fullmatch("[0-9a-f]{32}", fingerprint)
     flu, gout, mumps = struct.unpack("<3H", reply.pop())
     assert reply == [REPLY, 7, False]
