@@ -216,6 +216,20 @@ async def test_p3_a_failing_disk_casts_no_vote(world):
     assert await world.agreed() == second.record
 
 
+@story()
+async def test_the_alert_for_a_calibration_that_could_not_be_written_ends_with_the_fault(world):
+    a = world.hubs[0]
+    await a.calibrate("first")
+    await world.agreed()
+    a.disk_fails, a.good_fsyncs = True, 2  # the promise is written, and the calibration is not
+    with pytest.raises(HubRefusal, match="Input/output error"):
+        await a.calibrate("second")
+    await asyncio.sleep(60)
+    assert a.replication.voting and "Input/output error" in a.replication.problem
+    a.disk_fails = False
+    await world.until(lambda: a.replication.problem is None)
+
+
 def test_p3_no_single_failed_fsync_is_ever_counted_as_a_write(tmp_path):
     """With one hub dead, every vote is needed. One disk fails from its nth fsync onwards."""
     outcomes = []

@@ -10,7 +10,7 @@ import logging
 import os
 import re
 from collections.abc import Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import IO
 
@@ -23,6 +23,7 @@ from concordance.errors import ConcordanceError
 FORMAT_VERSION = 1
 BLOB_NAME = re.compile(r"(record-\d{10,19}|calibration)-[0-9a-f]{64}")
 STATE_FILE = "state"
+_TRIAL_BYTES = 1 << 20
 _CHECKSUM_BYTES = 32
 
 log = logging.getLogger(__name__)
@@ -145,6 +146,14 @@ class Store:
                 file.write(piece)
             if not name.endswith(checksum.hexdigest()):
                 raise Damaged(f"the contents of {name} do not match its digest")
+
+    def try_writing(self) -> None:
+        """Raises `DiskError` unless the disk takes a write. It leaves nothing behind."""
+        path = self.folder / f"trial{DRAFT_SUFFIX}"
+        with writing(path) as file:
+            file.write(bytes(_TRIAL_BYTES))
+        with suppress(OSError):  # the next start sweeps it up
+            path.unlink()
 
     def retire(self, name: str) -> Path:
         """Take a blob out of the store at once. Deleting the path returned may take longer."""

@@ -20,6 +20,7 @@ RETRY_S = 2.0  # after a copy, a repair or a table has failed
 _PIECE_S = 2.0  # for the next piece of a blob, before asking again
 _SCRUB_S = 3600.0  # between checks of every stored blob
 _LISTING = "names"  # pulled like a blob: the names of all the sender's blobs, one on a line
+_RETRY_DISK_S = 10
 _MAX_STALLS = 3
 _MAX_QUEUED_PULLS = 64
 
@@ -60,6 +61,7 @@ class Blobs:
     def __init__(self, store: Store, peers: Peers, changes: Changes) -> None:
         self.held = store.names()  # durable here, and not known to be damaged
         self.disk_error: DiskError | None = None
+        self._write_failed = asyncio.Event()
         self.losses = 0
         self._inventory: bytes | None = None
         self._store = store
@@ -91,6 +93,7 @@ class Blobs:
             await asyncio.to_thread(self._store.write, name, pieces)
         except DiskError as error:
             self.disk_error = error
+            self._write_failed.set()
             raise
         self.disk_error = None
         self.held.add(name)
@@ -171,6 +174,19 @@ class Blobs:
             for name in sorted(self.held):
                 await self.check(name)
             await asyncio.sleep(_SCRUB_S)
+
+    async def watch_disk(self) -> None:
+        """Clear `disk_error` once the disk works, even if no blob is written. Until cancelled."""
+        while True:
+            await self._write_failed.wait()
+            self._write_failed.clear()
+            await asyncio.sleep(_RETRY_DISK_S)
+            try:
+                await asyncio.to_thread(self._store.try_writing)
+            except DiskError:
+                self._write_failed.set()
+            if not self._write_failed.is_set():
+                self.disk_error = None
 
     def _listing(self) -> bytes:
         return "\n".join(sorted(self.held)).encode() + b"\n"

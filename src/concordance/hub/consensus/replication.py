@@ -221,6 +221,7 @@ class Replication:
             tasks.create_task(self._receive())
             tasks.create_task(self._blobs.supply())
             tasks.create_task(self._blobs.scrub())
+            tasks.create_task(self._blobs.watch_disk())
             tasks.create_task(self._mirror.prune())
             for peer in self._peers.names:
                 tasks.create_task(self._catch_up(peer))
