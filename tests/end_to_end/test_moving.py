@@ -1,6 +1,7 @@
 """`hub move`, on a real cluster in which only the moved hub gets new files or a restart."""
 
 import shutil
+import urllib.request
 
 import msgspec
 import pytest
@@ -42,6 +43,8 @@ def test_every_process_follows_a_hub_that_moves_even_if_it_was_away(make_cluster
         eventually(lambda: is_whole(cluster))
         with Client.from_profile(operator / "client.toml") as client:
             assert client.statuses()[f"http://{http}"].hub == "hub-1"
+        with urllib.request.urlopen(cluster.urls["hub-0"]) as page:
+            assert f"http://{http}" in page.headers["Content-Security-Policy"]
         checked = concordance("doctor", cluster.config_path(away)).stdout
         assert f"hub-1 at {link} accepts this certificate" in checked
 

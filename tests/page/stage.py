@@ -87,6 +87,12 @@ def texts(candidates):
     return [each.text for each in candidates]
 
 
+def first_rows(answer):
+    """The names that show before any click: 20 with assured support, and 20 without."""
+    parts = ([e for e in answer.answers if bool(e.assured_support) == has] for has in (True, False))
+    return [text for part in parts for text in texts(part)[:20]]
+
+
 def kept(text, **fields):
     return {"text": text, "assured_support": 0.1, **fields}
 

@@ -6,7 +6,7 @@ from playwright.sync_api import expect
 from concordance import Client
 from concordance.files.catalogue import read_catalogue
 from tests.clusters import calibrate, labelled
-from tests.page.stage import ask, names, paste, texts, visit
+from tests.page.stage import ask, first_rows, names, paste, visit
 
 
 @pytest.fixture
@@ -31,7 +31,7 @@ def test_a_pasted_list_gets_the_same_set_in_any_layout(page, shared_cluster):
         expect(names(page, "read")).to_have_text(case.candidates)
         expect(page.locator("#supported")).to_have_count(0)  # that set was another list's
         ask(page, case.question)
-        expect(names(page, "supported")).to_have_text(texts(answer.answers)[:20])
+        expect(names(page, "supported")).to_have_text(first_rows(answer))
     expect(page.locator("#reliance")).to_contain_text("look-alikes is missed more often")
 
 
@@ -69,6 +69,6 @@ def test_an_open_page_follows_calibrations_that_change_what_a_list_means(browser
             epoch = calibrate(cluster, force=True, **settings).epoch
             ask(page, case.question)
             expect(page.locator("#record")).to_contain_text(f"in epoch {epoch}")
-            expected = texts(client.ask(case.question).answers)
-            expect(names(page, "supported")).to_have_text(expected[:20])
+            expected = first_rows(client.ask(case.question))
+            expect(names(page, "supported")).to_have_text(expected)
         expect(page.locator("#list-title")).to_contain_text("in place of the consortium's 50")

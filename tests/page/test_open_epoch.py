@@ -16,6 +16,7 @@ from tests.clusters import calibrate, labelled
 from tests.page.stage import (
     DESKTOP,
     ask,
+    first_rows,
     https_cluster,
     kept,
     made_up_answer,
@@ -85,7 +86,7 @@ def test_a_recipe_for_bread_gets_a_notice_beside_the_hubs_whole_set(page, client
     answer = client.ask(recipe)
     ask(page, recipe)
     expect(page.locator("#unusual")).to_be_in_viewport()
-    expect(names(page, "supported")).to_have_text(texts(answer.answers)[:20])
+    expect(names(page, "supported")).to_have_text(first_rows(answer))
     assert answer.unusual
 
 
@@ -162,9 +163,19 @@ def test_the_promise_always_comes_with_its_conditions_and_the_hubs_doubts(page, 
     ask(page, "q")
     expect(page.locator("#reliance")).to_contain_text("which this page can't check")
     expect(page.locator("#reliance")).to_contain_text("at most 1 hospital gave false scores")
+    expect(page.locator("#reliance")).to_contain_text("away for reasons unrelated to it")
     expect(page.locator("#record summary")).to_have_text("6 of 7 hospitals counted")
     expect(page.locator("#outcome .notice")).to_contain_text("missed the right answer more often")
     expect(page.locator("body")).not_to_contain_text(re.compile("guarantee|coverage_low"))
+
+
+def test_what_liars_alone_could_have_backed_is_shown_but_never_called_supported(page):
+    pushed = {"text": "pushed", "assured_support": 0}
+    reply_with(page, made_up_answer(answers=[kept("gout"), pushed]))
+    ask(page, "q")
+    expect(page.locator("#headline")).to_have_text("2 conditions to consider")
+    expect(names(page, "assured")).to_have_text(["gout"])
+    expect(names(page, "unassured")).to_have_text(["pushed"])
 
 
 def test_a_set_never_stands_beside_another_question(page):

@@ -47,8 +47,9 @@ def ask(
         say("The set is empty: no candidate has enough support. This is not a refusal.")
     _say_not_excluded(answer.not_excluded)
     say()
-    say(f"Sets hold the right answer on at least {answer.coverage * 100:g}% of questions,")
-    say("if it is among the candidates or in the catalogue. The order carries no guarantee.")
+    say(f"Sets hold the right answer on at least {answer.coverage * 100:g}% of questions like the")
+    say("calibration's, if it is among the candidates or in the catalogue.")
+    say("The order carries no guarantee.")
     say(f"Epoch {answer.epoch}, answer {answer.answer_id}")
     _say_uncounted(answer)
     return None

@@ -18,7 +18,7 @@ def steps_after_upgrade(status: Status, *, is_old_epoch: bool) -> list[str]:
         when = f"First {' and '.join(waits)}. Then run" if waits else "It is time to run"
         steps.append(
             f"This epoch has the defaults of version {FIRST_VERSION}. {when} `concordance "
-            "calibrate` with no file, which turns on the new ones, such as spare places."
+            "calibrate` with no file, which turns on the new ones."
         )
     if outdated := [each.name for each in status.nodes if each.outdated_index]:
         steps.append(

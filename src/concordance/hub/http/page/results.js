@@ -41,7 +41,7 @@ function showResult(headline, ...parts) {
 }
 
 export function showNothing() {
-  const words = "You will get a short set of conditions, all of which deserve a look.";
+  const words = "You will get a set of conditions to consider.";
   showResult("No question asked yet", paragraph("hint", words));
 }
 
@@ -69,7 +69,7 @@ export function showAnswer(question, answer, status, listed) {
     element("blockquote", { id: "asked", dir: "auto" }, question),
     ...cautions(answer, status),
     isOpen && narrowing(listed, chosen.size, answer.answers.length - kept.length),
-    supportedSection(supported, answer.answers.length),
+    supportedSection(supported, answer),
     precautionSection(precautions),
     rareSection(rare),
     folded("outside", "Hidden by your list", outside),
@@ -112,23 +112,35 @@ function section(id, title, explanation, ...parts) {
   return element("section", { id }, heading, paragraph("hint", explanation), ...parts);
 }
 
-function supportedSection(supported, wholeSet) {
-  if (!wholeSet) {
+// Liars alone can put a condition in the set, but can't give it any assured support.
+function supportedSection(supported, answer) {
+  if (!answer.answers.length) {
     return caution(
       "The hospitals replied, but their records back no condition strongly enough. This rules " +
         "nothing out. More findings may help.",
     );
   }
   const large = supported.length > LARGE_SET ? " This is a large set: more findings may help." : "";
-  return (
-    supported.length &&
-    section(
-      "supported",
-      "Supported by the hospitals' records",
-      `Any of these may be the answer. A bar shows support, and is not a probability.${large}`,
-      rows(supported, withBar),
-    )
-  );
+  const assured = supported.filter((each) => each.assured_support > 0);
+  const unassured = supported.filter((each) => !(each.assured_support > 0));
+  const parts = [
+    assured.length &&
+      section(
+        "assured",
+        answer.unusual ? "The hospitals' nearest matches" : "Supported by the hospitals",
+        `Any of these may be the answer. A bar shows support, and is not a probability.${large}`,
+        rows(assured, withBar),
+      ),
+    unassured.length &&
+      section(
+        "unassured",
+        "In the set, with support from few hospitals or none",
+        "Any of these may be the answer too. But the support for them could all come from " +
+          "hospitals that give false scores.",
+        rows(unassured),
+      ),
+  ];
+  return supported.length && element("div", { id: "supported" }, ...parts);
 }
 
 function precautionSection(precautions) {
@@ -172,6 +184,9 @@ function relianceSection(answer, epoch, listed, chosen) {
       listed &&
       "your list was made like the lists in those cases: one of look-alikes is missed more often",
     liars ? `at most ${counted(liars, "hospital")} gave false scores` : "no hospital gave false scores",
+    answer.missing.length > (answer.unfinished ?? []).length &&
+      !epoch.strict &&
+      "the hospitals that never took this question were away for reasons unrelated to it",
   ];
   const names = (label, all) => all.length && paragraph("hint", `${label}: ${all.join(", ")}`);
   const counting = epoch.members.length - answer.missing.length - answer.muted.length;
