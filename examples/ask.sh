@@ -4,6 +4,6 @@
 curl --silent --show-error --fail-with-body "$HUB/v1/answers" \
   --header "Authorization: Bearer $TOKEN" \
   --json '{
-    "question": "83-year-old woman with gallop and orthopnea for 6 days. What is the likely cause?",
-    "candidates": ["myocarditis", "heart block", {"id": "I35.0", "text": "aortic stenosis"}]
+    "question": "45-year-old man with tachycardia, syncope and chest tightness for 2 weeks",
+    "candidates": ["myocarditis", "pericarditis", {"id": "J18", "text": "pneumonia"}]
   }'
