@@ -13,7 +13,14 @@ from concordance.lab.cluster.cluster import Cluster
 from concordance.lab.cluster.layout import Recipe
 from concordance.wire.api import CalibrationRequest, LabelledQuestion
 from concordance.wire.catalogue import Condition
-from tests.clusters import PATIENT_DEADLINE_MS, calibrate, concordance, labelled
+from tests.clusters import (
+    PATIENT_DEADLINE_MS,
+    calibrate,
+    concordance,
+    eventually,
+    labelled,
+    node_status,
+)
 
 UNSEEN = Condition("Quincke’s œdema", "T78.3", ("angio-oedema", "AO"), "unheard of")
 
@@ -106,6 +113,20 @@ def test_an_answer_outside_the_catalogue_is_refused_before_any_scoring(client):
     cases = [LabelledQuestion("why", "dropsy")]
     with pytest.raises(InvalidRequest, match="question 1, 'dropsy', is no id or text"):
         client.calibrate(CalibrationRequest(questions=cases))
+
+
+def test_p2_a_node_that_was_down_at_calibration_counts_once_it_is_back(make_cluster):
+    cluster = make_cluster(hubs=1)
+    catalogue = read_catalogue(cluster.workload / "catalogue.jsonl")
+    away, *others = cluster.nodes
+    cluster.kill(away)
+    calibrate(cluster, 600, catalogue=catalogue)
+    cluster.restart(away)
+    eventually(lambda: node_status(cluster, away).missing is None)
+    cluster.kill(*others[:2])
+    with Client.from_profile(cluster.profile) as client:
+        answer = client.ask(common(cluster)[0].question)
+    assert (answer.missing, answer.muted) == (others[:2], [away])
 
 
 def test_a_catalogue_or_a_default_list_stays_until_another_is_given(make_cluster, tmp_path):

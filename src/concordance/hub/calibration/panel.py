@@ -23,7 +23,7 @@ def panel_of(
     """The members to ask, with their newest fingerprints. Refuses if too many are away."""
     away = [name for name in names if links.absence(name, "", None)]
     fingerprints = [
-        _NEVER_REACHED if name in away else links.by_name[name].fingerprints[-1] for name in names
+        _NEVER_REACHED if name in away else links.by_name[name].newest for name in names
     ]
     panel = Panel(CALIBRATION, names, fingerprints, budget, deadline_ms, catalogue=catalogue)
     if len(away) > budget:

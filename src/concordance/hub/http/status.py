@@ -97,9 +97,10 @@ def _free_bytes(hub: Services) -> int | None:
 
 def _node(hub: Services, epoch: PreparedEpoch | None, name: str, next_member: bool) -> NodeStatus:
     seat = epoch.panel.seats.get(name) if epoch else None
-    fingerprint, replay_key, muted = "", None, None
+    fingerprint, replay_key, catalogue, muted = "", None, b"", None
     if epoch is not None and seat is not None:
         fingerprint, replay_key = epoch.panel.fingerprints[seat], epoch.panel.replay_key
+        catalogue = epoch.panel.catalogue_digest
         muted = next((reason(mute) for mute in epoch.record.muted if mute.name == name), None)
     link = hub.links.by_name.get(name)
     node = NodeStatus(
@@ -107,13 +108,13 @@ def _node(hub: Services, epoch: PreparedEpoch | None, name: str, next_member: bo
         connected=link is not None,
         member=seat is not None,
         next_member=next_member,
-        missing=hub.links.absence(name, fingerprint, replay_key),
+        missing=hub.links.absence(name, fingerprint, replay_key, catalogue),
         muted=muted,
         quarantined=name in hub.links.quarantined,
     )
     if link is not None:
         node.confirmed, node.pinned = link.confirmed, link.pinned
-        node.new_snapshot = seat is not None and link.fingerprints[-1:] not in ((), (fingerprint,))
+        node.new_snapshot = seat is not None and link.newest not in ("", fingerprint)
         node.version = link.channel.version
         node.certificate_expires_s = link.channel.peer.expires_s
         if link.snapshots:

@@ -28,19 +28,22 @@ class CatalogueSupply:
         )
 
     def want(self, key: object, catalogue: Catalogue, fingerprints: Mapping[str, str]) -> None:
-        """Want each named node to prepare the catalogue for the scorer with its fingerprint."""
+        """Want each named node to prepare the catalogue for the scorer with its fingerprint.
+
+        An empty fingerprint stands for the node's newest scorer, as it does in a question.
+        """
         self._wishes[key] = catalogue, fingerprints
 
     def forget(self, key: object) -> None:
         """Withdraws the wish that was made under this key."""
         self._wishes.pop(key, None)
 
-    def wanted_of(self, name: str) -> tuple[Preparation, ...]:
+    def wanted_of(self, name: str, newest: str) -> tuple[Preparation, ...]:
         """The catalogues that this node should prepare, each with the scorer to use."""
         wanted = (
-            Preparation(fingerprints[name], catalogue.digest)
+            Preparation(fingerprint, catalogue.digest)
             for catalogue, fingerprints in self._wishes.values()
-            if fingerprints.get(name)
+            if name in fingerprints and (fingerprint := fingerprints[name] or newest)
         )
         return tuple(dict.fromkeys(wanted))
 
@@ -48,7 +51,7 @@ class CatalogueSupply:
         """Only a node that should prepare a catalogue gets any of it."""
         encoded = b""
         for catalogue, fingerprints in self._wishes.values():
-            if catalogue.digest == pull.catalogue and fingerprints.get(name):
+            if catalogue.digest == pull.catalogue and name in fingerprints:
                 encoded = catalogue.encoded
         data = encoded[pull.offset : pull.offset + CATALOGUE_PIECE_BYTES]
         if not self._allowances[name].take(now_s, len(data)):

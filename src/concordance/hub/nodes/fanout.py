@@ -88,8 +88,8 @@ class Fanout:
             if link.sends_receipts and name not in panel.muted
         }
         unasked = panel.seats.keys() - present.keys() - panel.muted
-        quarantined = unasked.intersection(self._links.quarantined)
-        places = places_for_overdue(panel.budget, panel.spare, len(quarantined))
+        quarantined = panel.seats.keys() & self._links.quarantined
+        places = places_for_overdue(panel.budget, panel.spare, len(quarantined & unasked))
         roll, now_s = RollCall(places, channels, unasked - quarantined), time.monotonic()
         for flight in batch:
             flight.sent_s = now_s

@@ -62,6 +62,11 @@ class Link:
         """The number of the epoch that the node says it has pinned, or 0."""
         return self.activation.number if self.activation else 0
 
+    @property
+    def newest(self) -> str:
+        """The fingerprint of the node's newest scorer, or empty if it offers none."""
+        return self.fingerprints[-1] if self.fingerprints else ""
+
 
 class NodeLinks:
     """The only writer of link state. Others read it, and wait on `changes`."""
@@ -165,7 +170,7 @@ class NodeLinks:
             )
         if catalogue and link.prepared is None:
             return "its version can't score a catalogue, and must be upgraded"
-        if catalogue and (fingerprint, catalogue) not in (link.prepared or ()):
+        if catalogue and (fingerprint or link.newest, catalogue) not in (link.prepared or ()):
             return UNPREPARED
         return None if replay_key is None else link.verdicts.get(replay_key, UNCHECKED)
 
@@ -247,7 +252,7 @@ class NodeLinks:
             self.changes.notify()
 
     def _tell_wanted(self, link: Link) -> None:
-        wanted = self._catalogues.wanted_of(link.channel.peer.name)
+        wanted = self._catalogues.wanted_of(link.channel.peer.name, link.newest)
         if link.prepared is not None and wanted != link.wanted:
             link.wanted = wanted
             link.channel.send(CataloguesWanted(wanted))
