@@ -99,6 +99,7 @@ def test_both_clients_have_the_same_methods():
     [
         ('hubs = ["http://hub.example.org"]\ntoken = "t"', "unencrypted"),
         ('hubs = ["127.0.0.1:80"]\ntoken = "t"', "not a hub's URL"),
+        ('hubs = ["https://hub.example.org:https"]\ntoken = "t"', "not a hub's URL"),
         ('hubs = []\ntoken = "t"', "at least one"),
         ('hubs = ["http://localhost:1"]', "needs `token`"),
         ('hubs = ["http://localhost:1"]\ntokn = "t"', "unknown field `tokn`"),

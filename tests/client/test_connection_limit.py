@@ -4,8 +4,10 @@ import asyncio
 
 import pytest
 
+from concordance.client import pool as pool_module
 from concordance.client import transport as transport_module
-from concordance.client.transport import FIRST_CONNECTIONS, Request, Transport
+from concordance.client.pool import FIRST_CONNECTIONS
+from concordance.client.transport import Request, Transport
 
 QUESTION, PROBE = Request("POST", "/v1/answers"), Request("GET", "/health/live")
 URL = "https://hub.invalid"
@@ -13,49 +15,69 @@ CALLS = 10 * FIRST_CONNECTIONS
 
 
 class Held(Transport):
-    """Sends nothing. Each exchange stands for a connection, and lasts until it is let go."""
+    """Opens no socket. A question's reply comes only once it is let go."""
 
-    def __init__(self):
+    def __init__(self, monkeypatch):
         super().__init__(None)
         self.inside = self.most = 0
         self.status = 200
         self.let_go, self.all_inside = asyncio.Event(), asyncio.Event()
+        monkeypatch.setattr(transport_module, "_connect", self.connect)
 
-    async def _send(self, session, url, request):
-        if request.method == "POST" and self.status == 200:
+    async def connect(self, url, tls, proxy, connection):
+        connection.connection_made(Wire(self, connection))
+
+    async def reply(self, connection, message):
+        if message.startswith(b"POST") and self.status == 200:
             self.inside += 1
             self.most = max(self.most, self.inside)
             if self.inside == CALLS:
                 self.all_inside.set()
             await self.let_go.wait()
             self.inside -= 1
-        return self.status, b""
+        connection.data_received(b"HTTP/1.1 %d \r\nContent-Length: 0\r\n\r\n" % self.status)
 
     async def burst(self):
         calls = asyncio.gather(*(self.exchange(URL, QUESTION) for _ in range(CALLS)))
-        await asyncio.sleep(0)
+        for _ in range(3):  # to ask, to connect, and to write
+            await asyncio.sleep(0)
         return calls
 
 
+class Wire:
+    def __init__(self, held, connection):
+        self.held, self.connection = held, connection
+
+    def write(self, message):
+        self.replying = asyncio.create_task(self.held.reply(self.connection, message))
+
+    def is_closing(self):
+        return False
+
+    def abort(self):
+        self.replying.cancel()
+
+
 def test_a_burst_shares_the_first_connections_and_a_probe_passes_it(monkeypatch):
-    monkeypatch.setattr(transport_module, "NEW_CONNECTION_EVERY_S", 3600)
+    monkeypatch.setattr(pool_module, "NEW_CONNECTION_EVERY_S", 3600)
 
     async def scenario():
-        transport = Held()
+        transport = Held(monkeypatch)
         calls = await transport.burst()
         assert await asyncio.wait_for(transport.exchange(URL, PROBE), 30) == (200, b"")
+        assert transport.most == FIRST_CONNECTIONS + 1  # the probe's connection is used again
         transport.let_go.set()
         assert len(await calls) == CALLS
-        assert transport.most == FIRST_CONNECTIONS
+        assert transport.most == FIRST_CONNECTIONS + 1
 
     asyncio.run(scenario())
 
 
 def test_slow_answers_get_a_connection_each_in_time(monkeypatch):
-    monkeypatch.setattr(transport_module, "NEW_CONNECTION_EVERY_S", 0.001)
+    monkeypatch.setattr(pool_module, "NEW_CONNECTION_EVERY_S", 0.001)
 
     async def scenario():
-        transport = Held()
+        transport = Held(monkeypatch)
         calls = await transport.burst()
         await asyncio.wait_for(transport.all_inside.wait(), 30)
         transport.let_go.set()
@@ -67,13 +89,13 @@ def test_slow_answers_get_a_connection_each_in_time(monkeypatch):
 @pytest.mark.parametrize("ending", ["idle", "broken"])
 def test_the_limit_falls_again_when_its_connections_are_gone(monkeypatch, ending):
     async def scenario():
-        transport = Held()
-        monkeypatch.setattr(transport_module, "NEW_CONNECTION_EVERY_S", 0.001)
+        transport = Held(monkeypatch)
+        monkeypatch.setattr(pool_module, "NEW_CONNECTION_EVERY_S", 0.001)
         calls = await transport.burst()
         await asyncio.wait_for(transport.all_inside.wait(), 30)
-        monkeypatch.setattr(transport_module, "NEW_CONNECTION_EVERY_S", 3600)
+        monkeypatch.setattr(pool_module, "NEW_CONNECTION_EVERY_S", 3600)
         if ending == "idle":
-            monkeypatch.setattr(transport_module, "_KEEP_ALIVE_S", 0)
+            monkeypatch.setattr(pool_module, "KEEP_ALIVE_S", 0)
             transport.let_go.set()
         else:
             calls.cancel()
@@ -87,11 +109,11 @@ def test_the_limit_falls_again_when_its_connections_are_gone(monkeypatch, ending
 
 
 def test_no_connection_is_added_just_after_a_refusal(monkeypatch):
-    monkeypatch.setattr(transport_module, "NEW_CONNECTION_EVERY_S", 0.001)
-    monkeypatch.setattr(transport_module, "PAUSE_AFTER_OVERLOAD_S", 3600)
+    monkeypatch.setattr(pool_module, "NEW_CONNECTION_EVERY_S", 0.001)
+    monkeypatch.setattr(pool_module, "PAUSE_AFTER_OVERLOAD_S", 3600)
 
     async def scenario():
-        transport = Held()
+        transport = Held(monkeypatch)
         transport.status = 503
         await transport.exchange(URL, QUESTION)
         transport.status = 200

@@ -19,5 +19,5 @@ def released(prepare, epoch=1):
 
 def test_few_calls_ask_again_until_a_hub_answers_in_their_epoch():
     assert 1 <= released(lambda queue: None) <= 20
-    assert released(lambda queue: queue.answered(1), epoch=2) <= 20
-    assert released(lambda queue: queue.answered(1)) == 200
+    assert released(lambda queue: queue.release(1), epoch=2) <= 20
+    assert released(lambda queue: queue.release(1)) == 200

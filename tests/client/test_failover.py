@@ -235,3 +235,22 @@ async def test_a_url_that_is_no_hub_spoils_only_its_own_status(client, three):
     three[0].status = ["another service"]
     kinds = [type(each) for each in (await client.statuses()).values()]
     assert kinds == [errors.Unreachable, api.Status, api.Status]
+
+
+@pytest.mark.parametrize("ending", [answer(), problem("invalid_request")])
+@with_hubs
+async def test_new_questions_wait_behind_those_that_no_hub_has_an_epoch_for(
+    client, three, patient, ending
+):
+    for each in three:
+        each.reply = problem("epoch_not_ready")
+    first = [asyncio.create_task(client.ask("first", ["a"])) for _ in range(200)]
+    while sum(calls(three)) < 3 * len(first) + 3:
+        await asyncio.sleep(0.01)
+    later = [asyncio.create_task(client.ask("later", ["a"])) for _ in range(50)]
+    await asyncio.sleep(0.2)
+    assert {body["question"] for each in three for body in each.calls} == {"first"}
+    for each in three:
+        each.reply = ending
+    outcomes = await asyncio.gather(*first, *later, return_exceptions=True)
+    assert [getattr(each, "problem", each) for each in outcomes] == [ending] * 250

@@ -8,7 +8,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from concordance.wire import dialling
+from concordance.wire import dialling, sockets
 from concordance.wire.consortium import HubEntry
 
 HUBS = {"hub-0": HubEntry("hub-0", "place:1", "", "")}
@@ -82,7 +82,7 @@ def test_a_name_is_reached_though_only_one_of_its_addresses_answers(monkeypatch)
         found = [(socket.AF_INET, socket.SOCK_STREAM, 6, "", place) for place in places]
         monkeypatch.setattr(socket, "getaddrinfo", lambda *_: found)
         for _ in range(10):
-            with asyncio.run(dialling.open_socket("hub.example.org:7400", None)) as connection:
+            with asyncio.run(sockets.open_socket("hub.example.org:7400", None)) as connection:
                 assert connection.getpeername() == hub.getsockname()
 
 

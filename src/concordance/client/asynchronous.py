@@ -12,12 +12,12 @@ from typing import TYPE_CHECKING, Self, TypeVar
 import msgspec
 
 from concordance.client.epoch_queue import EpochQueue
-from concordance.client.errors import EpochNotReady, NotFound, Refusal, Unreachable
+from concordance.client.errors import Dropped, EpochNotReady, NotFound, Refusal, Unreachable
 from concordance.client.hubs import Hubs, successes
 from concordance.client.liveness import WatchedHub
 from concordance.client.profile import Profile, ProfileError, read_profile
 from concordance.client.racing import Failure
-from concordance.client.transport import Dropped, Request
+from concordance.client.transport import Request
 from concordance.errors import ConcordanceError
 from concordance.wire import api
 from concordance.wire.catalogue import Condition
@@ -78,6 +78,7 @@ class AsyncClient:
         token = self._admin_token if trace else self._any_token
         give_up_s = time.monotonic() + _EPOCH_WAIT_S
         may_drop = True
+        await self._epoch_queue.wait_behind_others(max(min_epoch, self.highest_epoch), give_up_s)
         while True:
             wanted = max(min_epoch, self.highest_epoch)
             body = {"question": question, "candidates": listed, "min_epoch": wanted, "trace": trace}
@@ -92,9 +93,12 @@ class AsyncClient:
                     raise
                 may_drop = False  # once, since a pooled connection may just have been closed
                 continue
+            except (Refusal, Unreachable):
+                self._epoch_queue.release(wanted)  # so that each gets a failure of its own
+                raise
             if answer.epoch < wanted:
                 raise Unreachable(f"a hub answered in epoch {answer.epoch}, below {wanted}")
-            self._epoch_queue.answered(answer.epoch)
+            self._epoch_queue.release(answer.epoch)
             # An overlapping call may have returned a newer epoch meanwhile: then ask again.
             if answer.epoch >= self.highest_epoch:
                 self.highest_epoch = answer.epoch

@@ -9,6 +9,8 @@ from collections.abc import Callable, Coroutine
 from concurrent.futures import Future
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
+import uvloop
+
 from concordance.client.asynchronous import AsyncClient, Candidates
 from concordance.client.profile import Profile, read_profile
 from concordance.errors import ConcordanceError
@@ -28,7 +30,7 @@ class _LoopThread:
         self._stopping = asyncio.Event()
         started: Future[asyncio.AbstractEventLoop] = Future()
         self._thread = threading.Thread(
-            target=lambda: asyncio.run(self._serve(started)), name="concordance", daemon=True
+            target=lambda: uvloop.run(self._serve(started)), name="concordance", daemon=True
         )
         self._thread.start()
         self._loop = started.result()

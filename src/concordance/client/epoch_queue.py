@@ -33,8 +33,13 @@ class EpochQueue:
         finally:
             self._waiting.pop(released, None)
 
-    def answered(self, epoch: int) -> None:
-        """A hub has answered in this epoch, so the questions that accept it may follow."""
+    async def wait_behind_others(self, epoch: int, give_up_s: float) -> None:
+        """For a new question. It would be refused too, if one that asks no more is waiting."""
+        if self._waiting and any(wanted <= epoch for wanted in self._waiting.values()):
+            await self.wait(epoch, give_up_s)
+
+    def release(self, epoch: int) -> None:
+        """The wait for this epoch is over, so the questions that accept it may follow."""
         ready = [released for released, wanted in self._waiting.items() if wanted <= epoch]
         for place, released in enumerate(ready):
             del self._waiting[released]

@@ -11,6 +11,14 @@ class Unreachable(ConcordanceError):
     code = "unreachable"
 
 
+class NotSent(Unreachable):
+    """No connection was made, so the hub can't have acted."""
+
+
+class Dropped(Unreachable):
+    """The connection broke after the request may have been sent."""
+
+
 class Refusal(ConcordanceError):
     """A hub said no. `problem` is its whole problem document."""
 

@@ -6,11 +6,11 @@ from collections.abc import Callable, Mapping
 from dataclasses import replace
 from typing import TypeVar
 
-from concordance.client.errors import Refusal, Unreachable
+from concordance.client.errors import NotSent, Refusal, Unreachable
 from concordance.client.liveness import WatchedHub
 from concordance.client.profile import Profile
 from concordance.client.racing import Failure, Race, most_telling
-from concordance.client.transport import NotSent, Request, Transport
+from concordance.client.transport import Request, Transport
 from concordance.wire.bucket import Bucket
 
 Body = TypeVar("Body")
@@ -51,7 +51,7 @@ class Hubs:
     async def any(self, request: Request, hedge_after_s: float = _HEDGE_AFTER_S) -> bytes:
         """For a request that is safe to repeat."""
         race = Race(self._in_order(), request, _SILENCE_S, hedge_after_s, self._failovers)
-        return (await _limited(race, _CALL_LIMIT_S))[1]
+        return (await race.run(_CALL_LIMIT_S))[1]
 
     async def choose(self, request: Request, suits: Callable[[bytes], bool]) -> WatchedHub:
         """The first hub whose reply to `request` suits or, failing that, the first to reply."""
@@ -59,7 +59,7 @@ class Hubs:
         while hubs:
             race = Race(hubs, request, _BRIEF_SILENCE_S if fallback else _SILENCE_S, _HEDGE_AFTER_S)
             try:
-                hub, body = await _limited(race, _CALL_LIMIT_S)
+                hub, body = await race.run(_CALL_LIMIT_S)
             except (Refusal, Unreachable):
                 if fallback is None:
                     raise
@@ -77,7 +77,7 @@ class Hubs:
         """For a request that must not run twice: it goes to no second hub."""
         request = replace(request, is_long=True)
         try:
-            return (await _limited(Race([hub], request, _SILENCE_S, _NEVER_S), limit_s))[1]
+            return (await Race([hub], request, _SILENCE_S, _NEVER_S).run(limit_s))[1]
         except NotSent:
             raise
         except Unreachable as error:
@@ -99,14 +99,6 @@ def successes(outcomes: Mapping[str, Body | Failure]) -> dict[str, Body]:
 
 async def _outcome(hub: WatchedHub, request: Request) -> bytes | Failure:
     try:
-        return (await _limited(Race([hub], request, _BRIEF_SILENCE_S, _NEVER_S), _CALL_LIMIT_S))[1]
+        return (await Race([hub], request, _BRIEF_SILENCE_S, _NEVER_S).run(_CALL_LIMIT_S))[1]
     except (Refusal, Unreachable) as failure:
         return failure
-
-
-async def _limited(race: Race, limit_s: float) -> tuple[WatchedHub, bytes]:
-    try:
-        async with asyncio.timeout(limit_s):
-            return await race.run()
-    except TimeoutError:
-        raise Unreachable(f"no hub replied within {limit_s:.0f} s") from None

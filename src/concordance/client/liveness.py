@@ -8,10 +8,13 @@ replies to anything. Its waiting callers are woken, and decide for themselves wh
 
 import asyncio
 import time
+from collections.abc import Callable
 from contextlib import suppress
 
+from concordance.client.connection import Reply
 from concordance.client.errors import Unreachable
-from concordance.client.transport import Request, Transport, body_of
+from concordance.client.pool import Exchange
+from concordance.client.transport import Request, Transport
 
 _PROBE = Request("GET", "/health/live")
 _FIRST_QUIET_S = 0.02  # how long a hub may say nothing before it is probed
@@ -33,7 +36,8 @@ class WatchedHub:
         self._silent_since_s: float | None = None
         self._demoted_until_s = 0.0
         self._callers: set[asyncio.Event] = set()
-        self._watch: asyncio.Task[None] | None = None
+        self._timer: asyncio.TimerHandle | None = None  # only while there are callers
+        self._probing: asyncio.Task[None] | None = None
 
     @property
     def silent(self) -> bool:
@@ -48,7 +52,8 @@ class WatchedHub:
     def standing(self) -> int:
         """Lower is better: answering, then lately failing, then silent."""
         if self.silent:
-            self._start_watch()  # nothing else would notice its return
+            if not self._is_watched:  # nothing else would notice its return
+                self._probing = asyncio.create_task(self._probe_later())
             return 2
         return time.monotonic() < self._demoted_until_s
 
@@ -56,44 +61,66 @@ class WatchedHub:
         """It failed where another hub succeeded, so it goes last for a while."""
         self._demoted_until_s = time.monotonic() + _DEMOTION_S
 
-    async def call(self, request: Request, wake: asyncio.Event) -> bytes:
-        """Sends one request. `wake` is set if the hub falls silent meanwhile."""
+    def start(
+        self, request: Request, wake: asyncio.Event, done: Callable[[Reply | Unreachable], None]
+    ) -> Exchange:
+        """Sends one request. Until `leave`, `wake` is set if the hub falls silent."""
+
+        def finish(outcome: Reply | Unreachable) -> None:
+            if not isinstance(outcome, Unreachable):
+                self._note_reply()
+            done(outcome)
+
+        exchange = self._transport.start(self.url, request, finish)
         self._callers.add(wake)
-        self._start_watch()
-        try:
-            return body_of(self.url, *await self._exchange(request))
-        finally:
-            self._callers.discard(wake)
+        if not self._is_watched:
+            self._look_after(_LONGEST_QUIET_S if self.silent else _FIRST_QUIET_S)
+        return exchange
+
+    def leave(self, wake: asyncio.Event) -> None:
+        """The caller waits no longer."""
+        self._callers.discard(wake)
+        if not self._callers:
+            self._stop_timer()
 
     async def close(self) -> None:
         """Cancels the watch, and waits for it to end."""
-        if self._watch and self._watch.cancel():
-            await asyncio.wait([self._watch])
+        self._stop_timer()
+        if self._probing and self._probing.cancel():
+            await asyncio.wait([self._probing])
 
-    async def _exchange(self, request: Request) -> tuple[int, bytes]:
-        reply = await self._transport.exchange(self.url, request)
+    def _note_reply(self) -> None:
         self._replies += 1
         self._silent_since_s = None
-        return reply
 
-    def _start_watch(self) -> None:
-        if self._watch is None or self._watch.done():
-            self._watch = asyncio.create_task(self._keep_watch())
+    @property
+    def _is_watched(self) -> bool:
+        return bool(self._timer or (self._probing and not self._probing.done()))
 
-    async def _keep_watch(self) -> None:
-        quiet_s = _LONGEST_QUIET_S if self.silent else _FIRST_QUIET_S
-        while True:
-            replies = self._replies
-            await asyncio.sleep(quiet_s)
-            if not (self._callers or self.silent):
-                return
-            if self._replies > replies:
-                quiet_s = _FIRST_QUIET_S
-                continue
-            await self._probe()
-            if not self._callers:
-                return
-            quiet_s = min(2 * quiet_s, _LONGEST_QUIET_S)
+    def _look_after(self, quiet_s: float) -> None:
+        later = asyncio.get_running_loop().call_later
+        self._timer = later(quiet_s, self._look, quiet_s, self._replies)
+
+    def _stop_timer(self) -> None:
+        if self._timer:
+            self._timer.cancel()
+            self._timer = None
+
+    def _look(self, quiet_s: float, replies: int) -> None:
+        self._timer = None
+        if self._replies == replies:
+            self._probing = asyncio.create_task(self._probe_and_watch(quiet_s))
+        else:
+            self._look_after(_FIRST_QUIET_S)
+
+    async def _probe_later(self) -> None:
+        await asyncio.sleep(_LONGEST_QUIET_S)
+        await self._probe_and_watch(_LONGEST_QUIET_S)
+
+    async def _probe_and_watch(self, quiet_s: float) -> None:
+        await self._probe()
+        if self._callers:
+            self._look_after(min(2 * quiet_s, _LONGEST_QUIET_S))
 
     async def _probe(self) -> None:
         replies = self._replies
@@ -115,7 +142,8 @@ class WatchedHub:
         started_s = time.monotonic()
         with suppress(Unreachable, TimeoutError):
             async with asyncio.timeout(_PROBE_LIMIT_S):
-                await self._exchange(_PROBE)
+                await self._transport.exchange(self.url, _PROBE)
+            self._note_reply()
             # It at most doubles, or one probe that sat through a pause would hide the next pause.
             # It falls slowly, so that a hub that is short of CPU isn't often taken for paused.
             sample_s = min(time.monotonic() - started_s, 2 * self._round_trip_s + 0.005)

@@ -53,8 +53,13 @@ def read_profile(path: str | os.PathLike[str] | None = None) -> Profile:
 
 
 def _check_url(url: str) -> None:
-    parts = urlsplit(url)
-    if parts.scheme not in ("http", "https") or not parts.hostname:
+    try:
+        parts = urlsplit(url)
+        parts.netloc.encode("idna")
+        is_plain = parts.port != 0 and parts.username is None
+    except ValueError:
+        is_plain = False
+    if not is_plain or parts.scheme not in ("http", "https") or not parts.hostname:
         raise ProfileError(f"{url!r} is not a hub's URL, such as https://hub-0.example.org:8443")
     if parts.scheme == "http" and not is_loopback(parts.hostname):
         raise ProfileError(f"{url} would send tokens and questions unencrypted: use https")

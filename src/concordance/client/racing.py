@@ -3,11 +3,14 @@
 import asyncio
 import math
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
+from functools import partial
 
-from concordance.client.errors import Refusal, Unreachable
+from concordance.client.connection import Reply
+from concordance.client.errors import Dropped, Refusal, Unreachable
 from concordance.client.liveness import WatchedHub
-from concordance.client.transport import Dropped, Request
+from concordance.client.pool import Exchange
+from concordance.client.transport import Request, body_of, reply_or_raise
 from concordance.wire.bucket import Bucket
 
 Failure = Refusal | Unreachable
@@ -54,59 +57,57 @@ class Race:
         self._silence_s = silence_s
         self._hedge_after_s = hedge_after_s
         self._failovers = failovers or Bucket(rate_per_s=1, burst=1)
-        self._running: dict[asyncio.Task[bytes], WatchedHub] = {}
+        self._running: dict[WatchedHub, Exchange] = {}
+        self._finished: list[tuple[WatchedHub, Reply | Unreachable]] = []
         self._failures: dict[WatchedHub, Failure] = {}
         self._wake = asyncio.Event()
-        self._timer: asyncio.TimerHandle | None = None
-        self._overdue = False
 
-    async def run(self) -> tuple[WatchedHub, bytes]:
-        """Returns the first good reply and its hub, or raises once no hub is worth waiting for."""
+    async def run(self, limit_s: float) -> tuple[WatchedHub, bytes]:
+        """The first hub to reply, and its body. Raises the most telling failure if none does."""
+        end_s, hedge_s = self._started_s + limit_s, math.inf
         try:
-            while True:
-                while self._untried and (self._overdue or self._all_silent()):
+            while (now_s := time.monotonic()) < end_s:
+                while self._untried and (now_s >= hedge_s or self._all_silent()):
                     self._try_next()
-                if (patience_s := self._patience_s()) <= 0:
+                    hedge_s = now_s + self._hedge_after_s
+                wait_s = hedge_s - now_s if self._untried else self._patience_s()
+                if wait_s <= 0:
                     raise self._give_up()
-                if patience_s < math.inf:
-                    self._set_timer(patience_s, self._wake.set)
-                await self._wake.wait()
-                self._wake.clear()
+                await self._wait(min(wait_s, end_s - now_s))
                 if won := self._collect():
                     return won
+            raise Unreachable(f"no hub replied within {limit_s:.0f} s")
         finally:
-            self._stop()
+            for hub, exchange in self._running.items():
+                hub.leave(self._wake)
+                exchange.cancel()
 
     def _all_silent(self) -> bool:
-        return all(hub.silent for hub in self._running.values())
+        return all(hub.silent for hub in self._running)
 
     def _try_next(self) -> None:
         hub = self._untried.pop(0)
-        task = asyncio.create_task(hub.call(self._request, self._wake))
-        task.add_done_callback(self._finished)
-        self._running[task] = hub
-        self._overdue = False
-        self._set_timer(self._hedge_after_s, self._become_overdue)
+        self._running[hub] = hub.start(self._request, self._wake, partial(self._finish, hub))
 
-    def _set_timer(self, delay_s: float, callback: Callable[[], None]) -> None:
-        if self._timer:
-            self._timer.cancel()
-        self._timer = asyncio.get_running_loop().call_later(delay_s, callback)
-
-    def _finished(self, task: asyncio.Task[bytes]) -> None:
-        if not task.cancelled():
-            task.exception()  # a loser's failure is no news, and asyncio would log it
+    def _finish(self, hub: WatchedHub, outcome: Reply | Unreachable) -> None:
+        self._finished.append((hub, outcome))
         self._wake.set()
 
-    def _become_overdue(self) -> None:
-        self._overdue = True
-        self._wake.set()
+    async def _wait(self, most_s: float) -> None:
+        timer = asyncio.get_running_loop().call_later(most_s, self._wake.set)
+        try:
+            await self._wake.wait()
+        finally:
+            timer.cancel()
+        self._wake.clear()
 
     def _collect(self) -> tuple[WatchedHub, bytes] | None:
-        for task in [task for task in self._running if task.done()]:
-            hub = self._running.pop(task)
+        while self._finished:
+            hub, outcome = self._finished.pop(0)
+            hub.leave(self._wake)
+            del self._running[hub]
             try:
-                body = task.result()
+                body = body_of(hub.url, *reply_or_raise(outcome))
             except (Refusal, Unreachable) as failure:
                 if isinstance(failure, Refusal) and not _is_local(failure):
                     raise
@@ -121,12 +122,12 @@ class Race:
         return None
 
     def _patience_s(self) -> float:
-        """How much longer to wait. There is no limit while any hub is untried or not silent."""
-        if self._untried or not self._all_silent():
+        """How much longer to wait for the hubs tried. There is no limit while any is not silent."""
+        if not self._all_silent():
             return math.inf
         if not self._running:
             return 0
-        silent_s = min(hub.silent_for_s for hub in self._running.values())
+        silent_s = min(hub.silent_for_s for hub in self._running)
         if any(isinstance(failure, Refusal) for failure in self._failures.values()):
             return _SILENCE_AFTER_REFUSAL_S - silent_s
         # Silence from before this call doesn't count: the hub may have come back unnoticed.
@@ -135,14 +136,8 @@ class Race:
     def _give_up(self) -> Failure:
         if sum(failure.code in _STRAIN_CODES for failure in self._failures.values()) > 1:
             self._failovers.spend(time.monotonic())
-        silent = [Unreachable(f"{hub.url}: silent") for hub in self._running.values()]
+        silent = [Unreachable(f"{hub.url}: silent") for hub in self._running]
         return most_telling([*self._failures.values(), *silent])
-
-    def _stop(self) -> None:
-        if self._timer:
-            self._timer.cancel()
-        for task in self._running:
-            task.cancel()
 
 
 def most_telling(failures: Sequence[Failure]) -> Failure:

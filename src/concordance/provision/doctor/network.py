@@ -15,9 +15,10 @@ from concordance.node.config import NodeConfig
 from concordance.provision.doctor.results import Level, Verdicts
 from concordance.version import __version__
 from concordance.wire.consortium import HubEntry, split_address
-from concordance.wire.dialling import open_socket, server_name
+from concordance.wire.dialling import server_name
 from concordance.wire.frames import FrameReader, Violation
 from concordance.wire.messages import MAX_NODE_FRAME_BYTES, PROTOCOL, Hello
+from concordance.wire.sockets import open_socket
 from concordance.wire.tls import Credentials, identify
 
 _TIMEOUT_S = 5.0

@@ -1,0 +1,92 @@
+"""What the client makes of servers and proxies that bend HTTP."""
+
+import asyncio
+from contextlib import asynccontextmanager, suppress
+
+import pytest
+
+from concordance.client.errors import Dropped
+from concordance.client.transport import Request, Transport
+
+QUESTION = Request("POST", "/v1/answers", "token", b"{}")
+
+
+def ok(body, extra=b""):
+    return b"HTTP/1.1 200 OK\r\n%sContent-Length: %d\r\n\r\n%s" % (extra, len(body), body)
+
+
+@asynccontextmanager
+async def served(*scripts):
+    """Each request gets the next script: bytes to write, seconds to wait, or None to hang up."""
+    left, heads = list(scripts), []
+
+    async def serve(reader, writer):
+        with suppress(asyncio.IncompleteReadError, ConnectionError, asyncio.CancelledError):
+            while not writer.is_closing():
+                heads.append((await reader.readuntil(b"{}"), writer))
+                for step in left.pop(0):
+                    if step is None:
+                        writer.close()
+                    elif isinstance(step, bytes):
+                        writer.write(step)
+                    else:
+                        await asyncio.sleep(step)
+        writer.close()
+
+    transport = Transport(None)
+    async with await asyncio.start_server(serve, "127.0.0.1", 0) as server, asyncio.timeout(30):
+        url = f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}/ward é"
+        yield lambda: transport.exchange(url, QUESTION), heads
+        await transport.close()
+
+
+CHUNKED = b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n2\r\non\r\n"
+
+
+@pytest.mark.parametrize(
+    ("script", "is_reused"),
+    [
+        ([ok(b"one")], True),
+        ([CHUNKED, 0.01, b"1\r\ne\r\n0\r\n\r\n"], True),
+        ([b"HTTP/1.1 102 Processing\r\n\r\n", 0.01, ok(b"one")], True),
+        ([ok(b"one", b"Connection: close\r\n")], False),
+        ([ok(b"one"), 0.01, b"HTTP/1.1 408 Timeout\r\nContent-Length: 0\r\n\r\n"], False),
+        ([ok(b"one"), 0.01, None], False),
+    ],
+)
+def test_each_question_gets_its_own_reply(script, is_reused):
+    async def run():
+        async with served(script, [ok(b"two")]) as (ask, heads):
+            assert await ask() == (200, b"one")
+            await asyncio.sleep(0.5 * (not is_reused))
+            assert await ask() == (200, b"two")
+        assert heads[0][0].startswith(b"POST /ward%20%C3%A9/v1/answers HTTP/1.1\r\n")
+        assert (heads[0][1] is heads[1][1]) == is_reused
+
+    asyncio.run(run())
+
+
+@pytest.mark.parametrize(
+    "script",
+    [[None], [ok(b"one")[:-1], None], [CHUNKED, None], [b"SSH-2.0\r\n"], [ok(b"one") + ok(b"no")]],
+)
+def test_a_broken_reply_is_a_failure_and_the_question_is_not_sent_again(script):
+    async def run():
+        async with served(script, [ok(b"two")]) as (ask, _):
+            with pytest.raises(Dropped):
+                await ask()
+            assert await ask() == (200, b"two")
+
+    asyncio.run(run())
+
+
+def test_the_reply_to_a_cancelled_question_reaches_no_other():
+    async def run():
+        async with served([0.2, ok(b"late")], [0.4, ok(b"two")]) as (ask, heads):
+            first = asyncio.create_task(ask())
+            while not heads:
+                await asyncio.sleep(0.001)
+            first.cancel()
+            assert await ask() == (200, b"two")
+
+    asyncio.run(run())
