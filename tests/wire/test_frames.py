@@ -34,7 +34,14 @@ def test_any_bytes_give_a_prefix_of_the_stream_or_a_violation(chunks):
 
 def test_an_oversized_frame_is_refused_on_its_header():
     with pytest.raises(Violation, match="65 bytes; the limit is 64"):
-        FrameReader(64).feed((65).to_bytes(4))
+        list(FrameReader(64).feed((65).to_bytes(4)))
+
+
+def test_a_receipt_counts_though_it_arrives_together_with_an_oversized_frame():
+    payloads = FrameReader(64).feed(frame(b"receipt") + (65).to_bytes(4))
+    assert next(payloads) == b"receipt"
+    with pytest.raises(Violation):
+        next(payloads)
 
 
 def test_many_messages_are_split_into_frames_within_the_limit():

@@ -1,6 +1,6 @@
 """Length-prefixed frames, free of I/O."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 import msgspec
 
@@ -33,11 +33,13 @@ class FrameReader:
         self._limit_bytes = limit_bytes
         self._buffer = bytearray()
 
-    def feed(self, data: bytes) -> list[bytearray]:
-        """Returns the payloads that these bytes complete. A bad length raises `Violation`."""
+    def feed(self, data: bytes) -> Iterator[bytearray]:
+        """Yields the payloads that these bytes complete. A bad length raises `Violation`.
+
+        The frames before a bad one are yielded first, however the stream was split.
+        """
         buffer = self._buffer
         buffer += data
-        payloads = []
         while len(buffer) >= _HEADER_BYTES:
             length = int.from_bytes(buffer[:_HEADER_BYTES])
             if not 0 < length <= self._limit_bytes:
@@ -45,6 +47,6 @@ class FrameReader:
             end = _HEADER_BYTES + length
             if len(buffer) < end:
                 break
-            payloads.append(buffer[_HEADER_BYTES:end])
+            payload = buffer[_HEADER_BYTES:end]
             del buffer[:end]
-        return payloads
+            yield payload

@@ -128,6 +128,6 @@ def _greeting(place: str, connection: ssl.SSLSocket) -> Verdicts:
 def _read_hello(connection: ssl.SSLSocket) -> Hello:
     reader = FrameReader(MAX_NODE_FRAME_BYTES)
     while data := connection.recv(4096):
-        if payloads := reader.feed(data):
-            return msgspec.msgpack.decode(payloads[0], type=Hello)
+        for payload in reader.feed(data):
+            return msgspec.msgpack.decode(payload, type=Hello)
     raise ConnectionResetError
