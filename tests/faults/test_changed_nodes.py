@@ -13,7 +13,7 @@ from concordance.node.config import BUILT_IN_SCORER, ScorerConfig
 from concordance.wire.api import LabelledQuestion
 from tests.clusters import concordance, eventually, node_status
 from tests.faults.scorers import BATCH_DEPENDENT, FACTORY, script
-from tests.faults.trials import FORTY, ask, load, more_calls, new_epoch, request
+from tests.faults.trials import FORTY, ask, load, more_calls, new_epoch, request, spent_no_budget
 
 pytestmark = pytest.mark.long
 
@@ -130,10 +130,11 @@ def test_p2_an_epoch_is_not_saved_if_too_many_nodes_depend_on_their_batch(make_r
     assert "batch_size = 1" in refused.detail
 
 
+@pytest.mark.parametrize("spare", [0, None])
 @pytest.mark.parametrize("nodes", [7, FORTY])
-def test_p4_every_node_rolls_over_to_a_new_snapshot_under_load(make_rig, nodes, tmp_path):
+def test_p4_every_node_rolls_over_to_a_new_snapshot_under_load(make_rig, nodes, spare, tmp_path):
     rig = make_rig(nodes)
-    cluster, first = rig.cluster, new_epoch(rig)
+    cluster, first = rig.cluster, new_epoch(rig, spare=spare)
     finding, diagnosis = "zanzibar quills", "hedgehog fever"  # in no document until tonight
     rig.history.questions[0] = LabelledQuestion(finding, diagnosis, [diagnosis, "gout"])
     before = ask(rig, trace=True).trace.support
@@ -157,7 +158,7 @@ def test_p4_every_node_rolls_over_to_a_new_snapshot_under_load(make_rig, nodes, 
         eventually(lambda: all(held(name) == 1 for name in cluster.nodes))
         more_calls(rig, 100)
     assert {call.code for call in rig.history.calls} == {"answered"}
-    assert not any(call.answer.missing for call in rig.history.calls)
+    spent_no_budget(rig, spare)
     after = ask(rig, trace=True).trace.support
     assert all(after[name] != before[name] for name in cluster.nodes)
     assert if_changed(cluster)["outcome"] == "unchanged"

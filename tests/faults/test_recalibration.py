@@ -17,6 +17,7 @@ from tests.faults.trials import (
     new_epoch,
     recovers,
     request,
+    spent_no_budget,
 )
 
 pytestmark = pytest.mark.long
@@ -26,18 +27,19 @@ def digests(rig):
     return {rig.cluster.status(hub).epoch.digest for hub in rig.cluster.hubs}
 
 
+@pytest.mark.parametrize("spare", [0, None])
 @pytest.mark.parametrize("nodes", [7, FORTY])
-def test_p4_recalibration_under_load_fails_no_question_and_mixes_no_epochs(make_rig, nodes):
+def test_p4_recalibration_under_load_fails_no_question_and_mixes_no_epochs(make_rig, nodes, spare):
     rig = make_rig(nodes)
-    epochs = [new_epoch(rig)]
+    epochs = [new_epoch(rig, spare=spare)]
     with load(rig, 150):
         for draw, hub in enumerate(rig.cluster.hubs, 1):
             more_calls(rig, 50)
-            epochs.append(new_epoch(rig, hub, draw))
+            epochs.append(new_epoch(rig, hub, draw, spare=spare))
         more_calls(rig, 50)
     calls = rig.history.calls
     assert {call.code for call in calls} == {"answered"}  # plain HTTP too, with no retry
-    assert not any(call.answer.missing for call in calls)
+    spent_no_budget(rig, spare)
     assert sorted({call.answer.epoch for call in calls}) == epochs
 
 

@@ -64,6 +64,16 @@ def more_calls(rig, count):
     return calls
 
 
+def spent_no_budget(rig, spare):
+    """With no spare places, nobody may be missing. With some, a node may only be passed over."""
+    answers = [answer for _, answer in rig.history.answers()]
+    assert {answer.liars_tolerated for answer in answers} == {
+        rig.cluster.status("hub-0").epoch.budget
+    }
+    assert [answer.unfinished for answer in answers if answer.unfinished] == []
+    assert spare != 0 or [answer.missing for answer in answers if answer.missing] == []
+
+
 def recovers(rig):
     assert rig.settle().obstacle is None
 
