@@ -1,29 +1,29 @@
 """Measures a live cluster of 43 processes while nodes stall, crash, fail and are swamped.
 
-    python benchmarks/silence.py WORKLOAD calm liars evidence timing swamped [--spare 0]
+    python benchmarks/silence.py WORKLOAD calm absent liars crashes evidence timing swamped
 
 Load is 300 questions a second through the client library, open loop, with the default deadline and
 with live muting off. A refusal is an infinite wait. Coverage and size count each distinct question
 once. During *stalls*, 1 to 3 honest nodes are paused at every moment, each for 50 ms to 2 s.
+For comparison, it also runs with version 0.1.0 installed.
 """
 
 import argparse
 import json
 import math
 import os
-import random
 import sys
 import tempfile
-import threading
 import time
 from collections import Counter
-from contextlib import contextmanager, nullcontext
+from contextlib import nullcontext
 from pathlib import Path
 from statistics import fmean
 
 import numpy as np
 from msgspec.structs import replace
 from silence_scorer import ORDERS
+from stalls import stalling
 
 from concordance import Client
 from concordance.files.questions import read_questions
@@ -32,11 +32,9 @@ from concordance.lab.chaos.history import History
 from concordance.lab.cluster.cluster import Cluster
 from concordance.lab.cluster.layout import Recipe
 from concordance.lab.scoring import score_workload
-from concordance.measure.figures import percentile
 from concordance.wire.api import DEFAULT_DEADLINE_MS, CalibrationRequest
 
 PLUG_IN = "silence_scorer:Troubled"
-STALL_S = 0.05, 2.0
 
 
 class Bench:
@@ -49,35 +47,20 @@ class Bench:
     def calibrate(self):
         questions = read_questions(self.options.workload / "calibration.jsonl").questions
         with Client.from_profile(self.cluster.profile) as client:
-            client.calibrate(CalibrationRequest(questions, spare=self.options.spare, force=True))
+            spare = {} if self.options.spare is None else {"spare": self.options.spare}
+            client.calibrate(CalibrationRequest(questions, force=True, **spare))
+
+    def unmuted(self):
+        muted = self.cluster.status("hub-0").epoch.muted
+        return [name for name in self.cluster.nodes if name not in muted]
 
     def order(self, name, **orders):
         draft = self.cluster.processes[name].data_dir / "draft"
         draft.write_text(json.dumps(orders))
         draft.rename(draft.with_name(ORDERS))
 
-    @contextmanager
     def stalls(self, nodes):
-        """Each of three threads pauses its own share of the nodes. The first never rests."""
-        stopping = threading.Event()
-
-        def stall(lane):
-            dice = random.Random(lane)
-            while not stopping.is_set():
-                chosen = [dice.choice(nodes[lane::3])] if not lane or dice.random() < 0.5 else []
-                self.cluster.pause(*chosen)
-                stopping.wait(math.exp(dice.uniform(*map(math.log, STALL_S))))
-                self.cluster.resume(*chosen)
-
-        threads = [threading.Thread(target=stall, args=(lane,)) for lane in range(3)]
-        for thread in threads:
-            thread.start()
-        try:
-            yield
-        finally:
-            stopping.set()
-            for thread in threads:
-                thread.join()
+        return stalling([self.cluster.processes[name].pid for name in nodes])
 
     def run(self, label, during=None, event=None, rate_per_s=300):
         """`event` is called a third of the way in."""
@@ -97,17 +80,18 @@ def describe(history):
     first = {call.question: answer for call, answer in reversed(history.answers())}
     yield f"{len(answers) / (calls[-1].due_s - calls[0].due_s):.0f} answered/s,"
     yield f"refused {dict(Counter(call.code for call in calls if not call.answer))},"
-    yield f"p50 {percentile(waits_ms, 0.5):.1f} p99 {percentile(waits_ms, 0.99):.1f} ms,"
+    p50_ms, p99_ms = np.quantile(waits_ms, (0.5, 0.99), method="inverted_cdf")
+    yield f"p50 {p50_ms:.1f} p99 {p99_ms:.1f} ms,"
     if not answers:
         return
-    yield f"at the deadline {fmean(DEFAULT_DEADLINE_MS <= ms < math.inf for ms in waits_ms):.2%},"
+    yield f"deadline {fmean(DEFAULT_DEADLINE_MS <= ms < math.inf for ms in waits_ms):.2%},"
     yield f"cover {fmean(a.holds(history.questions[q].answer) for q, a in first.items()):.1%}"
-    yield f"size {fmean(len(a.answers) for a in first.values()):.2f}"
-    yield f"({fmean(sum(not k.precaution for k in a.answers) for a in first.values()):.2f} firm),"
-    yield f"exact {fmean(a.exact for a in answers):.0%},"
-    yield f"with missing {fmean(bool(a.missing) for a in answers):.2%}"
-    yield f"unfinished {fmean(bool(a.unfinished) for a in answers):.2%},"
-    yield f"{len(answers[-1].muted)} muted,"
+    yield f"size {fmean(len(a.answers) for a in first.values()):.2f},"
+    yield f"muted {len(answers[-1].muted)} missing {fmean(bool(a.missing) for a in answers):.2%}"
+    if hasattr(answers[0], "unfinished"):
+        yield f"unfinished {fmean(bool(a.unfinished) for a in answers):.2%},"
+        yield f"firm {fmean(sum(not k.precaution for k in a.answers) for a in first.values()):.2f}"
+        yield f"exact {fmean(a.exact for a in answers):.0%},"
 
 
 def calm(bench):
@@ -124,23 +108,41 @@ def calm(bench):
     bench.run("stalls, hub killed", stalls(cluster.nodes), kill_and_restart)
 
 
+def absent(bench):
+    """The dead nodes are unmuted ones, since a muted node's absence changes nothing."""
+    bench.run("nobody absent")
+    for count, name in enumerate(bench.unmuted()[-3:], 1):
+        bench.cluster.kill(name)
+        bench.run(f"{count} absent")
+
+
 def liars(bench):
     """They calibrate high and then hide the answer."""
-    cluster, crashing = bench.cluster, bench.cluster.nodes[-3:]
+    cluster = bench.cluster
+    cluster.restart(*cluster.nodes[:8], lie="hide")
+    bench.calibrate()
+    bench.run("8 liars, calm")
+    bench.run("8 liars, stalls", bench.stalls(cluster.nodes[8:]))
+
+
+def crashes(bench):
+    cluster = bench.cluster
     for count in (6, 8):
         cluster.restart(*cluster.nodes[:count], lie="hide")
         bench.calibrate()
-        if count == 8:
-            bench.run("8 liars, calm")
-            bench.run("8 liars, stalls", bench.stalls(cluster.nodes[count:]))
+        crashing = bench.unmuted()[-3:]
         cluster.kill(*crashing)
         bench.run(f"{count} liars, 3 crashes")
         cluster.restart(*crashing)
 
 
 def evidence(bench):
-    scores = score_workload(bench.options.workload)
-    informed = np.argsort(-scores.heldout.answer_support.T.astype(int), kind="stable")
+    """Of the unmuted nodes, those with the most support for the right answer fail."""
+    scores = score_workload(bench.options.workload, min_patients=bench.options.min_patients)
+    unmuted = bench.unmuted()
+    counted = scores.heldout.answer_support.T + 1.0
+    informed = np.argsort(-counted * np.isin(scores.nodes, unmuted), kind="stable")
+    bench.run("nobody fails")
     for count in (1, 3, 8):
         for seat, name in enumerate(scores.nodes):
             pairs = zip(scores.heldout.questions, informed[:, :count], strict=True)
@@ -167,7 +169,9 @@ def swamped(bench):
 # Each case, and how many calls its plug-in may take at once. None: the built-in scorer.
 CASES = {
     "calm": (calm, None),
+    "absent": (absent, None),
     "liars": (liars, None),
+    "crashes": (crashes, None),
     "evidence": (evidence, 1),
     "timing": (timing, 128),
     "swamped": (swamped, 1),
@@ -180,6 +184,7 @@ def main():
     parser.add_argument("cases", nargs="+", choices=CASES)
     parser.add_argument("--seconds", type=float, default=20)
     parser.add_argument("--spare", type=int)
+    parser.add_argument("--min-patients", type=int, default=5)
     options = parser.parse_args()
     import_path = [sys.path[0], *os.environ.get("PYTHONPATH", "").split(os.pathsep)]
     os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, import_path))  # for the plug-in
@@ -189,9 +194,9 @@ def main():
         with folder, Cluster.create(Path(folder.name) / "cluster", recipe) as cluster:
             for name in cluster.hubs:
                 cluster.configure(name, automatic_muting=False)
-            for name in cluster.nodes if concurrency else ():
-                scorer = replace(cluster.config(name).scorer, concurrency=concurrency)
-                cluster.configure(name, scorer=scorer)
+            for name in cluster.nodes:
+                scorer = replace(cluster.config(name).scorer, concurrency=concurrency or 1)
+                cluster.configure(name, scorer=scorer, min_patients=options.min_patients)
             cluster.up()
             bench = Bench(options, cluster)
             bench.calibrate()
