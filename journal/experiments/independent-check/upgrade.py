@@ -154,7 +154,7 @@ def nodes_one_at_a_time(rig):
     rig.expect("status says who should index again", "index" in said, [True], said)
     for name in (HUBS[0], NODES[0]):
         done = command("doctor", rig.processes[name]["config"], check=False)
-        rig.note("said", what=f"doctor {name}", text=done.stdout + done.stderr)
+        rig.expect(f"doctor {name}", done.returncode, [0], done.stdout + done.stderr)
 
 
 def advice(said):
@@ -163,7 +163,6 @@ def advice(said):
 
 def calibrate_with_no_file(rig):
     report = json.loads(operate(rig, "calibrate", "--json"))
-    rig.note("said", what="calibrate", text={**report, "nodes": None})
     rig.expect("the new defaults", [report["outcome"], report["spare"]], [["acknowledged", 3]])
     rig.expect("every stored question", report["questions"], [CALIBRATION_QUESTIONS])
     rig.expect("the operator's mute stays", rig.honest[0] in newest(rig)["muted"], [True])
@@ -240,6 +239,19 @@ def old_cds_hooks(rig):
     rig.expect("the old cds_hooks.py", answered, [True], card)
 
 
+def open_epoch_on_old_snapshots(rig):
+    """The old plug-in must score a catalogue too."""
+    catalogue = rig.folder / "catalogue.txt"
+    catalogue.write_text("\n".join({text for q in rig.labelled for text in q["candidates"]}))
+    operate(rig, "calibrate", "--catalogue", catalogue)
+    scored = set()
+    for labelled in rig.labelled[:20]:
+        body = {"question": labelled["question"], "trace": True}
+        support = rig.json(HUBS[0], "/v1/answers", body)[1].get("trace", {}).get("support", {})
+        scored |= {name for name, row in support.items() if any(row)}
+    rig.expect("nodes that score no catalogue", sorted(set(rig.honest[1:]) - scored), [[]])
+
+
 def old_backup_restored(rig):
     """After every disk is lost, as docs/recovery.md says. It undoes orders, so it comes last."""
     rig.kill(HUBS)
@@ -272,4 +284,4 @@ EPISODES = [
     old_programs,
     old_operators_folder,
 ]
-AFTER_THE_LOAD = [old_cds_hooks, old_backup_restored]
+AFTER_THE_LOAD = [old_cds_hooks, open_epoch_on_old_snapshots, old_backup_restored]
