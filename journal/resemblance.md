@@ -45,4 +45,4 @@ just that. It is also the right thing to judge, since the guarantee is for quest
 calibration's. "A 4-year-old boy presents with microcephaly, seizures and global developmental delay" gets
 the notice in a Phenopackets epoch, whose cases are bare lists of terms.
 
-[experiments/resemblance](experiments/resemblance) repeats all of this, at the commit that added it.
+[experiments/resemblance](experiments/resemblance) repeats all of this, at commit afab9a2.
