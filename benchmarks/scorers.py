@@ -12,6 +12,7 @@ from concordance.node.search.scorer import open_scorer
 
 STRAGGLE_S = 0.2
 HONEST = range(5, 40)
+NEIGHBOURS = (2, 1, 1, 1, 0.5, 0.5, 0.5)
 
 
 class Known(msgspec.Struct):
@@ -41,6 +42,16 @@ class Free:
         weights[(self._offset + len(question)) % len(candidates)] = 1.0
         weights[candidates.index(self._answers[question])] += 1 + len(question) % 7
         return weights
+
+    def for_catalogue(self, conditions):
+        self._places = {condition.text: place for place, condition in enumerate(conditions)}
+        return self
+
+    def best(self, question, count):
+        """The answer, and a few of its neighbours in the catalogue."""
+        first, step = self._places[self._answers[question]], 1 + self._offset % 5
+        places = [(first + step * turn) % len(self._places) for turn in range(len(NEIGHBOURS) + 1)]
+        return places, [8 + len(question) % 7, *NEIGHBOURS]
 
 
 class Straggling:

@@ -43,7 +43,7 @@ def test_a_stop_while_a_caller_is_being_accepted_strands_nothing(config, caplog,
                 await asyncio.sleep(0)
             stopping.set()
             await serving
-        return server._connections
+        return server.connections.open
 
     assert uvloop.run(run()) == set()
     assert caplog.text == ""

@@ -21,10 +21,11 @@ from concordance.hub.consensus.peers import Peers
 from concordance.hub.consensus.replication import Replication
 from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.epochs.tables import Tables
+from concordance.hub.fronts.pool import Fronts
 from concordance.hub.http.routes import Routes
 from concordance.hub.http.server import Server, is_loopback
 from concordance.hub.http.services import Services
-from concordance.hub.http.tls import HttpsCertificate
+from concordance.hub.http.tls import CERTIFICATE_POLL_S, HttpsCertificate
 from concordance.hub.keys import read_secret, read_signing_key
 from concordance.hub.listening import LinkListener
 from concordance.hub.muting.driver import Muting
@@ -44,7 +45,6 @@ from concordance.wire.tls import Credentials, Identity
 
 log = logging.getLogger(__name__)
 
-_CERTIFICATE_POLL_S = 1.0
 # Each TLS read and write gives up the GIL, and a question takes 80 of them. At the default of
 # 5 ms, one busy thread would make the event loop wait that long for each.
 _SWITCH_INTERVAL_S = 0.00005
@@ -102,8 +102,17 @@ class Hub:
             muting=muting,
             calibrator=Calibrator(config, orders, epochs, links, fanout),
         )
-        served_certificate = None if is_loopback(config.http_listen) else https_certificate
-        self.server = Server(config.http_listen, served_certificate, Routes(self.services).respond)
+        routes, is_plain = Routes(self.services), is_loopback(config.http_listen)
+        self.server = Server(
+            config.http_listen, None if is_plain else https_certificate, routes.respond
+        )
+        self._fronts = Fronts(
+            self.server,
+            None if is_plain else config.https_files,
+            config.fronts,
+            lambda: fanout.room.admitted,
+            routes.count_shed,
+        )
         self._audit = audit
         self._duties: list[Duty] = [
             listener.run,
@@ -127,7 +136,7 @@ class Hub:
         """Serves and runs every part's duty until `stopping`, then saves the audit record."""
         async with asyncio.TaskGroup() as group:
             tasks = [group.create_task(duty()) for duty in self._duties]
-            await self.server.serve_until(stopping)
+            await self._fronts.serve_until(stopping)
             for task in tasks:
                 task.cancel()
         if self._audit is not None:
@@ -159,6 +168,6 @@ def _route(config: HubConfig, links: NodeLinks, peers: Peers, peer: Identity) ->
 
 async def _follow_certificates(credentials: Credentials, https: HttpsCertificate) -> None:
     while True:
-        await asyncio.sleep(_CERTIFICATE_POLL_S)
+        await asyncio.sleep(CERTIFICATE_POLL_S)
         credentials.refresh()
         https.refresh()

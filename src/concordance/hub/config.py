@@ -43,6 +43,8 @@ class HubConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     data_dir: Path
     link_listen: Address
     http_listen: Address  # plain HTTP on a loopback address, TLS on any other
+    # Child processes that speak HTTP for the hub. None: a few, and only while it is busy.
+    fronts: Annotated[int, Meta(ge=0, le=64)] | None = None
     # For HTTPS, if clients should see another certificate than the link's.
     http_certificate: Path | None = None
     http_key: Path | None = None

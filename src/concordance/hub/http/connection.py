@@ -66,7 +66,7 @@ class Connection(asyncio.BufferedProtocol):
 
     def __init__(self, shared: Shared, address: str, context: ssl.SSLContext | None) -> None:
         self._shared = shared
-        self._address = address
+        self.address = address
         self._context = context
         self._loop = asyncio.get_running_loop()
         self._token_name: str | None = None
@@ -87,6 +87,7 @@ class Connection(asyncio.BufferedProtocol):
         self._is_ending = False  # nothing more will be sent
         self._unsent_bytes = 0
         self._deadline_s = time.monotonic() + PATIENCE_S
+        self.is_kept = True  # after its next reply
         self.closed: asyncio.Future[None] = self._loop.create_future()
 
     # What the server and the application call.
@@ -147,7 +148,7 @@ class Connection(asyncio.BufferedProtocol):
             self._queued_s = time.monotonic()
             self._set_reading(False)
             self._account()
-            self._shared.handshakes.add(self._address, self._begin_tls)
+            self._shared.handshakes.add(self.address, self._begin_tls)
         else:
             self._step_soon()
 
@@ -297,7 +298,9 @@ class Connection(asyncio.BufferedProtocol):
             and self._unread <= MAX_REQUEST_BYTES
             and "expect" not in head.headers
         )
-        keep_alive = head.keep_alive and can_skip_body and not self._is_last_request
+        keep_alive = (
+            head.keep_alive and can_skip_body and self.is_kept and not self._is_last_request
+        )
         self._write(_encode(response, keep_alive, with_body=head.method != "HEAD"))
         self._head, self._deadline_s = None, time.monotonic() + IDLE_S
         self._replies_since_token += 1
@@ -387,7 +390,7 @@ class Connection(asyncio.BufferedProtocol):
 
     @property
     def _owner(self) -> str:
-        return self._token_name or self._address
+        return self._token_name or self.address
 
     @property
     def _budget(self) -> ConnectionBudget:
