@@ -50,6 +50,7 @@ class AsyncClient:
         return cls(read_profile(path))
 
     async def close(self) -> None:
+        """Closes the connections to the hubs, and stops watching them."""
         await self._hubs.close()
 
     async def __aenter__(self) -> Self:
@@ -128,6 +129,7 @@ class AsyncClient:
         return await self._read("/v1/catalogue", self._any_token, list[Condition])
 
     async def epoch(self, number: int) -> api.EpochDetail:
+        """A past or present epoch's settings, and the support that set its cutoffs."""
         return await self._read(f"/v1/epochs/{number}", self._admin_token, api.EpochDetail)
 
     async def calibration_questions(self, epoch: int) -> list[str]:
@@ -173,9 +175,11 @@ class AsyncClient:
         return await self._every(request, api.Done)
 
     async def mute(self, name: str, *, lift: bool = False) -> api.Done:
+        """Leaves a node's scores out in a new epoch or, with `lift`, lets them back in."""
         return await self._act("DELETE" if lift else "PUT", f"/v1/mutes/{_segment(name)}")
 
     async def set_automatic_muting(self, on: bool) -> api.Done:
+        """Says whether the hubs may mute and release nodes on live traffic."""
         return await self._act("PUT" if on else "DELETE", "/v1/automatic-muting")
 
     async def prune(self, keep: int) -> api.Done:
@@ -189,9 +193,11 @@ class AsyncClient:
         return _decode(await self._hubs.once(await self._choose(), call), api.Done)
 
     async def add_member(self, name: str) -> api.Done:
+        """Makes the node a member from the next calibration."""
         return await self._act("PUT", f"/v1/members/{_segment(name)}")
 
     async def remove_member(self, name: str) -> api.Done:
+        """Drops the node from the next calibration. It stays a member until then."""
         return await self._act("DELETE", f"/v1/members/{_segment(name)}")
 
     async def revoke_certificate(self, serial: str) -> api.Done:
@@ -199,13 +205,16 @@ class AsyncClient:
         return await self._act("PUT", f"/v1/revocations/{_segment(serial)}")
 
     async def issue_token(self, request: api.TokenRequest) -> api.TokenInfo:
+        """Makes a token. The reply is the only place where its text is ever shown."""
         call = Request("POST", "/v1/tokens", self._admin_token, _encode(request))
         return _decode(await self._hubs.once(await self._choose(), call), api.TokenInfo)
 
     async def revoke_token(self, name: str) -> api.Done:
+        """Ends the named token. Raises `NotSaved` if no majority of hubs holds that yet."""
         return await self._act("DELETE", f"/v1/tokens/{_segment(name)}")
 
     async def tokens(self) -> list[api.TokenInfo]:
+        """The tokens' names, roles, rates and ends, but not their text."""
         return await self._read("/v1/tokens", self._admin_token, list[api.TokenInfo])
 
     async def audit_entry(self, answer_id: str) -> api.AuditEntry:
@@ -226,6 +235,7 @@ class AsyncClient:
         return _decode(await self._hubs.any(request, hedge_after_s=60), api.Explanation)
 
     async def explain(self, answer_id: str) -> api.Explanation:
+        """Finds a past answer in the audit record, and has a hub compute it again."""
         return await self.recompute(await self.audit_entry(answer_id))
 
     @property

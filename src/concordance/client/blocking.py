@@ -79,6 +79,7 @@ class Client:
 
     @property
     def highest_epoch(self) -> int:
+        """The newest epoch that this client has seen. It returns no older one."""
         return self._client.highest_epoch
 
     def close(self) -> None:

@@ -17,6 +17,7 @@ _LOW_DISK_BYTES = 2 << 30  # the audit record stops at half of this
 
 
 def status_of(hub: Services) -> Status:
+    """This hub's view as of now, alerts included. It asks no other process."""
     epoch = hub.epochs.active
     roster = hub.orders.roster(hub.config.members)
     names = {*roster, *hub.links.by_name, *(epoch.panel.names if epoch else ())}
