@@ -25,7 +25,7 @@ from concordance.merge.limits import default_spare
 
 ALPHA = 0.05
 DEADLINE_MS = 400
-_RULES_KEPT = 3
+_RULES_KEPT = 4
 _HONEST_WAIT_MS = 3.0  # the median
 
 
@@ -190,7 +190,8 @@ class Simulation:
             offered = seen._replace(caller="hostile", key=key) if is_hostile[at] else seen
             self._sampler.offer(offered.caller, offered)
         end_s, policy = now_s + REVIEW_EVERY_S, self._policies[hub]
-        proposal = policy.review(self.record, self._sampler.take(), end_s)
+        batch = [each.decided_by(rule) for each in self._sampler.take()]
+        proposal = policy.review(self.record, batch, end_s)
         if proposal and not self._saving:
             if proposal.is_borne_out(rule, self.rule(proposal.draft)):
                 self._saving = end_s + self._traffic.epoch_delay_s, proposal

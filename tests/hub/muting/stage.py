@@ -88,6 +88,7 @@ class Stage:
 
     def review_all(self, batch):
         self.now_s += REVIEW_EVERY_S
+        batch = [each.decided_by(self.rule(self.record)) for each in batch]
         proposal = self.policy.review(self.record, batch, self.now_s)
         if proposal and not proposal.is_borne_out(
             self.rule(self.record), self.rule(proposal.draft)

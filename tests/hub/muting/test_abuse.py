@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from concordance.hub.muting.estimate import Estimate
 from concordance.lab.liars.band import Band
 from concordance.lab.liars.flooding import Flood
 from concordance.lab.simulation import SimulatedConsortium
@@ -86,13 +87,14 @@ def test_no_muting_takes_the_smallest_cutoff_to_zero():
     assert stage.consortium.rule(stage.consortium.muted_in(stage.record)).smallest_cutoff > 0
 
 
-def test_liars_gain_nothing_by_knowing_which_questions_are_replayed():
+@pytest.mark.parametrize("strength", [0.15, 1])
+def test_liars_gain_nothing_by_knowing_which_questions_are_replayed(strength):
     """They behave on a fifth of the labelled questions, and hide the answer on the rest."""
     calibrated = Band("flood:zero", LIARS, labelled()).calibrate(labelled())
     calibrated.support[:400] = labelled().support[:400]
     stage = Stage(SimulatedConsortium(calibrated, BUDGET))
     band = stage.band("flood")
-    band.switch_to(Flood(0.15))
+    band.switch_to(Flood(strength))
     for _ in range(5):
         stage.review(band=band)
     assert stage.muted == LIAR_NAMES
@@ -136,6 +138,34 @@ def test_liars_that_leave_questions_unfinished_are_muted(share):
         stage.fresh(1)
         if stage.muted:
             break
+    assert stage.muted == LIAR_NAMES
+
+
+def test_liars_that_leave_only_one_topic_unfinished_are_muted():
+    stage = Stage()
+    for _ in range(6):
+        asked = stage.fresh(100)
+        waits_ms = np.where(asked.support.sum(axis=1).argmax(axis=1) == 0, math.inf, 3)
+        stage.review(asked, slow=dict.fromkeys(LIARS, waits_ms))
+    assert stage.muted == LIAR_NAMES
+
+
+def test_slow_traffic_hides_no_liars_that_leave_one_question_in_twenty_unfinished():
+    stage = Stage()
+    for number in range(200):
+        stage.review(stage.fresh(1), slow=None if number % 20 else STALLING)
+    assert stage.muted == LIAR_NAMES
+
+
+def test_a_flood_that_the_estimate_misses_is_seen_in_the_served_sets(monkeypatch):
+    """The estimate finds only cutoffs three times too high, as it can after a `cliff`."""
+    stage, cutoffs = Stage(), Estimate._cutoffs
+
+    def too_high(estimate, groups):
+        return cutoffs(estimate, groups) * (3 if groups.shape[1] == NODES else 1)
+
+    monkeypatch.setattr(Estimate, "_cutoffs", too_high)
+    stage.review(band=stage.band("flood"))
     assert stage.muted == LIAR_NAMES
 
 

@@ -157,10 +157,10 @@ class Calibrator:
                     raise HubRefusal("calibration_failed", f"{notes[-1]}. --force saves it anyway")
             reports.append(await asyncio.to_thread(report_on, draft, calibration, rule))
             reports[-1].notes[:0] = notes
+            size = reports[-1].expected_set_size
             if request.trial:
-                reports[-1].outlook = await asyncio.to_thread(outlook_of, draft, calibration)
-            usual_size = reports[-1].expected_set_size or 0
-            return Epoch(replace(draft, usual_size=usual_size), calibration)
+                reports[-1].outlook = await asyncio.to_thread(outlook_of, draft, calibration, size)
+            return Epoch(replace(draft, usual_size=size or 0), calibration)
 
         if request.trial:
             await change(await self._epochs.newest())

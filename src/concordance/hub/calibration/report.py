@@ -58,12 +58,16 @@ def report_on(draft: EpochRecord, calibration: Calibration, rule: EpochRule) -> 
     )
 
 
-def outlook_of(draft: EpochRecord, calibration: Calibration) -> list[Outlook]:
-    """Estimated set sizes with these questions and with twice as many, calm and under attack."""
-    outlook = []
+def outlook_of(
+    draft: EpochRecord, calibration: Calibration, expected_size: float | None
+) -> list[Outlook]:
+    """Sizes for these questions and for twice as many, scaled to the real rule's expected size."""
+    outlook, scale = [], 0.0
     for times in (1, 2):
         most = most_muted(draft, times * questions_for_table(draft, calibration))
-        usual, attacked = (round(s, 2) for s in expected_sizes(draft, calibration, most, times))
+        sizes = expected_sizes(draft, calibration, most, times)
+        scale = scale or (expected_size or sizes[0]) / sizes[0]
+        usual, attacked = (round(scale * size, 2) for size in sizes)
         questions = times * len(calibration.cutoff)
         outlook.append(Outlook(questions, usual, attacked if most == draft.budget else None))
     return outlook

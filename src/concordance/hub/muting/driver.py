@@ -134,7 +134,8 @@ class Muting:
             basis = await asyncio.to_thread(Basis.of, record, epoch.calibration)
             await self._worker.hold(Policy, record, basis)
             self._lineage = lineage
-        batch = [_observation(each) for each in closed if each.epoch == record.number]
+        seen = [_observation(each) for each in closed if each.epoch == record.number]
+        batch = await asyncio.to_thread(lambda: [each.decided_by(epoch.rule) for each in seen])
         return await self._worker.ask(Policy.review, record, batch, time.time())
 
     async def _order(self, name: str, change: Callable[[EpochRecord], Mutes]) -> str:

@@ -53,6 +53,8 @@ class Estimate:
         """
         reach, support = self._reach(sample), sample.support
         weights = sample.weights[sample.question]
+        # Liars can calibrate so that few groups have a low cutoff, and the estimate misses those.
+        reach = np.where(sample.is_served, reach.clip(1), reach)
         near, weaker = weights * (abs(reach - 1) < _NEAR), weights * (abs(reach - 0.5) < _NEAR)
         near, weaker = (each / max(each.sum(), 1e-9) for each in (near, weaker))
         shares = support / support[:, self._heard].sum(axis=1, keepdims=True).clip(1)
@@ -94,5 +96,6 @@ class Estimate:
 
 
 def ranked(suspicion: Floats, muted: Nodes) -> list[list[int]]:
-    """For each sign, the unmuted nodes with the most suspect first."""
-    return [[n for n in order if n not in muted] for order in np.argsort(-suspicion).tolist()]
+    """For each sign, the unmuted nodes with the most suspect first. The clearest sign is first."""
+    signs = suspicion[np.argsort(-suspicion.clip(0).sum(axis=1))]
+    return [[n for n in order if n not in muted] for order in np.argsort(-signs).tolist()]

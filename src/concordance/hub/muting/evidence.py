@@ -13,7 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from concordance.epoch.record import Calibration
-from concordance.epoch.rule import Responses
+from concordance.epoch.rule import EpochRule, Responses
 from concordance.merge.sharpening import sharpen
 from concordance.merge.sparse import gather
 
@@ -36,6 +36,14 @@ class Observation(NamedTuple):
     choices: int  # how many a full set would hold
     responses: Responses  # of every member, muted or not
     waits_ms: Sequence[float]  # as `Tally.costs_ms` gives them
+    served: Sequence[int] = ()  # the set, without its precautions
+
+    def decided_by(self, rule: EpochRule) -> "Observation":
+        """With the set that this rule serves."""
+        decision = rule.decision(self.responses, self.choices)
+        return self._replace(
+            served=[at for at, _ in decision.kept if at not in decision.precautions]
+        )
 
 
 class Reading(NamedTuple):
@@ -44,6 +52,7 @@ class Reading(NamedTuple):
     seen: Observation
     topic: Topic
     support: NDArray[np.uint16]  # sharpened, as (candidates, nodes). Silence is zero.
+    is_served: NDArray[np.bool_]  # by candidate
 
 
 class Sampler(Generic[Item]):
@@ -97,7 +106,8 @@ class Topics:
         favour = np.sqrt(support).sum(axis=1)  # roots, so that a few nodes count for little
         best = np.argsort(-favour)[: min(WINDOW, np.count_nonzero(favour))]
         topic = names[int(favour.argmax())]
-        return Reading(seen, topic if topic in self._shares else None, support[best])
+        is_served = np.isin(best if seen.candidates else np.array(names)[best], seen.served)
+        return Reading(seen, topic if topic in self._shares else None, support[best], is_served)
 
     def most(self, topic: Topic, total: float) -> float:
         """How much of `total` questions one topic may make up."""
@@ -114,6 +124,8 @@ class Sample:
     def __init__(self, readings: Sequence[Reading], topics: Topics) -> None:
         self.seen = [each.seen for each in readings]
         self.support = np.concatenate([each.support for each in readings]).astype(np.float32)
+        self.is_served = np.concatenate([each.is_served for each in readings])
+        self.served_sizes = np.array([len(each.served) for each in self.seen], np.float64).clip(1)
         self.question = np.repeat(np.arange(len(readings)), [len(e.support) for e in readings])
         self.choices = np.array([each.choices for each in self.seen], np.float64)
         self.callers = np.unique([each.caller for each in self.seen], return_inverse=True)[1]

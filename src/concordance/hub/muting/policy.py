@@ -79,7 +79,7 @@ class Policy:
     def __init__(self, record: EpochRecord, basis: Basis) -> None:
         self._record, self._basis = record, basis
         self._names = [member.name for member in record.members]
-        self._window, self._holdups = Window(basis.topics), Holdups(basis.topics, record)
+        self._window, self._holdups = Window(basis.topics), Holdups(record)
         self._epochs_allowed = Bucket(1 / EPOCH_EVERY_S, EPOCHS_AT_ONCE)
         self._thorough_s = -np.inf
         self._waiting: Proposal | None = None
@@ -92,7 +92,7 @@ class Policy:
         if batch:
             readings = [self._basis.topics.read(each, record.power) for each in batch]
             self._window.add(readings)
-            self._holdups.add(readings)
+            self._holdups.add(batch)
             # A finding stands until it can be acted on, or liars would flood between epochs.
             self._waiting = self._judge(now_s) or self._waiting
         return None if self._epochs_allowed.wait_s(now_s) else self._waiting
@@ -107,7 +107,7 @@ class Policy:
         if record.number != self._record.number:
             self.withdraw(now_s)  # liars aim anew in each epoch
             if not self._nodes(record.muted) >= self._nodes(self._record.muted):
-                self._holdups = Holdups(self._basis.topics, record)  # a node may have been mended
+                self._holdups = Holdups(record)  # a node may have been mended
         self._record = record
 
     def _judge(self, now_s: float) -> Proposal | None:
@@ -116,35 +116,40 @@ class Policy:
         if is_thorough := abs(now_s - self._thorough_s) >= _THOROUGH_EVERY_S:
             self._thorough_s = now_s
         stallers = self._holdups.stallers()
-        best = current = self._weigh(self._record, sample, stallers)
-        drafts = self._mutings(current, sample, stallers, is_thorough)
-        for draft in drafts:
+        current = self._weigh(self._record, sample, stallers)
+        suspicion = current.estimate.suspicion(sample)
+        if set(_standouts(suspicion)) - self._nodes(self._record.muted):
+            # An estimate may miss a flood. Otherwise it is fairer to compare two estimates.
+            current = self._weigh(self._record, sample, stallers, sample.served_sizes)
+        for draft in self._mutings(current.size, suspicion, stallers, is_thorough):
             option = self._weigh(draft, sample, stallers)
-            saving, error = sample.saving(best.costs, option.costs)
-            best = option if saving - 3 * error > CLEAR_SAVING else best
+            saving, error = sample.saving(current.costs, option.costs)
+            if saving - 3 * error > CLEAR_SAVING:
+                return self._propose(current, option, sample, stallers, now_s)
         # Half of the allowance is kept for relapses.
         may_release = is_thorough and not self._epochs_allowed.wait_s(now_s, EPOCHS_AT_ONCE // 2)
-        if best is current and may_release and (release := self._release(sample, stallers, now_s)):
+        if may_release and (release := self._release(sample, stallers, now_s)):
             option = self._weigh(release, sample, stallers)
-            best = option if sample.saving(current.costs, option.costs)[0] >= 0 else best
-        return None if best is current else self._propose(current, best, sample, stallers, now_s)
+            if sample.saving(current.costs, option.costs)[0] >= 0:
+                return self._propose(current, option, sample, stallers, now_s)
+        return None
 
     def _mutings(
-        self, current: _Option, sample: Sample, stallers: list[int], is_thorough: bool
+        self, size: float, suspicion: Floats, stallers: list[int], is_thorough: bool
     ) -> Iterator[EpochRecord]:
-        """The likeliest and smallest first. Each later one must be clearly better again."""
+        """The likeliest first. The smallest estimate would often be for muting honest nodes."""
         record, muted = self._record, self._nodes(self._record.muted)
-        suspicion = current.estimate.suspicion(sample)
         stalling = [node for node in stallers if node not in muted]
         standouts = _standouts(suspicion)
         swelling = [node for node in standouts if node not in muted]
-        groups = [swelling, *ranked(suspicion, muted)] if is_thorough or swelling else []
+        orders = [[], *ranked(suspicion, muted)] if is_thorough or swelling else []
+        groups = [[*dict.fromkeys(swelling + each)] for each in orders]
         # Muted liars that behave look better than any honest node, and would win their places back.
         # So only a staller replaces anyone while the muting keeps its promise.
         free = Mutes.of(record).free_places(record.budget)
         if not record.promised_size:  # format 1 has no room for one
             groups[1:] = [each[:free] for each in groups[1:]]
-        elif current.size <= _BROKEN_PROMISE * record.promised_size:
+        elif size <= _BROKEN_PROMISE * record.promised_size:
             groups = [each[:free] for each in groups]
         still_suspect = self._named(muted.intersection(standouts + stallers))
         tried = {muted}
@@ -179,9 +184,11 @@ class Policy:
         depth = record.budget + min(record.spare, round(np.mean([*map(len, absent)])))
         return Estimate(self._basis.answers, muted, depth, record.rank)
 
-    def _weigh(self, record: EpochRecord, sample: Sample, stallers: list[int]) -> _Option:
+    def _weigh(
+        self, record: EpochRecord, sample: Sample, stallers: list[int], sizes: Floats | None = None
+    ) -> _Option:
         estimate = self._estimate(record, sample)
-        sizes = estimate.sizes(sample)
+        sizes = estimate.sizes(sample) if sizes is None else sizes
         held, filled = self._holdups.harm(frozenset(stallers) - self._nodes(record.muted))
         slowness = min(1 + _HOLDUP_PRICE * held, MOST_GROWTH)
         size = float(np.average(sizes, weights=sample.weights))

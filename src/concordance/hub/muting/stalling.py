@@ -13,17 +13,20 @@ import numpy as np
 
 from concordance.epoch.record import EpochRecord
 from concordance.hub.muting.estimate import Nodes
-from concordance.hub.muting.evidence import REVIEWS_REMEMBERED, Reading, Topic, Topics
+from concordance.hub.muting.evidence import REVIEWS_REMEMBERED, WINDOW, Observation
 
 _FEWEST_HOLDUPS = 8  # distinct questions
 _FEWEST_REVIEWS = 5  # longer than a paused node takes to fail its heartbeats, and not be asked
 _TIMES_ITS_PEERS = 5
+_FEWEST_REMEMBERED = (
+    4 * WINDOW
+)  # questions, so that a few holdups are a small share of slow traffic
 
 
 class _Holdup(NamedTuple):
     caller: str
     key: int
-    topic: Topic
+    replies: list[int]  # by member, hashed
     nodes: Nodes
     filled: dict[int, int]  # by unfinished node: the candidates that it may have put in the set
 
@@ -31,35 +34,40 @@ class _Holdup(NamedTuple):
 class Holdups:
     """The questions that were held up in the latest reviews, and by whom."""
 
-    def __init__(self, topics: Topics, record: EpochRecord) -> None:
-        self._topics = topics
+    def __init__(self, record: EpochRecord) -> None:
         self._members, self._deadline_ms = len(record.members), record.deadline_ms
         self._tolerated = record.budget + record.spare
-        self._asked: deque[Counter[str]] = deque(maxlen=REVIEWS_REMEMBERED)
-        self._held: deque[list[_Holdup]] = deque(maxlen=REVIEWS_REMEMBERED)
+        self._asked: deque[Counter[str]] = deque()
+        self._held: deque[list[_Holdup]] = deque()
 
-    def add(self, readings: Sequence[Reading]) -> None:
+    def add(self, batch: Sequence[Observation]) -> None:
         """Notes which nodes held up each of one review's questions."""
-        waits = np.nan_to_num(np.clip([e.seen.waits_ms for e in readings], 0, self._deadline_ms))
+        waits = np.nan_to_num(np.clip([e.waits_ms for e in batch], 0, self._deadline_ms))
         usual = np.sort(waits, axis=1)[:, [-self._tolerated - 1]]
         is_late = waits > 1.5 * usual + self._deadline_ms / 8
         holdups = []
-        for (seen, topic, _), row in zip(readings, is_late, strict=True):
+        for seen, row in zip(batch, is_late, strict=True):
             if nodes := frozenset(np.flatnonzero(row).tolist()):
                 filled = dict.fromkeys(nodes.intersection(seen.responses.unfinished), seen.choices)
-                holdups.append(_Holdup(seen.caller, seen.key, topic, nodes, filled))
-        self._asked.append(Counter(each.seen.caller for each in readings))
+                replies = list(map(hash, seen.responses.replies))
+                holdups.append(_Holdup(seen.caller, seen.key, replies, nodes, filled))
+        self._asked.append(Counter(each.caller for each in batch))
         self._held.append(holdups)
+        while (
+            len(self._asked) > REVIEWS_REMEMBERED
+            and sum(map(Counter.total, self._asked)) > _FEWEST_REMEMBERED
+        ):
+            del self._asked[0], self._held[0]
 
     def stallers(self) -> list[int]:
         """The worst first."""
-        questions: list[dict[int, Topic]] = [{} for _ in range(self._members)]
+        questions: list[dict[int, list[int]]] = [{} for _ in range(self._members)]
         reviews = Counter[int]()
         for holdups in self._credible()[0]:
             reviews.update(frozenset[int]().union(*(each.nodes for each in holdups)))
             for each in holdups:
                 for node in each.nodes:
-                    questions[node][each.key] = each.topic
+                    questions[node][each.key] = each.replies
         worst = sorted(range(self._members), key=lambda node: -len(questions[node]))
         least = _TIMES_ITS_PEERS * len(questions[worst[self._tolerated]])
         return [
@@ -67,7 +75,7 @@ class Holdups:
             for node in worst
             if len(questions[node]) >= least
             and reviews[node] >= _FEWEST_REVIEWS
-            and self._topics.make_up(questions[node].values(), _FEWEST_HOLDUPS)
+            and _distinct(list(questions[node].values())[-WINDOW:]) >= _FEWEST_HOLDUPS
         ]
 
     def harm(self, nodes: Nodes) -> tuple[float, float]:
@@ -90,3 +98,8 @@ class Holdups:
                 others = [[e for e in holdups if e.caller != caller] for holdups in self._held]
                 return others, asked.total() - asked[caller]
         return list(self._held), asked.total()
+
+
+def _distinct(replies: list[list[int]]) -> float:
+    """How many of these questions most members tell apart. A changing suffix makes no new one."""
+    return float(np.median([len(set(each)) for each in zip(*replies, strict=True)]))

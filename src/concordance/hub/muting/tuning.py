@@ -45,15 +45,15 @@ def tuned(
     mutes = mutes.muting(
         absent, "down", "it answered under half of the calibration questions", now_s
     )
-    best, least = outline, (math.inf, math.inf)
-    for power in POWERS:
-        draft = mutes.applied_to(replace(outline, power=power), questions)
-        # A higher power must shrink both, or a flood at calibration could choose the power.
-        if rank_in(draft, questions, most):
-            sizes = expected_sizes(draft, calibration, most)
-            if all(new < old / _SHARPENING_GAIN for new, old in zip(sizes, least, strict=True)):
-                best, least = draft, sizes
-    return best, notes
+    drafts = [mutes.applied_to(replace(outline, power=power), questions) for power in POWERS]
+
+    def size_under_attack(draft: EpochRecord) -> float:
+        if not rank_in(draft, questions, most):
+            return math.inf
+        size = expected_sizes(draft, calibration, most)[1]
+        return size if draft.power == 1 else size * _SHARPENING_GAIN
+
+    return min(drafts, key=size_under_attack), notes
 
 
 def most_muted(record: EpochRecord, questions: int) -> int:
