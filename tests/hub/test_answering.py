@@ -112,6 +112,25 @@ async def test_p6_a_node_that_stalls_after_its_receipt_is_probed_and_called_unfi
 
 
 @scenario
+async def test_a_distant_node_whose_reply_is_sent_again_is_not_called_unfinished(bench):
+    """The probe behind the lost packet is overdue after 1.2 s, and the packet comes after 1.4."""
+    await with_receipts(bench, deadline_ms=4_000)
+    far, later = bench.connect("d", receipts=True), asyncio.get_running_loop().call_later
+    deliver, scores, held = far.send_now, far.support, []
+    far.send_now = lambda message: later(0.5, deliver, message)
+    assert (await bench.ask()).missing == []
+
+    def lose(question):
+        held.append(question)
+        far.stalled, far.support = [], scores
+
+    far.support = lose
+    later(1.4, lambda: far.reply(*held))
+    assert (await bench.ask()).missing == []
+    assert [type(message) for message in far.stalled] == [Probe]
+
+
+@scenario
 async def test_p1_a_slow_scorer_that_answers_probes_is_awaited_until_the_deadline(bench):
     *_, last = await with_receipts(bench, deadline_ms=400)
     last.support, started_s = lambda question: None, time.monotonic()

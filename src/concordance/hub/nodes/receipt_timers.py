@@ -17,6 +17,7 @@ _TIMES_THE_JITTER = 3
 LEAST_ALLOWANCE_SHARE = 1 / 40
 _ALWAYS_ALLOWED_SHARE = 1 / 3
 _TIMES_THE_OTHERS = 2
+_ROUND_TRIPS_TO_RESEND = 2  # TCP takes a little over one
 
 
 @dataclass(slots=True)
@@ -55,6 +56,10 @@ class ReceiptTimers:
             most_s = max(_ALWAYS_ALLOWED_SHARE * deadline_s, _TIMES_THE_OTHERS * others_s)
             self._timers_s = {name: min(timer_s, most_s) for name, timer_s in own_s.items()}
         return self._timers_s
+
+    def resend_s(self, name: str) -> float:
+        """How much later than its timer a lost packet can make the node."""
+        return _ROUND_TRIPS_TO_RESEND * min(self._histories[name].times_s, default=0)
 
     def ask(self, names: Iterable[str], number: int) -> None:
         """Notes that these nodes were sent the batch or probe with this number."""

@@ -170,12 +170,12 @@ class Waits:
                 self._tell(wait)
 
     def _stop_waiting_for_stalled(self, wait: Wait, unsettled: list[Tally], now_s: float) -> None:
-        """A node that has missed a later receipt has stalled. A probe asks for one if needed."""
+        """A stall shows as a missed later receipt, so a probe asks for one if none is owed."""
         nearly_done = [tally for tally in unsettled if tally.is_nearly_done]
         probed = {}
         for name in set().union(*(tally.awaited for tally in nearly_done)) & wait.channels.keys():
             channel = wait.channels[name]
-            if channel.close_reason is not None or self._timers.overdue.get(name, 0) > wait.number:
+            if channel.close_reason is not None or self._has_stalled(name, wait, now_s):
                 for tally in nearly_done:
                     tally.stop_waiting_for(name)
             elif now_s >= self._next_probe_s.get(name, 0) and not self._timers.owes_receipt(name):
@@ -187,6 +187,11 @@ class Waits:
                 channel.allow(1, 0)
                 channel.send_now(Probe(number))
             self.start(Wait(number, wait.panel, RollCall(0, probed, ()), probed))
+
+    def _has_stalled(self, name: str, wait: Wait, now_s: float) -> bool:
+        """A lost packet holds up later receipts too, and giving up on it would swell the set."""
+        resent_s = wait.sent_s + wait.timers_s.get(name, 0) + self._timers.resend_s(name)
+        return self._timers.overdue.get(name, 0) > wait.number and now_s >= resent_s
 
 
 def _interval_s(wait: Wait) -> float:
