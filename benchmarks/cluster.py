@@ -1,7 +1,10 @@
 """Times a whole cluster on one machine, and prints one line for each run.
 
     concordance synth WORKLOAD --plain --documents 2000000 --indexed --jobs 30 --heldout 100000
-    python benchmarks/cluster.py WORKLOAD liars cut-off hub-killed ladder
+    python benchmarks/cluster.py WORKLOAD ladder liars open ladder liars
+
+Cases run in order. After `open`, questions have no list. Settings are production's defaults, and
+with `--slow`, 1 to 3 honest nodes are paused at every moment.
 
 Load is open loop and timed from the intended send time. A refusal is an infinite wait. No question
 repeats within a run, except the hot ones. Each run checks coverage and 30 sampled sets.
@@ -13,28 +16,44 @@ import sys
 import tempfile
 import threading
 import time
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext, suppress
 from pathlib import Path
+
+from msgspec.structs import fields, replace
+from stalls import stalling
 
 from concordance import Client
 from concordance.client.profile import read_profile
+from concordance.files.catalogue import read_catalogue
 from concordance.files.questions import read_questions
 from concordance.lab.cluster.cluster import Cluster
 from concordance.lab.cluster.layout import Recipe
 from concordance.measure.load.run import run_load
 from concordance.measure.load.schedule import Traffic, schedule
-from concordance.wire.api import CalibrationRequest
+from concordance.node.config import NodeConfig
+from concordance.wire.api import DEFAULT_DEADLINE_MS, CalibrationRequest
 
 LIMIT_MS = 100
+# A test cluster turns these off.
+PRIVACY = {
+    each.name: each.default
+    for each in fields(NodeConfig)
+    if each.name in ("min_patients", "support_step")
+}
 
 
-def cpu_seconds(processes):
-    ticks = 0
-    for process in processes:
-        if process.running:
-            fields = Path(f"/proc/{process.pid}/stat").read_text().rpartition(")")[2].split()
-            ticks += int(fields[11]) + int(fields[12])
-    return ticks / os.sysconf("SC_CLK_TCK")
+def children(pid):
+    tasks = Path(f"/proc/{pid}/task").glob("*/children")
+    return [child for task in tasks for child in task.read_text().split()]
+
+
+def cpu_seconds(pid):
+    """A process's and its children's, or 0 if it has ended."""
+    with suppress(OSError):
+        stat = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+        own_s = sum(map(int, stat[11:15])) / os.sysconf("SC_CLK_TCK")
+        return own_s + sum(map(cpu_seconds, children(pid)))
+    return 0
 
 
 def resident_mb(pid):
@@ -48,6 +67,7 @@ class Bench:
         self.heldout = read_questions(options.workload / "heldout.jsonl").questions
         self.seed = options.seed
         self.cluster = None
+        self.liars = []
 
     @contextmanager
     def running(self, scorer=None):
@@ -58,6 +78,9 @@ class Bench:
                 self.cluster.configure(name, automatic_muting=self.options.muting)
                 if not self.options.audit:
                     self.cluster.configure(name, audit=None)
+            for name in self.cluster.nodes:
+                self.cluster.configure(name, **PRIVACY)
+            self.liars = []
             self.cluster.up()
             path = self.options.workload / "calibration.jsonl"
             self.calibrate(questions=read_questions(path).questions, force=True)
@@ -70,15 +93,20 @@ class Bench:
     def set_liars(self, count):
         """Hiding liars reply on time and swell no set, so that muting leaves them in."""
         nodes = self.cluster.nodes
-        self.cluster.restart(*nodes[count:8])
-        self.cluster.restart(*nodes[:count], lie="hide")
+        if reformed := self.liars[count:]:
+            self.cluster.restart(*reformed)
+        if recruits := nodes[len(self.liars) : count]:
+            self.cluster.restart(*recruits, lie="hide")
+        self.liars = list(nodes[:count])
 
-    def run(self, label, *, hub=None, event=None, **traffic):
+    def run(self, label, *, hub=None, event=None, slow=False, **traffic):
         """`event` is called a third of the way in."""
         cluster, self.seed = self.cluster, self.seed + 1
         traffic = Traffic(**{"duration_s": self.options.seconds, **traffic}, seed=self.seed)
         arrivals = schedule(traffic, len(self.heldout))
-        hubs = [cluster.processes[name] for name in cluster.hubs]
+        honest = [name for name in cluster.nodes if name not in self.liars]
+        groups = cluster.hubs, honest, self.liars
+        hubs, nodes, liars = ([cluster.processes[name].pid for name in each] for each in groups)
         samples = []
         timer = threading.Timer(traffic.duration_s / 3, event or (lambda: None))
 
@@ -86,19 +114,20 @@ class Bench:
             if not samples:
                 timer.start()
             if len(samples) == done:
-                everyone = cluster.processes.values()
-                samples.append((time.monotonic(), cpu_seconds(everyone), cpu_seconds(hubs)))
+                used_s = [sum(map(cpu_seconds, each)) for each in (hubs, nodes, liars)]
+                samples.append((time.monotonic(), *used_s))
 
-        report = run_load(
-            read_profile(cluster.profile),
-            self.heldout,
-            arrivals,
-            direct_url=cluster.urls[hub] if hub else None,
-            sets_to_check=30,
-            progress=sample,
-        )
+        with stalling(nodes) if slow or self.options.slow else nullcontext():
+            report = run_load(
+                read_profile(cluster.profile),
+                self.heldout,
+                arrivals,
+                direct_url=cluster.urls[hub] if hub else None,
+                sets_to_check=30,
+                progress=sample,
+            )
         timer.join()
-        span_s, cpu_s, hub_cpu_s = (b - a for a, b in zip(samples[0], samples[-1], strict=True))
+        span_s, *used_s = (b - a for a, b in zip(samples[0], samples[-1], strict=True))
         words = [
             f"{label} {traffic.rate_per_s:g}/s:",
             f"p50 {report.p50_ms:.1f} p99 {report.p99_ms:.1f} ms,",
@@ -108,7 +137,9 @@ class Bench:
             f"wrong {len(report.wrong_sets)}/{report.sets_checked}",
         ]
         if event is None:
-            words.append(f"cores {cpu_s / span_s:.1f} (hubs {hub_cpu_s / span_s:.2f})")
+            cores = [each / span_s for each in used_s]
+            parts = "hubs {:.2f} honest {:.2f} liars {:.2f}".format(*cores)
+            words.append(f"cores {sum(cores):.2f} ({parts})")
         if len(arrivals) > len(self.heldout):
             words.append("REPEATS")
         if report.refusals:
@@ -120,14 +151,14 @@ class Bench:
 
     def ladder(self, label, hub=None):
         """The highest rate with p99 within the limit, and then twice that rate."""
-        highest = 0
+        highest, step_s = 0, min(10, self.options.seconds)
         for rate in self.options.rates:
-            if self.run(label, hub=hub, rate_per_s=rate, duration_s=10).p99_ms > LIMIT_MS:
+            if self.run(label, hub=hub, rate_per_s=rate, duration_s=step_s).p99_ms > LIMIT_MS:
                 break
             highest = rate
         print(f"{label}: highest {highest}/s", flush=True)
         if highest:
-            self.run(f"{label} doubled", hub=hub, rate_per_s=2 * highest, duration_s=10)
+            self.run(f"{label} doubled", hub=hub, rate_per_s=2 * highest, duration_s=step_s)
 
 
 def liars(bench):
@@ -138,6 +169,11 @@ def liars(bench):
     hub = bench.cluster.processes["hub-0"].pid
     node_mb = max(map(resident_mb, nodes))
     print(f"resident: largest honest node {node_mb:.0f}, hub {resident_mb(hub):.0f} MB")
+
+
+def open_epoch(bench):
+    bench.calibrate(catalogue=read_catalogue(bench.options.workload / "catalogue.jsonl"))
+    bench.heldout = [replace(each, candidates=None) for each in bench.heldout]
 
 
 def cut_off(bench):
@@ -183,14 +219,14 @@ def memory(bench):
     hub = bench.cluster.processes["hub-0"]
     for minute in range(1, 61):
         bench.run(f"minute {minute}", hub="hub-0", duration_s=58, event=bench.calibrate)
-        children = Path(f"/proc/{hub.pid}/task/{hub.pid}/children").read_text().split()
-        child_mb = sum(map(resident_mb, children))
+        child_mb = sum(map(resident_mb, children(hub.pid)))
         print(f"resident: hub {resident_mb(hub.pid):.0f}, child {child_mb:.0f} MB", flush=True)
 
 
 # Each case, and the scorer that its cluster needs.
 CASES = {
     "honest": (lambda bench: bench.run("no liars"), None),
+    "open": (open_epoch, None),
     "ladder": (lambda bench: bench.ladder("3 hubs"), None),
     "hub-killed": (hub_killed, None),
     "hub-paused": (hub_paused, None),
@@ -208,8 +244,9 @@ def main():
     parser.add_argument("workload", type=Path)
     parser.add_argument("cases", nargs="+", choices=CASES)
     parser.add_argument("--seconds", type=float, default=30)
-    parser.add_argument("--deadline-ms", type=int, default=80)
+    parser.add_argument("--deadline-ms", type=int, default=DEFAULT_DEADLINE_MS)
     parser.add_argument("--seed", type=int, default=int(time.time()))
+    parser.add_argument("--slow", action="store_true")
     parser.add_argument("--muting", action=argparse.BooleanOptionalAction, default=True)
     parser.add_argument("--audit", action=argparse.BooleanOptionalAction, default=True)
     rates = [500, 1000, 1500, 2000, 2500, 3000, 4000, 5000, 6000, 8000]
