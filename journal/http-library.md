@@ -29,3 +29,48 @@ and a probe beside them, so a blocking client would need threads and a second co
   twice on import. Most of the rest is Typer and its validation library. We expected our command
   modules to be the cost, and they are not. The remaining cure is an HTTP client of our own, which
   is not worth 0.3 s a command.
+
+## Later: connections of our own
+
+The target became 0.2 ms of processor time a question. The table above flattered aiohttp, because it
+was timed in a tight loop. At a real 300 a second over HTTPS every question finds cold caches, and
+`benchmarks/client.py` gave 704–743 µs for the client of 0.1.0.
+
+| Design | µs a question at 300 a second |
+|---|---|
+| aiohttp, a task and two timers for each attempt, a watch that wakes every 20 ms (87e40e9) | 704–743 |
+| **A pool of our own on httptools, callbacks in place of tasks, one timer (d8d82b4)** | 369–394 |
+| The same on uvloop | 287–327 |
+| The floor: write fixed bytes to an asyncio TLS connection, and parse nothing | 154–175 |
+| The floor on uvloop | 98–119 |
+
+The floors are from `experiments/http-library/floor.py` on a busy machine, where the shipped client
+took 287–341 µs. So 0.2 ms is within 45 µs of what asyncio's TLS and two wake-ups cost by themselves, and
+the target is missed at this rate. At 3,000 a second the same code takes about 100 µs.
+
+I had called a client of our own not worth it. It came to about 250 lines, and it replaced a limiter
+that had to guess how many connections aiohttp held. A proxy's tunnel and the choice among a name's
+addresses were already written for the nodes. A hospital no longer installs aiohttp.
+
+**What didn't work.** I expected the wait for an epoch to become cheap once new questions queued
+without asking. It fell only from 1,040–1,240 µs to 900–930. The largest single cost in the profile is
+now TLS handshakes. In the first 1.5 s, before any question has heard from all three hubs, each
+waiting question wants a connection. They are then idle for long enough to be closed, and the backlog
+opens them again.
+
+The blocking client still pays for two hops between threads. Its loop is now uvloop.
+
+## One hub while the hubs are quiet
+
+Nearly all of a node's cost at 300 a second is for each batch, not for each question. Three hubs in
+turn make three times the batches. On a busy machine with 8 liars, the cluster took 6.9–7.2 cores with
+hubs in turn, and 5.4 with all questions to one.
+
+| Who decides | Verdict |
+|---|---|
+| Each client, by its own rate | Ten clients at 500 a second would all stay on the first hub, until it refused. |
+| Each client, after a refusal | The same, with the first hub kept at the edge of overload. |
+| The hub says when it is busy | A hub of 0.1.0 never says so, and would get everything. |
+| **The hub says when it is quiet** | Kept. With no such word, clients take turns as before. |
+
+Only the last was built.

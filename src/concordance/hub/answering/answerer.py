@@ -27,9 +27,14 @@ from concordance.hub.nodes.tally import Asked, Tally
 from concordance.hub.refusal import HubRefusal
 from concordance.merge.sparse import gather
 from concordance.wire.api import Answer, AskRequest, AuditEntry, Trace
+from concordance.wire.bucket import Bucket
 
 _MAX_ATTEMPTS = 3
 _MAX_IN_PROGRESS = 20_000
+# A send to the nodes costs the same for one question as for a few. So below this rate, callers do
+# best to share one hub, whose batches are then larger.
+_QUIET_PER_S = 1_000
+_QUIET_BURST = 100
 
 Observer = Callable[[PreparedEpoch, Asked, Tally], None]
 
@@ -53,6 +58,7 @@ class Answerer:
         self._audit = audit
         self._limit = InflightLimit(smallest=8, first=1_024, largest=4_096, queueing_share=0.3)
         self._in_progress = 0
+        self._quiet = Bucket(_QUIET_PER_S, 2 * _QUIET_BURST)
         self._suggestions = Suggestions()
         self._observers = observers  # each gets every live question's closed tally
         self.unanswered: Counter[str] = Counter()  # by node: questions without a valid reply
@@ -164,7 +170,13 @@ class Answerer:
             [epoch.panel.names[seat] for seat in responses.unfinished],
             decision.liars_tolerated,
             epoch.is_unusual(request.question),
+            self._is_quiet(),
         )
+
+    def _is_quiet(self) -> bool:
+        """Call once for each answer."""
+        self._quiet.take(now_s := time.monotonic())
+        return not self._quiet.wait_s(now_s, _QUIET_BURST)
 
 
 def _overloaded() -> HubRefusal:
