@@ -42,14 +42,14 @@ def evaluate(
         labelled = read_for_epoch(client, file, with_lists)
     with progress("Asking") as show:
         found = asking.evaluate(client.profile, labelled.questions, show, repeats=labelled.repeats)
+    if report and found.answered:  # first, since a closed pipe ends the command
+        report.write_text(render(found, file.name), encoding="utf-8")
     if as_json:
         say_json(found)
     elif found.answered:
         _say_findings(found)
     if not found.answered:
         raise ConcordanceError(f"no question was answered: {found.first_refusal}")
-    if report:
-        report.write_text(render(found, file.name), encoding="utf-8")
 
 
 def _say_findings(found: "Evaluation") -> None:
