@@ -16,17 +16,17 @@ from tests.hub.benches import NAMES, make_bench
 def offer(tmp_path, monkeypatch):
     """Asks for a second at each rate. Gives the longest wait and mean batch of the last half."""
 
-    async def run(rates_per_s):
+    async def run(rates_per_s, names):
         now_s = asyncio.get_running_loop().time
         monkeypatch.setattr(time, "monotonic", now_s)
-        bench, panel = make_bench(tmp_path), Panel(1, NAMES, ["fingerprint"] * 4, 1, 400)
+        bench, panel = make_bench(tmp_path), Panel(1, names, [""] * len(names), 1, 400)
         asked_s, arrived_s = {}, {}
 
         def support(question):
             arrived_s.setdefault(question.text, now_s())
             return bytes(2)
 
-        for name in NAMES:
+        for name in names:
             bench.connect(name, support)
         for second, rate_per_s in enumerate(rates_per_s):
             asked_s.clear()
@@ -39,9 +39,9 @@ def offer(tmp_path, monkeypatch):
         sends = Counter(arrived_s[text] for text in later)
         return max(arrived_s[text] - asked_s[text] for text in later), len(later) / len(sends)
 
-    def simulate(*rates_per_s):
+    def simulate(*rates_per_s, names=NAMES):
         with asyncio.Runner(loop_factory=lambda: SimulatedLoop(Random(0))) as runner:
-            return runner.run(run(rates_per_s))
+            return runner.run(run(rates_per_s, names))
 
     return simulate
 
@@ -55,4 +55,10 @@ def test_a_quiet_hub_sends_each_question_at_once(offer, rates_per_s):
 def test_a_busy_hub_sends_questions_together_and_holds_none_for_long(offer, rate_per_s, fewest):
     longest_wait_s, in_a_send = offer(100, rate_per_s)
     assert in_a_send >= fewest
+    assert longest_wait_s < 0.025
+
+
+def test_a_hub_with_many_nodes_sends_questions_together_at_a_lower_rate(offer):
+    longest_wait_s, in_a_send = offer(100, names=[f"node-{number}" for number in range(220)])
+    assert in_a_send >= 2
     assert longest_wait_s < 0.025

@@ -48,6 +48,8 @@ log = logging.getLogger(__name__)
 # Each TLS read and write gives up the GIL, and a question takes 80 of them. At the default of
 # 5 ms, one busy thread would make the event loop wait that long for each.
 _SWITCH_INTERVAL_S = 0.00005
+# More than a busy hub's questions in flight hold, so that the collector doesn't keep walking them.
+_OBJECTS_PER_COLLECTION = 100_000
 
 Duty = Callable[[], Coroutine[Any, Any, object]]  # runs until it is cancelled
 
@@ -147,6 +149,7 @@ async def run(config: HubConfig, stopping: asyncio.Event) -> None:
     """Builds a hub from its configuration, and runs it as this process's only job."""
     hub = Hub(config)
     gc.freeze()
+    gc.set_threshold(_OBJECTS_PER_COLLECTION)
     sys.setswitchinterval(_SWITCH_INTERVAL_S)
     log.info(
         "%s takes links on %s, HTTP on %s", config.name, config.link_listen, config.http_listen

@@ -26,6 +26,7 @@ from concordance.wire.messages import (
     Decline,
     DeclineReason,
     Intake,
+    NumberedTexts,
     OrdersPin,
     Preparation,
     Probe,
@@ -35,6 +36,7 @@ from concordance.wire.messages import (
     Standing,
     ToNode,
 )
+from concordance.wire.numbering import unpack
 
 log = logging.getLogger(__name__)
 
@@ -73,6 +75,7 @@ class _Link:
     orders_probe: int = 0  # from that announcement
     addresses: str = ""  # from that announcement too
     orders_shown: OrdersPin | None = None  # the last that this node sent
+    texts: list[str] = field(default_factory=list)  # the candidates that it has numbered
     clock: HubClock = field(default_factory=HubClock)
 
 
@@ -120,6 +123,8 @@ class HubLinks:
                 self._take_questions(channel, message)
             elif type(message) is Probe:
                 channel.send(Receipt(message.number))
+            elif type(message) is NumberedTexts:
+                self._links[channel].texts = message.texts
             elif type(message) is Announcement:
                 self._take_announcement(channel, message)
                 self._show_orders(channel)
@@ -149,7 +154,12 @@ class HubLinks:
         pin, held = self._pin, (self._versions.fingerprints, self._catalogues.prepared)
         snapshots = self._versions.snapshots
         return Standing(
-            pin.activation, pin.confirmed, *held, sends_receipts=True, snapshots=snapshots
+            pin.activation,
+            pin.confirmed,
+            *held,
+            sends_receipts=True,
+            snapshots=snapshots,
+            takes_numbers=True,
         )
 
     def _tell_standing(self) -> None:
@@ -231,5 +241,8 @@ class HubLinks:
         terms = batch.epoch, self._pin.confirmed, scorer
         is_backlog = is_live and queued_ms > _BACKLOG_SHARE * batch.deadline_ms
         for each in questions:
-            asked = each.text, each.candidates, now_s + left_s
+            listed = each.candidates
+            if isinstance(listed, bytes):
+                listed = unpack(listed, self._links[channel].texts)
+            asked = each.text, listed, now_s + left_s
             self._handle(Job(channel, each.id, *terms, *asked, is_backlog=is_backlog))

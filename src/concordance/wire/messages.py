@@ -55,7 +55,7 @@ class Question(Struct, array_like=True, gc=False):
 
     id: int
     text: str
-    candidates: list[str]
+    candidates: list[str] | bytes  # bytes: numbers in the link's last `NumberedTexts`
 
 
 class Questions(Message, tag=2):
@@ -70,6 +70,12 @@ class Questions(Message, tag=2):
     # reply is sparse: see merge/sparse.py.
     catalogue: bytes = b""
     receipt: int = 0  # the number for a `Receipt` to carry, or 0 for none
+
+
+class NumberedTexts(Message, tag=18):
+    """Hub to a node that `takes_numbers`, in place of the last: see numbering.py."""
+
+    texts: list[str]
 
 
 class Preparation(Struct, frozen=True, array_like=True):
@@ -98,6 +104,7 @@ class Standing(Message, tag=3):
     prepared: Annotated[tuple[Preparation, ...], Meta(max_length=MAX_PREPARATIONS)] | None = None
     sends_receipts: bool = False
     snapshots: Annotated[tuple[SnapshotFacts, ...], Meta(max_length=MAX_FINGERPRINTS)] = ()
+    takes_numbers: bool = False  # for candidates
 
 
 class Reply(Message, tag=4):
@@ -219,6 +226,8 @@ class Probe(Message, tag=17):
     number: int
 
 
-ToNode = Heartbeat | Announcement | Questions | CataloguesWanted | CataloguePiece | Probe
+ToNode = (
+    Heartbeat | Announcement | Questions | NumberedTexts | CataloguesWanted | CataloguePiece | Probe
+)
 FromNode = Heartbeat | Standing | Reply | Decline | CataloguePull | Receipt | OrdersPin
 BetweenHubs = Heartbeat | Consensus | Orders

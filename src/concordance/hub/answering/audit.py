@@ -24,6 +24,16 @@ _LOG_LOSSES_EVERY_S = 10.0
 _ENTRIES_PER_BLOCK = 1_000
 _MAX_UNWRITTEN = 20_000
 
+_encode = msgspec.msgpack.Encoder().encode
+
+
+class _Waiting(msgspec.Struct, gc=False):
+    """An entry is encoded at once, while its hundred parts are in the processor's cache."""
+
+    answer_id: str
+    time_ms: int
+    encoded: msgspec.Raw
+
 
 class Audit:
     """The entries that are not yet on disk, and the count of those that never will be."""
@@ -33,7 +43,7 @@ class Audit:
         self._folder = config.folder
         self._writer = AuditWriter(config, data_dir)
         self._key = hmac.digest(secret, b"audit", "sha256")
-        self._unwritten: list[AuditEntry] = []
+        self._unwritten: list[_Waiting] = []
         self._added = asyncio.Event()
         self._writing = asyncio.Lock()
         self._problem: str | None = None
@@ -60,7 +70,8 @@ class Audit:
         if len(self._unwritten) >= _MAX_UNWRITTEN:
             self._lose(entry.answer_id)
         else:
-            self._unwritten.append(entry)
+            encoded = msgspec.Raw(_encode(entry))
+            self._unwritten.append(_Waiting(entry.answer_id, entry.time_ms, encoded))
             self._added.set()
 
     async def run(self) -> None:
@@ -81,7 +92,7 @@ class Audit:
         async with self._writing:
             while entries := self._unwritten[:_ENTRIES_PER_BLOCK]:
                 times_ms = [entry.time_ms for entry in entries]
-                block = msgspec.msgpack.encode(entries), min(times_ms), max(times_ms)
+                block = _encode([each.encoded for each in entries]), min(times_ms), max(times_ms)
                 try:
                     await asyncio.to_thread(self._writer.append, *block, stopping)
                 except OSError as error:
@@ -103,8 +114,10 @@ class Audit:
 
     async def find(self, answer_id: str) -> AuditEntry | None:
         """The answer's entry, from memory or from disk, or None."""
-        waiting = next((entry for entry in self._unwritten if entry.answer_id == answer_id), None)
-        return waiting or await asyncio.to_thread(find_entry, self._folder, answer_id)
+        for entry in self._unwritten:
+            if entry.answer_id == answer_id:
+                return msgspec.msgpack.decode(entry.encoded, type=AuditEntry)
+        return await asyncio.to_thread(find_entry, self._folder, answer_id)
 
     def _note_problem(self, problem: str | None) -> None:
         if problem and not self._problem:

@@ -4,7 +4,7 @@ import asyncio
 import time
 from collections import Counter
 from collections.abc import Sequence
-from typing import NamedTuple
+from typing import NamedTuple, cast
 
 from rapidfuzz import fuzz, process
 
@@ -46,7 +46,10 @@ def choices_in(epoch: PreparedEpoch, given: Given | None) -> Choices:
         if not epoch.summary.default_candidates:
             raise HubRefusal("invalid_request", "no candidates, and this epoch has no default list")
         return Choices(epoch.summary.default_candidates)
-    choices = _list(given)
+    if epoch.panel.numbering and epoch.panel.numbering.has_each_once(given):
+        choices = Choices(sorted(cast(Sequence[str], given)))  # as `_list` would find, slowly
+    else:
+        choices = _list(given)
     if len(choices.asked) > epoch.summary.longest_list:
         raise HubRefusal(
             "invalid_request",

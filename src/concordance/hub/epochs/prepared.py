@@ -12,6 +12,7 @@ from concordance.hub.nodes.tally import Panel
 from concordance.merge.rank import fewest_questions
 from concordance.merge.scaling import UNIT
 from concordance.wire.api import MAX_CANDIDATES, EpochSummary
+from concordance.wire.numbering import Numbering
 
 
 class PreparedEpoch:
@@ -23,6 +24,7 @@ class PreparedEpoch:
         calibration: Calibration,
         rule: EpochRule,
         vocabulary: Vocabulary | None = None,
+        numbering: Numbering | None = None,
     ) -> None:
         self.record = record
         self.calibration = calibration
@@ -40,6 +42,7 @@ class PreparedEpoch:
             replay_key(record),
             calibration.catalogue,
             0 if record.strict else record.spare,  # a strict rule pays dearly for any missing node
+            numbering,
         )
         # The fewest honest nodes whose support can count, times the support that each has.
         self._assured_unit = UNIT * (len(record.members) - len(record.muted) - record.budget)

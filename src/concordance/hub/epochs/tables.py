@@ -11,6 +11,7 @@ from concordance.epoch.rule import EpochRule
 from concordance.hub.epochs.prepared import PreparedEpoch
 from concordance.hub.epochs.vocabulary import Vocabulary
 from concordance.hub.nodes.drift import DriftCheck
+from concordance.wire.numbering import Numbering
 
 log = logging.getLogger(__name__)
 
@@ -44,7 +45,9 @@ class Tables:
             self._vocabulary(record.calibration_digest, calibration),
             self._drift.include(record, calibration),
         )
-        return PreparedEpoch(record, calibration, rule, vocabulary)
+        lists = (each.asked.candidates for each in calibration.cutoff)
+        numbering = None if calibration.catalogue else await asyncio.to_thread(Numbering, lists)
+        return PreparedEpoch(record, calibration, rule, vocabulary, numbering)
 
     async def _vocabulary(self, digest: bytes, calibration: Calibration) -> Vocabulary:
         if (found := self._vocabularies.get(digest)) is None:

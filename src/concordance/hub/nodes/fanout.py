@@ -21,7 +21,7 @@ from concordance.wire.api import MAX_REQUEST_BYTES
 from concordance.wire.channel import WITH_NODE
 from concordance.wire.messages import Question, Questions
 
-_MAX_BATCH_BYTES = 256 << 10
+_MAX_BATCH_BYTES = 512 << 10
 # With one more question of the largest size, still less than a link may leave unread.
 _MAX_WAITING_BYTES = WITH_NODE.backlog_limit_bytes - 2 * MAX_REQUEST_BYTES
 
@@ -58,10 +58,12 @@ class Fanout:
         """Gives the tally once it is settled. `on_closed` gets it once muted nodes are in too."""
         number = next(self._ids)
         encoded = msgspec.Raw(_encode(Question(number, question, candidates)))
-        tally = Tally(panel, len(candidates))
-        flight = Flight(number, encoded, tally, self._loop.create_future(), limit, on_closed)
+        numbers = panel.numbering and panel.numbering.pack(candidates)
+        numbered = msgspec.Raw(_encode(Question(number, question, numbers))) if numbers else None
+        tally, result = Tally(panel, len(candidates)), self._loop.create_future()
+        flight = Flight(number, encoded, numbered, tally, result, limit, on_closed)
         self._flights.add(flight)
-        wait_s = self._batching.wait_s(time.monotonic())
+        wait_s = self._batching.wait_s(time.monotonic(), len(panel.names))
         if not self._send_is_due:
             self._send_is_due = True
             self._loop.call_later(wait_s, self._send_when_due)
@@ -98,22 +100,24 @@ class Fanout:
             for flight in batch:
                 self._flights.close(flight)
             return
-        questions = msgspec.Raw(_encode([flight.encoded for flight in batch]))
+        as_texts = as_numbers = msgspec.Raw(_encode([flight.encoded for flight in batch]))
+        if panel.numbering:
+            as_numbers = msgspec.Raw(_encode([each.numbered or each.encoded for each in batch]))
         support_bytes = sum(flight.tally.largest_reply_bytes for flight in batch)
         number, messages = next(waits.numbers), len(batch) + 1
 
         def write(names: Iterable[str]) -> None:
-            terms = (
-                int(time.monotonic() * 1000),
-                panel.deadline_ms,
-                questions,
-                panel.catalogue_digest,
-            )
+            sent_ms = int(time.monotonic() * 1000)
             for name in names:
-                channel, fingerprint = present[name].channel, panel.fingerprints[panel.seats[name]]
+                link, questions = present[name], as_texts
+                if panel.numbering and link.takes_numbers:
+                    link.explain(panel.numbering)
+                    questions = as_numbers
+                fingerprint = panel.fingerprints[panel.seats[name]]
+                terms = sent_ms, panel.deadline_ms, questions, panel.catalogue_digest
                 receipt = number if name in channels else 0
-                channel.allow(messages, support_bytes)
-                channel.send_now(Questions(panel.epoch, fingerprint, *terms, receipt))
+                link.channel.allow(messages, support_bytes)
+                link.channel.send_now(Questions(panel.epoch, fingerprint, *terms, receipt))
 
         write(present)
         tallies = {flight.id: flight.tally for flight in batch}

@@ -22,6 +22,7 @@ class Flight:
 
     id: int
     encoded: msgspec.Raw
+    numbered: msgspec.Raw | None  # the same, if the panel has numbers for all its candidates
     tally: Tally
     result: asyncio.Future[Tally]
     limit: InflightLimit | None  # until the question is nearly done
@@ -47,7 +48,8 @@ class Flights:
 
     def take_replies(self, name: str, batch: list[FromNode]) -> None:
         """Hands a node's replies to their tallies, and its receipts to their waits."""
-        now_s = time.monotonic()
+        now_s, flight_of = time.monotonic(), self._by_id.get
+        sent_s, wait_ms = now_s, 0.0  # worked out once for each batch
         for message in batch:
             if type(message) is Reply:
                 support, confirmed = message.support, message.confirmed
@@ -57,10 +59,11 @@ class Flights:
                 if type(message) is Receipt:
                     self.waits.take_receipt(name, message, now_s)
                 continue
-            flight = self._by_id.get(message.id)
-            if flight is not None and flight.tally.take(
-                name, support, confirmed, (now_s - flight.sent_s) * 1000
-            ):
+            if (flight := flight_of(message.id)) is None:
+                continue
+            if flight.sent_s != sent_s:
+                sent_s, wait_ms = flight.sent_s, (now_s - flight.sent_s) * 1000
+            if flight.tally.take(name, support, confirmed, wait_ms):
                 self._advance(flight, now_s)
 
     def close(self, flight: Flight) -> None:

@@ -25,11 +25,14 @@ from concordance.wire.messages import (
     CataloguePull,
     CataloguesWanted,
     FromNode,
+    NumberedTexts,
     OrdersPin,
     Preparation,
+    Reply,
     SnapshotFacts,
     Standing,
 )
+from concordance.wire.numbering import Numbering
 from concordance.wire.tls import Identity
 
 log = logging.getLogger(__name__)
@@ -50,6 +53,8 @@ class Link:
     confirmed: bool = False
     fingerprints: tuple[str, ...] = ()
     sends_receipts: bool = False
+    takes_numbers: bool = False
+    numbering: bytes = b""  # the digest of the one that it was last sent
     snapshots: tuple[SnapshotFacts, ...] = ()  # oldest first
     # Each fingerprint and catalogue digest that it is ready for. None: it can't score catalogues.
     prepared: frozenset[tuple[str, bytes]] | None = None
@@ -66,6 +71,12 @@ class Link:
     def newest(self) -> str:
         """The fingerprint of the node's newest scorer, or empty if it offers none."""
         return self.fingerprints[-1] if self.fingerprints else ""
+
+    def explain(self, numbering: Numbering) -> None:
+        """Tells the node which candidates these numbers stand for, unless it knows."""
+        if self.numbering != numbering.digest:
+            self.numbering = numbering.digest
+            self.channel.send(NumberedTexts(numbering.texts))
 
 
 class NodeLinks:
@@ -230,6 +241,8 @@ class NodeLinks:
             return
         name = channel.peer.name
         for message in batch:
+            if type(message) is Reply:  # as nearly all are
+                continue
             if type(message) is Standing:
                 self._take_standing(self.by_name[name], message)
             elif type(message) is OrdersPin:
@@ -276,6 +289,7 @@ class NodeLinks:
                 self.shown = activation
         link.confirmed, link.fingerprints = standing.confirmed, standing.fingerprints
         link.sends_receipts, link.snapshots = standing.sends_receipts, standing.snapshots
+        link.takes_numbers = standing.takes_numbers
         if link.channel.version == FIRST_VERSION:  # it pins no orders, and is taken at its word
             pin = OrdersPin(b"", EVERY_PROBE, link.pinned, link.confirmed)
             self._pins.take(link.channel.peer.name, pin)

@@ -35,6 +35,7 @@ class RollCall:
     def __init__(self, spare: int, awaited: Iterable[str], unreachable: Iterable[str]) -> None:
         self._spare = spare
         self._unmarked = set(awaited)  # with no receipt yet, and time left to send one
+        self.unreceipted = self._unmarked.copy()  # those, and the overdue
         self._overdue: set[str] = set()  # marked, and may yet send a receipt
         self._returned: deque[str] = deque()  # marked, and have sent one since
         self.absent = set(unreachable)  # every marked node; final once the roll is closed
@@ -43,11 +44,11 @@ class RollCall:
 
     def lacks_receipt(self, name: str) -> bool:
         """Whether a receipt from this node is still possible and has not come."""
-        return name in self._unmarked or name in self._overdue
+        return name in self.unreceipted
 
     def lacking(self) -> set[str]:
         """The nodes whose receipts are still possible and have not come."""
-        return self._unmarked | self._overdue
+        return self.unreceipted.copy()
 
     def take_receipt(self, name: str) -> None:
         """Counts a receipt. A late one unmarks its node only if the spare places run out."""
@@ -55,6 +56,7 @@ class RollCall:
             self._overdue.remove(name)
             self._returned.append(name)
         self._unmarked.discard(name)
+        self.unreceipted.discard(name)
         self._update()
 
     def mark_overdue(self, name: str) -> None:
@@ -70,6 +72,7 @@ class RollCall:
         if self.lacks_receipt(name):
             self._unmarked.discard(name)
             self._overdue.discard(name)
+            self.unreceipted.remove(name)
             self.absent.add(name)
             if busy:
                 self.busy.add(name)

@@ -17,6 +17,7 @@ from concordance.hub.nodes.roll_call import RollCall
 from concordance.merge.scaling import fits
 from concordance.merge.sparse import MOST_NAMED, PAIR_BYTES, fits_sparse
 from concordance.wire.catalogue import Catalogue
+from concordance.wire.numbering import Numbering
 
 _NO_ROLL = RollCall(0, (), ())
 
@@ -34,6 +35,7 @@ class Panel:
     replay_key: bytes | None = None  # names the replay check that a node must pass to be asked
     catalogue: Catalogue | None = None  # with one, questions have no list and replies are sparse
     spare: int = 0  # how many overdue nodes a question may go on without
+    numbering: Numbering | None = None  # of the usual candidates, if questions have lists
     seats: dict[str, int] = field(init=False)
 
     def __post_init__(self) -> None:
@@ -58,7 +60,7 @@ class Tally:
     def __init__(self, panel: Panel, candidates: int) -> None:
         self.panel = panel
         self.candidates = len(panel.catalogue) if panel.catalogue else candidates
-        self._fits = _fits_open if panel.catalogue else fits
+        self._is_open = panel.catalogue is not None
         # By seat, absent nodes' too. A wait without a reply is a decline or a malformed reply.
         self.replies: list[bytes | None] = [None] * len(panel.names)
         self.waits_ms: list[float | None] = [None] * len(panel.names)
@@ -86,11 +88,15 @@ class Tally:
         if name not in pending:
             return False
         pending.remove(name)
-        if not roll.closed:
-            roll.mark_gone(name)  # if it skipped its receipt, which no honest node does
+        if name in roll.unreceipted and not roll.closed:
+            roll.mark_gone(name)  # it skipped its receipt, which no honest node does
         seat = panel.seats[name]
         self.waits_ms[seat] = wait_ms
-        if support is None or not self._fits(support, self.candidates):
+        if support is None or not (
+            fits_sparse(support, self.candidates, MOST_NAMED)
+            if self._is_open
+            else fits(support, self.candidates)
+        ):
             return True
         self.replies[seat] = support
         self.replied += 1
@@ -196,7 +202,3 @@ class Tally:
     def _late_seats(self) -> list[int]:
         seats = sorted(self.panel.seats[name] for name in self.roll.absent)
         return [seat for seat in seats if self.replies[seat] is not None]
-
-
-def _fits_open(support: bytes, conditions: int) -> bool:
-    return fits_sparse(support, conditions, MOST_NAMED)

@@ -1,0 +1,54 @@
+"""Numbers that stand for the usual candidates, so that a list takes 2 bytes for each on a link.
+
+A hub would otherwise spend more on encrypting each list for every node than on the rule. The
+numbering is fixed by the calibration, so no caller's question changes the size of another's.
+"""
+
+import hashlib
+import struct
+from collections import Counter
+from collections.abc import Iterable, Sequence
+from itertools import accumulate, chain, takewhile
+
+import msgspec
+
+from concordance.wire.catalogue import without_respellings
+from concordance.wire.frames import Violation
+
+_MOST_BYTES = 128 << 10  # a node's first batch of an epoch waits behind this much
+_BYTES_BESIDE_A_TEXT = 3  # which also keeps the numbers within 16 bits
+
+
+class Numbering:
+    """The commonest candidates of these lists. None is blank, or a respelling of another."""
+
+    def __init__(self, lists: Iterable[Sequence[str]]) -> None:
+        commonest = [text for text, _ in Counter(chain.from_iterable(lists)).most_common()]
+        sizes = accumulate(len(text.encode()) + _BYTES_BESIDE_A_TEXT for text in commonest)
+        count = len(list(takewhile(lambda size: size <= _MOST_BYTES, sizes)))
+        self.texts = without_respellings(text for text in commonest[:count] if text.strip())
+        self.digest = hashlib.sha256(msgspec.msgpack.encode(self.texts)).digest()
+        self._numbers = {text: struct.pack("<H", number) for number, text in enumerate(self.texts)}
+
+    def has_each_once(self, candidates: Sequence[object]) -> bool:
+        """Whether all of these are numbered texts, with none repeated."""
+        try:
+            distinct = set(candidates)
+        except TypeError:
+            return False
+        return len(distinct) == len(candidates) and distinct <= self._numbers.keys()
+
+    def pack(self, candidates: Sequence[str]) -> bytes | None:
+        """Their numbers, or None if any has none."""
+        try:
+            return b"".join(map(self._numbers.__getitem__, candidates))
+        except KeyError:
+            return None
+
+
+def unpack(numbers: bytes, texts: Sequence[str]) -> list[str]:
+    """The candidates that `Numbering.pack` was given, from that numbering's `texts`."""
+    try:
+        return [texts[number] for number in struct.unpack(f"<{len(numbers) // 2}H", numbers)]
+    except (IndexError, struct.error):
+        raise Violation("sent candidates by numbers that it had not explained") from None
