@@ -81,13 +81,21 @@ class Sender:
 
     def __init__(self):
         self.free, self.waiting, self.opening = deque(), deque(), set()
+        self.handshakes = asyncio.Semaphore(8)
         self.decode = msgspec.json.Decoder(Answer).decode
 
     async def open(self):
         host, port = urlsplit(url).hostname, urlsplit(url).port
         loop = asyncio.get_running_loop()
         context = tls if url.startswith("https:") else None
-        _, opened = await loop.create_connection(lambda: Connection(self), host, port, ssl=context)
+        opened = Connection(self)
+        try:
+            async with self.handshakes:
+                await loop.create_connection(lambda: opened, host, port, ssl=context)
+        except OSError:
+            await asyncio.sleep(0.1)
+            self.reopen()
+            return
         opened.asked = 0, None, False
         opened.transport.write(request(profile.token, b"{}"))  # shows the token, and is refused
 
@@ -209,6 +217,7 @@ options = parser.parse_args()
 raise_descriptor_limit()
 profile = read_profile(options.folder / "client.toml")
 url, tls = profile.hubs[options.hub], ssl.create_default_context(cafile=profile.ca_file)
+tls.set_ecdh_curve("prime256v1")  # some hosts prefer a curve that takes ten times as long
 cases = read_questions(options.folder / "heldout.jsonl").questions
 first_s = time.monotonic() + (options.start_at - time.time() if options.start_at else OPENING_S)
 with ProcessPoolExecutor(options.processes, get_context("fork")) as processes:

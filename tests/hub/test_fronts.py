@@ -237,15 +237,26 @@ def test_a_front_refuses_the_excess_for_an_overloaded_hub_and_has_it_counted():
 def overloaded_window():
     window = Window()
     assert all(window.admit(0) for _ in range(100))
-    window.leave(0, 0.01, overloaded=True)
+    window.leave(0, 0, 0.01, overloaded=True)
     return window
 
 
 def test_a_window_shrinks_once_for_the_refusals_of_one_moment():
     window = overloaded_window()
     for _ in range(29):
-        window.leave(0, 0.02, overloaded=True)
+        window.leave(0, 0, 0.02, overloaded=True)
     assert sum(window.admit(0.03) for _ in range(100)) == 85 - 70
+
+
+@pytest.mark.parametrize(("again_s", "is_cut"), [(0.25, True), (0.9, False)])
+def test_a_window_shrinks_for_a_standing_queue_and_not_for_one_stall(again_s, is_cut):
+    window = Window()
+    assert all(window.admit(0) for _ in range(500))
+    for _ in range(100):
+        window.leave(0, 0.1, 0.2, overloaded=False)
+    assert all(window.admit(again_s) for _ in range(100))
+    window.leave(again_s, again_s + 0.1, again_s + 0.2, overloaded=False)
+    assert window.admit(again_s + 0.2) != is_cut
 
 
 def test_a_window_refuses_nothing_for_a_hub_that_has_gone_silent():
@@ -257,7 +268,7 @@ def test_a_window_refuses_nothing_for_a_hub_that_has_gone_silent():
 def test_a_window_is_forgotten_once_the_overload_has_ended():
     window = overloaded_window()
     for _ in range(99):
-        window.leave(0, 2, overloaded=False)
+        window.leave(0, 0, 2, overloaded=False)
     assert all(window.admit(2) for _ in range(1_000))
 
 

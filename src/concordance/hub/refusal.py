@@ -25,3 +25,8 @@ class HubRefusal(ConcordanceError):
             f"urn:concordance:problem:{code}", title, STATUSES[code], code, detail, epoch, missing
         )
         self.retry_after_s = retry_after_s or _RETRY_AFTER_S.get(code)
+
+
+def overloaded() -> HubRefusal:
+    """The refusal of a question that no node has seen, for load."""
+    return HubRefusal("overloaded", "this hub has as many questions as it can answer in time")

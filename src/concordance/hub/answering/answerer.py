@@ -24,7 +24,7 @@ from concordance.hub.nodes.fanout import Fanout
 from concordance.hub.nodes.inflight import InflightLimit
 from concordance.hub.nodes.links import NodeLinks
 from concordance.hub.nodes.tally import Asked, Tally
-from concordance.hub.refusal import HubRefusal
+from concordance.hub.refusal import HubRefusal, overloaded
 from concordance.merge.sparse import gather
 from concordance.wire.api import Answer, AskRequest, AuditEntry, Trace
 from concordance.wire.bucket import Bucket
@@ -72,7 +72,7 @@ class Answerer:
         no_room = not self._limit.empty and self._fanout.room.is_full(time.monotonic())
         is_full = self._limit.full or self._in_progress >= _MAX_IN_PROGRESS
         if no_room or is_full or self._fanout.congested:
-            raise _overloaded()
+            raise overloaded()
 
     async def answer(self, request: AskRequest, caller: str) -> Answer:
         """Asks the nodes and applies the rule, or raises `HubRefusal`.
@@ -106,7 +106,7 @@ class Answerer:
         self.admit()
         # With nothing out, one question goes anyway: its receipts bring fresh figures.
         if not self._fanout.room.admit(time.monotonic(), epoch.panel, anyway=self._limit.empty):
-            raise _overloaded()
+            raise overloaded()
 
     async def _epoch(self, at_least: int) -> PreparedEpoch:
         epoch = self._epochs.current(at_least) or await self._epochs.wait_for(at_least)
@@ -177,10 +177,6 @@ class Answerer:
         """Call once for each answer."""
         self._quiet.take(now_s := time.monotonic())
         return not self._quiet.wait_s(now_s, _QUIET_BURST)
-
-
-def _overloaded() -> HubRefusal:
-    return HubRefusal("overloaded", "this hub has as many questions as it can answer in time")
 
 
 def _refusal(tally: Tally) -> HubRefusal:

@@ -25,10 +25,10 @@ from concordance.hub.fronts.relaying import (
     ToFront,
 )
 from concordance.hub.fronts.window import Window
-from concordance.hub.http.bodies import Caller, Response
+from concordance.hub.http.bodies import Caller, Response, as_problem
 from concordance.hub.http.parsing import Head
 from concordance.hub.http.sharing import PlacesQueue
-from concordance.hub.refusal import HubRefusal
+from concordance.hub.refusal import HubRefusal, overloaded
 from concordance.wire.api import STATUSES, Problem
 
 _READ_AHEAD_BYTES = 16 << 10
@@ -37,6 +37,7 @@ _MOST_UNIDENTIFIED = 16  # so that callers with no token get little of a busy hu
 _MOST_TOKENS = 1_000
 _LONGEST_AUTHORIZATION = 200
 _WATCH_S = 0.25
+_OVERLOADED = as_problem(overloaded())
 _NOBODY_WAITS = Response(b"", "text/plain", STATUSES["bad_request"])
 
 
@@ -47,6 +48,7 @@ class _Pending:
     authorization: str
     caller: Caller
     reply: asyncio.Future[Response]
+    read_s: float = 0.0  # by the hub
     holds_place: bool = False  # among the unidentified
     reading: asyncio.Task[None] | None = None
 
@@ -64,7 +66,6 @@ class Forwarding:
         self._questions = asyncio.Semaphore(_MOST_QUESTIONS)
         self._unidentified = PlacesQueue(_MOST_UNIDENTIFIED)
         self._window = Window()
-        self._overloaded: Response | None = None  # the hub's own last such refusal
         self._shed = 0  # that the hub has not been told of
 
     async def respond(self, head: Head, caller: Caller) -> Response:
@@ -77,25 +78,22 @@ class Forwarding:
 
     async def _ask(self, head: Head, pending: _Pending, token_name: str) -> Response:
         pending.caller.identified(token_name)
-        entered_s = time.monotonic()
-        if not self._window.admit(entered_s):
+        content = await _content(pending.caller, _READ_AHEAD_BYTES)  # or a slow one takes a place
+        if not self._window.admit(sent_s := time.monotonic()):
             return self._refuse()
-        content = await _content(pending.caller, _READ_AHEAD_BYTES)
         async with self._questions:
             self._pending[number := next(self._numbers)] = pending
             self.relay.send(Relayed(number, head, token_name, content))
             response = await pending.reply
-        if overloaded := _is_overloaded(response):
-            self._overloaded = response
-        self._window.leave(entered_s, time.monotonic(), overloaded=overloaded)
+        times_s = sent_s, pending.read_s, time.monotonic()
+        self._window.leave(*times_s, overloaded=_is_overloaded(response))
         return response
 
     def _refuse(self) -> Response:
-        assert self._overloaded is not None
         if not self._shed:
             self._loop.call_later(_WATCH_S, self._report_shed)
         self._shed += 1
-        return self._overloaded
+        return _OVERLOADED
 
     def _report_shed(self) -> None:
         self.relay.send(Shed(self._shed))
@@ -132,6 +130,7 @@ class Forwarding:
     def _take(self, message: ToFront) -> None:
         if type(message) is Replied:
             pending = self._pending.pop(message.number)
+            pending.read_s = message.read_s
             self._free_place(pending)
             if not pending.reply.done():
                 reply = Response(message.body, message.media_type, message.status, message.headers)

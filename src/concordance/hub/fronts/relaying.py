@@ -78,6 +78,7 @@ class Replied(Message, tag=7):
     """Hub to front: the reply to a request, and the last word on it."""
 
     number: int
+    read_s: float  # when the hub began on it, by the clock that both processes share
     body: bytes
     media_type: str
     status: int

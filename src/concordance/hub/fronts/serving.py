@@ -1,6 +1,7 @@
 """The hub's end of one front. Each relayed request goes to the application like any other."""
 
 import asyncio
+import time
 from collections.abc import Callable
 
 import msgspec
@@ -93,8 +94,8 @@ class Serving:
             self.is_ready = True
 
     async def _reply(self, request: Relayed, caller: _RelayedCaller) -> None:
+        read_s = time.monotonic()
         reply = await self._application(request.head, caller)
         del self._callers[request.number]
-        self.relay.send(
-            Replied(request.number, reply.body, reply.media_type, reply.status, reply.headers)
-        )
+        parts = reply.body, reply.media_type, reply.status, reply.headers
+        self.relay.send(Replied(request.number, read_s, *parts))
