@@ -102,8 +102,9 @@ def test_a_pair_of_words_says_more_than_its_words(tmp_path):
 def test_unknown_is_not_excluded(tmp_path):
     corpus = ["Wheeze. Chronic asthma."] * 5 + ["Sore toe. Gout."] * 5
     scorer, candidates = scorer_of(tmp_path, corpus), ["acute asthma", "gout", "Fabry disease"]
-    relative, wrong, unheard_of = scorer.score("wheeze", candidates)
-    assert relative > 2 * unheard_of > 2 * wrong > 0
+    weights = scorer.score("wheeze", ["chronic asthma", *candidates])
+    known, relative, wrong, unheard_of = weights
+    assert known > relative > 2 * unheard_of > 4 * wrong > 0
     assert supported(scorer, "does she have Fabry?", candidates) == {"Fabry disease"}
 
 

@@ -8,6 +8,8 @@ from concordance import Merger
 
 BUDGET, LIARS, SIZED = 8, np.arange(0, 40, 5), 500
 DEVIATIONS = float(os.environ.get("DEVIATIONS", 3))
+MISSED = float(os.environ.get("MISSED", 0.0355))  # the rank, as a share
+POWERS = [int(each) for each in os.environ.get("POWERS", "1")]
 
 
 def support(weights, step=8):
@@ -22,7 +24,7 @@ def sharpened(shares, power):
 def sizes(answers, rows):
     """(no attack, flood, smallest cutoff). `rows` is (nodes, some questions, candidates)."""
     nodes, asked = answers.shape
-    rank = int(asked * 0.0355)
+    rank = int(asked * MISSED)
     near = np.argsort(answers.sum(0))[rank // 2 : 2 * rank]
     usual = answers[:, near].mean(1)
     rng = np.random.default_rng(0)
@@ -57,7 +59,7 @@ def forecast(found):
     return (size + 0.1 * BUDGET * 1024 / max(cutoff, 1)) * {1: 1, 2: 1.04, 4: 1.08}[power]
 
 
-def judge(work, weigh, listed=True, powers=(1, 2, 4)):
+def judge(work, weigh, listed=True, powers=POWERS):
     """The sizes at the power that a hub would choose."""
     kept = {power: ([], []) for power in powers}
     at = np.arange(len(work.answers))

@@ -14,7 +14,7 @@ from concordance.node.search.arithmetic import length, log
 from concordance.node.search.candidates import Candidate, containing
 from concordance.node.search.index import Index
 from concordance.node.search.patients import find_group
-from concordance.node.search.privacy import coarse, shown_by
+from concordance.node.search.privacy import coarse, population, shown_by
 from concordance.node.search.rarity import Rarities
 from concordance.node.search.vectors import EMPTY, Vector, combined
 from concordance.wire.catalogue import MAX_CONDITIONS
@@ -24,7 +24,7 @@ _CACHED_GROUPS = 4096
 _FINDINGS_PIVOT = 20.0
 _NAME_PIVOT = 1.0
 # Beside a known candidate's findings, which weigh 1.
-_NAME_WEIGHT = 0.45
+_NAME_WEIGHT = 0.5
 _BORROWED_WEIGHT = 0.5
 _PRIOR_POWER = 0.2
 
@@ -151,7 +151,10 @@ def _findings(
     if group is None:
         return None
     features, shares, is_typical = shown_by(index, group, floor)
-    vector = Vector(features, rarities.of(features).weights * np.sqrt(shares))
+    # Without this, a broad group such as "syndrome" would resemble every long question.
+    usual = coarse(index.users(features), floor) / population(index)
+    beyond_usual = np.maximum(np.sqrt(shares) - np.sqrt(usual), 0)
+    vector = Vector(features, rarities.of(features).weights * beyond_usual)
     terms = sorted({step.key for steps in steps_of(spelled) for step in steps})
     itself = rarities.of(np.array(terms, np.uint64))
     return _Findings(

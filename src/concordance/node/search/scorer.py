@@ -26,7 +26,7 @@ from concordance.node.search.weighing import Weighing, weights_of
 from concordance.wire.catalogue import MAX_CONDITIONS, Condition
 
 # Part of the fingerprint. Change it with any change that could alter a score.
-_METHOD = "profiles-3"
+_METHOD = "profiles-4"
 
 
 class ProfileScorer:

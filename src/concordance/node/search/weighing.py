@@ -5,9 +5,8 @@ import numpy as np
 from concordance.node.search.arithmetic import Floats, Integers
 from concordance.node.search.profiles import Profile
 
-_SHARPNESS = 12.0  # a similarity higher by 1 multiplies the weight by e to this power
-_BENEFIT_OF_THE_DOUBT = 0.04  # added to the similarity of an unknown candidate
-_UNKNOWN_SHORTFALL = 3.4  # an unknown candidate gets at least e to minus this of the best weight
+_SHARPNESS = 20.0  # a similarity higher by 1 multiplies the weight by e to this power
+_MOST_CREDIT = 77  # in levels, which is a similarity of 0.06
 
 _LEVELS_PER_E = 64
 _WEIGHT_OF_SHORTFALL = np.cumprod([1.0] + [1 - 1 / _LEVELS_PER_E] * 40 * _LEVELS_PER_E)
@@ -18,16 +17,22 @@ class Weighing:
 
     def __init__(self, profiles: list[Profile]) -> None:
         self._unknown = np.array([not profile.is_known for profile in profiles], np.bool_)
-        log_priors = np.array([profile.log_prior for profile in profiles])
-        doubt = _SHARPNESS * _BENEFIT_OF_THE_DOUBT * self._unknown
-        self._offsets = (log_priors + doubt) * _LEVELS_PER_E
+        self._known = np.flatnonzero(~self._unknown)
+        self._offsets = np.array([profile.log_prior for profile in profiles]) * _LEVELS_PER_E
 
     def shortfalls(self, similarities: Floats) -> Integers:
-        """How many levels each candidate is below the best."""
-        levels = (similarities * (_SHARPNESS * _LEVELS_PER_E) + self._offsets).astype(np.int64)
+        """How many levels each candidate is below the best.
+
+        A known candidate shares something with most questions by chance, and more with long ones.
+        An unknown one has little to share, so it is credited with about the known ones' mean.
+        The credit has a limit, since in a short list that mean may come from true matches.
+        """
+        scaled = similarities * (_SHARPNESS * _LEVELS_PER_E)
+        levels = (scaled + self._offsets).astype(np.int64)
+        by_chance = int(scaled[self._known].astype(np.int64).sum()) // (len(self._known) + 1)
+        levels += min(by_chance, _MOST_CREDIT) * self._unknown
         found: Integers = levels.max(initial=-(1 << 20)) - levels
-        most = round(_UNKNOWN_SHORTFALL * _LEVELS_PER_E)
-        return np.minimum(found, most, out=found, where=self._unknown)
+        return found
 
 
 def weights_of(shortfalls: Integers) -> list[float]:
