@@ -98,9 +98,9 @@ def calm(bench):
     cluster, stalls = bench.cluster, bench.stalls
 
     def kill_and_restart():
-        cluster.kill("hub-1")
+        cluster.kill("hub-0")  # the one that clients favour
         time.sleep(3)
-        cluster.restart("hub-1", wait=False)
+        cluster.restart("hub-0", wait=False)
 
     bench.run("calm")
     bench.run("stalls", stalls(cluster.nodes))

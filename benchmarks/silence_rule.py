@@ -1,6 +1,6 @@
 """Measures the rule's coverage and sets when nodes are absent or unfinished, with no cluster.
 
-    python benchmarks/silence_rule.py FOLDER [--draws 3] [--power 2]
+    python benchmarks/silence_rule.py FOLDER [--draws 3] [--power 1] [--min-patients 5]
 
 FOLDER is a workload, or the scores that `concordance node score` recorded. Each draw takes 2,000
 calibration questions and 8 possible liars at random, and holds out up to 1,500 questions. Nobody
@@ -14,10 +14,11 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import numpy as np
-from merge import read_scores
 
 from concordance.lab.liars.band import Band
 from concordance.lab.liars.target import GroupTarget
+from concordance.lab.scoring import score_workload
+from concordance.measure.score_files import load_scores
 from concordance.measure.support_table import SupportTable
 from concordance.merge.limits import default_spare
 from concordance.merge.rank import rank
@@ -82,9 +83,14 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("folder", type=Path)
     parser.add_argument("--draws", type=int, default=3)
-    parser.add_argument("--power", type=int, default=2)
+    parser.add_argument("--power", type=int, default=1)
+    parser.add_argument("--min-patients", type=int, default=5, help="for a workload")
     options = parser.parse_args()
-    pooled, results = read_scores(options.folder), defaultdict(list)
+    if any(options.folder.glob("*.scores")):
+        scores = load_scores(options.folder)
+    else:
+        scores = score_workload(options.folder, min_patients=options.min_patients)
+    pooled, results = scores.pooled(), defaultdict(list)
     for number in range(options.draws):
         for case, figures in run_draw(pooled, number, options.power):
             results[case].append(figures)
