@@ -155,32 +155,54 @@ static PyObject *py_summarise(PyObject *module, PyObject *capsule) {
     return PyLong_FromLong(tree->base + tree->minima[0][0]);
 }
 
+/* The cases that a pause left, innermost first. */
+static PyObject *list_cases(const Proof *proof, const Gap *gaps, const bool *open, int budget) {
+    PyObject *cases = PyList_New(budget - proof->paused_at + 1);
+    for (int k = budget; cases && k >= proof->paused_at; k--) {
+        Py_ssize_t size = proof->counts[k] * sizeof(Gap), nodes = proof->nodes;
+        PyObject *one = Py_BuildValue("y#y#i", gaps, size, open, nodes, k);
+        if (one) PyList_SET_ITEM(cases, k - proof->paused_at, one);
+        else Py_CLEAR(cases);
+        gaps += proof->counts[k], open += nodes;
+    }
+    return cases;
+}
+
+static bool are_among(const Gap *gaps, size_t count, size_t questions) {
+    for (size_t j = 0; j < count; j++)
+        if ((size_t)gaps[j].question >= questions) return false;
+    return count <= UINT16_MAX;
+}
+
 static PyObject *py_prove(PyObject *module, PyObject *args) {
-    Py_buffer takes, by_take, first_gaps;
+    Py_buffer takes, by_take;
+    const char *first_gaps, *first_open;
+    Py_ssize_t gaps_size, nodes;
     int budget, rank;
     long long work;
-    if (!PyArg_ParseTuple(args, "y*y*y*iiL", &takes, &by_take, &first_gaps, &budget, &rank, &work))
+    if (!PyArg_ParseTuple(args, "y*y*(y#y#i)iL", &takes, &by_take, &first_gaps, &gaps_size,
+                          &first_open, &nodes, &budget, &rank, &work))
         return NULL;
-    size_t count = first_gaps.len / sizeof(int32_t);
-    int nodes = count ? takes.len / sizeof(int16_t) / count : 0;
-    Proof proof = {nodes, rank, takes.buf, by_take.buf, work};
+    size_t count = gaps_size / sizeof(Gap);
+    Proof proof = {MIN(nodes, MAX_NODES + 1), rank, takes.buf, by_take.buf, work};
     PyObject *result = NULL;
     Gap *gaps = NULL;
-    if (!is_size(nodes, budget) || count > UINT16_MAX || takes.len != by_take.len) {
-        refuse("the takes don't match the gaps and the budget");
-    } else if (!(gaps = malloc((budget + 1) * count * sizeof(Gap)))) {
+    if (!is_size(proof.nodes, budget) || takes.len != by_take.len) {
+        refuse("the takes don't match the nodes and the budget");
+    } else if (!(gaps = malloc((budget + 1) * (count * sizeof(Gap) + nodes)))) {
         PyErr_NoMemory();
+    } else if (!are_among(memcpy(gaps, first_gaps, count * sizeof(Gap)), count, takes.len / 2 / nodes)) {
+        refuse("the takes don't match the gaps");
     } else {
-        bool open[MAX_NODES];
-        for (int i = 0; i < nodes; i++) open[i] = true;
-        for (size_t j = 0; j < count; j++) gaps[j] = (Gap){j, ((int32_t *)first_gaps.buf)[j]};
+        bool *open = memcpy(gaps + (budget + 1) * count, first_open, nodes);
         PyThreadState *state = PyEval_SaveThread();
-        bool proved = holds(&proof, gaps, count, open, budget);
+        Verdict verdict = holds(&proof, gaps, count, open, budget);
         PyEval_RestoreThread(state);
-        result = Py_BuildValue("OL", proved ? Py_True : Py_False, (long long)proof.work);
+        PyObject *cases = verdict == PAUSED ? list_cases(&proof, gaps, open, budget) : PyList_New(0);
+        result = Py_BuildValue("NLN", PyBool_FromLong(verdict == REFUTED), work - proof.work, cases);
     }
     free(gaps);
-    PyBuffer_Release(&takes), PyBuffer_Release(&by_take), PyBuffer_Release(&first_gaps);
+    PyBuffer_Release(&takes), PyBuffer_Release(&by_take);
     return result;
 }
 

@@ -41,13 +41,16 @@ def summarise(tree: Tree, /) -> int:
 def prove(
     takes: NDArray[np.int16],
     by_take: NDArray[np.uint16],
-    gaps: NDArray[np.int32],
-    budget: int,
+    case: tuple[bytes, bytes, int],
     rank: int,
     work: int,
     /,
-) -> tuple[bool, int]:
-    """Tries to prove that no `budget` nodes close `rank` gaps. Also returns the work left."""
+) -> tuple[bool, int, list[tuple[bytes, bytes, int]]]:
+    """Works on the claim that no k open nodes close `rank` gaps, until about `work` is spent.
+
+    A case is int32 pairs of a question and its gap, a bool for each node that is open, and k.
+    Returns whether the claim is refuted, the work spent, and the cases left, in search order.
+    """
 
 def sharpen(support: NDArray[np.uint16], candidates: int, power: int, /) -> None:
     """Sharpens each run of `candidates` values in place."""

@@ -15,6 +15,8 @@
 
 enum { SHARE_BITS = 15 }; /* a whole share, times 65,535 questions, fits 32 bits */
 
+typedef enum { PROVED, REFUTED, PAUSED } Verdict;
+
 typedef struct {
     int32_t question, gap;
 } Gap;
@@ -23,7 +25,9 @@ typedef struct {
     int nodes, rank;
     const int16_t *takes;     /* [question][node]: support less slope, so it may be negative */
     const uint16_t *by_take;  /* [question]: its nodes, largest take first */
-    int64_t work;             /* what is left; the proof gives up below zero */
+    int64_t work;             /* what is left; the proof pauses once there is none */
+    int paused_at;            /* the k of the innermost case that was open at the pause */
+    int counts[MAX_NODES];    /* [k]: how many gaps that case had then */
     uint32_t credits[MAX_NODES], largest[MAX_NODES + 1];
 } Proof;
 
@@ -87,25 +91,31 @@ INLINE int close_hopeless(Proof *proof, bool *open, int k, int needed) {
     return best;
 }
 
-/* Whether leaving out at most k of the open nodes always fells fewer than `rank` questions. False
- * also means that the work ran out. `gaps` must have room for k more lists after its own. */
-VECTORISED static bool holds(Proof *proof, Gap *gaps, int count, const bool *were_open, int k) {
-    bool open[proof->nodes];
-    memcpy(open, were_open, sizeof open);
+/* Proves a *case*: that leaving out at most k of the open nodes always fells fewer than `rank`
+ * questions. `gaps` and `open` must have room for k more lists after their own. After a pause those
+ * lists are the cases that are left, one for each k from `paused_at` up. */
+VECTORISED static Verdict holds(Proof *proof, Gap *gaps, int count, bool *open, int k) {
     for (;;) {
+        if (proof->work <= 0) {
+            proof->counts[k] = count, proof->paused_at = k;
+            return PAUSED;
+        }
         /* About proportional to the time that this step takes. */
         proof->work -= (int64_t)(count + k + 8) * (proof->nodes + 64);
         int fallen = assess(proof, gaps, &count, open, k);
-        if (fallen >= proof->rank || proof->work < 0) return false;
-        if (count < proof->rank || !k) return true;
+        if (fallen >= proof->rank) return REFUTED;
+        if (count < proof->rank || !k) return PROVED;
         int node = close_hopeless(proof, open, k, proof->rank - fallen);
-        if (node < 0) return true;
+        if (node < 0) return PROVED;
         open[node] = false;
         Gap *next = gaps + count;
         for (int j = 0; j < count; j++) {
             next[j] = gaps[j];
             next[j].gap -= proof->takes[(size_t)gaps[j].question * proof->nodes + node];
         }
-        if (!holds(proof, next, count, open, k - 1)) return false;
+        proof->counts[k] = count;
+        bool *next_open = memcpy(open + proof->nodes, open, proof->nodes);
+        Verdict verdict = holds(proof, next, count, next_open, k - 1);
+        if (verdict != PROVED) return verdict;
     }
 }

@@ -3,7 +3,6 @@
 import hashlib
 import math
 from collections.abc import Sequence
-from concurrent.futures import ThreadPoolExecutor
 from types import EllipsisType
 from typing import Final
 
@@ -15,8 +14,10 @@ from concordance.merge.certify import WORK, certify_floor
 from concordance.merge.errors import RuleError
 from concordance.merge.limits import table_entries
 from concordance.merge.slopes import cutoff, fit_slopes, sample_drops
+from concordance.merge.workers import Workers, side_by_side, usable_cores
 
-DEFAULT_THREADS = 2  # a hub builds while it serves, and so may its neighbours on the machine
+# A hub builds while it serves, and so may its neighbours on the machine.
+DEFAULT_THREADS = min(max(usable_cores() // 2, 2), 8)
 CUTOFFS_PER_TASK = 1 << 20
 # In percent of the fitted slope. A bound is tightest where its slope resembles the live support.
 TABLE_SLOPES = (0, 30, 60, 100)
@@ -43,7 +44,7 @@ class Cutoffs:
         support: NDArray[np.uint16],
         budget: int,
         rank: int,
-        threads: int,
+        workers: Workers,
         table: bool = True,
         saved: NDArray[np.integer] | None = None,
         work_percents: tuple[int, int] = (100, 100),
@@ -51,8 +52,6 @@ class Cutoffs:
         nodes, questions = support.shape
         if not 1 <= rank <= questions:
             raise RuleError(f"the rank must be from 1 to the {questions} questions, not {rank}")
-        if threads < 1:
-            raise RuleError(f"a build needs at least 1 thread, not {threads}")
         self.budget = budget
         entries = table_entries(nodes, budget) if table else None
         self.exact = entries is not None
@@ -69,7 +68,7 @@ class Cutoffs:
             self.values = saved
         elif entries is None:
             work = [WORK * percent // 100 for percent in work_percents]
-            self.values = _certify(support, planes, budget, rank, threads, work) - base
+            self.values = _certify(support, planes, budget, rank, workers, work) - base
         else:
             self.values = np.empty(entries, np.int16)
         hard = np.empty((nodes, 0), np.uint16) if self.exact else _hardest(support, budget, rank)
@@ -77,7 +76,7 @@ class Cutoffs:
             nodes, budget, base, planes.tobytes(), self.exact, self.values, hard, rank
         )
         if self.exact and saved is None:
-            _fill(_kernel.questions(self._tree, support, rank), len(self.values), threads)
+            _fill(_kernel.questions(self._tree, support, rank), len(self.values), workers)
         self.smallest = _kernel.summarise(self._tree)
         digest = hashlib.sha256(repr((budget, rank, self._order)).encode())
         digest.update(support.data)
@@ -111,25 +110,27 @@ class Cutoffs:
         return _kernel.shortfalls(self._tree, ordered, candidates, power, depth)
 
 
-def spare_cutoffs(
+def cutoffs_by_spare_used(
     support: NDArray[np.uint16], budget: int, spare: int, rank: int, threads: int, table: bool
 ) -> list[Cutoffs]:
-    """The cutoffs to use when groups may leave out 1, 2, ... `spare` more nodes than the budget.
+    """The cutoffs to use when groups may leave out 0, 1, ... `spare` more nodes than the budget.
 
-    At most three depths are built, each of which also serves those just short of it. Muting waits
-    for this build, so tables are kept small, and floors get less work than the plain rule's.
+    At most three depths are built past the budget, each of which also serves those just short of
+    it. Muting waits for this build, so their tables are kept small, and their floors get less work.
     """
 
     def build(places: int) -> Cutoffs:
+        if not places:
+            return Cutoffs(support, budget, rank, workers, table)
         entries = table_entries(len(support), budget + places)
         fits = table and entries is not None and entries <= MOST_SPARE_ENTRIES
         percents = (100, 10) if places == spare else (50, 5)
-        return Cutoffs(support, budget + places, rank, 1, fits, work_percents=percents)
+        return Cutoffs(support, budget + places, rank, workers, fits, work_percents=percents)
 
-    depths = sorted({math.ceil(spare * third / 3) for third in (1, 2, 3)} - {0}, reverse=True)
-    with ThreadPoolExecutor(threads, "cutoffs") as pool:
-        built = dict(zip(depths, pool.map(build, depths), strict=True))
-    return [built[min(each for each in depths if each >= used)] for used in range(1, spare + 1)]
+    depths = sorted({math.ceil(spare * third / 3) for third in range(4)})
+    with Workers(threads) as workers:
+        built = dict(zip(depths, side_by_side(build, depths), strict=True))
+    return [built[min(each for each in depths if each >= used)] for used in range(spare + 1)]
 
 
 def _hardest(support: NDArray[np.uint16], budget: int, rank: int) -> NDArray[np.uint16]:
@@ -139,12 +140,15 @@ def _hardest(support: NDArray[np.uint16], budget: int, rank: int) -> NDArray[np.
     return np.ascontiguousarray(support[:, order[: min(4 * rank + 36, MOST_HARD_QUESTIONS)]])
 
 
-def _fill(questions: "_kernel.Questions", entries: int, threads: int) -> None:
-    def fill_from(first: int) -> None:
-        _kernel.fill(questions, first, first + CUTOFFS_PER_TASK)
+def _fill(questions: "_kernel.Questions", entries: int, workers: Workers) -> None:
+    firsts = iter(range(0, entries, CUTOFFS_PER_TASK))
 
-    with ThreadPoolExecutor(threads, "cutoffs") as pool:
-        list(pool.map(fill_from, range(0, entries, CUTOFFS_PER_TASK)))
+    def fill_some(_: int) -> None:
+        """One task at a time, so that the floors' steps, which depend on each other, get turns."""
+        for first in firsts:
+            workers.submit(_kernel.fill, questions, first, first + CUTOFFS_PER_TASK).result()
+
+    side_by_side(fill_some, range(min(workers.count, entries // CUTOFFS_PER_TASK + 1)))
 
 
 def _certify(
@@ -152,11 +156,10 @@ def _certify(
     planes: NDArray[np.int32],
     budget: int,
     rank: int,
-    threads: int,
+    workers: Workers,
     work: Sequence[int],
 ) -> NDArray[np.int32]:
-    def floor_under(slopes: NDArray[np.int32], work: int) -> int:
-        return certify_floor(support, slopes, budget, rank, work)
+    def floor_under(plane: int) -> int:
+        return certify_floor(support, planes[plane], budget, rank, work[plane], workers)
 
-    with ThreadPoolExecutor(threads, "cutoffs") as pool:
-        return np.array(list(pool.map(floor_under, planes, work)), np.int32)
+    return np.array(side_by_side(floor_under, range(len(planes))), np.int32)

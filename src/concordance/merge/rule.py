@@ -9,7 +9,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from concordance.merge.cutoffs import DEFAULT_THREADS, FULL_UNIT, Cutoffs, spare_cutoffs
+from concordance.merge.cutoffs import DEFAULT_THREADS, FULL_UNIT, cutoffs_by_spare_used
 from concordance.merge.errors import RuleError
 from concordance.merge.inputs import as_nodes, as_support
 from concordance.merge.limits import check_missing, check_size, check_spare
@@ -84,13 +84,13 @@ class Rule:
         muted = as_nodes(muted, self._members, "muted")
         self._unmuted = [node for node in range(self._members) if node not in muted]
         if len(self._unmuted) <= (deepest := budget + spare):
-            places = f"a budget of {budget}" + (f" with {spare} spare places" if spare else "")
-            raise RuleError(f"{places} needs at least {deepest + 1} unmuted nodes")
+            sizes = f"a budget of {budget}" + (f" with {spare} spare places" if spare else "")
+            raise RuleError(f"{sizes} needs at least {deepest + 1} unmuted nodes")
         self._budget, self._spare, self._power, self._strict = budget, spare, power, strict
         support = support[self._unmuted]
-        plain = Cutoffs(support, budget, rank, threads, table)
-        deeper = [] if strict else spare_cutoffs(support, budget, spare, rank, threads, table)
-        self._by_spare_used = [plain, *deeper]
+        places = 0 if strict else spare
+        self._by_spare_used = cutoffs_by_spare_used(support, budget, places, rank, threads, table)
+        plain, *deeper = self._by_spare_used
         self.smallest_cutoff = plain.smallest
         self.smallest_with_spare = self._by_spare_used[-1].smallest
         self.exact = plain.exact  # whether every set is exact while no node is absent
