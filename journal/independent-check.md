@@ -1,70 +1,198 @@
 # An independent check of the promises
 
 The project's own fault tests share their authors' reading of the design. This check was written by
-a model that read only the design, the docs and `--help`, and never the source, the tests or the
+models that read only the design, the docs and `--help`, and never the source, the tests or the
 `chaos` checker. It uses the command, the HTTP API, the public clients and a test cluster's files.
 
-**On `5a72cd6`, both runs passed every check.** The five promises held in all five runs. The earlier
-runs found one fault in the product, a retry storm in the client library, and several in the check.
+    journal/experiments/independent-check/run.sh FOLDER [SEED [lists] [open] [upgrade]]
 
-    cd journal/experiments/independent-check
-    python record.py RUN 101     # a new folder and a seed; Linux, about 4 minutes
-    python check.py RUN          # needs a C compiler; exits with 1 if a check fails
+That installs the current commit and version 0.1.0 under `FOLDER`, records a run in each mode, and
+checks it. It exits with 1 if any check fails. It needs Linux, a C compiler and curl, and about 8 cores.
+`check.py RUN` checks a saved record again.
+
+The three modes take about 8, 10 and 5 minutes, and leave about 2.5 GB.
+
+**No run broke P1 to P6 or the guarantee for orders.** The check found two faults in the product, both
+since fixed, and five in itself. The latest runs pass every check: `lists` on `3d16246`, and `open` and
+`upgrade` on `ee80426`.
 
 ## Method
 
-The cluster has 40 hospitals of about 600 synthetic notes, 3 hubs, a budget of 8 and muting on. The
-same 8 nodes lie throughout: `flood`, then `hide`, then six `split:zero` with one `garbage` and one
-`stall`. Each calibration uses a fresh draw of 1,200 of 2,500 labelled questions. Every link between
-two processes passes through a loopback relay.
+The cluster has 40 hospitals of about 3,000 synthetic notes and 3 hubs. The settings are production's:
+a privacy floor of 5, support rounded to 8, a budget of 8, 3 spare places and automatic muting. Each
+calibration uses a fresh draw of 1,200 of 2,500 labelled questions. Every link between two processes
+passes through a loopback relay.
 
-One process asks 6,000 held-out questions in turn, 300 a second, open loop, with the candidates
-shuffled each time. Of every nine, three go through `AsyncClient`, one through `Client`, three by
-plain HTTP and two by plain HTTP with `min_epoch`. One in ten is traced. A ledger records when each
-fault was certainly in force, so P2 doesn't rest on the hub's own account.
+The same 8 nodes lie throughout: `flood`, then `hide`, then a mix of `split:zero`, `swamp`, `garbage` and
+`stall`. One to three honest nodes are paused at any moment, for 0.05 to 1.5 s each. Those stalls rest
+only while an episode needs the whole budget. Muting is off for 25 s of `hide`, so that the spare places
+bear liars and stalls alone.
+
+One process asks 4,000 held-out questions in turn, 100 a second, open loop. Of every nine, three go
+through `AsyncClient`, one through `Client`, three by plain HTTP and two by plain HTTP with `min_epoch`.
+One in five is traced. It also tries 12 admin tokens 30 times a second, while the episodes revoke them.
+A ledger records when each fault was certainly in force, so no check rests on the hub's own account.
+
+In the `open` mode a quarter of the questions bring a list as a filter. A tenth are about rare
+conditions, and calibrations have 250 extra rare cases.
 
 | Faults on | Episodes, in `episodes.py` |
 |---|---|
-| Nodes | 8 killed, then a ninth, and back on old or empty disks. 9 paused, 5 of them muted. 9 unheard by every hub. 12 cut off from one hub. 8 quarantined, then a ninth. 2 with changed settings. |
+| Nodes | 8 killed, then a ninth, and back on old or empty disks. 9 paused. 9 unheard by every hub. 12 cut off from one hub. 4, 8 and 9 quarantined. 2 with changed settings. |
 | One hub | Paused across an epoch. Restarted on an empty disk, and on an old one. Killed and wiped while it calibrates. |
 | A stale hub | It misses an epoch, then all 40 nodes restart and reach only it. It keeps 8 nodes while the other two hubs race to calibrate. |
+| Orders | A token is revoked and a node quarantined while a hub is paused or cut off. The hub that took them is rolled back beside one that missed them, or is wiped and restarts alone. The same for a revoked certificate. Orders are given with no majority. |
 | Several hubs | One rolled back, one lagging and the third dead, with all nodes restarted. Two killed, then all three. One alone through 23 node restarts. Every disk lost, then a backup restored. |
-| Both | Four seeded mixes of pauses, kills and cuts during a calibration. |
+| Both | Three seeded mixes of pauses, kills and cuts during a calibration |
 
-Sets are recomputed from each epoch's raw calibration replies, with the checker's own rank,
-sharpening and search. `scan.c` builds no table of cutoffs: it counts, for each group, the calibration
-questions whose total is at most the candidate's. It is first compared with a literal reading of the
-rule on 2,000 decisions at 11 nodes.
+Sets are recomputed from each epoch's raw calibration replies, with the checker's own sharpening and
+search. `scan.c` builds no table of cutoffs: it counts, for each group, the calibration questions whose
+total is at most the candidate's. It is first compared with a literal reading of the rule on 2,000
+decisions at 11 nodes.
+
+### The upgrade
+
+Version 0.1.0 founds the cluster, with 8,000 notes a hospital. It calibrates twice, mutes, quarantines,
+issues and revokes tokens, and takes a backup. One node scores with a plug-in. The load uses the old
+client library throughout, with the same liars and stalls. Then `upgrade.py` does this:
+
+1. It stops each hub and then each node, and starts it with the new code on the same kit and data. The
+   orders must stay as they were, and no new epoch may be needed.
+2. `status` must say to calibrate, and who should index again. `calibrate` with no file must use all
+   1,200 stored questions, give 3 spare places, and keep the operator's muting.
+3. The old commands run against the new hubs. Every Python block of the old docs runs with each
+   library, and so do the old `ask.sh` and `cds_hooks.py` with theirs.
+4. The new code opens an old `Merger`, signs and renews in an old operator's folder, explains old
+   answers, and opens an epoch with a catalogue on the old snapshots and plug-in.
+5. Every hub's disk is deleted, and the old backup is restored. Its epochs must come back byte for
+   byte, with its orders and questions.
+
+The checks below then run on the whole record, old epochs and new.
 
 ## The promises and their checks
 
-Each check also runs on one to three doctored copies of the record, and fails unless it objects to
-every one. Limits were fixed before a check's first run, and none has changed.
+Each check also runs on one to three doctored copies of the record. It fails unless it objects to
+every one, and it fails if it had nothing to look at.
 
 | Promise | Check in `checks.py` | It fails if |
 |---|---|---|
 | P1: 95% coverage within the budget | `p1_coverage` | Distinct questions in any epoch, or under any lie, are covered under 95% beyond chance (0.001 in all). It counts answers with at most 8 unmuted nodes lying or missing. |
-| The set contains the honest nodes' own | `p1_honest_set_is_contained` | A traced set within the budget lacks a candidate that they would keep. |
-| The documented rank, and at most 8 chosen mutes | `p1_epoch_settings` | A record differs. |
+| P6: the same with 3 more missing | `p6_coverage` | The same, on the answers past that budget. It counts questions answered, which is stricter than questions asked. |
+| The set contains the honest nodes' own, and `liars_tolerated` is true | `honest_set_is_contained` | A traced set lacks a candidate that they would keep. |
+| Every set contains the plain rule's | `plain_set_is_contained` | A set with missing nodes lacks one of its candidates, or calls it a precaution. |
+| P5: sets are the epoch's rule's, and `exact` is true | `p5_sets_are_the_rule` | Any of up to 1,500 sets lacks a candidate, or says `exact` and has one more. |
+| The order of a set | `sets_are_in_order` | It is not by assured support and then text. |
+| The rank pays for muting; the budget and spare places; at most 8 chosen mutes | `p1_epoch_settings` | A record differs, or its rank is too high for the union bound. |
+| A stratum is covered by the two lists | `stratum_coverage`, `stratum_is_not_excluded` | Rare questions are covered under 95%, or the lists lack a condition that the stratum's own rule keeps. |
 | P2: refusal past 8 missing | `p2_refusal` | A hub answers while the ledger has 9 or more nodes silent to it. |
-| `missing` is true; nothing is cached; a reply spends at most 1,024 | `p2_missing_is_true` | A dead, paused, cut-off, changed or quarantined node is counted or not listed, or a trace has under 32 valid replies. |
+| `missing` is true; nothing is cached; a reply spends at most 1,024, on 50 conditions | `p2_missing_is_true` | A dead, paused, cut-off, changed or quarantined node is counted or not listed, or a trace has under 32 valid replies. |
+| Absent and unfinished mean what they say | `silence_is_named_truly` | A node that can't have had the question is unfinished, or the answer's fields disagree with its trace. |
 | Refusals are explicit | `p2_errors_are_explicit` | An error is not a documented 503 or a `ConcordanceError`, or a running hub gives no reply. |
 | P3: saved on a majority | `p3_on_a_majority` | Just after an acknowledgement, fewer than 2 data folders hold the record and its calibration. |
 | An epoch never changes and is never lost | `p3_never_changes` | Any two sightings differ by hash, or a hub lacks an epoch at the end. |
 | It holds what was sent, and no muting undoes it | `p3_holds_what_was_sent` | Its questions differ, or a later epoch returns to an earlier calibration. |
 | P4: never an older epoch | `p4_order` | An answer is older than its `min_epoch`, or than any answer or acknowledgement that anyone had before it was asked. |
 | The library never goes back | `p4_library_never_goes_back` | `AsyncClient`'s epochs fall, in the order that calls return. |
-| No answer mixes epochs | `p4_answer_fits_its_epoch`, and the recomputed sets | Its `muted`, `exact`, `coverage` or candidates don't fit its epoch and question. |
-| Scores survive restarts and lost disks, and ignore candidate order | `honest_scores_never_change` | An honest node gives one question two different replies, live or at calibration. |
-| P5: sets are exactly the rule's, in order | `p5_sets_are_the_rule` | Any of 1,500 sets differs. They are spread over epochs and numbers of missing nodes. |
-| Replicas agree | `p5_replicas_agree` | A replica recomputes another set from the same replies, or table checksums differ. |
-| Answers are in the audit record | `audit_holds_answers` | An entry differs, or is absent with no lost disk and no kill within 1 s. |
+| No answer mixes epochs, and a list filters | `p4_answer_fits_its_epoch` | Its `muted`, `coverage` or candidates don't fit its epoch and question. |
+| Scores survive restarts, upgrades and lost disks, and ignore candidate order | `honest_scores_never_change` | An honest node gives one question two different replies, live or at calibration. |
+| P5: replicas agree, and `explain` reproduces an answer | `p5_replicas_agree` | A replica recomputes other lists from the same replies, or table checksums differ. |
+| No hub acts without an acknowledged order | `revoked_tokens_stay_out` | Any hub accepts a revoked token, or rejects one that nobody has revoked. |
+| | `distrusted_nodes_stay_out` | Any hub counts a quarantined or revoked node, gives a quarantined one a spare place, or ignores a lift. |
+| Every answer is in the audit record | `audit_files_hold_every_answer`, `audit_holds_answers` | In the files or through the API, an entry differs, or is absent with no kill within 1 s. |
+| Support is rounded, and logs and audit entries hold no question | `privacy_defaults_hold` | One does not. |
 | Questions go on with 8 nodes or 2 hubs down, and all recovers by itself | `service_goes_on` | The library answers under 99% in such a window, recovery takes over 30 s, or a process dies by itself. |
-| Calibration, quarantine, tokens and limits behave as documented | `operators_get_the_documented_outcome` | A call that must succeed fails, or one that must be refused is not. |
+| Calibration, orders, limits and the upgrade behave as documented | `operators_get_the_documented_outcome` | A call that must succeed fails, or one that must be refused is not. |
 | The load was as stated | `load_was_on_time` | Questions leave over 1 s late at p99. |
+
+## Promises that are not checked
+
+- **Power loss.** A killed process keeps its unsynced writes, so a missing fsync would go unseen.
+- **Liars that break the protocol**, by ignoring their pin, forging an activation or posing as another
+  node. Only the shipped liars ran, so the fence's margin of 8 was not pressed.
+- **Coverage at its edge.** Muting and honest slack keep it well above 95%, so containment is the sharper
+  test. The docs don't say how the rank's risk is shared out, so only an upper limit on the rank is checked.
+- **Silence that follows the evidence**, and liars that time their replies.
+- **Narrow races.** A few dozen faults in a run can't stand in for the model checker.
+- Lists of several lengths, the strict rule, five hubs, changes of members or budget, moving a hub,
+  pruning, a power above 1 with its paid rank, and sizes past the table.
+- The child processes that speak HTTP for a busy hub. This load is too light to start them.
+- Clock shifts, full or damaged disks, HTTPS, expiry of certificates and tokens, and the HTTP limits.
+- The privacy floor's rules, indexing, how notes are read, alerts, metrics and the clinician's page.
+- Set sizes, waits, when hubs mute, and every figure in docs/results.md.
 
 ## Runs
 
+All used seed 101, on a 32-core VM that was shared with other work, at a load of about 20 to 60.
+
+| Run | Mode | Commit | Result |
+|---|---|---|---|
+| 1 | `open` | `baef9ae` | **Nodes stayed missing, and `service_goes_on` failed.** The recorder crashed after the load, so no replica was questioned. |
+| 2 | `upgrade` | `baef9ae` | **`status` gave no advice.** The recorder crashed in its last steps. |
+| 3 | `lists` | `00e66da` | No violation. One forgery went unnoticed. |
+| 4 | `upgrade` | `00e66da` | As run 2, and complete |
+| 5 | `upgrade` | `3d16246` | All passed |
+| 6 | `lists` | `3d16246` | All passed |
+| 7 | `open` | `ee80426` | **`p4_library_never_goes_back` failed**, wrongly. The same record passes the mended check. |
+| 8 | `upgrade` | `ee80426` | All passed |
+
+Runs 3 and 4 were recorded before the rank paid for muting. `p1_epoch_settings` was then rewritten for the
+paid rank, and rejects both records, as it should.
+
+| | Run 6, lists | Run 7, open | Run 8, upgrade |
+|---|---|---|---|
+| Questions; answers | 34,288; 27,148 | 43,699; 35,773 | 13,267; 13,190 |
+| Epochs | 21 | 22 | 7 |
+| Coverage within the budget, under each lie | 98.8–99.8% | 99.0–99.7% | 98.7% |
+| Coverage past it but within the spare places, under `hide` | 97.4% of 3,814 | 97.7% of 3,792 | |
+| Coverage of rare conditions by both lists, under each lie | | 99.3–100% | |
+| Sets that contained the honest nodes' own | 5,172 | 6,783 | 852 |
+| Sets with missing nodes that contained the plain rule's | 1,376 | 1,327 | 1,437 |
+| Sets that said `exact`, all equal to the checker's | 1,235 | 1,201 | 1,302 |
+| Other sets: equal to the checker's; larger | 38; 227 | 57; 242 | 120; 70 |
+| Questions with 9 or more nodes silent, and how many got a set | 2,097; 0 | 2,443; 0 | |
+| Tries of a revoked token, and how many got in | 4,689; 0 | 5,542; 0 | 638; 0 |
+| Recomputations by replicas, all agreeing | 810 | 891 | 231 |
+| Audit entries lost, all within 1 s of a kill | 66 | 37 | 0 |
+| Library questions answered where service is promised | 1,995 of 1,995 | 1,964 of 1,964 | 2,504 of 2,504 |
+| Slowest recovery after the faults ended | 5.7 s | 8.2 s | 2.5 s |
+| Forgeries caught | 42 of 42 | 44 of 44 | 36 of 36 |
+
+### Faults in the product
+
+**A node that was down at an open calibration never came back.** In run 1, two hubs calibrated with 8 nodes
+cut off. When the links healed, `status` said of each that "its replay check has not finished", and did so
+until the next calibration, over 6 minutes later. The whole budget was in use with all 40 nodes connected,
+so every stall meant refusals. The docs say that such a node's replies count toward the 32. Epochs with
+lists were not affected. Seven nodes are enough to show it: pause one, calibrate, and resume it. `7ea74ab` fixed it.
+
+**After an upgrade, `status` did not say to calibrate or to index again.** That had not been built yet,
+and came with `afab9a2`.
+
+Two gaps in the docs were closed too. P6 did not say that a quarantined node must be one of the 8 liars,
+and the audit record's version was out of date. Two oddities remained at the last run. A node that is both
+muted and quarantined is `absent` in a trace. A node that was down at calibration is said to have a new
+snapshot. Neither changes a set.
+
+### Faults in the check
+
+No limit, timing or seed changed. Later runs pass the mended checks.
+
+- **A quarantined honest node.** Three sets lacked a candidate of the honest nodes while the rig had
+  quarantined an honest node beside 8 liars. That is a ninth liar to the hub, and `liars_tolerated` said so.
+  Those moments are now outside P6's checks, but are still held to `liars_tolerated`.
+- **A muted node in quarantine** was required to be called `quarantined`. It may now be `absent`, since
+  it is in no group either way. It must still never be counted.
+- **Filtered answers.** An audit entry holds the set before the caller's list filters it. The check now
+  applies the list before it compares.
+- **The order of the library's answers** was taken from the order of lines in the record. But a line that
+  waits for its audit entry is written late. In run 7 an answer in epoch 21 returned 51 ms before one in
+  epoch 22, and was written after it. Calls are now sorted by the time at which they returned.
+- **One forgery** let in a token whose revocation had never been acknowledged, which no promise forbids.
+  It now uses an acknowledged one.
+
+## Runs on version 0.1.0
+
+These used an earlier form of the check, with lists only, a privacy floor of 1 and 300 questions a second.
 All ran on a 32-core AMD EPYC VM, shared with other work at a load of 27 to 95. A commit is the product's.
 
 | Run | Commit | Seed | Questions | Epochs | P1 to P5 | Other checks |
@@ -128,21 +256,7 @@ purpose. That node had been down at calibration, so the epoch muted it and held 
 No set used its scores, but its replies counted toward the 32 that an answer needs. That check and the
 ledger now exempt exactly this case: changed by the rig, muted, and with no fingerprint in the epoch.
 
-## Not checked
-
-- **Power loss.** A killed process keeps its unsynced writes, so a missing fsync would go unseen.
-- **Liars that break the protocol**, by ignoring their pin, forging an activation or posing as another
-  node. Only the shipped liars ran, so the fence's margin of 8 was not pressed.
-- **Coverage at its edge.** Muting and honest slack kept it at 96% or more. The 1 in 1,000 bound over
-  calibrations is checked only through the rank. Silence that follows the evidence was not tried.
-- **Narrow races.** A few dozen faults in a run can't stand in for the model checker.
-- The strict rule, five hubs, changes of members or budget, sizes past the table, and restoring an old backup.
-- Clock shifts, full or damaged disks, HTTPS, certificates, rate limits and the privacy floor.
-- The README's figures, set sizes, waits and the value of `assured_support`. Only the order that it gives was checked.
-
-## After the final runs
-
-A second reader checked the exemption for changed nodes that the epoch mutes with no fingerprint. It
+**After the final runs.** A second reader checked the exemption for changed nodes that the epoch mutes with no fingerprint. It
 is as narrow as described, but it rests on such a node never being unmuted, and that was false: muting
 it by hand replaced the cause `down`, after which `mute --lift` let its unchecked scores into sets.
 Its calibration support is all zero, so that could add candidates and not lose one. `lift` now refuses

@@ -230,6 +230,7 @@ def p4_order(history, seen):
 
 def p4_library_never_goes_back(history, seen):
     calls = [call for call in history.answered if call["way"] == "async"]
+    calls.sort(key=lambda call: call["done"])
     seen["answers"] = len(calls)
     for before, after in itertools.pairwise(calls):
         if after["answer"]["epoch"] < before["answer"]["epoch"]:
