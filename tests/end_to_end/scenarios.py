@@ -8,7 +8,7 @@ from concordance import Client, TooManyMissing
 from concordance.client.profile import Profile
 from concordance.measure.evaluation.asking import evaluate
 from concordance.wire.api import CalibrationRequest
-from tests.clusters import calibrate, labelled
+from tests.clusters import calibrate, eventually, labelled
 from tests.end_to_end.switchable import switch
 
 SILENCES = ("dead", "paused", "raise", "nan", "negative")
@@ -36,6 +36,8 @@ def the_budget_is_answered_and_one_more_is_refused(cluster, silence):
         switch(cluster, names, "honest")
         if silence in ("dead", "paused"):
             cluster.restart(*names)
+        # A node declines questions until its own check finds that its scorer works again.
+        eventually(lambda: all(sets_from(cluster, hub, 1)[0][2] == [] for hub in cluster.hubs))
 
 
 def hubs_may_die(cluster):
