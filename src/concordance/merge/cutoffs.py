@@ -21,7 +21,9 @@ DEFAULT_THREADS = min(max(usable_cores() // 2, 2), 8)
 CUTOFFS_PER_TASK = 1 << 20
 # In percent of the fitted slope. A bound is tightest where its slope resembles the live support.
 TABLE_SLOPES = (0, 30, 60, 100)
-CERTIFIED_SLOPES = (0, 100)
+# For floors: each slope, with its percent of the most work. The witness starts from the last.
+PLAIN_FLOORS = ((0, 100), (100, 100))
+SPARE_FLOORS = ((0, 10), (30, 10), (60, 45), (100, 45))  # slopes tell how little the absent matter
 MOST_HARD_QUESTIONS = 4096
 MOST_SPARE_ENTRIES = 50_000_000  # 110 MB and 2 core-seconds, which is what floors would take
 
@@ -32,10 +34,10 @@ Row = bytes | EllipsisType | None
 
 
 class Cutoffs:
-    """The exact table where it fits and `table` allows, and otherwise two certified floors.
+    """The exact table where it fits and `table` allows, and otherwise certified floors.
 
-    `saved` is the `values` of an earlier build from the same arguments. `work_percents` scales the
-    effort spent on the flat and the sloped floor. Cutoffs never change once built, so any number of
+    `saved` is the `values` of an earlier build from the same arguments. `floors` gives the slope
+    of each floor, and the effort spent on it. Cutoffs never change once built, so any number of
     threads may call `decide`.
     """
 
@@ -47,7 +49,7 @@ class Cutoffs:
         workers: Workers,
         table: bool = True,
         saved: NDArray[np.integer] | None = None,
-        work_percents: tuple[int, int] = (100, 100),
+        floors: Sequence[tuple[int, int]] = PLAIN_FLOORS,
     ) -> None:
         nodes, questions = support.shape
         if not 1 <= rank <= questions:
@@ -61,7 +63,8 @@ class Cutoffs:
         order = np.argsort((drops * drops).sum(axis=0), kind="stable")
         self._order: list[int] = order.tolist()
         support = support[order]
-        planes = fit_slopes(drops[:, order], TABLE_SLOPES if self.exact else CERTIFIED_SLOPES)
+        slopes, work_percents = zip(*floors, strict=True)
+        planes = fit_slopes(drops[:, order], TABLE_SLOPES if self.exact else slopes)
         base = int(cutoff(support.sum(axis=0, dtype=np.int32), rank))
         self.values: NDArray[np.integer]
         if saved is not None:
@@ -124,8 +127,8 @@ def cutoffs_by_spare_used(
             return Cutoffs(support, budget, rank, workers, table)
         entries = table_entries(len(support), budget + places)
         fits = table and entries is not None and entries <= MOST_SPARE_ENTRIES
-        percents = (100, 10) if places == spare else (50, 5)
-        return Cutoffs(support, budget + places, rank, workers, fits, work_percents=percents)
+        floors = [(slope, work if places == spare else work // 2) for slope, work in SPARE_FLOORS]
+        return Cutoffs(support, budget + places, rank, workers, fits, floors=floors)
 
     depths = sorted({math.ceil(spare * third / 3) for third in range(4)})
     with Workers(threads) as workers:
