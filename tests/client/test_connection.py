@@ -5,7 +5,7 @@ from contextlib import asynccontextmanager, suppress
 
 import pytest
 
-from concordance.client.errors import Dropped
+from concordance.client.errors import ConnectionBroke
 from concordance.client.transport import Request, Transport
 
 QUESTION = Request("POST", "/v1/answers", "token", b"{}")
@@ -73,7 +73,7 @@ def test_each_question_gets_its_own_reply(script, is_reused):
 def test_a_broken_reply_is_a_failure_and_the_question_is_not_sent_again(script):
     async def run():
         async with served(script, [ok(b"two")]) as (ask, _):
-            with pytest.raises(Dropped):
+            with pytest.raises(ConnectionBroke):
                 await ask()
             assert await ask() == (200, b"two")
 

@@ -6,7 +6,7 @@ import pytest
 from concordance.merge import _kernel, branching
 from concordance.merge.branching import BranchingProof
 from concordance.merge.merger import Merger
-from concordance.merge.workers import Workers
+from concordance.merge.workers import BuildThreads
 from tests.merge.cases import KINDS, support_of
 
 NODES, BUDGET, RANK = 18, 5, 12
@@ -20,7 +20,7 @@ def test_p5_slices_and_threads_change_neither_the_verdict_nor_the_work_left(kind
 
     def attempts(slice_work, threads, terms):
         monkeypatch.setattr(branching, "SLICE", slice_work)
-        with Workers(threads) as workers:
+        with BuildThreads(threads) as workers:
             proof = BranchingProof(support, np.zeros(NODES, np.int32), BUDGET, RANK, workers)
             outcomes = [proof.attempt(*each) for each in terms]
         return [(proved, max(left, -1)) for proved, left in outcomes]

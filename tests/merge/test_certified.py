@@ -11,7 +11,7 @@ from concordance.merge import cutoffs
 from concordance.merge.certify import WORK, certify_floor
 from concordance.merge.limits import table_entries
 from concordance.merge.rule import Rule
-from concordance.merge.workers import Workers
+from concordance.merge.workers import BuildThreads
 from tests.merge import specification
 from tests.merge.cases import KINDS, some_nodes, support_of
 
@@ -41,7 +41,9 @@ def test_p1_a_floor_is_never_too_high_and_with_enough_work_is_exact(kind):
         slopes = (dice.integers(0, 2) * calibration[:, 0] * dice.random(nodes)).astype(np.int32)
         truth = true_floor(calibration, slopes, budget, rank)
         floors = [
-            certify_floor(calibration.astype(np.uint16), slopes, budget, rank, work, Workers(2))
+            certify_floor(
+                calibration.astype(np.uint16), slopes, budget, rank, work, BuildThreads(2)
+            )
             for work in (0, 30_000, 300_000, WORK)
         ]
         assert max(floors) == floors[-1] == truth

@@ -9,7 +9,7 @@ from concordance import Merger
 from concordance.merge import certify
 from concordance.merge.certify import WORK
 from concordance.merge.quadratic import ONE, QuadraticProof, is_semidefinite, linear_forms
-from concordance.merge.workers import Workers
+from concordance.merge.workers import BuildThreads
 from tests.merge.cases import KINDS, support_of
 
 
@@ -43,7 +43,7 @@ def test_p1_no_floor_above_the_smallest_cutoff_is_ever_proved(kind):
 
 def test_it_raises_a_floor_where_branching_runs_out_of_work(monkeypatch):
     calibration = support_of("sparse", np.random.default_rng(2), 120, 600).astype(np.uint16)
-    arguments = (calibration, np.zeros(120, np.int32), 24, 20, 2_000_000_000, Workers(2))
+    arguments = (calibration, np.zeros(120, np.int32), 24, 20, 2_000_000_000, BuildThreads(2))
     with_both = certify.certify_floor(*arguments)
     monkeypatch.setattr(QuadraticProof, "attempt", lambda self, floor, work: (False, -1))
     assert with_both > certify.certify_floor(*arguments)

@@ -12,7 +12,7 @@ from typing import TYPE_CHECKING, Self, TypeVar
 import msgspec
 
 from concordance.client.epoch_queue import EpochQueue
-from concordance.client.errors import Dropped, EpochNotReady, NotFound, Refusal, Unreachable
+from concordance.client.errors import ConnectionBroke, EpochNotReady, NotFound, Refusal, Unreachable
 from concordance.client.hubs import Hubs, successes
 from concordance.client.liveness import WatchedHub
 from concordance.client.profile import Profile, ProfileError, read_profile
@@ -89,7 +89,7 @@ class AsyncClient:
                 if not await self._epoch_queue.wait(wanted, give_up_s):
                     raise
                 continue
-            except Dropped:
+            except ConnectionBroke:
                 if not may_drop:
                     raise
                 may_drop = False  # once, since a pooled connection may just have been closed

@@ -11,13 +11,13 @@ Reply = tuple[int, bytes]  # the status and the body
 _HUNG_UP = "the hub hung up"
 
 
-class Connection(asyncio.Protocol):
+class ClientConnection(asyncio.Protocol):
     """Tells `replied` of each final reply, and `lost`, with the cause, when it has closed."""
 
     def __init__(
         self,
-        replied: Callable[["Connection", Reply, bool], None],
-        lost: Callable[["Connection", str], None],
+        replied: Callable[["ClientConnection", Reply, bool], None],
+        lost: Callable[["ClientConnection", str], None],
     ) -> None:
         """The last argument of `replied` says whether the connection can be used again."""
         self._replied = replied

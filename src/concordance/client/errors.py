@@ -15,7 +15,7 @@ class NotSent(Unreachable):
     """No connection was made, so the hub can't have acted."""
 
 
-class Dropped(Unreachable):
+class ConnectionBroke(Unreachable):
     """The connection broke after the request may have been sent."""
 
 

@@ -12,8 +12,8 @@ from collections import deque
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
-from concordance.client.connection import Connection, Reply
-from concordance.client.errors import Dropped, Unreachable
+from concordance.client.connection import ClientConnection, Reply
+from concordance.client.errors import ConnectionBroke, Unreachable
 from concordance.wire.api import STATUSES
 
 # Under the 5 s after which many servers close an idle connection.
@@ -31,14 +31,16 @@ class Exchange:
     done: Callable[[Reply | Unreachable], None]
     may_queue: bool
     resends: int  # how often it may be sent again, if its connection breaks
-    held: Connection | asyncio.Task[None] | None = None  # its connection, or the task opening one
+    held: ClientConnection | asyncio.Task[None] | None = (
+        None  # its connection, or the task opening one
+    )
     is_over: bool = False
 
     def cancel(self) -> None:
         """Closes its connection, since the reply could pass for the next exchange's."""
         if not self.is_over:
             self.is_over = True
-            if isinstance(self.held, Connection):
+            if isinstance(self.held, ClientConnection):
                 self.held.close()
             elif self.held:
                 self.held.cancel()
@@ -53,13 +55,13 @@ class Exchange:
 class Pool:
     """Owns one hub's connections, on one event loop. It never calls `done` from inside `start`."""
 
-    def __init__(self, url: str, connect: Callable[[Connection], Awaitable[None]]) -> None:
+    def __init__(self, url: str, connect: Callable[[ClientConnection], Awaitable[None]]) -> None:
         """`connect` raises `Unreachable` if it can't."""
         self._url = url
         self._connect = connect
         self._loop = asyncio.get_running_loop()
-        self._idle: dict[Connection, None] = {}  # the last to be used comes last
-        self._busy: dict[Connection, Exchange] = {}
+        self._idle: dict[ClientConnection, None] = {}  # the last to be used comes last
+        self._busy: dict[ClientConnection, Exchange] = {}
         self._opening: dict[asyncio.Task[None], Exchange] = {}
         self._waiting: deque[Exchange] = deque()
         self._growth: asyncio.TimerHandle | None = None
@@ -92,7 +94,7 @@ class Pool:
             connection.close()
         await asyncio.gather(*self._opening, asyncio.sleep(0), return_exceptions=True)
 
-    def _send(self, connection: Connection, exchange: Exchange) -> None:
+    def _send(self, connection: ClientConnection, exchange: Exchange) -> None:
         exchange.held, self._busy[connection] = connection, exchange
         connection.send(exchange.message)
 
@@ -116,7 +118,7 @@ class Pool:
 
     def _open(self, exchange: Exchange) -> None:
         async def open_and_send() -> None:
-            connection = Connection(self._replied, self._lost)
+            connection = ClientConnection(self._replied, self._lost)
             try:
                 await self._connect(connection)
             except Unreachable as failure:
@@ -132,7 +134,7 @@ class Pool:
         self._opening[task] = exchange
         task.add_done_callback(opened)
 
-    def _replied(self, connection: Connection, reply: Reply, is_reusable: bool) -> None:
+    def _replied(self, connection: ClientConnection, reply: Reply, is_reusable: bool) -> None:
         exchange = self._busy.pop(connection)
         connection.idle_since_s = now_s = time.monotonic()
         if reply[0] == STATUSES["overloaded"]:  # handshakes would only take more of the hub's time
@@ -145,12 +147,12 @@ class Pool:
             self._idle[connection] = None
         exchange.finish(reply)
 
-    def _lost(self, connection: Connection, cause: str) -> None:
+    def _lost(self, connection: ClientConnection, cause: str) -> None:
         self._idle.pop(connection, None)
         exchange = self._busy.pop(connection, None)
         if exchange and exchange.resends and not exchange.is_over:
             exchange.resends -= 1
             self.start(exchange)
         elif exchange:
-            exchange.finish(Dropped(f"{self._url}: the connection broke ({cause})"))
+            exchange.finish(ConnectionBroke(f"{self._url}: the connection broke ({cause})"))
         self._open_for_waiting()

@@ -7,7 +7,7 @@ from collections.abc import Sequence
 from functools import partial
 
 from concordance.client.connection import Reply
-from concordance.client.errors import Dropped, Refusal, Unreachable
+from concordance.client.errors import ConnectionBroke, Refusal, Unreachable
 from concordance.client.liveness import WatchedHub
 from concordance.client.pool import Exchange
 from concordance.client.transport import Request, body_of, reply_or_raise
@@ -146,7 +146,11 @@ def most_telling(failures: Sequence[Failure]) -> Failure:
         return min(refusals, key=_precedence)
     if len(failures) == 1:
         return failures[0]
-    kind = Dropped if any(isinstance(each, Dropped) for each in failures) else Unreachable
+    kind = (
+        ConnectionBroke
+        if any(isinstance(each, ConnectionBroke) for each in failures)
+        else Unreachable
+    )
     return kind("no hub replied: " + "; ".join(sorted(map(str, failures))))
 
 

@@ -13,7 +13,7 @@ from urllib.request import getproxies, proxy_bypass
 
 import msgspec
 
-from concordance.client.connection import Connection, Reply
+from concordance.client.connection import ClientConnection, Reply
 from concordance.client.errors import NotSent, Unreachable, refusal_for
 from concordance.client.pool import Exchange, Pool
 from concordance.client.profile import ProfileError
@@ -148,7 +148,7 @@ def _proxy_for(url: str) -> str | None:
 
 
 async def _connect(
-    url: str, tls: ssl.SSLContext | None, proxy: str | None, connection: Connection
+    url: str, tls: ssl.SSLContext | None, proxy: str | None, connection: ClientConnection
 ) -> None:
     parts, host = urlsplit(url), _host_and_prefix(url)[0]
     address = host if parts.port else f"{host}:{443 if tls else 80}"

@@ -12,7 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from concordance.merge import _kernel
-from concordance.merge.workers import Workers
+from concordance.merge.workers import BuildThreads
 
 SLICE = 120_000_000  # about 30 ms, beside which handing it out costs little
 
@@ -37,7 +37,7 @@ class BranchingProof:
         slopes: NDArray[np.int32],
         budget: int,
         rank: int,
-        workers: Workers,
+        workers: BuildThreads,
     ) -> None:
         self._budget, self._rank, self._workers = budget, rank, workers
         self._sums = support.sum(axis=0, dtype=np.int32)

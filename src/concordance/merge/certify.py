@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from concordance.merge.branching import BranchingProof
 from concordance.merge.quadratic import QuadraticProof
 from concordance.merge.slopes import cutoff
-from concordance.merge.workers import Workers
+from concordance.merge.workers import BuildThreads
 
 WORK = 30_000_000_000  # for each floor and kind of proof: 2 to 9 core-seconds
 
@@ -26,7 +26,7 @@ def certify_floor(
     budget: int,
     rank: int,
     work: int,
-    workers: Workers,
+    workers: BuildThreads,
 ) -> int:
     """Returns a c with cutoff(all but X) + slopes(X) >= c for every X of at most `budget` nodes.
 

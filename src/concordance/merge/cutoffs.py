@@ -14,7 +14,7 @@ from concordance.merge.certify import WORK, certify_floor
 from concordance.merge.errors import RuleError
 from concordance.merge.limits import table_entries
 from concordance.merge.slopes import cutoff, fit_slopes, sample_drops
-from concordance.merge.workers import Workers, side_by_side, usable_cores
+from concordance.merge.workers import BuildThreads, side_by_side, usable_cores
 
 # A hub builds while it serves, and so may its neighbours on the machine.
 DEFAULT_THREADS = min(max(usable_cores() // 2, 2), 8)
@@ -46,7 +46,7 @@ class Cutoffs:
         support: NDArray[np.uint16],
         budget: int,
         rank: int,
-        workers: Workers,
+        workers: BuildThreads,
         table: bool = True,
         saved: NDArray[np.integer] | None = None,
         floors: Sequence[tuple[int, int]] = PLAIN_FLOORS,
@@ -131,7 +131,7 @@ def cutoffs_by_spare_used(
         return Cutoffs(support, budget + places, rank, workers, fits, floors=floors)
 
     depths = sorted({math.ceil(spare * third / 3) for third in range(4)})
-    with Workers(threads) as workers:
+    with BuildThreads(threads) as workers:
         built = dict(zip(depths, side_by_side(build, depths), strict=True))
     return [built[min(each for each in depths if each >= used)] for used in range(spare + 1)]
 
@@ -143,7 +143,7 @@ def _hardest(support: NDArray[np.uint16], budget: int, rank: int) -> NDArray[np.
     return np.ascontiguousarray(support[:, order[: min(4 * rank + 36, MOST_HARD_QUESTIONS)]])
 
 
-def _fill(questions: "_kernel.Questions", entries: int, workers: Workers) -> None:
+def _fill(questions: "_kernel.Questions", entries: int, workers: BuildThreads) -> None:
     firsts = iter(range(0, entries, CUTOFFS_PER_TASK))
 
     def fill_some(_: int) -> None:
@@ -159,7 +159,7 @@ def _certify(
     planes: NDArray[np.int32],
     budget: int,
     rank: int,
-    workers: Workers,
+    workers: BuildThreads,
     work: Sequence[int],
 ) -> NDArray[np.int32]:
     def floor_under(plane: int) -> int:

@@ -15,7 +15,7 @@ from concordance.merge.inputs import as_integer, as_matrix, as_nodes, as_support
 from concordance.merge.limits import check_missing, check_size
 from concordance.merge.rank import check_alpha
 from concordance.merge.rank import rank as safe_rank
-from concordance.merge.workers import Workers
+from concordance.merge.workers import BuildThreads
 
 FORMAT_VERSION = 1
 
@@ -40,7 +40,7 @@ class Merger:
         threads: int = DEFAULT_THREADS,
     ) -> None:
         self._configure(calibration, budget, alpha, rank)
-        with Workers(threads) as workers:
+        with BuildThreads(threads) as workers:
             self._cutoffs = Cutoffs(self._calibration, self.budget, self.rank, workers, table)
 
     def _configure(
@@ -147,7 +147,7 @@ class Merger:
             merger._calibration,
             merger.budget,
             merger.rank,
-            Workers(1),  # which starts no thread, since nothing is left to build
+            BuildThreads(1),  # which starts no thread, since nothing is left to build
             saved["exact"].item(),
             saved["cutoffs"],
         )

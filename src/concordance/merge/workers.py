@@ -17,7 +17,7 @@ def usable_cores() -> int:
     return len(affinity(0)) if affinity else os.cpu_count() or 1
 
 
-class Workers(ThreadPoolExecutor):
+class BuildThreads(ThreadPoolExecutor):
     """Runs the heavy steps of a build, at most `count` at once. No step may wait for another."""
 
     def __init__(self, count: int) -> None:

@@ -6,7 +6,7 @@ from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
 
 from concordance.epoch.fence import enough
 from concordance.hub.config import TokenEntry
-from concordance.hub.http.bodies import Request, Response, as_json, read_body
+from concordance.hub.http.bodies import ReceivedRequest, Response, as_json, read_body
 from concordance.hub.http.metrics import Metrics
 from concordance.hub.http.services import Services
 from concordance.hub.http.status import status_of
@@ -22,7 +22,7 @@ class Asking:
         self._hub = hub
         self._metrics = metrics
 
-    async def answer(self, request: Request, caller: TokenEntry) -> Response:
+    async def answer(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """POST /v1/answers. An overloaded hub refuses before it reads the body."""
         started_s = time.monotonic()
         self._hub.answerer.admit()
@@ -35,24 +35,24 @@ class Asking:
         self._metrics.set_size.observe(len(answer.answers))
         return as_json(answer)
 
-    async def status(self, request: Request, caller: TokenEntry) -> Response:
+    async def status(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """GET /v1/status: this hub's view of the consortium."""
         return as_json(status_of(self._hub))
 
-    async def catalogue(self, request: Request, caller: TokenEntry) -> Response:
+    async def catalogue(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """GET /v1/catalogue: the epoch's conditions, or none if it is not open."""
         catalogue = (await self._hub.epochs.wait_for()).calibration.catalogue
         return Response(catalogue.as_json if catalogue else b"[]", "application/json")
 
-    async def metrics(self, request: Request, caller: TokenEntry) -> Response:
+    async def metrics(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """GET /metrics, in Prometheus's text format."""
         return Response(generate_latest(self._metrics.registry), media_type=CONTENT_TYPE_LATEST)
 
-    async def live(self, request: Request) -> Response:
+    async def live(self, request: ReceivedRequest) -> Response:
         """GET /health/live: succeeds whenever the event loop runs."""
         return as_json(Done("alive"))
 
-    async def ready(self, request: Request) -> Response:
+    async def ready(self, request: ReceivedRequest) -> Response:
         """Whether a question would be answered now. No token is needed, so it names no node."""
         epoch = await self._hub.epochs.wait_for()
         await self._hub.links.wait_for_orders()

@@ -33,7 +33,7 @@ class Caller(Protocol):
 
 
 @dataclass(slots=True)
-class Request:
+class ReceivedRequest:
     """A request whose body has not been read yet."""
 
     head: Head
@@ -62,7 +62,7 @@ class Response:
 
 
 async def read_body(
-    request: Request, kind: type[Body], limit_bytes: int = MAX_REQUEST_BYTES
+    request: ReceivedRequest, kind: type[Body], limit_bytes: int = MAX_REQUEST_BYTES
 ) -> Body:
     """Reads the body as JSON of this type, or refuses with `invalid_request`."""
     body = await request.caller.read_body(limit_bytes)

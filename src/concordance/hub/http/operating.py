@@ -12,7 +12,7 @@ from concordance.hub.config import TokenEntry
 from concordance.hub.consensus.archive import PRUNED_BEFORE
 from concordance.hub.consensus.peers import NoMajority
 from concordance.hub.epochs.prepared import summarise
-from concordance.hub.http.bodies import Request, Response, as_json, read_body
+from concordance.hub.http.bodies import ReceivedRequest, Response, as_json, read_body
 from concordance.hub.http.services import Services
 from concordance.hub.http.status import status_of
 from concordance.hub.muting.driver import AUTOMATIC_MUTING
@@ -37,7 +37,7 @@ class Operating:
         self._hub = hub
         self._access = hub.access
 
-    async def calibrate(self, request: Request, caller: TokenEntry) -> Response:
+    async def calibrate(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """POST /v1/calibrations. It replies only when the calibration has ended."""
         asked = await read_body(request, api.CalibrationRequest, api.MAX_CALIBRATION_BYTES)
         report = await self._hub.calibrator.calibrate(asked, request.caller.has_left)
@@ -46,7 +46,7 @@ class Operating:
             report.notes += await self._access.after_calibration(accepts_loss=not asked.if_changed)
         return as_json(report)
 
-    async def prune(self, request: Request, caller: TokenEntry) -> Response:
+    async def prune(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """POST /v1/prunings: orders every replica to delete its older calibrations."""
         keep = (await read_body(request, api.PruningRequest)).keep
         self._hub.peers.require_upgraded("would keep its calibrations, and block others' recovery")
@@ -59,29 +59,29 @@ class Operating:
         await self._access.give(change, caller)
         return _done(caller, f"every replica deletes the calibrations from before epoch {first}")
 
-    async def epoch(self, request: Request, caller: TokenEntry) -> Response:
+    async def epoch(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """GET /v1/epochs/N: the settings, and the support that set the cutoffs."""
         record, calibration = await self._epoch(request)
         support = await asyncio.to_thread(support_for_answers, calibration.cutoff, record.power)
         return as_json(api.EpochDetail(summarise(record, calibration), support.tolist()))
 
-    async def record(self, request: Request, caller: TokenEntry) -> Response:
+    async def record(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """GET /v1/epochs/N/record: the record as it is stored."""
         return Response(encode_record((await self._epoch(request))[0]), _MSGPACK)
 
-    async def calibration(self, request: Request, caller: TokenEntry) -> Response:
+    async def calibration(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """GET /v1/epochs/N/calibration: the questions and replies as they are stored."""
         _, calibration = await self._epoch(request)
         encoded = await asyncio.to_thread(b"".join, encode_calibration(calibration))
         return Response(encoded, _MSGPACK)
 
-    async def questions(self, request: Request, caller: TokenEntry) -> Response:
+    async def questions(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """GET /v1/epochs/N/questions: the texts of the calibration's questions."""
         _, calibration = await self._epoch(request)
         scored = calibration.cutoff + calibration.set_aside + calibration.extra
         return as_json([each.asked.question for each in scored])
 
-    async def audit_entry(self, request: Request, caller: TokenEntry) -> Response:
+    async def audit_entry(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """GET /v1/answers/ID. Only the hub that gave the answer has it."""
         if self._hub.audit is None:
             raise HubRefusal("not_found", "this hub keeps no audit record; configure [audit]")
@@ -90,12 +90,12 @@ class Operating:
             raise HubRefusal("not_found", "this hub's audit record has no such answer")
         return as_json(entry)
 
-    async def explain(self, request: Request, caller: TokenEntry) -> Response:
+    async def explain(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """POST /v1/explanations: computes an audit entry's set again, on any hub."""
         entry = await read_body(request, api.AuditEntry, _MAX_ENTRY_BYTES)
         return as_json(await explain(self._hub.epochs, entry))
 
-    async def quarantine(self, request: Request, caller: TokenEntry) -> Response:
+    async def quarantine(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """PUT or DELETE /v1/quarantines/NAME. Going past the budget needs `force`."""
         name, status = _name(request), status_of(self._hub)
         force = request.query_params.get("force", "false")
@@ -121,21 +121,21 @@ class Operating:
             note = f", but {unsaved}"
         return _done(caller, f"{name} is quarantined, and counts as missing{note}")
 
-    async def mute(self, request: Request, caller: TokenEntry) -> Response:
+    async def mute(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """PUT or DELETE /v1/mutes/NAME, which makes a new epoch."""
         name, muting = _name(request), self._hub.muting
         if request.method == "DELETE":
             return _done(caller, await muting.lift(name))
         return _done(caller, await muting.mute(name, caller.name))
 
-    async def automatic_muting(self, request: Request, caller: TokenEntry) -> Response:
+    async def automatic_muting(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """PUT or DELETE /v1/automatic-muting, to switch it on or off on every hub."""
         state = "on" if request.method == "PUT" else "off"
         note = await self._access.give(lambda: {key_of("switch", AUTOMATIC_MUTING): state}, caller)
         stay = "; nodes that are muted stay so until you lift it" if state == "off" else ""
         return _done(caller, f"automatic muting is {state}{stay}{note}")
 
-    async def member(self, request: Request, caller: TokenEntry) -> Response:
+    async def member(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """PUT or DELETE /v1/members/NAME, which acts at the next calibration."""
         name, joins, orders = _name(request), request.method == "PUT", self._hub.orders
 
@@ -148,7 +148,7 @@ class Operating:
         standing = "a member" if joins else "no member"
         return _done(caller, f"{name} is {standing} from the next calibration{note}")
 
-    async def revoke_certificate(self, request: Request, caller: TokenEntry) -> Response:
+    async def revoke_certificate(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """PUT /v1/revocations/SERIAL. It acts at once, even with no majority."""
         serial = request.path_params["serial"]
         if not re.fullmatch(r"[0-9a-fA-F]{1,40}", serial):
@@ -157,7 +157,7 @@ class Operating:
         note = await self._access.restrict({key: caller.name})
         return _done(caller, f"certificate {serial} is revoked{note}")
 
-    async def move_hubs(self, request: Request, caller: TokenEntry) -> Response:
+    async def move_hubs(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """Pass on the authority's word of where the hubs are, and name the nodes that miss it."""
         addresses = await read_body(request, Addresses)
         self._hub.peers.require_upgraded("can't follow a hub that moves")
@@ -169,7 +169,7 @@ class Operating:
             note += f"; too old to follow until they are upgraded: {', '.join(old)}"
         return _done(caller, f"the hubs have saved the new address, and told the nodes{note}")
 
-    async def tokens(self, request: Request, caller: TokenEntry) -> Response:
+    async def tokens(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """GET /v1/tokens lists the tokens, and POST issues one."""
         tokens = self._hub.tokens
         if request.method != "POST":
@@ -181,19 +181,19 @@ class Operating:
         log.info("%s: the token %s is issued", caller.name, issued.name)
         return as_json(issued)
 
-    async def revoke_token(self, request: Request, caller: TokenEntry) -> Response:
+    async def revoke_token(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """DELETE /v1/tokens/NAME. It acts at once, even with no majority."""
         note = await self._access.restrict(self._hub.tokens.revoking(name := _name(request)))
         return _done(caller, f"the token {name} is revoked{note}")
 
-    async def _epoch(self, request: Request) -> tuple[EpochRecord, Calibration]:
+    async def _epoch(self, request: ReceivedRequest) -> tuple[EpochRecord, Calibration]:
         number = request.path_params["number"]
         if not re.fullmatch(r"[0-9]{1,18}", number):
             raise HubRefusal("not_found", "no epoch has that number")
         return await self._hub.epochs.load(int(number))
 
 
-def _name(request: Request) -> str:
+def _name(request: ReceivedRequest) -> str:
     name = request.path_params["name"]
     if not re.fullmatch(api.NAME_PATTERN, name):
         raise HubRefusal("invalid_request", "a name is 1 to 63 letters, digits, dots, - and _")

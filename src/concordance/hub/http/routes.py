@@ -8,7 +8,7 @@ from dataclasses import dataclass, replace
 
 from concordance.hub.config import TokenEntry
 from concordance.hub.http.asking import Asking
-from concordance.hub.http.bodies import Caller, Request, Response, as_json, as_problem
+from concordance.hub.http.bodies import Caller, ReceivedRequest, Response, as_json, as_problem
 from concordance.hub.http.metrics import Metrics
 from concordance.hub.http.openapi import document
 from concordance.hub.http.operating import Operating
@@ -21,8 +21,8 @@ from concordance.wire.bucket import Bucket
 
 log = logging.getLogger(__name__)
 
-Endpoint = Callable[[Request, TokenEntry], Awaitable[Response]]
-PublicEndpoint = Callable[[Request], Awaitable[Response]]
+Endpoint = Callable[[ReceivedRequest, TokenEntry], Awaitable[Response]]
+PublicEndpoint = Callable[[ReceivedRequest], Awaitable[Response]]
 
 _CHALLENGE = 'Bearer realm="concordance"'
 
@@ -94,7 +94,7 @@ class Routes:
             allowed = {"Allow": ", ".join(route.methods)}
             return as_problem(HubRefusal("method_not_allowed", "see the Allow header"), allowed)
         try:
-            return await route.endpoint(Request(head, caller, match.groupdict()))
+            return await route.endpoint(ReceivedRequest(head, caller, match.groupdict()))
         except HubRefusal as refusal:
             return as_problem(refusal, _challenge(refusal, head))
         except Exception:
@@ -103,7 +103,7 @@ class Routes:
             return as_problem(HubRefusal("internal_error", "the hub failed; its log says why"))
 
     def _guarded(self, methods: str, path: str, role: Role, endpoint: Endpoint) -> _Route:
-        async def guarded(request: Request) -> Response:
+        async def guarded(request: ReceivedRequest) -> Response:
             try:
                 shown = request.head.headers.get("authorization", "")
                 writes = request.method not in ("GET", "HEAD")
@@ -136,5 +136,5 @@ def _challenge(refusal: HubRefusal, head: Head) -> Mapping[str, str]:
     return {"WWW-Authenticate": f'{_CHALLENGE}, error="invalid_token"' if has_token else _CHALLENGE}
 
 
-async def _openapi(request: Request, caller: TokenEntry) -> Response:
+async def _openapi(request: ReceivedRequest, caller: TokenEntry) -> Response:
     return as_json(document())

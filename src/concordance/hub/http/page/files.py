@@ -9,7 +9,7 @@ from importlib.resources import files
 from pathlib import PurePath
 from urllib.parse import urlsplit
 
-from concordance.hub.http.bodies import Request, Response
+from concordance.hub.http.bodies import ReceivedRequest, Response
 from concordance.hub.http.parsing import Head
 
 _MEDIA_TYPES = {".html": "text/html", ".css": "text/css", ".js": "text/javascript"}
@@ -34,7 +34,7 @@ class Page:
     def __init__(self, hub_urls: Callable[[], Sequence[str]]) -> None:
         self._hub_urls = hub_urls
 
-    async def file(self, request: Request) -> Response:
+    async def file(self, request: ReceivedRequest) -> Response:
         """Serves one of the page's files, under a policy that lets it reach only the hubs."""
         content, media_type = _FILES[request.head.path]
         urls = self._hub_urls()
