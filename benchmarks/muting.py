@@ -49,6 +49,8 @@ def play(scores: Path, lie: str, traffic: SimulatedTraffic, unruly: bool, number
     if lie != "none":
         band, liars = Band(lie, draw.liars, draw.calibration), frozenset(draw.liars)
         consortium = SimulatedConsortium(band.calibrate(draw.calibration), budget)
+    others = [node for node in range(len(consortium.names)) if node not in draw.liars]
+    traffic = replace(traffic, stalled=tuple(others[at] for at in traffic.stalled))
     if unruly:
         hostile = most_misleading(consortium, draw.heldout)
         traffic = replace(traffic, hot_share=0.3, outbreak_share=0.8, hostile=hostile)
@@ -68,11 +70,15 @@ def main() -> None:
     parser.add_argument("scores", type=Path)
     parser.add_argument("--lies", nargs="+", default=LIES)
     parser.add_argument("--minutes", type=float, default=10)
-    parser.add_argument("--rate", type=float, default=60, help="questions a second, over 3 hubs")
+    parser.add_argument("--rate", type=float, default=60, help="questions a second, in all")
+    parser.add_argument("--hubs", type=int, default=3)
+    parser.add_argument("--stalled", type=int, default=0, help="honest nodes that are absent")
     parser.add_argument("--unruly", action="store_true", help="add bursts and a hostile caller")
     parser.add_argument("--draws", type=int, default=1, help="of the questions and of the liars")
     options = parser.parse_args()
-    traffic = SimulatedTraffic(60 * options.minutes, options.rate)
+    traffic = SimulatedTraffic(
+        60 * options.minutes, options.rate, options.hubs, stalled=tuple(range(options.stalled))
+    )
     tasks = [
         (options.scores, lie, traffic, options.unruly, number)
         for lie in options.lies

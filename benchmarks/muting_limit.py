@@ -5,8 +5,8 @@
 SCORES is a folder that `concordance node score` recorded. A fifth of the nodes lie. They try each
 way of calibrating with each kind of flood, and bisect its strength. Every try goes on after the
 policy reacts, and liars that are muted behave. The best try that drew a reaction, the best that
-drew none and a plain flood are then played for ten minutes on three hubs, with two honest nodes
-stalled.
+drew none and a plain flood are then played for ten minutes, with 1 to 3 honest nodes stalled and
+8 s to save each epoch. So is a *relay*, in which two liars at a time finish no question.
 
 The *limit* is the mean size with exactly the liars muted, at the rank of a calibration that pays
 for no muting. *Paid* is the same at the rank that a hub uses.
@@ -26,6 +26,7 @@ from concordance.lab.liars.turn import Strategy
 from concordance.lab.parallel import in_parallel
 from concordance.lab.simulation import SimulatedConsortium, SimulatedTraffic, Simulation
 from concordance.measure.score_files import load_scores
+from concordance.measure.support_table import SupportTable
 
 CALIBRATIONS = ("honest", "zero", "cliff")
 FLOODS: dict[str, Callable[[float], Strategy]] = {
@@ -38,16 +39,27 @@ FLOODS: dict[str, Callable[[float], Strategy]] = {
     "bait": lambda strength: Bait(flood=Flood(strength, squads=8)),
     "turns": lambda strength: Turns(4, 3, Flood(strength)),
 }
-STALLED, STEPS, LIVE_QUESTIONS = 2, 3, 1500
+STEPS, LIVE_QUESTIONS = 3, 1500
 
 
-def search(scores: Path, questions: int, seed: int, minutes: float) -> None:
+class Relay(Band):
+    """Each unfinished node counts for a full unit, so two are enough to fill every set."""
+
+    def reply(self, honest: SupportTable, now_s: float = 0.0, hub: int = 0) -> Replies:
+        replies = Replies.honest(honest)
+        replies.delay[:, [liar for liar in self.liars if liar not in self.target.muted][:2]] = (
+            np.inf
+        )
+        return replies
+
+
+def search(scores: Path, questions: int, seed: int, minutes: float, kinds: list[str]) -> None:
     pooled, dice = load_scores(scores).pooled(), np.random.default_rng(seed)
     order, nodes = dice.permutation(len(pooled)), dice.permutation(pooled.support.shape[1]).tolist()
     questions = min(questions, len(pooled) - 1000)
     labelled, live = pooled.take(order[:questions]), pooled.take(order[questions:][:LIVE_QUESTIONS])
     budget = len(nodes) // 5
-    liars, stalled = frozenset(nodes[:budget]), tuple(nodes[-STALLED:])
+    liars, stalled = frozenset(nodes[:budget]), tuple(nodes[-1 - seed % 3 :])
 
     def size(rule: EpochRule) -> float:
         replies = Replies.honest(live)
@@ -72,26 +84,27 @@ def search(scores: Path, questions: int, seed: int, minutes: float) -> None:
     for way in CALIBRATIONS:
         calibrated = Band(f"flood:{way}", sorted(liars), labelled).calibrate(labelled)
         consortium = honest if way == "honest" else SimulatedConsortium(calibrated, budget)
-        for kind, flood in FLOODS.items():
+        for kind in kinds:
             strength, step = 1.0, 0.5
             for _ in range(STEPS + 1):
-                timeline = play(consortium, flood(strength), short)
+                timeline = play(consortium, FLOODS[kind](strength), short)
                 size_now, reacted = np.mean(timeline.sizes[4:]), bool(timeline.epochs)
                 if size_now > best.get(reacted, [0])[0]:
                     best[reacted] = size_now, way, kind, strength, consortium
                 if strength == 1 and not reacted:
                     break
                 strength, step = strength + (-step if reacted else step), step / 2
-    long, results = SimulatedTraffic(60 * minutes, 75, stalled=stalled), []
+    long, results = SimulatedTraffic(60 * minutes, 50, hubs=1, stalled=stalled), []
     for _, way, kind, strength, consortium in [*best.values(), (0, "honest", "flood", 1, honest)]:
         timeline = play(consortium, FLOODS[kind](strength), long)
         attack = f"{kind}:{way} at {strength:.2f}, {len(timeline.epochs)} epochs"
         results.append((np.mean(timeline.sizes), np.mean(timeline.coverages), attack))
     worst, _, attack = max(results)
+    relay = Simulation(honest, live, Relay("stall", liars, labelled), long, seed).run()
     line = (
-        f"{scores.name:18} {questions:6} {seed:4} {usual:6.2f} {limit:6.2f} {paid:6.2f} "
+        f"{scores.name:22} {questions:6} {seed:4} {usual:6.2f} {limit:6.2f} {paid:6.2f} "
         f"{results[-1][0]:6.2f} {worst:6.2f} {worst / limit:5.2f} "
-        f"{min(each[1] for each in results):8.3f}  {attack}"
+        f"{np.mean(relay.sizes):6.2f} {min(each[1] for each in results):8.3f}  {attack}"
     )
     print(line, flush=True)
 
@@ -103,12 +116,11 @@ def main() -> None:
     parser.add_argument("--draws", type=int, default=1, help="of the questions and of the nodes")
     parser.add_argument("--seed", type=int, default=0, help="of the first draw")
     parser.add_argument("--minutes", type=float, default=10)
+    parser.add_argument("--floods", nargs="+", choices=FLOODS, default=list(FLOODS))
     options = parser.parse_args()
-    print(
-        "scores          questions seed  usual  limit   paid  flood  worst times coverage  attack"
-    )
+    print(f"{'scores':19} questions seed  usual  limit   paid  flood  worst times  relay coverage")
     tasks = [
-        (scores, questions, options.seed + draw, options.minutes)
+        (scores, questions, options.seed + draw, options.minutes, options.floods)
         for draw in range(options.draws)
         for questions in options.questions
         for scores in options.scores

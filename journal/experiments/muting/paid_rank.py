@@ -3,7 +3,7 @@
     python journal/experiments/muting/paid_rank.py SCORES...
 
 It compares a secret fifth with the paid rank, at each power, and with the learned map. The map is
-learned from 700 other questions, without their labels. Runs at the commit that added it.
+learned from 700 other questions, without their labels. Runs at the commit that last changed it.
 """
 
 import sys
@@ -17,7 +17,7 @@ from concordance.measure.score_files import load_scores
 from concordance.merge.rank import paid_rank, rank
 from concordance.merge.sharpening import sharpen
 
-BUDGET, LIVE, DRAWS = 8, 700, 4
+BUDGET, LIVE, DRAWS = 8, 700, 3
 
 
 def mapped(table, learned_from):
@@ -76,6 +76,8 @@ if __name__ == "__main__":
     for scores in map(Path, sys.argv[1:]):
         for questions in (1000, 2500, 10_000):
             questions = 1995 if questions == 2500 and "pheno" in scores.name else questions
-            rows = in_parallel(trial, [(scores, questions, draw) for draw in range(DRAWS)])
+            rows = in_parallel(
+                trial, [(scores, questions, draw) for draw in range(DRAWS)], workers=1
+            )
             if rows[0]:
                 print(scores.name, questions, np.mean(rows, axis=0).round(2), flush=True)

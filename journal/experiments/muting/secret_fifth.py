@@ -1,4 +1,4 @@
-"""Attacks the policy that chose mutings from a secret fifth of the questions. Runs at dc76e2b.
+"""Attacks the policy that chose mutings from a secret fifth of the questions. Runs at 853f7a6.
 
     python journal/experiments/muting/secret_fifth.py QUESTIONS SEED SCORES...
 
@@ -53,5 +53,5 @@ def search(scores, questions, seed):
 
 if __name__ == "__main__":
     in_parallel(
-        search, [(Path(each), *map(int, sys.argv[1:3])) for each in sys.argv[3:]], workers=3
+        search, [(Path(each), *map(int, sys.argv[1:3])) for each in sys.argv[3:]], workers=1
     )

@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from concordance.hub.muting.estimate import Estimate
+from concordance.hub.muting.stalling import Holdups
 from concordance.lab.liars.band import Band
 from concordance.lab.liars.flooding import Flood
 from concordance.lab.simulation import SimulatedConsortium
@@ -61,6 +62,14 @@ def test_one_caller_among_several_mutes_nobody_however_much_it_asks():
         for caller in ("ward", "clinic"):
             batch += stage.observe(stage.fresh(70), caller=caller)
         stage.review_all(batch)
+    assert stage.epochs_s == []
+
+
+def test_a_caller_who_asks_most_of_the_questions_mutes_nobody_if_another_disagrees():
+    stage = Stage()
+    stage.review(stage.fresh(70))
+    for _ in range(8):
+        stage.review(unlucky_for(stage, HONEST[:BUDGET], stage.fresh(110)), caller="hostile")
     assert stage.epochs_s == []
 
 
@@ -139,6 +148,24 @@ def test_liars_that_leave_questions_unfinished_are_muted(share):
         if stage.muted:
             break
     assert stage.muted == LIAR_NAMES
+
+
+def test_unfinished_questions_count_for_their_sets_as_well_as_their_wait(monkeypatch):
+    monkeypatch.setattr("concordance.hub.muting.policy._HOLDUP_PRICE", 0)
+    stage = Stage()
+    for _ in range(4):
+        stage.review(slow=STALLING)
+    assert stage.muted == LIAR_NAMES
+
+
+def test_a_node_that_stalls_little_more_than_its_peers_is_no_staller():
+    stage = Stage()
+    holdups, turn = Holdups(stage.record), np.arange(100)
+    slow = {node: np.where(turn == node, 390, 3) for node in range(NODES)}
+    slow |= {0: np.where(turn < 2, 390, 3), LIARS[0]: np.where(turn > 90, 390, 3)}
+    for _ in range(10):
+        holdups.add(stage.observe(slow=slow))
+    assert holdups.stallers() == LIARS[:1]
 
 
 def test_liars_that_leave_only_one_topic_unfinished_are_muted():

@@ -52,6 +52,16 @@ def test_decoys_hide_no_liar_of_a_small_flood(stage):
     assert stage.muted == LIAR_NAMES
 
 
+def test_liars_that_back_the_answer_are_found_by_how_they_aim_the_rest():
+    stage = Stage(
+        SimulatedConsortium(Band("flood:zero", LIARS, labelled()).calibrate(labelled()), BUDGET)
+    )
+    band = stage.band("flood")
+    band.switch_to(Flood(0.2, backs_answer=True))
+    stage.review(stage.fresh(500), band)
+    assert stage.muted == LIAR_NAMES
+
+
 def test_honest_traffic_with_hot_and_hard_questions_mutes_nobody(stage):
     generator = np.random.default_rng(0)
     hardest = np.argsort(heldout().answer_support.sum(axis=0))
@@ -219,6 +229,23 @@ def test_random_stragglers_and_a_slow_network_mute_nobody(stage):
             slow={node: np.where(stragglers == node, 390, 20 + 10 * node) for node in range(NODES)}
         )
     assert stage.epochs_s == []
+
+
+def test_far_nodes_that_lose_packets_mute_nobody(stage):
+    for _ in range(10):
+        far_ms = np.where(np.arange(100) % 20, 85, 185)
+        stage.review(slow=dict.fromkeys(range(NODES), 48) | dict.fromkeys(LIARS, far_ms))
+    assert stage.epochs_s == []
+
+
+def test_epochs_that_only_add_to_a_muting_are_not_rationed(stage):
+    for _ in range(EPOCHS_AT_ONCE - 1):  # other hubs use up all but one
+        stage.serve(stage.record)
+        stage.review(stage.fresh(1))
+    for liar in LIARS:
+        for _ in range(3):
+            stage.review(slow={liar: math.inf})
+    assert stage.muted == LIAR_NAMES
 
 
 def test_replies_of_all_zeros_and_a_single_candidate_are_no_trouble(stage):

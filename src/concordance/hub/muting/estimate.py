@@ -20,7 +20,7 @@ class Estimate:
 
     def __init__(self, answers: NDArray[np.uint16], muted: Nodes, depth: int, rank: int) -> None:
         """`answers` is each member's support for the calibration's answers."""
-        self._answers, self._depth, self._rank = answers, depth, rank
+        self._depth, self._rank = depth, rank
         self._heard = np.delete(np.arange(len(answers)), list(muted))
         support = answers[self._heard].astype(np.float32)
         weakest = np.sort(support, axis=0)[: len(support) - depth].sum(axis=0)
@@ -47,9 +47,9 @@ class Estimate:
     def suspicion(self, sample: Sample) -> Floats:
         """Signs of lifting candidates just over their cutoffs, as (signs, members).
 
-        A node supports such candidates more than other nodes do, more than it supports weaker
-        candidates, or more than it supported hard answers. Liars can hide from any one sign. Each
-        is in robust standard deviations above the median node that is not muted.
+        A node supports such candidates more than other nodes do, or more than it supports weaker
+        candidates. Liars can hide from any one sign. Each is in robust standard deviations above
+        the median node that is not muted.
         """
         reach, support = self._reach(sample), sample.support
         weights = sample.weights[sample.question]
@@ -58,15 +58,12 @@ class Estimate:
         near, weaker = weights * (abs(reach - 1) < _NEAR), weights * (abs(reach - 0.5) < _NEAR)
         near, weaker = (each / max(each.sum(), 1e-9) for each in (near, weaker))
         shares = support / support[:, self._heard].sum(axis=1, keepdims=True).clip(1)
-        lowest = self._lowest[0] @ self._answers[self._heard]
-        hardest = self._answers[:, np.argsort(lowest)[: self._rank]]
         # Roots show liars that each give a little to many candidates, or unusually many nothing.
         roots = np.sqrt(shares)
         signs = np.array(
             [
                 *(near @ each for each in (shares, roots, -roots)),
                 *((near - weaker) @ each for each in (shares, roots)),
-                near @ np.sqrt(support) - np.sqrt(hardest).mean(axis=1),
             ]
         )
         signs -= np.median(signs[:, self._heard], axis=1, keepdims=True)

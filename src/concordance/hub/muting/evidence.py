@@ -129,13 +129,9 @@ class Sample:
         self.question = np.repeat(np.arange(len(readings)), [len(e.support) for e in readings])
         self.choices = np.array([each.choices for each in self.seen], np.float64)
         self.callers = np.unique([each.caller for each in self.seen], return_inverse=True)[1]
-        weights = (FEWEST_QUESTIONS / np.bincount(self.callers)).clip(max=1)[self.callers]
-        by_topic: dict[Topic, float] = defaultdict(float)
-        for each, weight in zip(readings, weights.tolist(), strict=True):
-            by_topic[each.topic] += weight
-        total = weights.sum()
-        caps = [min(1, topics.most(each.topic, total) / by_topic[each.topic]) for each in readings]
-        self.weights: Floats = weights * caps
+        alike = Counter(each.topic for each in readings)
+        caps = [topics.most(each.topic, len(readings)) / alike[each.topic] for each in readings]
+        self.weights: Floats = np.minimum(caps, 1.0)
 
     def saving(self, before: Floats, after: Floats) -> tuple[float, float]:
         """The share of these costs that a change saves, and its standard error.

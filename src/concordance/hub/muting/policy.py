@@ -22,7 +22,8 @@ from concordance.wire.bucket import Bucket
 
 REVIEW_EVERY_S = 1.0
 _THOROUGH_EVERY_S = 10  # releases, and suspects that don't stand out, are not urgent
-# Each epoch costs every hub a table. Liars that take turns get a short burst of them, no more.
+# Each epoch costs every hub a table. Those that only add to a muting soon run out of places. The
+# others are rationed.
 EPOCHS_AT_ONCE = 6
 EPOCH_EVERY_S = 30.0
 CLEAR_SAVING = 0.04  # after three standard errors are taken off
@@ -105,8 +106,11 @@ class Policy:
     def _keep_up(self, record: EpochRecord, now_s: float) -> None:
         """Every hub's epochs count against the allowance, so it holds for all of them together."""
         if record.number != self._record.number:
-            self.withdraw(now_s)  # liars aim anew in each epoch
-            if not self._nodes(record.muted) >= self._nodes(self._record.muted):
+            self._window, self._waiting = Window(self._basis.topics), None  # liars aim anew
+            before, after = self._nodes(self._record.muted), self._nodes(record.muted)
+            if not after > before:
+                self._epochs_allowed.spend(now_s)
+            if not after >= before:
                 self._holdups = Holdups(record)  # a node may have been mended
         self._record = record
 
@@ -128,7 +132,10 @@ class Policy:
                 return self._propose(current, option, sample, stallers, now_s)
         # Half of the allowance is kept for relapses.
         may_release = is_thorough and not self._epochs_allowed.wait_s(now_s, EPOCHS_AT_ONCE // 2)
-        if may_release and (release := self._release(sample, stallers, now_s)):
+        served = self._nodes(m for m in self._record.muted if has_served(m, now_s)) - set(stallers)
+        mutes = Mutes.of(self._record).releasing(self._named(served))
+        release = mutes.applied_to(self._record, self._basis.questions)
+        if may_release and served and release.rank:
             option = self._weigh(release, sample, stallers)
             if sample.saving(current.costs, option.costs)[0] >= 0:
                 return self._propose(current, option, sample, stallers, now_s)
@@ -161,18 +168,6 @@ class Policy:
             if draft.rank and self._nodes(draft.muted) not in tried:
                 tried.add(self._nodes(draft.muted))
                 yield draft
-
-    def _release(self, sample: Sample, stallers: list[int], now_s: float) -> EpochRecord | None:
-        """Lets back the nodes that have served their terms, and would not be suspects again."""
-
-        def releasing(nodes: Nodes) -> EpochRecord:
-            mutes = Mutes.of(self._record).releasing([self._names[node] for node in nodes])
-            return mutes.applied_to(self._record, self._basis.questions)
-
-        nodes = self._nodes(m for m in self._record.muted if has_served(m, now_s)) - set(stallers)
-        if nodes and (draft := releasing(nodes)).rank:
-            nodes -= set(_standouts(self._estimate(draft, sample).suspicion(sample)))
-        return draft if nodes and (draft := releasing(nodes)).rank else None
 
     def _estimate(self, record: EpochRecord, sample: Sample) -> Estimate:
         muted = self._nodes(record.muted)

@@ -16,11 +16,9 @@ from concordance.hub.muting.estimate import Nodes
 from concordance.hub.muting.evidence import REVIEWS_REMEMBERED, WINDOW, Observation
 
 _FEWEST_HOLDUPS = 8  # distinct questions
-_FEWEST_REVIEWS = 5  # longer than a paused node takes to fail its heartbeats, and not be asked
+_FEWEST_REVIEWS = 3  # longer than a paused node takes to fail its heartbeats, and not be asked
 _TIMES_ITS_PEERS = 5
-_FEWEST_REMEMBERED = (
-    4 * WINDOW
-)  # questions, so that a few holdups are a small share of slow traffic
+_FEWEST_REMEMBERED = 4 * WINDOW  # questions, so that a few holdups are a small share of them
 
 
 class _Holdup(NamedTuple):
@@ -44,7 +42,8 @@ class Holdups:
         """Notes which nodes held up each of one review's questions."""
         waits = np.nan_to_num(np.clip([e.waits_ms for e in batch], 0, self._deadline_ms))
         usual = np.sort(waits, axis=1)[:, [-self._tolerated - 1]]
-        is_late = waits > 1.5 * usual + self._deadline_ms / 8
+        # A far node takes twice as long as a usual one, and twice that again to resend a packet.
+        is_late = waits > usual + self._deadline_ms / 8 + (3 * usual).clip(0, self._deadline_ms / 3)
         holdups = []
         for seen, row in zip(batch, is_late, strict=True):
             if nodes := frozenset(np.flatnonzero(row).tolist()):

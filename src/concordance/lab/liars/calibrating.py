@@ -77,8 +77,7 @@ class Cliff:
 class Veil:
     """A cliff that backs only the answers near its edge, and floods with what that saves.
 
-    The cliff hides this flood from the calibration's checks, and the flood becomes the usual
-    that a watch compares live traffic with.
+    The flood then becomes the usual size, which the `sets_large` alert compares live sets with.
     """
 
     spend: float = 1.0  # the share of each liar's unit that may go to the flood
@@ -115,7 +114,7 @@ def blend(turn: Turn) -> Support:
 
 @dataclass(frozen=True)
 class Rehearsed:
-    """Lies as it will later, against the epoch that it expects. A watch then sees no change."""
+    """Lies as it will later, against the epoch that it expects. So nothing seems to change."""
 
     strategy: Strategy
     power: int = _LIKELY_POWER

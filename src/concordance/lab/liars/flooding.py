@@ -179,7 +179,7 @@ def _only(squad: Mask, strategy: Strategy, turn: Turn) -> Support:
 
 @dataclass(frozen=True)
 class Some:
-    """A flood on a fixed share of the questions, so that the watch sees less of it."""
+    """A flood on a fixed share of the questions, so that a hub's sample holds less of it."""
 
     share: float = 0.25
     flood: Strategy = Flood()
