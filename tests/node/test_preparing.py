@@ -9,6 +9,7 @@ from concordance.node.config import ScorerConfig
 from concordance.node.job import Job
 from concordance.node.scorer import OpenScorer
 from concordance.node.search.candidates import CandidateReader
+from concordance.node.search.profiles import Profiler
 from concordance.node.workers import Workers
 from concordance.wire.messages import Reply
 from tests.search.corpora import scorer_of
@@ -41,3 +42,16 @@ def test_familiar_candidates_are_answered_while_new_ones_are_profiled(tmp_path, 
     assert (type(familiar), familiar.id, type(new), new.id) == (Reply, 1, Reply, 0)
     assert new.support == familiar.support
     assert built_in.is_prepared(["new", "gout"])
+
+
+def test_a_candidate_is_not_prepared_while_its_profile_is_being_made(tmp_path, monkeypatch):
+    profile, seen = Profiler.profile, []
+
+    def watched(self, listed):
+        seen.append(built_in.is_prepared(["flu"]))
+        return profile(self, listed)
+
+    monkeypatch.setattr(Profiler, "profile", watched)
+    built_in = scorer_of(tmp_path, ["fever flu"] * 5)
+    built_in.score("fever", ["flu"])
+    assert (seen, built_in.is_prepared(["flu"])) == ([False], True)

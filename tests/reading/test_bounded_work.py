@@ -117,5 +117,5 @@ def test_a_candidate_is_dropped_at_its_first_unseen_word(queries: list[str]) -> 
 def test_a_long_question_in_prose_is_read_to_its_end() -> None:
     question = f"{unseen(1500, ' ')}. " * 2 + "No fever"
     reader = Reader(lambda term: hash(term) % 2**31)
-    for got, whole in zip(reader.read_question(question), reader.read([question]), strict=True):
-        assert got.tolist() == whole.tolist()
+    terms, marks, _ = reader.read([question])
+    assert reader.read_question(question) == (terms.tobytes(), marks.tobytes())

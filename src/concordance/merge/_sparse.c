@@ -1,4 +1,4 @@
-/* The loops over sparse replies that a hub runs for every question. sparse.py has the format. */
+/* The loops over sparse replies that run for every question. sparse.py has the format. */
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
 #include <stdbool.h>
@@ -45,6 +45,32 @@ static PyObject *compact(PyObject *module, PyObject *args) {
         write16(pair, at / 2), memcpy(pair + 2, dense + at, 2);
         pair += PAIR_BYTES;
     }
+    return sparse;
+}
+
+static PyObject *at_places(PyObject *module, PyObject *args) {
+    const char *dense;
+    Py_ssize_t size, named = 0;
+    PyObject *places;
+    if (!PyArg_ParseTuple(args, "y#O!", &dense, &size, &PyTuple_Type, &places)) return NULL;
+    Py_ssize_t count = PyTuple_GET_SIZE(places);
+    if (size != 2 * count) return PyErr_Format(PyExc_ValueError, "each place needs its support");
+    PyObject *sparse = PyBytes_FromStringAndSize(NULL, count * PAIR_BYTES);
+    if (!sparse) return NULL;
+    char *pairs = PyBytes_AS_STRING(sparse);
+    for (Py_ssize_t i = 0; i < count; i++) {
+        if (!read16(dense + 2 * i)) continue;
+        long place = PyLong_AsLong(PyTuple_GET_ITEM(places, i));
+        if (place < 0 || place >= PLACES) {
+            Py_DECREF(sparse);
+            return PyErr_Occurred() ? NULL : PyErr_Format(PyExc_ValueError, "not a place");
+        }
+        char *pair = pairs + named++ * PAIR_BYTES;
+        for (; pair > pairs && read16(pair - PAIR_BYTES) > place; pair -= PAIR_BYTES)
+            memcpy(pair, pair - PAIR_BYTES, PAIR_BYTES);
+        write16(pair, place), memcpy(pair + 2, dense + 2 * i, 2);
+    }
+    Py_SETREF(sparse, PyBytes_FromStringAndSize(pairs, named * PAIR_BYTES));
     return sparse;
 }
 
@@ -145,6 +171,7 @@ static PyObject *gather(PyObject *module, PyObject *args) {
 static PyMethodDef methods[] = {
     {"fits_sparse", fits_sparse, METH_VARARGS, NULL},
     {"compact", compact, METH_VARARGS, NULL},
+    {"at_places", at_places, METH_VARARGS, NULL},
     {"expand", expand, METH_VARARGS, NULL},
     {"gather", gather, METH_VARARGS, NULL},
     {NULL, NULL, 0, NULL},

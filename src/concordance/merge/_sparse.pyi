@@ -6,6 +6,9 @@ def fits_sparse(reply: bytes, candidates: int, most_named: int, /) -> bool:
 def compact(reply: bytes, /) -> bytes:
     """The sparse form of a dense reply."""
 
+def at_places(reply: bytes, places: tuple[int, ...], /) -> bytes:
+    """The sparse reply that gives a short dense reply's support to these distinct places."""
+
 def expand(reply: bytes, candidates: int, /) -> bytes:
     """The dense form of a sparse reply."""
 

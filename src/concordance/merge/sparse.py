@@ -7,7 +7,7 @@ and no support is zero. This module imports no NumPy, since every node loads it.
 import struct
 from collections.abc import Sequence
 
-from concordance.merge._sparse import compact, expand, fits_sparse, gather
+from concordance.merge._sparse import at_places, compact, expand, fits_sparse, gather
 from concordance.merge.errors import RuleError
 from concordance.merge.scaling import pack
 
@@ -30,9 +30,7 @@ def pack_sparse(places: Sequence[int], weights: Sequence[float], step: int = 1) 
     """Scales the weights of the candidates at `places`, as `pack` does, into a sparse reply."""
     if not len(weights) == len(places) == len(set(places)) <= MOST_NAMED:
         raise RuleError(f"a reply names at most {MOST_NAMED} candidates, each once with a weight")
-    supports = struct.unpack(f"<{len(places)}H", pack(weights, step))
-    named = sorted(pair for pair in zip(places, supports, strict=True) if pair[1])
-    return struct.pack(f"<{2 * len(named)}H", *(number for pair in named for number in pair))
+    return at_places(pack(weights, step), tuple(places))
 
 
 def pairs(reply: bytes) -> list[tuple[int, int]]:

@@ -52,14 +52,19 @@ class Reader:
         tokens_of = self._tokens.__getitem__
         return self._mark([b"".join(map(tokens_of, chunks(text))) for text in texts])
 
-    def read_question(self, question: str) -> Reading:
+    def read_question(self, question: str) -> tuple[bytes, bytes]:
         """Like `read`, but takes no new word after the first `MAX_QUESTION_WORDS` distinct ones.
 
-        Punctuation counts as words. What is read doesn't depend on what the cache holds.
+        Punctuation counts as words. What is read doesn't depend on what the cache holds. It gives
+        the terms and their marks as bytes, since making arrays would take longer than reading.
         """
+        packed_tokens = [self._question_tokens(question)]
+        return _loops.mark(self._cues.phrases, self._cues.effects, packed_tokens)[:2]
+
+    def _question_tokens(self, question: str) -> bytes:
         found = chunks(question)
         if len(question) <= MAX_QUESTION_WORDS and question.isascii():
-            return self._mark([b"".join(map(self._tokens.__getitem__, found))])
+            return b"".join(map(self._tokens.__getitem__, found))
         taken, left = {}, MAX_QUESTION_WORDS
         for chunk in dict.fromkeys(found):
             if left <= 0:
@@ -67,7 +72,7 @@ class Reader:
             short = len(chunk) <= _LONGEST_CACHED
             taken[chunk] = self._tokens[chunk] if short else self._tokens.pack(chunk, left)
             left -= max(1, len(taken[chunk]) // _TOKEN.size)
-        return self._mark([b"".join(filter(None, map(taken.get, found)))])
+        return b"".join(filter(None, map(taken.get, found)))
 
     def spell(self, name: str) -> bytes:
         """The ways to write a name in known terms, for `Names`. Join those of its synonyms."""

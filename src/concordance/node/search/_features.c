@@ -25,12 +25,6 @@ static void release(Py_buffer *buffers, size_t count)
         PyBuffer_Release(buffers++);
 }
 
-static int rising(const void *left, const void *right)
-{
-    return (*(const uint64_t *)left > *(const uint64_t *)right) -
-           (*(const uint64_t *)left < *(const uint64_t *)right);
-}
-
 static PyObject *new_bytes(size_t count, size_t size, void *start)
 {
     PyObject *made = PyBytes_FromStringAndSize(NULL, count * size);
@@ -150,73 +144,8 @@ static PyObject *tally(PyObject *module, PyObject *arguments)
     return result;
 }
 
-typedef struct {
-    uint64_t key;
-    double weight;
-} Weighted;
-
-static PyObject *products(PyObject *module, PyObject *arguments)
-{
-    Py_buffer in[2];
-    PyObject *vectors;
-    if (!PyArg_ParseTuple(arguments, "y*y*O!", &in[0], &in[1], &PyList_Type, &vectors))
-        return NULL;
-    const uint64_t *keys = in[0].buf;
-    const double *weights = in[1].buf;
-    size_t count = Py_MIN(in[0].len, in[1].len) / 8;
-    int bits = 6;
-    while ((size_t)1 << bits < 16 * count) /* sparse, as most of a profile is not in a question */
-        bits++;
-    Table asked = new_table(sizeof(Weighted), bits);
-    double *sums;
-    PyObject *result = asked.slots ? new_bytes(PyList_GET_SIZE(vectors), 8, &sums) : PyErr_NoMemory();
-    for (size_t at = 0; result && at < count; at++)
-        ((Weighted *)enter(&asked, keys[at]))->weight = weights[at];
-    for (Py_ssize_t each = 0; result && each < PyList_GET_SIZE(vectors); each++) {
-        const Weighted *entries;
-        Py_ssize_t size;
-        if (PyBytes_AsStringAndSize(PyList_GET_ITEM(vectors, each), (char **)&entries, &size)) {
-            Py_CLEAR(result);
-            break;
-        }
-        double sum = 0;
-        for (size_t at = 0; at < size / sizeof *entries; at++)
-            sum += entries[at].weight * ((Weighted *)slot_of(&asked, entries[at].key))->weight;
-        sums[each] = sum;
-    }
-    PyMem_RawFree(asked.slots);
-    release(in, 2);
-    return result;
-}
-
-static PyObject *add_rows(PyObject *module, PyObject *arguments)
-{
-    Py_buffer in[6];
-    if (!PyArg_ParseTuple(arguments, "w*y*y*y*y*y*", in, in + 1, in + 2, in + 3, in + 4, in + 5))
-        return NULL;
-    double *sums = in[0].buf;
-    const uint64_t *starts = in[1].buf, *rows = in[4].buf;
-    const uint32_t *places = in[2].buf;
-    const float *values = in[3].buf;
-    const double *weights = in[5].buf;
-    size_t width = in[0].len / 8, start_count = in[1].len / 8;
-    size_t stored = Py_MIN(in[2].len, in[3].len) / 4, count = Py_MIN(in[4].len, in[5].len) / 8;
-    size_t each = 0;
-    for (; each < count && start_count && rows[each] < start_count - 1; each++) {
-        size_t end = Py_MIN(starts[rows[each] + 1], stored);
-        double weight = weights[each];
-        for (size_t at = starts[rows[each]]; at < end; at++)
-            if (places[at] < width)
-                sums[places[at]] += values[at] * weight;
-    }
-    release(in, 6);
-    return each < count ? PyErr_Format(PyExc_IndexError, "no such row") : Py_NewRef(Py_None);
-}
-
 static PyMethodDef methods[] = {{"invert", invert, METH_VARARGS, NULL},
                                 {"tally", tally, METH_VARARGS, NULL},
-                                {"products", products, METH_VARARGS, NULL},
-                                {"add_rows", add_rows, METH_VARARGS, NULL},
                                 {NULL, NULL, 0, NULL}};
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_features", NULL, 0, methods};
 

@@ -27,17 +27,3 @@ def tally(
 
     The third result is the sum of those counts over all features, however rare.
     """
-
-def products(features: NDArray[Any], weights: NDArray[Any], vectors: list[bytes], /) -> bytes:
-    """The dot product of one vector with each of many, which are pairs of uint64 and float64."""
-
-def add_rows(
-    sums: NDArray[Any],
-    starts: NDArray[Any],
-    places: NDArray[Any],
-    values: NDArray[Any],
-    rows: NDArray[Any],
-    weights: NDArray[Any],
-    /,
-) -> None:
-    """Adds chosen rows of a sparse matrix to `sums`, in order, each times its weight."""

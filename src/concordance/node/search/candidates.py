@@ -1,6 +1,6 @@
-"""Reads a candidate's names and code, and finds which other candidates' names contain them."""
+"""Reads a candidate's names and code. nesting.h finds the other names that contain them."""
 
-from collections import defaultdict
+from array import array
 from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import partial
@@ -37,8 +37,12 @@ class Candidate:
     wordings: tuple[Features, ...]  # the features of each name
     parts: tuple[bytes, ...]  # its rarest words and ancestors of its code, each spelled
     family: bytes  # the rarest of those that its mentions have, or nothing
-    phrases: frozenset[int]  # a hash of each name's terms
-    inner: frozenset[int]  # a hash of each shorter run of terms inside one
+    # How many names it has, a hash of each one's terms, and a hash of each shorter run inside one.
+    runs: bytes
+
+
+# A candidate in a list. If other candidates' names contain its name, it is followed by those.
+Listed = Candidate | tuple[Candidate, ...]
 
 
 class _Wording(NamedTuple):
@@ -75,8 +79,7 @@ class CandidateReader:
             wordings=tuple(each.features for each in wordings),
             parts=self._rarest(wordings[0].terms | ancestors, _MOST_PARTS),
             family=b"".join(self._rarest(mentioned | ancestors, 1)),
-            phrases=frozenset(hash(each.phrase) for each in wordings),
-            inner=frozenset(hash(run) for each in wordings for run in _runs_inside(each.phrase)),
+            runs=_packed_runs([each.phrase for each in wordings]),
         )
 
     def _wording(self, name: str) -> _Wording:
@@ -96,19 +99,10 @@ class CandidateReader:
         return tuple(packed([Step(term)]) for _, term in common[:count])
 
 
-def containing(candidates: Sequence[Candidate]) -> dict[Candidate, list[Candidate]]:
-    """For each candidate whose name lies inside others' names, those others."""
-    owners = defaultdict(list)
-    for candidate in candidates:
-        for phrase in candidate.phrases:
-            owners[phrase].append(candidate)
-    listed, found = set(owners), defaultdict(list)
-    for longer in candidates:
-        for phrase in longer.inner & listed:
-            for shorter in owners[phrase]:
-                if shorter is not longer:
-                    found[shorter].append(longer)
-    return found
+def _packed_runs(phrases: list[tuple[int, ...]]) -> bytes:
+    whole = {hash(phrase) or 1 for phrase in phrases}
+    inner = {hash(run) or 1 for phrase in phrases for run in _runs_inside(phrase)}
+    return array("q", [len(whole), *whole, *inner]).tobytes()
 
 
 def _runs_inside(phrase: tuple[int, ...]) -> list[tuple[int, ...]]:

@@ -35,7 +35,7 @@ class Index:
         self.terms, self.marks, self.ends = map(load, (layout.TERMS, layout.MARKS, layout.ENDS))
         self.patients, self.sources = load(layout.PATIENTS), load(layout.SOURCES)
         self._starts, self._postings = load(layout.STARTS), load(layout.POSTINGS)
-        # Every question reads these two, so they are copied out of reach of the disk.
+        # Every profile reads these two, so they are copied out of reach of the disk.
         self._features = np.append(load(layout.FEATURES), np.uint64(2**64 - 1))
         self._users = np.append(load(layout.USERS), np.uint32(0))
         self.patient_count = int(self.patients[-1]) + 1 if len(self.patients) else 0
@@ -48,6 +48,11 @@ class Index:
         rows = self._features.searchsorted(features)
         found: NDArray[np.uint32] = self._users[rows] * (self._features[rows] == features)
         return found
+
+    def common(self, floor: int) -> tuple[Features, NDArray[np.uint32]]:
+        """The features that at least `floor` patients have, rising, and how many have each."""
+        kept = self._users >= floor
+        return self._features[kept], self._users[kept]
 
     def postings(self, features: Sequence[int]) -> list[NDArray[np.uint32]]:
         """The first segments that have each word or pair, negated or not."""

@@ -11,13 +11,12 @@ import numpy as np
 
 from concordance.node.reading import steps_of
 from concordance.node.search.arithmetic import length, log
-from concordance.node.search.candidates import Candidate, containing
+from concordance.node.search.candidates import Candidate, Listed
 from concordance.node.search.index import Index
 from concordance.node.search.patients import find_group
 from concordance.node.search.privacy import coarse, population, shown_by
 from concordance.node.search.rarity import Rarities
 from concordance.node.search.vectors import EMPTY, Vector, combined
-from concordance.wire.catalogue import MAX_CONDITIONS
 
 _MOST_FEATURES = 384
 _CACHED_GROUPS = 4096
@@ -49,34 +48,15 @@ class _Findings(NamedTuple):
 class _Longer(NamedTuple):
     """The candidates beside one whose names contain its name."""
 
-    known: frozenset[bytes] = frozenset()  # spelled
-    any_unknown: bool = False
+    known: frozenset[bytes]  # spelled
+    any_unknown: bool
 
 
 class Profiler:
-    """Makes profiles from one index at one floor. Threads may share one."""
+    """Profiles one candidate at a time, and caches the findings of the groups that it has seen.
 
-    def __init__(self, index: Index, rarities: Rarities, floor: int) -> None:
-        self._maker = _Maker(index, rarities, floor)
-        # A plug-in that wraps the scorer passes a whole catalogue as the candidates.
-        self._cached = lru_cache(MAX_CONDITIONS)(self._maker.profile)
-
-    def profiles(self, candidates: Sequence[Candidate], *, keep: bool) -> list[Profile]:
-        """With `keep`, they are cached.
-
-        Only a known name takes mentions from a shorter one. A rarer name could be chosen to take
-        one patient's.
-        """
-        profile, alone = self._cached if keep else self._maker.profile, _Longer()
-        longer = {}
-        for shorter, others in containing(candidates).items():
-            known = [each.spelled for each in others if self._maker.is_known(each)]
-            longer[shorter] = _Longer(frozenset(known), len(known) < len(others))
-        return [profile(candidate, longer.get(candidate, alone)) for candidate in candidates]
-
-
-class _Maker:
-    """Profiles one candidate at a time, and caches the findings of the groups that it has seen."""
+    Threads may share one.
+    """
 
     def __init__(self, index: Index, rarities: Rarities, floor: int) -> None:
         self._rarities = rarities
@@ -84,10 +64,16 @@ class _Maker:
         self._has_codes = index.has_codes
         self._findings = lru_cache(_CACHED_GROUPS)(partial(_findings, index, rarities, floor))
 
-    def is_known(self, candidate: Candidate) -> bool:
-        return self._findings(candidate.spelled, frozenset(), True) is not None
+    def profile(self, listed: Listed) -> Profile:
+        """Only a known name takes mentions from a shorter one.
 
-    def profile(self, candidate: Candidate, longer: _Longer) -> Profile:
+        A rarer name could be chosen to take one patient's.
+        """
+        candidate, *others = listed if isinstance(listed, tuple) else [listed]
+        known = [each.spelled for each in others if self._findings(each.spelled, frozenset(), True)]
+        return self._profile(candidate, _Longer(frozenset(known), len(known) < len(others)))
+
+    def _profile(self, candidate: Candidate, longer: _Longer) -> Profile:
         """Unknown is not excluded: such a candidate borrows weaker findings where it can."""
         names = [self._rarities.of(each).normalised(_NAME_PIVOT) for each in candidate.wordings]
         name = combined(names, np.maximum)

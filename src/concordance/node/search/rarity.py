@@ -3,11 +3,11 @@
 import numpy as np
 from numpy.typing import ArrayLike
 
-from concordance.node.reading import Reading
-from concordance.node.search.arithmetic import Floats, length, log
+from concordance.node.search import _scoring
+from concordance.node.search.arithmetic import Floats, log
 from concordance.node.search.index import Features, Index
 from concordance.node.search.privacy import coarse, population
-from concordance.node.search.vectors import Vector, features_of
+from concordance.node.search.vectors import Vector
 
 _PAIR_WEIGHT = 0.7
 _QUESTION_PIVOT = 10.0
@@ -20,6 +20,9 @@ class Rarities:
         self._index = index
         self._floor = floor
         self._patients = max(population(index), 2 * floor)
+        features, users = index.common(floor)
+        common = features.tobytes(), self.of_count(users).astype(np.float32).tobytes()
+        self._for_questions = *common, float(self.of_count(0)), _PAIR_WEIGHT, _QUESTION_PIVOT
 
     def of_count(self, users: ArrayLike) -> Floats:
         """The weight of a feature that this many patients have. The count is coarsened first."""
@@ -27,15 +30,9 @@ class Rarities:
 
     def of(self, features: Features) -> Vector:
         """These features as a vector, weighed by their rarity in this hospital."""
-        return self._weighed(features, self._index.users(features))
+        weights = self.of_count(self._index.users(features))
+        return Vector(features, weights * np.where(features >= 1 << 32, _PAIR_WEIGHT, 1.0))
 
-    def of_question(self, question: Reading) -> Vector:
+    def of_question(self, terms: bytes, marks: bytes) -> bytes:
         """A feature under the floor can match a candidate's name, and has no other effect."""
-        features = features_of(question)
-        users = self._index.users(features)
-        vector = self._weighed(features, users)
-        return vector.times(1 / length(vector.weights[users >= self._floor], _QUESTION_PIVOT))
-
-    def _weighed(self, features: Features, users: ArrayLike) -> Vector:
-        is_pair = features >= 1 << 32
-        return Vector(features, self.of_count(users) * np.where(is_pair, _PAIR_WEIGHT, 1.0))
+        return _scoring.question_vector(terms, marks, *self._for_questions)

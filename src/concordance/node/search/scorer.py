@@ -1,19 +1,15 @@
 """The default scorer, and the factory that opens it on a snapshot of either format."""
 
 import hashlib
-import threading
-from collections import OrderedDict
 from collections.abc import Mapping, Sequence
 from functools import partial
 from pathlib import Path
 
-import numpy as np
-
 from concordance.errors import ConcordanceError
 from concordance.node.config import DEFAULT_MIN_PATIENTS
 from concordance.node.reading import RULES, Reader
-from concordance.node.search import _features
-from concordance.node.search.candidates import Candidate, CandidateReader
+from concordance.node.search import _scoring
+from concordance.node.search.candidates import CandidateReader, Listed
 from concordance.node.search.format2.scorer import SearchScorer
 from concordance.node.search.index import Index
 from concordance.node.search.layout import term_of
@@ -21,8 +17,8 @@ from concordance.node.search.manifest import FORMAT, Manifest, read_manifest
 from concordance.node.search.profiles import Profiler
 from concordance.node.search.ranking import CatalogueRanker
 from concordance.node.search.rarity import Rarities
-from concordance.node.search.vectors import Vector
-from concordance.node.search.weighing import Weighing, weights_of
+from concordance.node.search.recent import Recent
+from concordance.node.search.weighing import SCALE, packed_profile
 from concordance.wire.catalogue import MAX_CONDITIONS, Condition
 
 # Part of the fingerprint. Change it with any change that could alter a score.
@@ -32,8 +28,8 @@ _METHOD = "profiles-4"
 class ProfileScorer:
     """Weighs each candidate by how like the question its patients' notes are.
 
-    A candidate's profile is made when it is first asked about, and then cached. Threads may share
-    one scorer.
+    A candidate's profile is made when it is first asked about, and then cached. A question with
+    familiar candidates reads none of the index's files. Threads may share one scorer.
     """
 
     inline = True
@@ -46,44 +42,41 @@ class ProfileScorer:
         self._question_vector = partial(_question_vector, reader, rarities)
         self._profiler = Profiler(index, rarities, min_patients)
         self._read = CandidateReader(index, reader, min_patients).read
-        self._profiled: OrderedDict[str, Candidate] = OrderedDict()  # the latest last
-        self._remembering = threading.Lock()
+        self._candidates = read = Recent(index.seal.around(self._read), MAX_CONDITIONS)
+        # A candidate enters this one last, once its profile is made.
+        self._scored = Recent[str, bytes](lambda text: read[text].runs, MAX_CONDITIONS)
+        profile = index.seal.around(self._profiler.profile)
+        self._profiles = Recent[Listed, bytes](
+            lambda listed: packed_profile(profile(listed)), MAX_CONDITIONS
+        )
 
     def score(self, question: str, candidates: Sequence[str]) -> list[float]:
         """One weight for each candidate, by how well its profile matches the question."""
-        self._index.seal.check()
-        read = [self._profiled.get(text) or self._read(text) for text in candidates]
-        profiles = self._profiler.profiles(read, keep=True)
-        self._index.seal.check()
-        self._remember(candidates, read)
-        vectors = [profile.vector for profile in profiles]
-        similarities = np.frombuffer(_features.products(*self._question_vector(question), vectors))
-        return weights_of(Weighing(profiles).shortfalls(similarities))
+        texts = list(candidates)
+        read, runs = self._candidates.of(texts), _scoring.look_up(self._scored, texts)
+        listed = _scoring.with_longer(read, runs or [each.runs for each in read])
+        profiles = self._profiles.of(listed)
+        if runs is None:
+            self._scored.of(texts)
+        return _scoring.weigh_list(self._question_vector(question), profiles, SCALE)
 
     def is_prepared(self, candidates: Sequence[str]) -> bool:
         """Whether it has scored these lately. Each of the others takes up to a millisecond."""
-        return all(map(self._profiled.__contains__, candidates))
+        return self._scored.holds(list(candidates))
 
     def for_catalogue(self, conditions: Sequence[Condition]) -> CatalogueRanker:
         """Profiles every condition now. After that, a question reads none of the index's files."""
         self._index.seal.check()
         candidates = [self._read(each.text, each.id, each.synonyms) for each in conditions]
-        profiles = self._profiler.profiles(candidates, keep=False)
+        listed = _scoring.with_longer(candidates, [each.runs for each in candidates])
+        profiles = list(map(self._profiler.profile, listed))
         self._index.seal.check()
         self._index.page_out()
         return CatalogueRanker(profiles, self._question_vector, self.fingerprint)
 
-    def _remember(self, texts: Sequence[str], candidates: Sequence[Candidate]) -> None:
-        with self._remembering:
-            for text, candidate in zip(texts, candidates, strict=True):
-                self._profiled[text] = candidate
-                self._profiled.move_to_end(text)
-            while len(self._profiled) > MAX_CONDITIONS:
-                self._profiled.popitem(last=False)
 
-
-def _question_vector(reader: Reader, rarities: Rarities, question: str) -> Vector:
-    return rarities.of_question(reader.read_question(question))
+def _question_vector(reader: Reader, rarities: Rarities, question: str) -> bytes:
+    return rarities.of_question(*reader.read_question(question))
 
 
 def open_scorer(name: str, options: Mapping[str, object]) -> ProfileScorer | SearchScorer:

@@ -4,8 +4,12 @@ import os
 import weakref
 from collections.abc import Callable, Iterable
 from pathlib import Path
+from typing import TypeVar
 
 from concordance.node.search.manifest import unusable
+
+Key = TypeVar("Key")
+Value = TypeVar("Value")
 
 
 class Seal:
@@ -38,6 +42,17 @@ class Seal:
             self._checked = state
         if not self._intact:
             raise unusable(self._snapshot, "its files are damaged")
+
+    def around(self, read: Callable[[Key], Value]) -> Callable[[Key], Value]:
+        """The same function, with a check before and after each call."""
+
+        def checked(key: Key) -> Value:
+            self.check()
+            value = read(key)
+            self.check()
+            return value
+
+        return checked
 
 
 def _close(files: list[int]) -> None:

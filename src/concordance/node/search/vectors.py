@@ -10,7 +10,7 @@ from concordance.node.search import _features
 from concordance.node.search.arithmetic import Floats, length
 from concordance.node.search.index import Features
 
-ENTRY = np.dtype([("feature", np.uint64), ("weight", np.float64)])  # `Weighted` in _features.c
+ENTRY = np.dtype([("feature", np.uint64), ("weight", np.float64)])
 
 _ONE_PATIENT = np.zeros(1, np.uint32)
 _FIRST_SEGMENT = np.zeros(1, np.int64)

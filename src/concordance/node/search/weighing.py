@@ -1,41 +1,39 @@
-"""Turns candidates' similarities to a question into their weights."""
+"""Turns candidates' similarities to a question into their weights. weighing.h has the loops.
+
+A *level* is the logarithm of a weight, in 64ths. A candidate's level comes from its similarity and
+its prior, and its weight from its *shortfall*: how many levels it is below the best. None is zero.
+
+A known candidate shares something with most questions by chance, and more with long ones. An
+unknown one has little to share, so it is credited with about the known ones' mean. The credit has a
+limit, since in a short list that mean may come from true matches.
+"""
+
+import struct
 
 import numpy as np
 
-from concordance.node.search.arithmetic import Floats, Integers
 from concordance.node.search.profiles import Profile
+from concordance.node.search.vectors import ENTRY
 
 _SHARPNESS = 20.0  # a similarity higher by 1 multiplies the weight by e to this power
 _MOST_CREDIT = 77  # in levels, which is a similarity of 0.06
 
 _LEVELS_PER_E = 64
 _WEIGHT_OF_SHORTFALL = np.cumprod([1.0] + [1 - 1 / _LEVELS_PER_E] * 40 * _LEVELS_PER_E)
+SCALE = _SHARPNESS * _LEVELS_PER_E, _MOST_CREDIT, _WEIGHT_OF_SHORTFALL.tobytes()
+
+# As in weighing.h.
+_PRIOR = struct.Struct("=dII")
+_ENTRY = np.dtype([("feature", np.uint64), ("weight", np.float32)])
 
 
-class Weighing:
-    """Weighs a fixed list of candidates. A *level* is the logarithm of a weight, in 64ths."""
-
-    def __init__(self, profiles: list[Profile]) -> None:
-        self._unknown = np.array([not profile.is_known for profile in profiles], np.bool_)
-        self._known = np.flatnonzero(~self._unknown)
-        self._offsets = np.array([profile.log_prior for profile in profiles]) * _LEVELS_PER_E
-
-    def shortfalls(self, similarities: Floats) -> Integers:
-        """How many levels each candidate is below the best.
-
-        A known candidate shares something with most questions by chance, and more with long ones.
-        An unknown one has little to share, so it is credited with about the known ones' mean.
-        The credit has a limit, since in a short list that mean may come from true matches.
-        """
-        scaled = similarities * (_SHARPNESS * _LEVELS_PER_E)
-        levels = (scaled + self._offsets).astype(np.int64)
-        by_chance = int(scaled[self._known].astype(np.int64).sum()) // (len(self._known) + 1)
-        levels += min(by_chance, _MOST_CREDIT) * self._unknown
-        found: Integers = levels.max(initial=-(1 << 20)) - levels
-        return found
+def packed_prior(profile: Profile, place: int = 0) -> bytes:
+    """A candidate's level before any question is read, whether it is unknown, and its place."""
+    return _PRIOR.pack(profile.log_prior * _LEVELS_PER_E, not profile.is_known, place)
 
 
-def weights_of(shortfalls: Integers) -> list[float]:
-    """No weight is zero."""
-    weights: list[float] = _WEIGHT_OF_SHORTFALL.take(shortfalls, mode="clip").tolist()
-    return weights
+def packed_profile(profile: Profile) -> bytes:
+    """What `weigh_list` takes for one candidate."""
+    entries = np.frombuffer(profile.vector, ENTRY)
+    tags = (entries["feature"] ^ entries["feature"] >> np.uint64(40)).astype(np.uint16)
+    return b"".join([packed_prior(profile), tags.tobytes(), entries.astype(_ENTRY).tobytes()])

@@ -1,0 +1,42 @@
+"""A cache whose hits cost no more than a dictionary's."""
+
+from collections.abc import Callable
+from typing import TypeVar
+
+from concordance.node.search import _scoring
+
+Key = TypeVar("Key")
+Value = TypeVar("Value")
+
+
+class Recent(dict[Key, Value]):
+    """Makes each missing value, and keeps at least the last `room` used. Threads may share one.
+
+    A hit changes nothing. When it is full, everything moves to a second dictionary, from which a
+    value returns if it is used before the next such move.
+    """
+
+    def __init__(self, make: Callable[[Key], Value], room: int) -> None:
+        self._make = make
+        self._room = room
+        self._older: dict[Key, Value] = {}
+
+    def of(self, keys: list[Key]) -> list[Value]:
+        """Each key's value."""
+        return _scoring.look_up(self, keys) or [self[key] for key in keys]
+
+    def holds(self, keys: list[Key]) -> bool:
+        """Whether none of these would have to be made."""
+        if _scoring.look_up(self, keys):
+            return True
+        return all(key in self or key in self._older for key in keys)
+
+    def __missing__(self, key: Key) -> Value:
+        value = self._older.get(key)
+        if value is None:
+            value = self._make(key)
+        if len(self) >= self._room:
+            self._older = self.copy()
+            self.clear()
+        self[key] = value
+        return value
