@@ -1,7 +1,7 @@
 """Times a whole cluster on one machine, and prints one line for each run.
 
     concordance synth WORKLOAD --plain --documents 2000000 --indexed --jobs 30 --heldout 100000
-    python benchmarks/cluster.py WORKLOAD ladder liars open ladder liars
+    python benchmarks/cluster.py WORKLOAD honest ladder liars open honest ladder liars
 
 Cases run in order. After `open`, questions have no list. Settings are production's defaults, and
 with `--slow`, 1 to 3 honest nodes are paused at every moment.
@@ -91,7 +91,7 @@ class Bench:
             return client.calibrate(CalibrationRequest(**settings))
 
     def set_liars(self, count):
-        """Hiding liars reply on time and swell no set, so that muting leaves them in."""
+        """Hiding liars reply on time, and swell no set."""
         nodes = self.cluster.nodes
         if reformed := self.liars[count:]:
             self.cluster.restart(*reformed)
@@ -99,7 +99,7 @@ class Bench:
             self.cluster.restart(*recruits, lie="hide")
         self.liars = list(nodes[:count])
 
-    def run(self, label, *, hub=None, event=None, slow=False, **traffic):
+    def run(self, label, *, hub=None, event=None, slow=None, **traffic):
         """`event` is called a third of the way in."""
         cluster, self.seed = self.cluster, self.seed + 1
         traffic = Traffic(**{"duration_s": self.options.seconds, **traffic}, seed=self.seed)
@@ -117,7 +117,8 @@ class Bench:
                 used_s = [sum(map(cpu_seconds, each)) for each in (hubs, nodes, liars)]
                 samples.append((time.monotonic(), *used_s))
 
-        with stalling(nodes) if slow or self.options.slow else nullcontext():
+        slow = self.options.slow if slow is None else slow
+        with stalling(nodes) if slow else nullcontext():
             report = run_load(
                 read_profile(cluster.profile),
                 self.heldout,
@@ -140,6 +141,8 @@ class Bench:
             cores = [each / span_s for each in used_s]
             parts = "hubs {:.2f} honest {:.2f} liars {:.2f}".format(*cores)
             words.append(f"cores {sum(cores):.2f} ({parts})")
+        if len(report.epochs) > 1:
+            words.append(f"epochs {len(report.epochs)}")
         if len(arrivals) > len(self.heldout):
             words.append("REPEATS")
         if report.refusals:
@@ -163,7 +166,9 @@ class Bench:
 
 def liars(bench):
     bench.set_liars(8)
-    bench.run("8 liars")
+    bench.run("8 liars, just begun", duration_s=15)  # the hubs may mute them, and build new tables
+    bench.run("8 liars", slow=False)
+    bench.run("8 liars, stalls", slow=True)
     bench.run("8 liars, hot, bursts", hot_share=0.3, burst_factor=3)
     nodes = [bench.cluster.processes[name].pid for name in bench.cluster.nodes[8:]]
     hub = bench.cluster.processes["hub-0"].pid
@@ -172,6 +177,7 @@ def liars(bench):
 
 
 def open_epoch(bench):
+    bench.set_liars(0)
     bench.calibrate(catalogue=read_catalogue(bench.options.workload / "catalogue.jsonl"))
     bench.heldout = [replace(each, candidates=None) for each in bench.heldout]
 
@@ -187,26 +193,25 @@ def cut_off(bench):
 
 def hub_killed(bench):
     def kill_and_restart():
-        bench.cluster.kill("hub-1")
+        bench.cluster.kill("hub-0")
         time.sleep(10)
-        bench.cluster.restart("hub-1")
+        bench.cluster.restart("hub-0")
 
     bench.run("hub killed", duration_s=60, event=kill_and_restart)
 
 
 def hub_paused(bench):
     def pause_and_resume():
-        bench.cluster.pause("hub-1")
+        bench.cluster.pause("hub-0")
         time.sleep(20)
-        bench.cluster.resume("hub-1")
+        bench.cluster.resume("hub-0")
 
     bench.run("hub paused", duration_s=60, event=pause_and_resume)
-    bench.cluster.wait_ready("hub-1")
+    bench.cluster.wait_ready("hub-0")
 
 
 def recalibration(bench):
-    report = bench.run("recalibration", duration_s=60, event=bench.calibrate)
-    print("epochs seen:", *report.epochs)
+    bench.run("recalibration", duration_s=60, event=bench.calibrate)
 
 
 def stragglers(bench):
