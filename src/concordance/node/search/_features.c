@@ -25,6 +25,12 @@ static void release(Py_buffer *buffers, size_t count)
         PyBuffer_Release(buffers++);
 }
 
+static int rising(const void *left, const void *right)
+{
+    return (*(const uint64_t *)left > *(const uint64_t *)right) -
+           (*(const uint64_t *)left < *(const uint64_t *)right);
+}
+
 static PyObject *new_bytes(size_t count, size_t size, void *start)
 {
     PyObject *made = PyBytes_FromStringAndSize(NULL, count * size);

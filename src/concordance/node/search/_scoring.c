@@ -37,14 +37,16 @@ static PyObject *question_vector(PyObject *module, PyObject *arguments)
     Corpus text = {terms.items, marks.items, .term_count = Py_MIN(terms.size / 4, marks.size)};
     Weighted *vector = PyMem_New(Weighted, 2 * text.term_count);
     size_t *rows = PyMem_New(size_t, 2 * text.term_count);
+    uint64_t *scratch = PyMem_New(uint64_t, 4 * text.term_count);
     PyObject *result = NULL;
-    if (vector && rows) {
-        size_t count = distinct_features(&text, vector);
+    if (vector && rows && scratch) {
+        size_t count = distinct_features(&text, vector, scratch);
         weigh_features(&known, vector, count, rows);
         result = PyBytes_FromStringAndSize((char *)vector, count * sizeof *vector);
     } else
         PyErr_NoMemory();
     PyMem_Free(vector);
+    PyMem_Free(scratch);
     PyMem_Free(rows);
     return result;
 }

@@ -47,13 +47,6 @@ static inline int keys_at(const Corpus *corpus, size_t start, size_t at, Keys ke
     return 2;
 }
 
-/* Compares two of anything that starts with its key. */
-static int rising(const void *left, const void *right)
-{
-    return (*(const uint64_t *)left > *(const uint64_t *)right) -
-           (*(const uint64_t *)left < *(const uint64_t *)right);
-}
-
 /* Open addressing, over slots of any type that starts with its key. A key of 0 is a free slot. */
 typedef struct {
     char *slots;

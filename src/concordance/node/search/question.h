@@ -17,19 +17,42 @@ typedef struct {
     double of_others, pair_weight, pivot;
 } Rarities;
 
-/* Fills in the keys, rising, and returns how many. `vector` has room for two for each term. */
-static size_t distinct_features(const Corpus *text, Weighted *vector)
+/* A merge sort that never branches on a key. `qsort` took a third of a long question's time.
+   Returns whichever of the two arrays holds the result. */
+static uint64_t *sorted(uint64_t *keys, uint64_t *spare, size_t count)
+{
+    for (size_t width = 1; width < count; width *= 2) {
+        for (size_t out = 0; out < count;) {
+            size_t left = out, middle = Py_MIN(left + width, count);
+            size_t right = middle, end = Py_MIN(middle + width, count);
+            while (left < middle && right < end) {
+                size_t takes_right = keys[right] < keys[left];
+                spare[out++] = Py_MIN(keys[right], keys[left]);
+                right += takes_right, left += !takes_right;
+            }
+            for (size_t rest = left < middle ? left : right; out < end;)
+                spare[out++] = keys[rest++];
+        }
+        uint64_t *merged = spare;
+        spare = keys, keys = merged;
+    }
+    return keys;
+}
+
+/* Fills in the keys, rising, and returns how many. For each term, `vector` has room for two, and
+   the scratch space `features` for four. */
+static size_t distinct_features(const Corpus *text, Weighted *vector, uint64_t *features)
 {
     size_t count = 0, distinct = 0;
     for (size_t at = 0; at < text->term_count; at++) {
         Keys keys[2];
         for (int found = keys_at(text, 0, at, keys); found--;)
-            vector[count++].key = keys[found].feature;
+            features[count++] = keys[found].feature;
     }
-    qsort(vector, count, sizeof *vector, rising);
+    features = sorted(features, features + count, count);
     for (size_t at = 0; at < count; at++)
-        if (!distinct || vector[at].key != vector[distinct - 1].key)
-            vector[distinct++] = vector[at];
+        if (!at || features[at] != features[at - 1])
+            vector[distinct++].key = features[at];
     return distinct;
 }
 
