@@ -22,14 +22,14 @@ from tests.hub.benches import NAMES, make_bench, until
 def make_epoch(number=1, deadline_ms=20_000, spare=0):
     return SimpleNamespace(
         panel=Panel(number, NAMES, ["fingerprint"] * 4, 1, deadline_ms, spare=spare),
-        record=SimpleNamespace(number=number, alpha=0.05),
+        record=SimpleNamespace(number=number, alpha=0.05, calibration_digest=b""),
         summary=SimpleNamespace(longest_list=50, muted=[]),
         calibration=SimpleNamespace(catalogue=None),
         rule=SimpleNamespace(
             decision=lambda responses, candidates: Decision([], frozenset(), True, 1),
             not_excluded=lambda responses, kept: [],
         ),
-        is_unusual=lambda question: False,
+        vocabulary=None,
         missing=lambda replies: [n for n, each in zip(NAMES, replies, strict=True) if not each],
     )
 

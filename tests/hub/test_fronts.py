@@ -312,3 +312,48 @@ def is_running(pid):
         return bool(Path(f"/proc/{pid}/cmdline").read_text())
     except OSError:
         return False
+
+
+def test_a_question_gets_the_same_reply_whoever_reads_it_even_across_calibrations(make_cluster):
+    cluster = make_cluster(hubs=2, start=False)
+    cluster.configure("hub-0", fronts=1)
+    cluster.configure("hub-1", fronts=0)
+    cluster.up()
+    case = labelled(cluster)[0]
+    listed = case.candidates[::-1]
+    lists = [
+        listed,
+        [*listed[:9], "new"],
+        listed[:9] * 2,
+        [{"text": listed[0], "id": "7"}],
+        None,
+        3,
+    ]
+    asked = [{"question": case.question, "candidates": each} for each in lists]
+    asked += [{**asked[0], **more} for more in ({"min_epoch": 9}, {"trace": True})]
+    asked += [{"question": text, "candidates": listed} for text in (" ", "zzz qqq")]
+
+    def replies(connection, client):
+        for body in asked:
+            status, reply = call(connection, cluster.token, json.dumps(body))
+            reply = json.loads(reply)
+            if answer_id := reply.pop("answer_id", None):
+                entry = client.explain(answer_id).entry
+                reply |= {"recorded": (entry.question_hash, entry.candidates, entry.replies)}
+            yield status, reply
+
+    with ExitStack() as stack, Client.from_profile(cluster.profile) as client:
+
+        def connect(hub="hub-0"):
+            address = cluster.urls[hub].removeprefix("http://")
+            return stack.enter_context(closing(http.client.HTTPConnection(address, timeout=30)))
+
+        for questions in (500, 200):
+            calibrate(cluster, questions)
+            cluster.wait_ready(*cluster.processes)
+            front = through_front(connect, cluster.processes["hub-0"].pid)
+            expected = list(replies(connect("hub-1"), client))
+            assert {status for status, _ in expected} == {200, 403, 422, 503}
+            for _ in range(3):
+                assert list(replies(front, client)) == expected
+                threading.Event().wait(0.2)  # the front gets the new reader meanwhile

@@ -114,6 +114,7 @@ class Hub:
             config.fronts,
             lambda: fanout.room.admitted,
             routes.count_shed,
+            lambda: answerer.reader,
         )
         self._audit = audit
         self._duties: list[Duty] = [

@@ -36,6 +36,7 @@ class Bucket:
         self._level = min(self._burst, self._level + amount)
 
     def _fill(self, now_s: float) -> None:
-        if self._filled_s is not None:
-            self.add(max(now_s - self._filled_s, 0) * self._rate_per_s)
+        if self._filled_s is not None and now_s > self._filled_s:
+            level = self._level + (now_s - self._filled_s) * self._rate_per_s
+            self._level = level if level < self._burst else self._burst
         self._filled_s = now_s

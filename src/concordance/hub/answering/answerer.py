@@ -17,6 +17,7 @@ from concordance.hub.answering.candidates import (
     describe_kept,
     describe_not_excluded,
 )
+from concordance.hub.answering.reading import Reader, Reading
 from concordance.hub.answering.set_sizes import SetSizes
 from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.epochs.prepared import PreparedEpoch
@@ -60,9 +61,16 @@ class Answerer:
         self._in_progress = 0
         self._quiet = Bucket(_QUIET_PER_S, 2 * _QUIET_BURST)
         self._suggestions = Suggestions()
+        self._reader: Reader | None = None
         self._observers = observers  # each gets every live question's closed tally
         self.unanswered: Counter[str] = Counter()  # by node: questions without a valid reply
         self.set_sizes = SetSizes()
+
+    @property
+    def reader(self) -> Reader | None:
+        """The reader for the active epoch, if there is one."""
+        active = self._epochs.active
+        return self._reader_for(active) if active else None
 
     def admit(self) -> None:
         """Shed load before spending anything on it, and never after a node has seen the question.
@@ -74,10 +82,13 @@ class Answerer:
         if no_room or is_full or self._fanout.congested:
             raise overloaded()
 
-    async def answer(self, request: AskRequest, caller: str) -> Answer:
+    async def answer(
+        self, request: AskRequest, caller: str, reading: Reading | None = None
+    ) -> Answer:
         """Asks the nodes and applies the rule, or raises `HubRefusal`.
 
-        The question is asked again if the epoch or the orders changed while it was out.
+        The question is asked again if the epoch or the orders changed while it was out. A
+        `reading` of the request spares the hub from making its own.
         """
         if request.question.isspace():
             raise HubRefusal("invalid_request", "the question is blank")
@@ -85,22 +96,36 @@ class Answerer:
         try:
             for attempt in range(1, _MAX_ATTEMPTS + 1):
                 epoch = await self._epoch(request.min_epoch or 0)
-                choices = choices_in(epoch, request.candidates)
+                if reading is None or reading.calibration != epoch.record.calibration_digest:
+                    reading = self._reader_for(epoch).read(request)
+                choices = choices_in(epoch, request.candidates, is_numbered=bool(reading.numbers))
                 if attempt == 1:
                     self._take_room(epoch)
                 asked = Asked(caller, request.question, choices.asked)
                 observe, bans = partial(self._observe, epoch, asked), self._links.bans
                 tally = await self._fanout.ask(
-                    epoch.panel, request.question, choices.asked, self._limit, observe
+                    epoch.panel,
+                    request.question,
+                    choices.asked,
+                    self._limit,
+                    observe,
+                    reading.numbers,
                 )
                 await self._links.wait_for_orders()  # the replies may have shown newer ones
                 if bans == self._links.bans and not self._was_caught_by_switch(epoch, tally):
-                    return self._decide(epoch, request, caller, choices, tally)
+                    return self._decide(epoch, request, reading, caller, choices, tally)
             raise HubRefusal("epoch_not_ready", "the epoch or the orders kept changing meanwhile")
         except UnknownCondition as unknown:
             raise await self._suggestions.refusal(unknown) from None
         finally:
             self._in_progress -= 1
+
+    def _reader_for(self, epoch: PreparedEpoch) -> Reader:
+        calibration = epoch.record.calibration_digest
+        if self._reader is None or self._reader.calibration != calibration:
+            hashing = self._audit.hash_question if self._audit else None
+            self._reader = Reader(calibration, epoch.panel.numbering, epoch.vocabulary, hashing)
+        return self._reader
 
     def _take_room(self, epoch: PreparedEpoch) -> None:
         self.admit()
@@ -129,7 +154,13 @@ class Answerer:
         return len(epoch.missing(tally.responses().replies)) > epoch.panel.spare
 
     def _decide(
-        self, epoch: PreparedEpoch, request: AskRequest, caller: str, choices: Choices, tally: Tally
+        self,
+        epoch: PreparedEpoch,
+        request: AskRequest,
+        reading: Reading,
+        caller: str,
+        choices: Choices,
+        tally: Tally,
     ) -> Answer:
         if not tally.answerable:
             raise _refusal(tally)
@@ -147,7 +178,7 @@ class Answerer:
                     caller,
                     epoch.record.number,
                     epoch.summary.digest,
-                    self._audit.hash_question(request.question),
+                    reading.question_hash,
                     choices.asked,
                     list(responses.replies),
                     [index for index, _ in decision.kept],
@@ -169,7 +200,7 @@ class Answerer:
             describe_not_excluded(epoch, choices, not_excluded),
             [epoch.panel.names[seat] for seat in responses.unfinished],
             decision.liars_tolerated,
-            epoch.is_unusual(request.question),
+            reading.is_unusual,
             self._is_quiet(),
         )
 

@@ -8,6 +8,7 @@ that limit or at a stop, is counted in the log.
 import asyncio
 import hmac
 import logging
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -42,7 +43,8 @@ class Audit:
         """`data_dir` holds the epochs, for which the record leaves room."""
         self._folder = config.folder
         self._writer = AuditWriter(config, data_dir)
-        self._key = hmac.digest(secret, b"audit", "sha256")
+        # A keyed hash, which lets the holder of the secret recognise a question.
+        self.hash_question = partial(_keyed_hash, hmac.digest(secret, b"audit", "sha256"))
         self._unwritten: list[_Waiting] = []
         self._added = asyncio.Event()
         self._writing = asyncio.Lock()
@@ -60,10 +62,6 @@ class Audit:
         lost = f"{self.lost:,} answers went unrecorded"
         waiting = f"{len(self._unwritten):,} answers wait in memory, of at most {_MAX_UNWRITTEN:,}"
         return f"{problem}; {waiting}" + (f"; {lost}" if self.lost else "")
-
-    def hash_question(self, question: str) -> str:
-        """A keyed hash, which lets the holder of the secret recognise a question."""
-        return hmac.digest(self._key, question.encode(), "sha256").hex()
 
     def add(self, entry: AuditEntry) -> None:
         """Queues an entry without waiting. If the queue is full, it is counted as lost."""
@@ -137,3 +135,7 @@ class Audit:
             span = f"from {self._first_lost} to {self._last_lost}"
             log.error("%d answers went unrecorded, %s; %d in all", count, span, self.lost)
             self._lost_in_log = self.lost
+
+
+def _keyed_hash(key: bytes, question: str) -> str:
+    return hmac.digest(key, question.encode(), "sha256").hex()

@@ -38,7 +38,7 @@ class UnknownCondition(Exception):
         self.catalogue = catalogue
 
 
-def choices_in(epoch: PreparedEpoch, given: Given | None) -> Choices:
+def choices_in(epoch: PreparedEpoch, given: Given | None, *, is_numbered: bool = False) -> Choices:
     """What to ask the nodes, and how to name the result. Refuses a list that doesn't fit."""
     if (catalogue := epoch.calibration.catalogue) is not None:
         return Choices([], _filter(catalogue, given) if given else None)
@@ -46,10 +46,8 @@ def choices_in(epoch: PreparedEpoch, given: Given | None) -> Choices:
         if not epoch.summary.default_candidates:
             raise HubRefusal("invalid_request", "no candidates, and this epoch has no default list")
         return Choices(epoch.summary.default_candidates)
-    if epoch.panel.numbering and epoch.panel.numbering.has_each_once(given):
-        choices = Choices(sorted(cast(Sequence[str], given)))  # as `_list` would find, slowly
-    else:
-        choices = _list(given)
+    # Numbered candidates are plain, distinct texts, so `_list` would only sort them, slowly.
+    choices = Choices(sorted(cast(Sequence[str], given))) if is_numbered else _list(given)
     if len(choices.asked) > epoch.summary.longest_list:
         raise HubRefusal(
             "invalid_request",

@@ -29,7 +29,7 @@ class PreparedEpoch:
         self.record = record
         self.calibration = calibration
         self.rule = rule
-        self._vocabulary = vocabulary  # only an epoch that serves needs one
+        self.vocabulary = vocabulary  # only an epoch that serves needs one
         self.summary = summarise(record, calibration)
         self.mean_list_length = fmean(len(each.asked.candidates) for each in calibration.cutoff)
         self.panel = Panel(
@@ -46,10 +46,6 @@ class PreparedEpoch:
         )
         # The fewest honest nodes whose support can count, times the support that each has.
         self._assured_unit = UNIT * (len(record.members) - len(record.muted) - record.budget)
-
-    def is_unusual(self, question: str) -> bool:
-        """Whether its words are unlike those of the calibration's questions."""
-        return self._vocabulary is not None and self._vocabulary.is_unusual(question)
 
     def assured_share(self, assured: int) -> float:
         """Assured support as a caller sees it: from 0 to 1, rounded down."""

@@ -6,18 +6,22 @@ read a question's body ahead, and the hub checks the token again for each reques
 
 import asyncio
 import itertools
+import pickle
 import time
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 
 import msgspec
 
+from concordance.hub.answering.reading import Reader, Reading
 from concordance.hub.fronts.relaying import (
     Body,
     BodyWanted,
     Content,
     Identified,
     Left,
+    NewReader,
     Relay,
     Relayed,
     Replied,
@@ -25,11 +29,11 @@ from concordance.hub.fronts.relaying import (
     ToFront,
 )
 from concordance.hub.fronts.window import Window
-from concordance.hub.http.bodies import Caller, Response, as_problem
+from concordance.hub.http.bodies import Caller, Response, as_problem, decode_body
 from concordance.hub.http.parsing import Head
 from concordance.hub.http.sharing import PlacesQueue
 from concordance.hub.refusal import HubRefusal, overloaded
-from concordance.wire.api import STATUSES, Problem
+from concordance.wire.api import STATUSES, AskRequest, Problem
 
 _READ_AHEAD_BYTES = 16 << 10
 _MOST_QUESTIONS = 4_096  # with the hub at once. More wait here, which takes a paused hub.
@@ -66,6 +70,7 @@ class Forwarding:
         self._questions = asyncio.Semaphore(_MOST_QUESTIONS)
         self._unidentified = PlacesQueue(_MOST_UNIDENTIFIED)
         self._window = Window()
+        self._reader: Reader | None = None
         self._shed = 0  # that the hub has not been told of
 
     async def respond(self, head: Head, caller: Caller) -> Response:
@@ -83,11 +88,18 @@ class Forwarding:
             return self._refuse()
         async with self._questions:
             self._pending[number := next(self._numbers)] = pending
-            self.relay.send(Relayed(number, head, token_name, content))
+            self.relay.send(Relayed(number, head, token_name, content, self._read(content)))
             response = await pending.reply
         times_s = sent_s, pending.read_s, time.monotonic()
         self._window.leave(*times_s, overloaded=_is_overloaded(response))
         return response
+
+    def _read(self, content: Content) -> Reading | None:
+        """If anything is wrong with the request, it is for the hub to say so."""
+        with suppress(HubRefusal):
+            if self._reader and not isinstance(content, Problem):
+                return self._reader.read_whole(decode_body(content, AskRequest))
+        return None
 
     def _refuse(self) -> Response:
         if not self._shed:
@@ -140,6 +152,8 @@ class Forwarding:
         elif type(message) is BodyWanted:
             pending = self._pending[message.number]
             pending.reading = self._loop.create_task(self._send_body(pending.caller, message))
+        elif type(message) is NewReader:
+            self._reader = pickle.loads(message.pickled)
         else:
             self.stopping.set()
 

@@ -19,6 +19,7 @@ from pathlib import Path
 
 import msgspec
 
+from concordance.hub.answering.reading import Reader
 from concordance.hub.fronts.relaying import Settings, Stop
 from concordance.hub.fronts.serving import Serving
 from concordance.hub.http.server import DRAIN_S, Server
@@ -44,7 +45,7 @@ def usual_count() -> int:
 class Fronts:
     """Runs a server with fronts. With a `count` they always serve, and with None only under load.
 
-    `admitted` gives the number of questions so far.
+    `admitted` gives the number of questions so far, and `reader` the active epoch's.
     """
 
     def __init__(
@@ -54,12 +55,14 @@ class Fronts:
         count: int | None,
         admitted: Callable[[], int],
         count_shed: Callable[[int], None],
+        reader: Callable[[], Reader | None] = lambda: None,
     ) -> None:
         self._server = server
         self._certificate = certificate and (str(certificate[0]), str(certificate[1]))
         self._count = usual_count() if count is None else count
         self._admitted = admitted
         self._count_shed = count_shed
+        self._reader = reader
         self._wanted_until_s = -float("inf") if count is None else float("inf")
         self._wanted = asyncio.Event()  # stays set once they have been
         self._running: deque[tuple[Serving, socket.socket]] = deque()
@@ -105,6 +108,8 @@ class Fronts:
             now_s = time.monotonic()
             if self._admitted() - before >= BUSY_PER_S * (now_s - since_s):
                 self._wanted_until_s = max(self._wanted_until_s, now_s + _QUIET_AFTER_S)
+            for serving, _ in self._running:
+                serving.use(self._reader())
             if self._are_in_use():
                 self._server.connections.thin_out(_MOVED_IN_A_LOOK)
 

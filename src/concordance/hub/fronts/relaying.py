@@ -6,6 +6,7 @@ from typing import Any, cast
 
 import msgspec
 
+from concordance.hub.answering.reading import Reading
 from concordance.hub.http.parsing import Head
 from concordance.wire.api import MAX_CALIBRATION_BYTES, Problem
 from concordance.wire.frames import FrameReader, frames_of
@@ -39,6 +40,7 @@ class Relayed(Message, tag=1):
     head: Head
     token_name: str | None = None  # that the front has charged the connection to
     content: Content | None = None
+    reading: Reading | None = None
 
 
 class Body(Message, tag=2):
@@ -89,8 +91,14 @@ class Stop(Message, tag=8):
     """Hub to front: finish the requests in progress, and end."""
 
 
+class NewReader(Message, tag=9):
+    """Hub to front: the `Reader` for the questions from now on, pickled."""
+
+    pickled: bytes
+
+
 FromFront = Ready | Relayed | Body | Left | Shed
-ToFront = Identified | BodyWanted | Replied | Stop
+ToFront = Identified | BodyWanted | Replied | Stop | NewReader
 
 
 class Relay(asyncio.Protocol):

@@ -1,17 +1,20 @@
 """The hub's end of one front. Each relayed request goes to the application like any other."""
 
 import asyncio
+import pickle
 import time
 from collections.abc import Callable
 
 import msgspec
 
+from concordance.hub.answering.reading import Reader
 from concordance.hub.fronts.relaying import (
     Body,
     BodyWanted,
     FromFront,
     Identified,
     Left,
+    NewReader,
     Relay,
     Relayed,
     Replied,
@@ -34,6 +37,7 @@ class _RelayedCaller:
         self._relay = relay
         self._request = request
         self._arrived: asyncio.Future[None] | None = None
+        self.reading = request.reading
         self.is_gone = False
 
     async def read_body(self, limit_bytes: int) -> bytearray:
@@ -71,6 +75,13 @@ class Serving:
         self._count_shed = count_shed
         self._loop = asyncio.get_running_loop()
         self._callers: dict[int, _RelayedCaller] = {}
+        self._reader: Reader | None = None
+
+    def use(self, reader: Reader | None) -> None:
+        """Has the front read questions with this. Until it does, the hub reads them again."""
+        if reader is not self._reader:
+            self._reader = reader
+            self.relay.send(NewReader(pickle.dumps(reader)))
 
     async def finish(self) -> None:
         """Once the front has ended, lets its requests run out as if their callers had left."""

@@ -8,7 +8,7 @@ on what a question says.
 
 import math
 
-_LONG_WAIT_S = 0.04
+_LONG_WAIT_S = 0.06
 _SAME_QUEUE_S = 0.5  # two long waits that are further apart are two separate stalls
 _SMALLEST = 8
 _SMALLEST_FOR_WAITS = 64  # so few can't be what keeps a hub from reading

@@ -25,11 +25,13 @@ class Asking:
     async def answer(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """POST /v1/answers. An overloaded hub refuses before it reads the body."""
         started_s = time.monotonic()
-        self._hub.answerer.admit()
-        asked = await read_body(request, AskRequest)
+        answerer, reading = self._hub.answerer, request.caller.reading
+        answerer.admit()
+        asked = reader.request_in(reading) if reading and (reader := answerer.reader) else None
+        asked = asked or await read_body(request, AskRequest)
         if asked.trace:
             require_admin(caller)
-        answer = await self._hub.answerer.answer(asked, caller.name)
+        answer = await answerer.answer(asked, caller.name, reading)
         self._hub.tokens.check_again(caller)
         self._metrics.wait.observe(time.monotonic() - started_s)
         self._metrics.set_size.observe(len(answer.answers))

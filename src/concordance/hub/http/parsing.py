@@ -6,10 +6,10 @@ never fed past its end.
 """
 
 from contextlib import suppress
-from dataclasses import dataclass
 from urllib.parse import unquote
 
 import httptools
+from msgspec import Struct
 
 from concordance.hub.refusal import HubRefusal
 
@@ -20,8 +20,7 @@ _BLANK_LINE = b"\r\n\r\n"
 _CHUNKED_HEAD = b"POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n"
 
 
-@dataclass(slots=True)
-class Head:
+class Head(Struct, array_like=True, gc=False):
     """A request's line and headers."""
 
     method: str

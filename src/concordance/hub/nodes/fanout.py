@@ -54,11 +54,16 @@ class Fanout:
         candidates: list[str],
         limit: InflightLimit | None = None,
         on_closed: Callable[[Tally], None] | None = None,
+        numbers: bytes | None = None,
     ) -> asyncio.Future[Tally]:
-        """Gives the tally once it is settled. `on_closed` gets it once muted nodes are in too."""
+        """Gives the tally once it is settled. `on_closed` gets it once muted nodes are in too.
+
+        `numbers` are the candidates' in the panel's numbering, if they are already known.
+        """
         number = next(self._ids)
         encoded = msgspec.Raw(_encode(Question(number, question, candidates)))
-        numbers = panel.numbering and panel.numbering.pack(candidates)
+        if numbers is None and panel.numbering:
+            numbers = panel.numbering.pack(candidates)
         numbered = msgspec.Raw(_encode(Question(number, question, numbers))) if numbers else None
         tally, result = Tally(panel, len(candidates)), self._loop.create_future()
         flight = Flight(number, encoded, numbered, tally, result, limit, on_closed)
