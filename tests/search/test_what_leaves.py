@@ -56,7 +56,7 @@ def test_only_rounded_scores_a_fingerprint_and_its_date_leave_a_node(tmp_path, m
     fingerprint = standing[3][0]
     [manifest] = cluster.config(NODE).data_dir.glob("snapshots/*/snapshot.json")
     snapshot = [fingerprint, manifest.stat().st_mtime_ns // 10**9, False]
-    assert standing == [STANDING, None, False, [fingerprint], [], True, [snapshot]]
+    assert standing == [STANDING, None, False, [fingerprint], [], True, [snapshot], True]
     assert re.fullmatch("[0-9a-f]{32}", fingerprint)
     flu, gout, mumps = struct.unpack("<3H", reply.pop())
     assert reply == [REPLY, 7, False]
