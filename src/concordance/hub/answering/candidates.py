@@ -6,6 +6,7 @@ from collections import Counter
 from collections.abc import Sequence
 from typing import NamedTuple, cast
 
+from msgspec.structs import replace
 from rapidfuzz import fuzz, process
 
 from concordance.hub.epochs.prepared import PreparedEpoch
@@ -28,6 +29,11 @@ class Choices(NamedTuple):
     asked: list[str]  # what the nodes score: sorted, or empty in an open epoch
     # For each index that may be returned, what the caller calls it. None: the epoch's own names.
     named: dict[int, list[Candidate]] | None = None
+
+    @property
+    def is_whole_catalogue(self) -> bool:
+        """Whether the epoch is open, and the caller gave no filter."""
+        return not self.asked and self.named is None
 
 
 class UnknownCondition(Exception):
@@ -61,19 +67,28 @@ def describe_kept(
     epoch: PreparedEpoch, choices: Choices, decision: Decision
 ) -> list[KeptCandidate]:
     """Turn what the rule decided into what the caller sees."""
-    return [
-        KeptCandidate(
-            each.text, epoch.assured_share(assured), each.id, index in decision.precautions
-        )
-        for index, assured in decision.kept
-        for each in _names(epoch, choices, index)
-    ]
+    precautions = decision.precautions
+    ready = epoch.as_precautions if precautions and choices.is_whole_catalogue else ()
+    described = []
+    for index, assured in decision.kept:
+        if ready and not assured and index in precautions:
+            described.append(ready[index])
+            continue
+        for each in _names(epoch, choices, index):
+            share = epoch.assured_share(assured)
+            described.append(KeptCandidate(each.text, share, each.id, index in precautions))
+    return described
 
 
 def describe_not_excluded(
     epoch: PreparedEpoch, choices: Choices, not_excluded: Sequence[tuple[int, bool]]
 ) -> list[NotExcluded]:
     """Names the conditions that can't be ruled out, less those that a filter hides."""
+    if not_excluded and choices.is_whole_catalogue:
+        ready = epoch.as_unbacked
+        return [
+            replace(ready[at], backed=True) if backed else ready[at] for at, backed in not_excluded
+        ]
     return [
         NotExcluded(each.text, each.id, backed)
         for index, backed in not_excluded

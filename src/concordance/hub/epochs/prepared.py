@@ -1,6 +1,7 @@
 """An epoch made ready to answer: its record, its rule and whom it asks."""
 
 from collections.abc import Sequence
+from functools import cached_property
 from statistics import fmean
 
 from concordance.epoch.lengths import length_bands
@@ -11,7 +12,7 @@ from concordance.hub.nodes.drift import replay_key
 from concordance.hub.nodes.tally import Panel
 from concordance.merge.rank import fewest_questions
 from concordance.merge.scaling import UNIT
-from concordance.wire.api import MAX_CANDIDATES, EpochSummary
+from concordance.wire.api import MAX_CANDIDATES, EpochSummary, KeptCandidate, NotExcluded
 from concordance.wire.numbering import Numbering
 
 
@@ -28,6 +29,7 @@ class PreparedEpoch:
     ) -> None:
         self.record = record
         self.calibration = calibration
+        self._conditions = calibration.catalogue.conditions if calibration.catalogue else ()
         self.rule = rule
         self.vocabulary = vocabulary  # only an epoch that serves needs one
         self.summary = summarise(record, calibration)
@@ -46,6 +48,19 @@ class PreparedEpoch:
         )
         # The fewest honest nodes whose support can count, times the support that each has.
         self._assured_unit = UNIT * (len(record.members) - len(record.muted) - record.budget)
+
+    @cached_property
+    def as_unbacked(self) -> dict[int, NotExcluded]:
+        """Each condition of a stratum, as an answer shows it. One answer may hold thousands."""
+        conditions = enumerate(self._conditions)
+        return {
+            at: NotExcluded(each.text, each.id, False) for at, each in conditions if each.stratum
+        }
+
+    @cached_property
+    def as_precautions(self) -> list[KeptCandidate]:
+        """Likewise each condition, as a precaution with no assured support."""
+        return [KeptCandidate(each.text, 0.0, each.id, True) for each in self._conditions]
 
     def assured_share(self, assured: int) -> float:
         """Assured support as a caller sees it: from 0 to 1, rounded down."""

@@ -1,0 +1,33 @@
+"""An open answer reads the same whether its entries were made beforehand or for the caller."""
+
+import numpy as np
+
+from concordance.epoch.record import Calibration
+from concordance.epoch.rule import EpochRule, Responses
+from concordance.hub.answering.candidates import choices_in, describe_kept, describe_not_excluded
+from concordance.hub.epochs.prepared import PreparedEpoch
+from concordance.merge.sparse import pack_sparse
+from tests.hub.made_up_epochs import CATALOGUE, COMMON, open_question, record_for
+
+
+def test_no_filter_gives_the_answer_of_a_filter_that_lets_everything_by():
+    dice = np.random.default_rng(0)
+    cases = tuple(open_question(dice, int(dice.integers(COMMON)), 4) for _ in range(500))
+    calibration = Calibration(cases, (), catalogue=CATALOGUE)
+    record = record_for(calibration, spare=1)
+    epoch = PreparedEpoch(record, calibration, EpochRule(record, calibration))
+    precautions, backed = set(), set()
+    for answer in range(len(CATALOGUE)):
+        replies = [*open_question(dice, answer, 2 + answer % 3).replies]
+        replies[4] = pack_sparse([COMMON], [1])  # one node can back a condition
+        for responses in (Responses(replies), Responses([*replies[:5], None, None], [5, 6])):
+            decision = epoch.rule.decision(responses, len(CATALOGUE))
+            others = epoch.rule.not_excluded(responses, decision.kept)
+            whole, filtered = (
+                (describe_kept(epoch, each, decision), describe_not_excluded(epoch, each, others))
+                for each in (choices_in(epoch, None), choices_in(epoch, CATALOGUE.texts))
+            )
+            assert whole == filtered
+            precautions |= {each.precaution for each in whole[0]}
+            backed |= {each.backed for each in whole[1]}
+    assert precautions == backed == {True, False}
