@@ -1,15 +1,18 @@
 """A calibration's pace, against simulated nodes and a real one."""
 
 import heapq
+import math
 
 import pytest
 
 from concordance.hub.calibration.pace import Pace
 from concordance.node.config import ScorerConfig
+from concordance.wire.api import CalibrationRequest
 from tests.clusters import calibrate as calibrate_cluster
 from tests.faults.scorers import FACTORY, script
 
 DEADLINE_S = 0.4
+DEFAULT_PER_S = CalibrationRequest().rate_per_s
 
 
 class Queueing:
@@ -27,9 +30,17 @@ class Queueing:
         return self.free_s - sent_s
 
 
-def calibrate(nodes, questions=2500):
+class Batched(Queueing):
+    """Sends its replies 20 ms worth at a time."""
+
+    def __call__(self, sent_s):
+        wait_s = super().__call__(sent_s)
+        return wait_s and math.ceil((sent_s + wait_s) / 0.02) * 0.02 - sent_s
+
+
+def calibrate(nodes, questions=2500, highest_per_s=DEFAULT_PER_S):
     """Each node's share of timely replies, and the time taken."""
-    pace, now_s, closings, timely = Pace(len(nodes), 400, 500), 0.0, [], [0] * len(nodes)
+    pace, now_s, closings, timely = Pace(len(nodes), 400, highest_per_s), 0.0, [], [0] * len(nodes)
     for _ in range(questions):
         while closings and closings[0][0] <= now_s:
             pace.observe(*heapq.heappop(closings)[1:])
@@ -51,6 +62,15 @@ def test_a_healthy_node_of_any_capacity_answers_in_time(per_s, beside_a_silent_n
     assert took_s < 2 * 2500 / per_s
 
 
+@pytest.mark.parametrize("per_s", [350, 700, 1200, 2000])
+@pytest.mark.parametrize("beside_a_silent_node", [False, True])
+def test_a_node_whose_replies_come_in_batches_answers_in_time(per_s, beside_a_silent_node):
+    others = [lambda sent_s: None] * beside_a_silent_node
+    shares, took_s = calibrate([Batched(per_s), Queueing(5000), *others], 25_000)
+    assert shares[0] > 0.99
+    assert took_s < 1.5 * 25_000 / per_s
+
+
 @pytest.mark.parametrize(
     "node",
     [
@@ -61,7 +81,8 @@ def test_a_healthy_node_of_any_capacity_answers_in_time(per_s, beside_a_silent_n
     ids=["silent", "far away", "stalling"],
 )
 def test_a_node_that_is_late_for_another_reason_slows_nothing(node):
-    assert calibrate([Queueing(5000), node])[1] < 1.3 * 2500 / 500
+    assert calibrate([Queueing(5000), node], highest_per_s=500)[1] < 1.3 * 2500 / 500
+    assert calibrate([Queueing(5000), node], 25_000)[1] < 1.4 * 25_000 / DEFAULT_PER_S
 
 
 def test_a_liar_that_feigns_a_queue_cannot_go_below_the_lowest_rate():

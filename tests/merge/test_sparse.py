@@ -8,6 +8,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from concordance.merge.errors import RuleError
+from concordance.merge.rule import answer_support, sparse_answer_support
 from concordance.merge.scaling import pack
 from concordance.merge.sparse import compact, expand, fits_sparse, gather, pack_sparse, pairs
 
@@ -62,3 +63,20 @@ def test_places_outside_the_list_and_repeated_places_are_refused():
         gather([b"\0\0"], [])
     with pytest.raises(RuleError, match="each once"):
         pack_sparse([1, 1], [1.0, 2.0])
+
+
+@pytest.mark.parametrize("power", [1, 2, 4])
+def test_p5_sparse_replies_give_the_answers_the_support_that_dense_ones_do(power):
+    dice = np.random.default_rng(power)
+    weights = dice.random((150, 7, 30)) * (
+        dice.random((150, 7, 30)) < dice.random((150, 7, 1)) ** 2
+    )
+    dense = [
+        [pack(each) if dice.random() < 0.9 else None for each in row] for row in weights.tolist()
+    ]
+    dense[:64] = [[None] * 7] * 64
+    sparse = [[reply and compact(reply) for reply in row] for row in dense]
+    answers = dice.integers(0, 3, 150).tolist()
+    expected = answer_support(dense, answers, power)
+    assert expected.any()
+    assert sparse_answer_support(sparse, answers, power).tolist() == expected.tolist()

@@ -11,7 +11,7 @@ from concordance.epoch.lengths import questions_for_rank
 from concordance.epoch.record import Calibration, CalibrationQuestion, EpochRecord, ScoredQuestion
 from concordance.merge.cutoffs import DEFAULT_THREADS
 from concordance.merge.rank import fewest_questions, paid_rank
-from concordance.merge.rule import Decision, Margin, Rule, answer_support
+from concordance.merge.rule import Decision, Margin, Rule, answer_support, sparse_answer_support
 from concordance.merge.scaling import UNIT
 from concordance.merge.sparse import gather
 
@@ -46,9 +46,9 @@ def rank_in(record: EpochRecord, questions: int, muted: int | None = None) -> in
 
 def support_for_answers(questions: Sequence[ScoredQuestion], power: int) -> NDArray[np.uint16]:
     """Each member's sharpened support for each answer, as (members, questions)."""
-    listed = [as_listed(each) for each in questions]
-    return answer_support(
-        [each.replies for each in listed], [each.asked.answer for each in listed], power
+    is_open = bool(questions) and not questions[0].asked.candidates
+    return (sparse_answer_support if is_open else answer_support)(
+        [each.replies for each in questions], [each.asked.answer for each in questions], power
     )
 
 

@@ -14,6 +14,9 @@ from concordance.merge.errors import RuleError
 from concordance.merge.inputs import as_nodes, as_support
 from concordance.merge.limits import check_missing, check_size, check_spare
 from concordance.merge.sharpening import check_power, sharpen
+from concordance.merge.sparse import PAIR_BYTES
+
+_QUESTIONS_AT_ONCE = 64  # so that no call holds the GIL for long
 
 
 def answer_support(
@@ -29,6 +32,22 @@ def answer_support(
         if present:
             whole = np.frombuffer(b"".join(filter(None, row)), "<u2").reshape(len(present), -1)
             support[present, question] = sharpen(whole, power)[:, answer]
+    return support
+
+
+def sparse_answer_support(
+    replies: Sequence[Sequence[bytes | None]], answers: Sequence[int], power: int
+) -> NDArray[np.uint16]:
+    """`answer_support` for sparse replies, where each answer is a place in the catalogue."""
+    support = np.zeros((len(replies[0]) if replies else 0, len(replies)), np.uint16)
+    for first in range(0, len(replies), _QUESTIONS_AT_ONCE):
+        some = slice(first, first + _QUESTIONS_AT_ONCE)
+        sent = [reply or b"" for row in replies[some] for reply in row]
+        width = max(PAIR_BYTES, *map(len, sent))
+        named = np.frombuffer(b"".join([each.ljust(width, b"\0") for each in sent]), "<u2")
+        named = named.reshape(-1, len(support), width // PAIR_BYTES, 2)
+        is_answer = named[..., 0] == np.array(answers[some], np.uint16)[:, None, None]
+        support[:, some] = (sharpen(named[..., 1], power) * is_answer).sum(axis=2).T
     return support
 
 

@@ -10,13 +10,14 @@ from msgspec.structs import replace
 from concordance.epoch.codec import calibration_digest
 from concordance.epoch.lengths import questions_for_rank
 from concordance.epoch.record import (
+    Calibration,
     EpochRecord,
 )
 from concordance.hub.calibration.panel import catalogue_prepared, differs_from, members_of, panel_of
 from concordance.hub.calibration.questions import Questions, questions_for
-from concordance.hub.calibration.report import outlook_of, report_on
+from concordance.hub.calibration.report import estimated_size, mean_size, outlook_of, report_on
 from concordance.hub.calibration.scoring import Scoring
-from concordance.hub.calibration.zero_cutoff import explain_zero_cutoff
+from concordance.hub.calibration.zero_cutoff import explain_zero_cutoff, may_have_zero_cutoff
 from concordance.hub.config import HubConfig
 from concordance.hub.consensus.archive import Epoch
 from concordance.hub.epochs.lifecycle import Epochs
@@ -27,7 +28,13 @@ from concordance.hub.nodes.tally import Panel
 from concordance.hub.orders.standing import StandingOrders
 from concordance.hub.refusal import HubRefusal
 from concordance.merge.errors import RuleError
-from concordance.merge.limits import check_size, check_spare, default_budget, default_spare
+from concordance.merge.limits import (
+    check_size,
+    check_spare,
+    default_budget,
+    default_spare,
+    table_entries,
+)
 from concordance.merge.rank import rank
 from concordance.wire.api import CalibrationReport, CalibrationRequest, Progress
 
@@ -143,33 +150,57 @@ class Calibrator:
     async def _conclude(
         self, request: CalibrationRequest, scored: Epoch, down: list[int]
     ) -> CalibrationReport:
-        """Choose the power and the muted nodes, build the table and, but for a trial, save."""
-        calibration, reports = scored.calibration, []
+        """Choose the power and the muted nodes, save but for a trial, and report."""
+        calibration, drafts = scored.calibration, []
 
         async def change(newest: Epoch | None) -> Epoch:
             """Operators' mutings carry over from `newest`, so all that follows depends on it."""
             previous = newest.record if newest else None
             draft, notes = await asyncio.to_thread(tuned, *scored, down, previous, time.time())
-            rule = await self._epochs.rule(draft, calibration)
-            if rule.smallest_cutoff == 0:
-                notes.append(await asyncio.to_thread(explain_zero_cutoff, draft, calibration))
-                if not (request.force or request.trial):
-                    raise HubRefusal("calibration_failed", f"{notes[-1]}. --force saves it anyway")
-            reports.append(await asyncio.to_thread(report_on, draft, calibration, rule))
-            reports[-1].notes[:0] = notes
-            size = reports[-1].expected_set_size
-            if request.trial:
-                reports[-1].outlook = await asyncio.to_thread(outlook_of, draft, calibration, size)
+            size: float | None
+            if await asyncio.to_thread(_can_be_saved_unbuilt, draft, calibration):
+                size = await asyncio.to_thread(estimated_size, draft, calibration)
+            else:
+                rule = await self._epochs.rule(draft, calibration)
+                if rule.smallest_cutoff == 0:
+                    notes.append(await asyncio.to_thread(explain_zero_cutoff, draft, calibration))
+                    if not (request.force or request.trial):
+                        detail = f"{notes[-1]}. --force saves it anyway"
+                        raise HubRefusal("calibration_failed", detail)
+                size = await asyncio.to_thread(mean_size, calibration, rule)
+            drafts.append((draft, notes))
             return Epoch(replace(draft, usual_size=size or 0), calibration)
 
+        outcome = None
         if request.trial:
             await change(await self._epochs.newest())
         else:
-            record, acknowledged, _ = await self._epochs.propose(change)
-            reports[-1].epoch = record.number
-            reports[-1].outcome = "acknowledged" if acknowledged else "saved"
-            log.info("epoch %d is %s", record.number, reports[-1].outcome)
-        return reports[-1]
+            outcome = await self._epochs.propose(change)
+        draft, notes = drafts[-1]
+        rule = await self._epochs.rule(draft, calibration)
+        report = await asyncio.to_thread(report_on, draft, calibration, rule)
+        report.notes[:0] = notes
+        if outcome is None:
+            size = report.expected_set_size
+            report.outlook = await asyncio.to_thread(outlook_of, draft, calibration, size)
+        else:
+            report.epoch = outcome.record.number
+            report.outcome = "acknowledged" if outcome.acknowledged else "saved"
+            log.info("epoch %d is %s", report.epoch, report.outcome)
+        return report
+
+
+def _can_be_saved_unbuilt(draft: EpochRecord, calibration: Calibration) -> bool:
+    """If so, every replica builds at the same time, and none waits for the proposer's build.
+
+    Without a table, sets may be several times the estimate, which would set off their alert.
+    """
+    unmuted = len(draft.members) - len(draft.muted)
+    return (
+        unmuted > draft.budget + draft.spare
+        and table_entries(unmuted, draft.budget) is not None
+        and not may_have_zero_cutoff(draft, calibration)
+    )
 
 
 def _spare(request: CalibrationRequest, previous: EpochRecord | None, budget: int) -> int:

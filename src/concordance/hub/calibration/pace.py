@@ -9,15 +9,25 @@ and a silent one shows nothing. Liars can feign a queue, but only down to the lo
 import math
 from collections import deque
 from collections.abc import Sequence
+from typing import NamedTuple
 
 _LOWEST_PER_S = 25.0
 _FIRST_PER_S = 100.0
-# Added for each closed question. At first the rate doubles in half a second, and later in ten.
+# Added for each closed question. The rate doubles in half a second up to `_BRISK_PER_S`. Then it
+# takes a second, since news of a queue may come a deadline late, and ten once a node fell behind.
 _FIRST_RISE_PER_S = 1.5
+_BRISK_PER_S = 300.0
+_BRISK_RISE_PER_S = 0.7
 _LATER_RISE_PER_S = 0.07
 _QUEUEING_SHARE = 0.25  # of the deadline
 _RUN = 12
+_RUN_S = 0.08  # of sending. Replies come a batch at a time, so a run must span several batches.
 _SHARE_OF_CAPACITY = 0.8
+
+
+class _Reply(NamedTuple):
+    sent_s: float
+    came_s: float
 
 
 class Pace:
@@ -27,24 +37,31 @@ class Pace:
         self._highest_per_s = highest_per_s
         self._queueing_ms = _QUEUEING_SHARE * deadline_ms
         self._least_waits_ms = [math.inf] * nodes
-        self._queued_replies_s = [deque[float](maxlen=_RUN) for _ in range(nodes)]
+        self._queued = [deque[_Reply]() for _ in range(nodes)]
         self.rate_per_s = min(_FIRST_PER_S, highest_per_s)
         self.slowest_seat: int | None = None  # the last node that lowered the rate
 
     def observe(self, sent_s: float, waits_ms: Sequence[float | None]) -> None:
         """Take a closed question's waits, by seat. None is a node that gave no response."""
-        rise_per_s = _FIRST_RISE_PER_S if self.slowest_seat is None else _LATER_RISE_PER_S
-        self.rate_per_s = min(self.rate_per_s + rise_per_s, self._highest_per_s)
+        self.rate_per_s = min(self.rate_per_s + self._rise_per_s(), self._highest_per_s)
         for seat, wait_ms in enumerate(waits_ms):
             if wait_ms is None:
                 continue
             self._least_waits_ms[seat] = min(self._least_waits_ms[seat], wait_ms)
-            run = self._queued_replies_s[seat]
+            run = self._queued[seat]
             if wait_ms - self._least_waits_ms[seat] <= self._queueing_ms:
                 run.clear()
                 continue
-            run.append(sent_s + wait_ms / 1000)
-            if len(run) == _RUN and (took_s := max(run) - min(run)):
-                sustained_per_s = max(_SHARE_OF_CAPACITY * (_RUN - 1) / took_s, _LOWEST_PER_S)
+            run.append(_Reply(sent_s, sent_s + wait_ms / 1000))
+            while len(run) > _RUN and sent_s - run[1].sent_s >= _RUN_S:
+                run.popleft()
+            is_long = len(run) >= _RUN and sent_s - run[0].sent_s >= _RUN_S
+            if is_long and (took_s := run[-1].came_s - run[0].came_s) > 0:
+                sustained_per_s = max(_SHARE_OF_CAPACITY * (len(run) - 1) / took_s, _LOWEST_PER_S)
                 if sustained_per_s < self.rate_per_s:
                     self.rate_per_s, self.slowest_seat = sustained_per_s, seat
+
+    def _rise_per_s(self) -> float:
+        if self.slowest_seat is not None:
+            return _LATER_RISE_PER_S
+        return _FIRST_RISE_PER_S if self.rate_per_s < _BRISK_PER_S else _BRISK_RISE_PER_S

@@ -20,6 +20,7 @@ from concordance.hub.nodes.tally import Panel, Tally
 _SHARE_ASKED_AGAIN = 0.1
 _FEWEST, _MOST = 34, 500
 _BATCH_SIZES = (8, 1, 8)
+_HIGHEST_PER_S = 500  # any faster, and the fan-out would join the batches
 
 
 async def unrepeatable_seats(
@@ -30,7 +31,7 @@ async def unrepeatable_seats(
     probes, sizes = random.sample(scored, count), cycle(_BATCH_SIZES)
     asked: list[asyncio.Future[Tally]] = []
     while batch := probes[len(asked) :][: next(sizes)]:
-        await asyncio.sleep(max(_BATCH_SIZES) / rate_per_s)
+        await asyncio.sleep(max(_BATCH_SIZES) / min(rate_per_s, _HIGHEST_PER_S))
         asked += [fanout.ask(panel, p.asked.question, list(p.asked.candidates)) for p in batch]
     seats = set()
     for probe, tally in zip(probes, asked, strict=True):

@@ -1,10 +1,11 @@
-"""What a calibration tells the operator. Nothing here steers the epoch."""
+"""What a calibration tells the operator. Nothing here steers a set."""
 
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
+from contextlib import suppress
 from statistics import fmean
 
-from concordance.epoch.record import Calibration, EpochRecord
+from concordance.epoch.record import Calibration, EpochRecord, ScoredQuestion
 from concordance.epoch.rule import EpochRule, questions_for_table, support_for_answers
 from concordance.hub.calibration.scoring import answered_shares
 from concordance.hub.muting.tuning import expected_sizes, most_muted
@@ -19,15 +20,8 @@ _SAMPLE = 500
 def report_on(draft: EpochRecord, calibration: Calibration, rule: EpochRule) -> CalibrationReport:
     """The report of a trial of this draft. The caller changes its outcome if it is saved."""
     scored = calibration.cutoff
-    sample = scored[:: len(scored) // _SAMPLE + 1]
-    support = support_for_answers(sample, 1)
+    support = support_for_answers(_sample_of(calibration), 1)
     reasons = {mute.name: mute.detail for mute in draft.muted}
-    sizes = []
-    for each in sample:
-        try:
-            sizes.append(len(rule.decide(each.replies, calibration.choices(each.asked))))
-        except OverBudget:
-            continue  # a live hub would have refused it
     return CalibrationReport(
         outcome="trial",
         epoch=None,
@@ -38,7 +32,7 @@ def report_on(draft: EpochRecord, calibration: Calibration, rule: EpochRule) -> 
         power=draft.power,
         exact=rule.exact,
         smallest_cutoff=rule.smallest_cutoff,
-        expected_set_size=round(fmean(sizes), 2) if sizes else None,
+        expected_set_size=mean_size(calibration, rule),
         nodes=[
             NodeCalibration(
                 member.name,
@@ -58,6 +52,21 @@ def report_on(draft: EpochRecord, calibration: Calibration, rule: EpochRule) -> 
     )
 
 
+def mean_size(calibration: Calibration, rule: EpochRule) -> float | None:
+    """Of the sets of some calibration questions, or None if a hub would have refused them all."""
+    sizes = []
+    for each in _sample_of(calibration):
+        with suppress(OverBudget):
+            sizes.append(len(rule.decide(each.replies, calibration.choices(each.asked))))
+    return round(fmean(sizes), 2) if sizes else None
+
+
+def estimated_size(draft: EpochRecord, calibration: Calibration) -> float:
+    """About `mean_size` of an exact rule, before its table is built."""
+    most = most_muted(draft, questions_for_table(draft, calibration))
+    return round(expected_sizes(draft, calibration, most)[0], 2)
+
+
 def outlook_of(
     draft: EpochRecord, calibration: Calibration, expected_size: float | None
 ) -> list[Outlook]:
@@ -71,6 +80,10 @@ def outlook_of(
         questions = times * len(calibration.cutoff)
         outlook.append(Outlook(questions, usual, attacked if most == draft.budget else None))
     return outlook
+
+
+def _sample_of(calibration: Calibration) -> Sequence[ScoredQuestion]:
+    return calibration.cutoff[:: len(calibration.cutoff) // _SAMPLE + 1]
 
 
 def _notes_on_spare(draft: EpochRecord, rule: EpochRule) -> Iterator[str]:

@@ -21,11 +21,16 @@ _SHOWN_CHARACTERS = 80
 _MOST_GROWTH = 5  # asking for more labelled questions than this many times is no practical remedy
 
 
+def may_have_zero_cutoff(draft: EpochRecord, calibration: Calibration) -> bool:
+    """False proves, with no table, that no cutoff is zero."""
+    supports = support_for_answers(calibration.cutoff, draft.power)[_counted(draft)] > 0
+    return bool(np.count_nonzero(supports.sum(axis=0) <= draft.budget) >= draft.rank)
+
+
 def explain_zero_cutoff(draft: EpochRecord, calibration: Calibration) -> str:
     """Tells the operator which answers lack support, and what to do about it."""
     cutoff, budget = calibration.cutoff, draft.budget
-    muted = {mute.name for mute in draft.muted}
-    counted = [member.name not in muted for member in draft.members]
+    counted = _counted(draft)
     supports = support_for_answers(cutoff, draft.power)[counted] > 0
     late = np.array([[reply is None for reply in each.replies] for each in cutoff]).T[counted]
     answers = np.array([calibration.answer_text(each.asked) for each in cutoff], object)
@@ -44,6 +49,11 @@ def explain_zero_cutoff(draft: EpochRecord, calibration: Calibration) -> str:
         f"Their commonest answers: {commonest}. "
         f"{_remedy(draft, supporters, late.sum(axis=0), known_to)}"
     )
+
+
+def _counted(draft: EpochRecord) -> list[bool]:
+    muted = {mute.name for mute in draft.muted}
+    return [member.name not in muted for member in draft.members]
 
 
 def _remedy(
