@@ -11,6 +11,7 @@ from types import SimpleNamespace
 import pytest
 
 from concordance.durable import write_durably
+from concordance.hub.answering import audit_files
 from concordance.hub.answering.audit import Audit
 from concordance.hub.answering.audit_files import find_entry
 from concordance.hub.config import AuditConfig
@@ -54,6 +55,42 @@ def test_files_rotate_and_only_the_oldest_go(tmp_path):
     for number in range(4):
         record(audit, number)
     assert found(tmp_path, range(4)) == [2, 3]
+
+
+def test_a_search_opens_only_the_files_of_its_time_and_the_newest(tmp_path, monkeypatch):
+    audit = audit_in(tmp_path, file_bytes=50)
+    for number in range(20):
+        record(audit, 2 * number)
+    opened, blocks = set(), audit_files._blocks
+    monkeypatch.setattr(audit_files, "_blocks", lambda path: opened.add(path.stem) or blocks(path))
+    assert found(tmp_path, [6, 7]) == [6]
+    assert opened == {"00000004", "00000020"}
+
+    (tmp_path / "spans").unlink()  # as in a folder that 0.1.0 wrote
+    assert found(tmp_path, [7]) == []
+    opened.clear()
+    assert found(tmp_path, [6, 7]) == [6]
+    assert opened == {"00000004", "00000020"}
+
+
+@pytest.mark.parametrize("spans", ["kept", "lost", "damaged", "of other files"])
+def test_every_answer_is_found_though_the_clock_jumped(tmp_path, spans):
+    def write(folder, *runs):
+        for run in runs:
+            audit = audit_in(folder)
+            for number in run:
+                record(audit, number)
+
+    write(tmp_path, [50, 3, 51], [52, 900], [10, 11], [4, 53])
+    if spans == "lost":
+        (tmp_path / "spans").unlink()
+    elif spans == "damaged":
+        content = (tmp_path / "spans").read_bytes()
+        (tmp_path / "spans").write_bytes(content[:20] + bytes([content[20] ^ 1]) + content[21:])
+    elif spans == "of other files":
+        write(tmp_path / "other", [700], [701], [702], [703])
+        shutil.copy(tmp_path / "other" / "spans", tmp_path)
+    assert found(tmp_path, [*range(60), 900]) == [3, 4, 10, 11, 50, 51, 52, 53, 900]
 
 
 def test_a_torn_block_loses_nothing_before_or_after_it(tmp_path):
