@@ -1,6 +1,7 @@
 """Whole epochs on this replica's disk: a record, and the calibration that it names."""
 
 import asyncio
+from bisect import bisect_left
 from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
@@ -15,7 +16,7 @@ from concordance.epoch.record import (
     encode_record,
 )
 from concordance.epoch.state import Entry
-from concordance.epoch.store import DiskError, calibration_name, record_name, records_among
+from concordance.epoch.store import DiskError, calibration_name, record_name
 from concordance.hub.consensus.blobs import Blobs
 from concordance.hub.consensus.peers import Peers
 from concordance.hub.orders.standing import StandingOrders
@@ -50,13 +51,13 @@ class Archive:
         return record_name(entry) in held and self._calibrations.get(entry) in held
 
     def entries(self) -> list[Entry]:
-        """The epochs whose records are on this disk."""
-        return records_among(self._blobs.held)
+        """The epochs whose records are on this disk, oldest first."""
+        return list(self._blobs.records)
 
     def back_from(self, entry: Entry) -> list[Entry]:
         """An epoch, and then the older ones that this disk has records of, newest first."""
-        older = [each for each in reversed(self.entries()) if each < entry]
-        return [entry, *older] if entry.number else []
+        records = self._blobs.records
+        return [entry, *reversed(records[: bisect_left(records, entry)])] if entry.number else []
 
     async def write(self, record: EpochRecord, calibration: Calibration) -> Entry:
         """Put an epoch on disk. Parts that are already there cost nothing."""

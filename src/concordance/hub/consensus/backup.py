@@ -9,6 +9,8 @@ import os
 import time
 import zipfile
 import zlib
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
@@ -34,6 +36,7 @@ from concordance.wire.messages import Order
 
 _ORDERS_FILE = "orders.json"
 _PIECE_BYTES = 1 << 20
+_FILES_AT_ONCE = 16  # so that their fsyncs share the disk's flushes
 _LIMITS_BYTES = {
     STATE_FILE: 64 << 10,
     _ORDERS_FILE: 256 << 20,  # over a million tokens
@@ -98,10 +101,9 @@ def restore(store: Store, source: Path) -> Restored:
             _check_listing(archive)
             theirs = decode_state(_read(archive, STATE_FILE), store.consortium_id, source)
             orders = msgspec.json.decode(_read(archive, _ORDERS_FILE), type=dict[str, Order])
-            for name in filter(BLOB_NAME.fullmatch, archive.namelist()):
-                if not store.is_sound(name):
-                    with archive.open(name) as blob:
-                        store.write(name, iter(lambda: blob.read(_PIECE_BYTES), b""))
+            names = filter(BLOB_NAME.fullmatch, archive.namelist())
+            with ThreadPoolExecutor(_FILES_AT_ONCE) as threads:
+                list(threads.map(partial(_unpack, archive, store), names))
         if orders:
             standing = StandingOrders(store.folder.parent)
             standing.merge(orders)
@@ -120,6 +122,12 @@ def restore(store: Store, source: Path) -> Restored:
     finally:
         os.close(lock)
     return Restored(entry_of(theirs.settled).number, entry_of(state.settled).number)
+
+
+def _unpack(archive: zipfile.ZipFile, store: Store, name: str) -> None:
+    if not store.is_sound(name):
+        with archive.open(name) as blob:
+            store.write(name, iter(lambda: blob.read(_PIECE_BYTES), b""))
 
 
 def _check_listing(archive: zipfile.ZipFile) -> None:

@@ -1,6 +1,7 @@
 """The blobs on this replica's disk, and copying them from and to other replicas in pieces."""
 
 import asyncio
+import bisect
 import hashlib
 import logging
 from collections.abc import Callable, Iterable, Sequence
@@ -9,7 +10,7 @@ from typing import Annotated
 
 import msgspec
 
-from concordance.epoch.store import BLOB_NAME, Damaged, DiskError, Store
+from concordance.epoch.store import BLOB_NAME, Damaged, DiskError, Store, records_among
 from concordance.hub.consensus.peers import Peers
 from concordance.hub.waiting import Changes
 
@@ -60,6 +61,9 @@ class Blobs:
 
     def __init__(self, store: Store, peers: Peers, changes: Changes) -> None:
         self.held = store.names()  # durable here, and not known to be damaged
+        # A year may bring tens of thousands, too many to sort again for each that comes or goes.
+        self.records = records_among(self.held)
+        self._in_order = sorted(self.held)
         self.disk_error: DiskError | None = None
         self._write_failed = asyncio.Event()
         self.losses = 0
@@ -96,16 +100,14 @@ class Blobs:
             self._write_failed.set()
             raise
         self.disk_error = None
-        self.held.add(name)
-        self._inventory = None
+        self._hold(name)
         self._changes.notify()
 
     async def delete(self, names: Iterable[str]) -> None:
         """They are gone before this first waits, so a write of the same name meanwhile is safe."""
         paths = []
         for name in self.held.intersection(names):
-            self.held.remove(name)
-            self._inventory = None
+            self._let_go(name)
             paths.append(self._store.retire(name))
         self._changes.notify()
         for path in paths:
@@ -188,8 +190,23 @@ class Blobs:
             if not self._write_failed.is_set():
                 self.disk_error = None
 
+    def _hold(self, name: str) -> None:
+        if name not in self.held:
+            self.held.add(name)
+            bisect.insort(self._in_order, name)
+            for entry in records_among([name]):
+                bisect.insort(self.records, entry)
+            self._inventory = None
+
+    def _let_go(self, name: str) -> None:
+        self.held.remove(name)
+        self._in_order.remove(name)
+        for entry in records_among([name]):
+            self.records.remove(entry)
+        self._inventory = None
+
     def _listing(self) -> bytes:
-        return "\n".join(sorted(self.held)).encode() + b"\n"
+        return "\n".join(self._in_order).encode() + b"\n"
 
     async def _window(self, pull: Pull) -> tuple[bytes, int] | None:
         if pull.name == _LISTING:
@@ -226,8 +243,7 @@ class Blobs:
         if name not in self.held:
             return  # it was deleted while it was being read
         log.warning("%s is damaged or gone; it will be copied from another replica", name)
-        self.held.discard(name)
-        self._inventory = None
+        self._let_go(name)
         self.losses += 1
         self._changes.notify()
 

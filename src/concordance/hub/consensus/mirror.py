@@ -16,6 +16,8 @@ from concordance.hub.waiting import Changes
 
 log = logging.getLogger(__name__)
 
+_RECORDS_AT_ONCE = 24  # each is small, and waits mostly for a round trip and an fsync
+
 
 class Mirror:
     """Remembers each other replica's inventory, and copies from those that differ."""
@@ -64,15 +66,23 @@ class Mirror:
         missing = names - self._blobs.held
         records = {name for name in missing if name.startswith("record-")}
         try:
-            has_records = await self._fetch(records, peer)
+            has_records = await self._fetch(records, peer, _RECORDS_AT_ONCE)
             pruned = await self._archive.pruned(self._settled)
-            return await self._fetch(missing - records - pruned, peer) and has_records
+            return await self._fetch(missing - records - pruned, peer, 1) and has_records
         except DiskError as error:
             log.error("cannot copy past epochs from %s: %s", peer, error)
             return False
 
-    async def _fetch(self, names: set[str], peer: str) -> bool:
-        return all([await self._blobs.fetch(name, [peer]) for name in sorted(names, reverse=True)])
+    async def _fetch(self, names: set[str], peer: str, at_once: int) -> bool:
+        newest_first = sorted(names, reverse=True)
+        for start in range(0, len(newest_first), at_once):
+            fetches = (
+                self._blobs.fetch(name, [peer]) for name in newest_first[start : start + at_once]
+            )
+            for outcome in await asyncio.gather(*fetches, return_exceptions=True):
+                if isinstance(outcome, BaseException):
+                    raise outcome
+        return names <= self._blobs.held
 
     async def prune(self) -> None:
         """Delete pruned calibrations, however they came to be on this disk, until cancelled."""
