@@ -126,9 +126,8 @@ def epochs(cluster, days):
         command(cluster, "calibrate", "--force")
     names, number = store.names(), ask(cluster).epoch
     assert number > days * EPOCHS_A_DAY
-    print(
-        f"{len(names):,} files, {sum((store.folder / n).stat().st_size for n in names) / 1e6:.0f} MB"
-    )
+    size = sum((store.folder / name).stat().st_size for name in names)
+    print(f"{len(names):,} files, {size / 1e6:.0f} MB")
 
     def start(label):
         with timed(label):
