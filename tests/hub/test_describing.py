@@ -12,7 +12,7 @@ from tests.hub.made_up_epochs import CATALOGUE, COMMON, open_question, record_fo
 
 def test_no_filter_gives_the_answer_of_a_filter_that_lets_everything_by():
     dice = np.random.default_rng(0)
-    cases = tuple(open_question(dice, int(dice.integers(COMMON)), 4) for _ in range(500))
+    cases = tuple(open_question(dice, int(dice.integers(COMMON))) for _ in range(500))
     calibration = Calibration(cases, (), catalogue=CATALOGUE)
     record = record_for(calibration, spare=1)
     epoch = PreparedEpoch(record, calibration, EpochRule(record, calibration))
@@ -28,6 +28,6 @@ def test_no_filter_gives_the_answer_of_a_filter_that_lets_everything_by():
                 for each in (choices_in(epoch, None), choices_in(epoch, CATALOGUE.texts))
             )
             assert whole == filtered
-            precautions |= {each.precaution for each in whole[0]}
+            precautions |= {each.precaution and not each.assured_support for each in whole[0]}
             backed |= {each.backed for each in whole[1]}
     assert precautions == backed == {True, False}
