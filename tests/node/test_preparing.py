@@ -47,11 +47,19 @@ def test_familiar_candidates_are_answered_while_new_ones_are_profiled(tmp_path, 
 def test_a_candidate_is_not_prepared_while_its_profile_is_being_made(tmp_path, monkeypatch):
     profile, seen = Profiler.profile, []
 
-    def watched(self, listed):
+    def watched(self, *listed):
         seen.append(built_in.is_prepared(["flu"]))
-        return profile(self, listed)
+        return profile(self, *listed)
 
     monkeypatch.setattr(Profiler, "profile", watched)
     built_in = scorer_of(tmp_path, ["fever flu"] * 5)
     built_in.score("fever", ["flu"])
     assert (seen, built_in.is_prepared(["flu"])) == ([False], True)
+
+
+def test_familiar_names_are_not_prepared_in_a_combination_that_needs_a_new_profile(tmp_path):
+    built_in = scorer_of(tmp_path, ["fever, avian flu"] * 5 + ["swine flu"] * 5)
+    for listed in (["flu", "avian flu", "swine flu"], ["flu", "gout"]):
+        built_in.score("fever", listed)
+    assert built_in.is_prepared(["swine flu", "gout", "avian flu", "flu"])
+    assert not built_in.is_prepared(["flu", "avian flu"])

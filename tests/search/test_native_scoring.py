@@ -36,7 +36,7 @@ class Plain:
         terms = [READER.read([text]).terms.tobytes() for text in texts]
         for own, candidate in zip(terms, read, strict=True):
             longer = [c for t, c in zip(terms, read, strict=True) if own and own != t and own in t]
-            profile = self.scorer._profiler.profile((candidate, *longer))
+            profile = self.scorer._profiler.profile(candidate, *longer)
             yield profile, dict(np.frombuffer(profile.vector, ENTRY).tolist())
 
     def vector(self, question):
@@ -107,6 +107,6 @@ def test_a_flood_of_new_keys_is_bounded_and_spares_those_in_use():
     recent = Recent(lambda key: made.append(key) or key.upper(), room=4)
     for number in range(100):
         assert recent.of(["usual", f"new{number}"]) == ["USUAL", f"NEW{number}"]
-        assert recent.holds(["usual", f"new{max(number - 1, 0)}"])
+        assert recent.held([f"new{max(number - 1, 0)}"])
     assert made.count("usual") == 1
-    assert sum(recent.holds([key]) for key in made) <= 8
+    assert not any(recent.held([f"new{number}"]) for number in range(92))

@@ -1,5 +1,6 @@
 """Reads a candidate's names and code. nesting.h finds the other names that contain them."""
 
+import struct
 from array import array
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -23,6 +24,7 @@ _WORDED_WORDS = 14
 _WORDED_NAMES = 8
 _LONGEST_INNER = 8
 _MOST_PARTS = 3
+RUNS_HEADER = struct.Struct("=II")  # `Runs` in nesting.h
 
 
 @dataclass(frozen=True, eq=False, slots=True)
@@ -37,12 +39,7 @@ class Candidate:
     wordings: tuple[Features, ...]  # the features of each name
     parts: tuple[bytes, ...]  # its rarest words and ancestors of its code, each spelled
     family: bytes  # the rarest of those that its mentions have, or nothing
-    # How many names it has, a hash of each one's terms, and a hash of each shorter run inside one.
-    runs: bytes
-
-
-# A candidate in a list. If other candidates' names contain its name, it is followed by those.
-Listed = Candidate | tuple[Candidate, ...]
+    runs: bytes  # a hash of each name's terms, and of each shorter run of terms inside one
 
 
 class _Wording(NamedTuple):
@@ -102,7 +99,8 @@ class CandidateReader:
 def _packed_runs(phrases: list[tuple[int, ...]]) -> bytes:
     whole = {hash(phrase) or 1 for phrase in phrases}
     inner = {hash(run) or 1 for phrase in phrases for run in _runs_inside(phrase)}
-    return array("q", [len(whole), *whole, *inner]).tobytes()
+    hashes = array("q", [*whole, *inner])
+    return RUNS_HEADER.pack(len(whole), len(hashes)) + hashes.tobytes()
 
 
 def _runs_inside(phrase: tuple[int, ...]) -> list[tuple[int, ...]]:

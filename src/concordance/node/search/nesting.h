@@ -1,8 +1,10 @@
 /* Finds the candidates whose names lie inside other candidates' names. Include features.h first. */
 
-/* `Candidate.runs`: hashes of its names, and then of the shorter runs inside them. None is 0. */
+/* `Candidate.runs`: hashes of its names, and then of the shorter runs inside them. None is 0.
+   Other bytes may follow them. */
 typedef struct {
-    uint64_t phrase_count, hashes[];
+    uint32_t phrase_count, hash_count;
+    uint64_t hashes[];
 } Runs;
 
 typedef struct {
@@ -14,22 +16,21 @@ typedef struct {
     size_t candidate, earlier; /* the owner before this one, from 1, or 0 */
 } Owner;
 
-static const Runs *runs_of(PyObject *all_runs, size_t at, size_t *hash_count)
+static const Runs *runs_of(PyObject *all_runs, size_t at)
 {
-    PyObject *runs = PyList_GET_ITEM(all_runs, at);
-    *hash_count = PyBytes_GET_SIZE(runs) / sizeof(uint64_t) - 1;
-    return (const Runs *)PyBytes_AS_STRING(runs);
+    return (const Runs *)PyBytes_AS_STRING(PyList_GET_ITEM(all_runs, at));
 }
 
 /* How many names the candidates have in all, or -1 with an exception. */
 static Py_ssize_t count_phrases(PyObject *all_runs)
 {
-    size_t total = 0, hash_count;
+    size_t total = 0;
     for (Py_ssize_t at = 0; at < PyList_GET_SIZE(all_runs); at++) {
         PyObject *each = PyList_GET_ITEM(all_runs, at);
         int is_sound = PyBytes_Check(each) && PyBytes_GET_SIZE(each) >= sizeof(Runs);
-        const Runs *runs = is_sound ? runs_of(all_runs, at, &hash_count) : NULL;
-        if (!runs || runs->phrase_count > hash_count)
+        const Runs *runs = is_sound ? runs_of(all_runs, at) : NULL;
+        if (!runs || runs->phrase_count > runs->hash_count ||
+            runs->hash_count >= PyBytes_GET_SIZE(each) / sizeof(uint64_t))
             return PyErr_SetString(PyExc_ValueError, "not the runs of a candidate"), -1;
         total += runs->phrase_count;
     }
@@ -51,9 +52,9 @@ static int add_longer(PyObject *found, PyObject *candidates, size_t at, PyObject
 static int find_longer(PyObject *found, PyObject *candidates, PyObject *all_runs, Table *phrases,
                        Owner *owners)
 {
-    size_t count = PyList_GET_SIZE(candidates), owned = 0, hash_count;
+    size_t count = PyList_GET_SIZE(candidates), owned = 0;
     for (size_t at = 0; at < count; at++) {
-        const Runs *runs = runs_of(all_runs, at, &hash_count);
+        const Runs *runs = runs_of(all_runs, at);
         for (size_t each = 0; each < runs->phrase_count; each++) {
             Phrase *phrase = enter(phrases, runs->hashes[each]);
             owners[owned++] = (Owner){at, phrase->latest};
@@ -61,8 +62,8 @@ static int find_longer(PyObject *found, PyObject *candidates, PyObject *all_runs
         }
     }
     for (size_t at = 0; at < count; at++) {
-        const Runs *runs = runs_of(all_runs, at, &hash_count);
-        for (size_t each = runs->phrase_count; each < hash_count; each++) {
+        const Runs *runs = runs_of(all_runs, at);
+        for (size_t each = runs->phrase_count; each < runs->hash_count; each++) {
             size_t next = ((Phrase *)slot_of(phrases, runs->hashes[each]))->latest;
             for (; next; next = owners[next - 1].earlier) {
                 size_t shorter = owners[next - 1].candidate;

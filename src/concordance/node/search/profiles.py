@@ -11,7 +11,7 @@ import numpy as np
 
 from concordance.node.reading import steps_of
 from concordance.node.search.arithmetic import length, log
-from concordance.node.search.candidates import Candidate, Listed
+from concordance.node.search.candidates import Candidate
 from concordance.node.search.index import Index
 from concordance.node.search.patients import find_group
 from concordance.node.search.privacy import coarse, population, shown_by
@@ -64,12 +64,12 @@ class Profiler:
         self._has_codes = index.has_codes
         self._findings = lru_cache(_CACHED_GROUPS)(partial(_findings, index, rarities, floor))
 
-    def profile(self, listed: Listed) -> Profile:
-        """Only a known name takes mentions from a shorter one.
+    def profile(self, candidate: Candidate, *others: Candidate) -> Profile:
+        """`others` are the candidates beside it whose names contain its name.
 
-        A rarer name could be chosen to take one patient's.
+        Only a known name takes mentions from a shorter one. A rarer name could be chosen to take
+        one patient's.
         """
-        candidate, *others = listed if isinstance(listed, tuple) else [listed]
         known = [each.spelled for each in others if self._findings(each.spelled, frozenset(), True)]
         return self._profile(candidate, _Longer(frozenset(known), len(known) < len(others)))
 

@@ -25,11 +25,11 @@ class Recent(dict[Key, Value]):
         """Each key's value."""
         return _scoring.look_up(self, keys) or [self[key] for key in keys]
 
-    def holds(self, keys: list[Key]) -> bool:
-        """Whether none of these would have to be made."""
-        if _scoring.look_up(self, keys):
-            return True
-        return all(key in self or key in self._older for key in keys)
+    def held(self, keys: list[Key]) -> list[Value] | None:
+        """Each key's value, or None if any would have to be made."""
+        if values := _scoring.look_up(self, keys):
+            return values
+        return self.of(keys) if all(key in self or key in self._older for key in keys) else None
 
     def __missing__(self, key: Key) -> Value:
         value = self._older.get(key)

@@ -9,7 +9,8 @@ from concordance.errors import ConcordanceError
 from concordance.node.config import DEFAULT_MIN_PATIENTS
 from concordance.node.reading import RULES, Reader
 from concordance.node.search import _scoring
-from concordance.node.search.candidates import CandidateReader, Listed
+from concordance.node.search.candidates import CandidateReader
+from concordance.node.search.familiar import FamiliarCandidates, as_tuple
 from concordance.node.search.format2.scorer import SearchScorer
 from concordance.node.search.index import Index
 from concordance.node.search.layout import term_of
@@ -17,9 +18,8 @@ from concordance.node.search.manifest import FORMAT, Manifest, read_manifest
 from concordance.node.search.profiles import Profiler
 from concordance.node.search.ranking import CatalogueRanker
 from concordance.node.search.rarity import Rarities
-from concordance.node.search.recent import Recent
-from concordance.node.search.weighing import SCALE, packed_profile
-from concordance.wire.catalogue import MAX_CONDITIONS, Condition
+from concordance.node.search.weighing import SCALE
+from concordance.wire.catalogue import Condition
 
 # Part of the fingerprint. Change it with any change that could alter a score.
 _METHOD = "profiles-4"
@@ -42,34 +42,23 @@ class ProfileScorer:
         self._question_vector = partial(_question_vector, reader, rarities)
         self._profiler = Profiler(index, rarities, min_patients)
         self._read = CandidateReader(index, reader, min_patients).read
-        self._candidates = read = Recent(index.seal.around(self._read), MAX_CONDITIONS)
-        # A candidate enters this one last, once its profile is made.
-        self._scored = Recent[str, bytes](lambda text: read[text].runs, MAX_CONDITIONS)
-        profile = index.seal.around(self._profiler.profile)
-        self._profiles = Recent[Listed, bytes](
-            lambda listed: packed_profile(profile(listed)), MAX_CONDITIONS
-        )
+        self._familiar = FamiliarCandidates(self._read, self._profiler, index.seal)
 
     def score(self, question: str, candidates: Sequence[str]) -> list[float]:
         """One weight for each candidate, by how well its profile matches the question."""
-        texts = list(candidates)
-        read, runs = self._candidates.of(texts), _scoring.look_up(self._scored, texts)
-        listed = _scoring.with_longer(read, runs or [each.runs for each in read])
-        profiles = self._profiles.of(listed)
-        if runs is None:
-            self._scored.of(texts)
+        profiles = self._familiar.profiles(list(candidates))
         return _scoring.weigh_list(self._question_vector(question), profiles, SCALE)
 
     def is_prepared(self, candidates: Sequence[str]) -> bool:
-        """Whether it has scored these lately. Each of the others takes up to a millisecond."""
-        return self._scored.holds(list(candidates))
+        """Whether scoring these together would make no profile. Each takes about a millisecond."""
+        return self._familiar.holds(list(candidates))
 
     def for_catalogue(self, conditions: Sequence[Condition]) -> CatalogueRanker:
         """Profiles every condition now. After that, a question reads none of the index's files."""
         self._index.seal.check()
         candidates = [self._read(each.text, each.id, each.synonyms) for each in conditions]
         listed = _scoring.with_longer(candidates, [each.runs for each in candidates])
-        profiles = list(map(self._profiler.profile, listed))
+        profiles = [self._profiler.profile(*as_tuple(each)) for each in listed]
         self._index.seal.check()
         self._index.page_out()
         return CatalogueRanker(profiles, self._question_vector, self.fingerprint)

@@ -1,0 +1,57 @@
+"""Caches the profiles of callers' candidates, laid out so that a list reads little memory."""
+
+from collections.abc import Callable
+from typing import TypeVar
+
+from concordance.node.search import _scoring
+from concordance.node.search.candidates import RUNS_HEADER, Candidate
+from concordance.node.search.profiles import Profiler
+from concordance.node.search.recent import Recent
+from concordance.node.search.seal import Seal
+from concordance.node.search.weighing import packed_profile
+from concordance.wire.catalogue import MAX_CONDITIONS
+
+Item = TypeVar("Item")
+
+
+class FamiliarCandidates:
+    """A profile depends on the longer names in its list, so it is cached with those.
+
+    A candidate's *key* is its runs and then its text. Only making a profile needs more of it.
+    Threads may share one.
+    """
+
+    def __init__(self, read: Callable[[str], Candidate], profiler: Profiler, seal: Seal) -> None:
+        candidates = Recent(seal.around(read), MAX_CONDITIONS)
+
+        def key_of(text: str) -> bytes:
+            return candidates[text].runs + text.encode(errors="surrogatepass")
+
+        def profile(keys: bytes | tuple[bytes, ...]) -> bytes:
+            named = [candidates[_text_of(key)] for key in as_tuple(keys)]
+            return packed_profile(profiler.profile(*named))
+
+        self._keys = Recent(key_of, MAX_CONDITIONS)
+        self._profiles = Recent(seal.around(profile), MAX_CONDITIONS)
+
+    def profiles(self, texts: list[str]) -> list[bytes]:
+        """Each one's packed profile, which is made now if need be."""
+        keys = self._keys.of(texts)
+        return self._profiles.of(_scoring.with_longer(keys, keys))
+
+    def holds(self, texts: list[str]) -> bool:
+        """Whether `profiles` would make none."""
+        keys = self._keys.held(texts)
+        if keys is None:
+            return False
+        return self._profiles.held(_scoring.with_longer(keys, keys)) is not None
+
+
+def as_tuple(listed: Item | tuple[Item, ...]) -> tuple[Item, ...]:
+    """An item that `with_longer` gave, as the candidate and then any longer ones."""
+    return listed if isinstance(listed, tuple) else (listed,)
+
+
+def _text_of(key: bytes) -> str:
+    _, hashes = RUNS_HEADER.unpack_from(key)
+    return key[RUNS_HEADER.size + 8 * hashes :].decode(errors="surrogatepass")
