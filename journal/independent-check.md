@@ -10,7 +10,7 @@ That installs the current commit and version 0.1.0 under `FOLDER`, records a run
 checks it. It exits with 1 if any check fails. It needs Linux, a C compiler and curl, and about 8 cores.
 `check.py RUN` checks a saved record again.
 
-The three modes take about 8, 10 and 5 minutes, and leave about 2.5 GB.
+At 100 questions a second, the three modes took about 8, 10 and 5 minutes, and left about 2.5 GB.
 
 **No run broke P1 to P6 or the guarantee for orders.** The check found two faults in the product, both
 since fixed, and five in itself. The latest runs pass every check: `lists` on `3d16246`, and `open` and
@@ -28,13 +28,14 @@ The same 8 nodes lie throughout: `flood`, then `hide`, then a mix of `split:zero
 only while an episode needs the whole budget. Muting is off for 25 s of `hide`, so that the spare places
 bear liars and stalls alone.
 
-One process asks 4,000 held-out questions in turn, 100 a second, open loop. Of every nine, three go
+One process asks 6,000 held-out questions in turn, 300 a second, open loop. Of every nine, three go
 through `AsyncClient`, one through `Client`, three by plain HTTP and two by plain HTTP with `min_epoch`.
-One in five is traced. It also tries 12 admin tokens 30 times a second, while the episodes revoke them.
+One in ten is traced. It also tries 12 admin tokens 30 times a second, while the episodes revoke them.
 A ledger records when each fault was certainly in force, so no check rests on the hub's own account.
 
 In the `open` mode a quarter of the questions bring a list as a filter. A tenth are about rare
-conditions, and calibrations have 250 extra rare cases.
+conditions, and calibrations have 250 extra rare cases. In the `lists` mode each hub has two fronts,
+which this load would not start by itself.
 
 | Faults on | Episodes, in `episodes.py` |
 |---|---|
@@ -43,7 +44,7 @@ conditions, and calibrations have 250 extra rare cases.
 | A stale hub | It misses an epoch, then all 40 nodes restart and reach only it. It keeps 8 nodes while the other two hubs race to calibrate. |
 | Orders | A token is revoked and a node quarantined while a hub is paused or cut off. The hub that took them is rolled back beside one that missed them, or is wiped and restarts alone. The same for a revoked certificate. Orders are given with no majority. |
 | Several hubs | One rolled back, one lagging and the third dead, with all nodes restarted. Two killed, then all three. One alone through 23 node restarts. Every disk lost, then a backup restored. |
-| Both | Three seeded mixes of pauses, kills and cuts during a calibration |
+| Both | Four seeded mixes of pauses, kills and cuts during a calibration |
 
 Sets are recomputed from each epoch's raw calibration replies, with the checker's own sharpening and
 search. `scan.c` builds no table of cutoffs: it counts, for each group, the calibration questions whose
@@ -115,7 +116,7 @@ every one, and it fails if it had nothing to look at.
 - **Narrow races.** A few dozen faults in a run can't stand in for the model checker.
 - Lists of several lengths, the strict rule, five hubs, changes of members or budget, moving a hub,
   pruning, a power above 1 with its paid rank, and sizes past the table.
-- The child processes that speak HTTP for a busy hub. This load is too light to start them.
+- Fronts that start, stop or shed load, or that die while their hub lives.
 - Clock shifts, full or damaged disks, HTTPS, expiry of certificates and tokens, and the HTTP limits.
 - The privacy floor's rules, indexing, how notes are read, alerts, metrics and the clinician's page.
 - Set sizes, waits, when hubs mute, and every figure in docs/results.md.
@@ -123,6 +124,8 @@ every one, and it fails if it had nothing to look at.
 ## Runs
 
 All used seed 101, on a 32-core VM that was shared with other work, at a load of about 20 to 60.
+Runs 1 to 8 were lighter than the check is now: 4,000 questions at 100 a second, with no fronts.
+[fault-testing.md](fault-testing.md#a-third-look) lists what was restored.
 
 | Run | Mode | Commit | Result |
 |---|---|---|---|
@@ -180,8 +183,8 @@ No limit, timing or seed changed. Later runs pass the mended checks.
 - **A quarantined honest node.** Three sets lacked a candidate of the honest nodes while the rig had
   quarantined an honest node beside 8 liars. That is a ninth liar to the hub, and `liars_tolerated` said so.
   Those moments are now outside P6's checks, but are still held to `liars_tolerated`.
-- **A muted node in quarantine** was required to be called `quarantined`. It may now be `absent`, since
-  it is in no group either way. It must still never be counted.
+- **A muted node in quarantine** was required to be called `quarantined`. For runs 5 to 8 it could be `absent`,
+  since it is in no group either way. `7ea74ab` changed the product instead, so the rule is back.
 - **Filtered answers.** An audit entry holds the set before the caller's list filters it. The check now
   applies the list before it compares.
 - **The order of the library's answers** was taken from the order of lines in the record. But a line that

@@ -241,12 +241,13 @@ def p4_answer_fits_its_epoch(history, seen):
     for call in history.answered:
         answer, others = call["answer"], texts(call, "not_excluded")
         served = texts(call) + others
+        may_use_floors = answer["missing"] and history.spare(answer["epoch"])
         seen["answers"] += 1
         seen["not exact"] += not answer["exact"]
         if (
             set(answer["muted"]) != history.muted(answer["epoch"])
             or answer["coverage"] != 0.95
-            or not (answer["exact"] or answer["missing"])
+            or not (answer["exact"] or may_use_floors)
             or len(set(served) & history.offered(call)) != len(served)
             or not set(others) <= history.rare
         ):
@@ -437,10 +438,7 @@ def distrusted_nodes_stay_out(history, seen):
         seen["revoked"] += len(call["revoked"])
         wrong = any(found[name] in ("replied", "unfinished") for name in call["revoked"])
         if call["answer"]["trace"].get("statuses"):
-            for name in call["quarantined"]:
-                # A muted node is in no group, so it has no spare place to be kept from.
-                muted = name in call["answer"]["muted"] and found[name] == "absent"
-                wrong = wrong or not (muted or found[name] == "quarantined")
+            wrong = wrong or any(found[name] != "quarantined" for name in call["quarantined"])
         for name in {name for name in found if found[name] == "quarantined"} - call["revoked"]:
             last = [e for e in orders if e["name"] == name and e["sent"] < call["done"]][-1:]
             lifted = last and last[0]["action"] == "lift" and last[0]["acknowledged"]

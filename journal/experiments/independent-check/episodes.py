@@ -247,7 +247,7 @@ def random_faults(rig):
     rig.lie("garbage", rig.liars[6:7])
     rig.lie("stall", rig.liars[7:])
     rig.note("phase", lie="mixed")
-    for _ in range(3):
+    for _ in range(4):
         hub, proposer, _ = roles(rig)
         names = rig.dice.sample(NODES, rig.dice.choice([2, 4, 6, 10]))
         calibration = rig.calibrate(proposer, ANY)
@@ -266,7 +266,7 @@ def random_faults(rig):
 def last_calibration(rig):
     """With no extra cases, so that a stratum has too few."""
     rig.calibrate(roles(rig)[0], YES, extra=False).join()
-    rig.serve(4, "no fault")
+    rig.serve(6, "no fault")
 
 
 def one_hub_through_23_node_restarts(rig):
@@ -323,6 +323,7 @@ EPISODES = [
     rolled_back_beside_a_lagging_hub,
     split_with_racing_calibrations,
     proposer_killed,
+    two_hubs_then_all_killed,
     orders_with_no_majority,
     changed_nodes,
     random_faults,

@@ -21,9 +21,9 @@ import workload
 
 from concordance import AsyncClient, Client
 
-RATE_PER_S = 100
+RATE_PER_S = 300
 TOKEN_TRIES_PER_S = 30
-TRACE_EVERY = 5
+TRACE_EVERY = 10
 RARE_SHARE = 0.1
 WAYS = ["async"] * 3 + ["sync"] + ["plain"] * 3 + ["min_epoch"] * 2
 

@@ -12,9 +12,9 @@ from pathlib import Path
 import msgspec
 import upgrade
 from episodes import EPISODES, YES
-from rig import HUBS, Rig, command, digest, helper, now
+from rig import FRONTS, HUBS, Rig, command, digest, fronts_of, helper, now
 
-EXPLAINED_PER_EPOCH = 15
+EXPLAINED_PER_EPOCH = 30
 TOKENS = 12
 
 
@@ -112,6 +112,8 @@ def run(rig):
     rig.lie("flood", rig.liars)
     rig.calibrate(HUBS[0], YES).join()
     rig.settle()
+    for hub in HUBS if rig.mode == "lists" else []:
+        rig.expect(f"the fronts of {hub}", fronts_of(rig.pids[hub]), [FRONTS])
     rig.note("phase", lie="flood")
     stop = threading.Event()
     for hub in HUBS:
