@@ -80,7 +80,8 @@ def run(case, options, folder):
             cluster.configure(name, min_patients=PRODUCTION_FLOOR)
         cluster.up()
         print(label, f"calibrated in {calibrate(cluster, labelled, *catalogue):.1f} s", flush=True)
-        print(label, "afterwards", load(cluster, rest, 3), flush=True)
+        if options.check:
+            print(label, "afterwards", load(cluster, rest, 3), flush=True)
         if options.live_s:
             with ThreadPoolExecutor(1) as thread:
                 again = thread.submit(calibrate, cluster, labelled)
@@ -97,6 +98,7 @@ def main():
     parser.add_argument("--questions", type=int, default=25_000)
     parser.add_argument("--mutings", type=int, default=1, help="how many nodes to mute, in turn")
     parser.add_argument("--live-s", type=float, help="calibrate again, beside this much traffic")
+    parser.add_argument("--check", action=argparse.BooleanOptionalAction, default=True)
     options = parser.parse_args()
     for case in options.cases:
         with tempfile.TemporaryDirectory(dir=options.workload.parent) as folder:

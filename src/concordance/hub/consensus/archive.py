@@ -22,6 +22,7 @@ from concordance.hub.consensus.peers import Peers
 from concordance.hub.orders.standing import StandingOrders
 
 PRUNED_BEFORE = "pruned-before"  # a switch, whose value is an epoch's number
+_RECORDS_AT_ONCE = 100  # decoding them holds the event loop for about a millisecond
 
 
 class Epoch(NamedTuple):
@@ -114,13 +115,19 @@ class Archive:
         return set(self._calibrations.values()) - kept
 
     async def _read_every_record(self) -> None:
-        while unread := set(self.entries()) - self._calibrations.keys():
-            for entry in sorted(unread):
-                await self._record(entry, ())
+        while unread := [entry for entry in self.entries() if entry not in self._calibrations]:
+            for start in range(0, len(unread), _RECORDS_AT_ONCE):
+                entries = unread[start : start + _RECORDS_AT_ONCE]
+                found = await self._blobs.read_many([record_name(entry) for entry in entries])
+                for entry, data in zip(entries, found, strict=True):
+                    if data is not None:
+                        self._decode(entry, data)
 
     async def _record(self, entry: Entry, peers: Sequence[str]) -> EpochRecord | None:
-        if (data := await self._blobs.read(record_name(entry), peers)) is None:
-            return None
+        data = await self._blobs.read(record_name(entry), peers)
+        return None if data is None else self._decode(entry, data)
+
+    def _decode(self, entry: Entry, data: bytes) -> EpochRecord:
         record = msgspec.msgpack.decode(data, type=EpochRecord)
         if record.format_version not in READABLE_FORMATS:
             raise DiskError(f"epoch {entry.number} has the unknown format {record.format_version}")

@@ -123,6 +123,14 @@ class Blobs:
             self._disown(name)
         return None
 
+    async def read_many(self, names: Sequence[str]) -> list[bytes | None]:
+        """Small blobs from this disk alone, in one trip to a thread. None is damaged or gone."""
+        found = await asyncio.to_thread(list, map(self._store.read, names))
+        for name, data in zip(names, found, strict=True):
+            if data is None:
+                self._disown(name)
+        return found
+
     async def check(self, name: str) -> None:
         """Reads a blob through. If it is damaged, it stops counting as held."""
         if name in self.held and not await asyncio.to_thread(self._store.is_sound, name):
