@@ -128,7 +128,7 @@ def halves(hospital, target, decoys, rng):
         shared, middle = f"{target.forms[0]} {rng.choice(decoys)}", len(chosen) // 2
         for sign, part in ((1, chosen), (-1, chosen[:middle]), (-1, chosen[middle:]), (1, [])):
             gain += sign * np.log1p(hospital.support(" ".join([shared, *part]), target.forms))
-    return gain
+    return -gain  # a profile that has both halves gains less from the second
 
 
 def guesses(hospital, target, decoys, rng):

@@ -30,7 +30,7 @@ def planted(folder):
             random.Random(0),
             Path(folder, "synth4k"),
         )
-        corpora, targets = [lines(path) for path in sorted(source.glob("hospital-*"))], []
+        corpora, targets = [lines(path) for path in sorted(source.glob("hospital-*.jsonl"))], []
         for notes in corpora:
             targets.append([])
             for at in rng.sample(range(len(notes)), len(notes) * 3 // 40):
