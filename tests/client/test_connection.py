@@ -1,11 +1,13 @@
 """What the client makes of servers and proxies that bend HTTP."""
 
 import asyncio
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import asynccontextmanager, suppress
 
 import pytest
 
-from concordance.client.errors import ConnectionBroke
+from concordance.client.errors import ConnectionBroke, NotSent
 from concordance.client.transport import Request, Transport
 
 QUESTION = Request("POST", "/v1/answers", "token", b"{}")
@@ -52,6 +54,7 @@ CHUNKED = b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n2\r\non\r\n"
         ([ok(b"one", b"Connection: close\r\n")], False),
         ([ok(b"one"), 0.01, b"HTTP/1.1 408 Timeout\r\nContent-Length: 0\r\n\r\n"], False),
         ([ok(b"one"), 0.01, None], False),
+        ([b"HTTP/1.0 200 OK\r\n\r\non", 0.01, b"e", None], False),
     ],
 )
 def test_each_question_gets_its_own_reply(script, is_reused):
@@ -89,4 +92,34 @@ def test_the_reply_to_a_cancelled_question_reaches_no_other():
             first.cancel()
             assert await ask() == (200, b"two")
 
+    asyncio.run(run())
+
+
+def test_a_hub_given_by_number_is_reached_while_the_programs_own_threads_are_all_busy():
+    async def run():
+        loop, let_go = asyncio.get_running_loop(), threading.Event()
+        async with served([ok(b"one")]) as (ask, _):
+            loop.set_default_executor(ThreadPoolExecutor(1))
+            busy = loop.run_in_executor(None, let_go.wait)
+            try:
+                assert await ask() == (200, b"one")
+            finally:
+                let_go.set()
+                await busy
+
+    asyncio.run(run())
+
+
+def test_a_connection_that_cannot_even_be_tried_is_a_failure_at_once(monkeypatch):
+    """As when no thread can be started to look a name up."""
+
+    async def no_thread(*_):
+        raise RuntimeError("can't start new thread")
+
+    async def run():
+        async with served() as (ask, _):
+            with pytest.raises(NotSent, match="can't start new thread"):
+                await ask()
+
+    monkeypatch.setattr("concordance.client.transport.open_socket", no_thread)
     asyncio.run(run())

@@ -272,3 +272,28 @@ async def test_new_questions_wait_behind_those_that_no_hub_has_an_epoch_for(
         each.reply = ending
     outcomes = await asyncio.gather(*first, *later, return_exceptions=True)
     assert [getattr(each, "problem", each) for each in outcomes] == [ending] * 250
+
+
+@with_hubs
+async def test_questions_for_an_epoch_that_never_comes_hold_up_no_others(client, three, patient):
+    refusing = True
+
+    async def reply(body):
+        return problem("epoch_not_ready") if refusing or body["min_epoch"] > 1 else answer()
+
+    async def refused_everywhere(question, count, **options):
+        asking = [asyncio.create_task(client.ask(question, ["a"], **options)) for _ in range(count)]
+        while sum(body["question"] == question for body in three[0].calls) < count:
+            await asyncio.sleep(0.01)
+        await asyncio.sleep(0.1)
+        return asking
+
+    for each in three:
+        each.reply = reply
+    hopeless = await refused_everywhere("hopeless", 200, min_epoch=1_000)
+    [ordinary] = await refused_everywhere("ordinary", 1)
+    refusing, before = False, sum(calls(three))
+    assert await asyncio.gather(ordinary, client.ask("later", ["a"])) == [answer()] * 2
+    assert sum(calls(three)) - before < len(hopeless)
+    for task in hopeless:
+        task.cancel()

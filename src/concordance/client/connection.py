@@ -9,6 +9,7 @@ from httptools import HttpParserError, HttpParserUpgrade, HttpResponseParser
 Reply = tuple[int, bytes]  # the status and the body
 
 _HUNG_UP = "the hub hung up"
+_FRAMING_HEADERS = (b"content-length", b"transfer-encoding")
 
 
 class ClientConnection(asyncio.Protocol):
@@ -24,6 +25,7 @@ class ClientConnection(asyncio.Protocol):
         self._lost = lost
         self._parser = HttpResponseParser(self)
         self._body: list[bytes] = []
+        self._is_framed = False  # the reply's headers say where its body ends
         self._is_awaited = False
         self._is_open = False
         self.idle_since_s = 0.0
@@ -60,7 +62,10 @@ class ClientConnection(asyncio.Protocol):
         return None
 
     def eof_received(self) -> None:
-        """Called by the event loop."""
+        """Called by the event loop. A proxy may end a body so, which httptools can't be told."""
+        if self._is_awaited and self._body and not self._is_framed:
+            self.on_message_complete()
+            self._replied(self, self._reply, False)
         self.close(_HUNG_UP)
 
     def connection_lost(self, exc: Exception | None) -> None:
@@ -71,6 +76,11 @@ class ClientConnection(asyncio.Protocol):
         """Called by the parser. A second reply to one request must not pass for the next one's."""
         if not self._is_awaited:
             raise HttpParserError
+        self._is_framed = False
+
+    def on_header(self, name: bytes, value: bytes) -> None:
+        """Called by the parser."""
+        self._is_framed |= name.lower() in _FRAMING_HEADERS
 
     def on_body(self, piece: bytes) -> None:
         """Called by the parser."""

@@ -49,11 +49,12 @@ class EpochQueue:
     def _schedule_retry(self) -> None:
         if self._timer:
             self._timer.cancel()
-        self._timer = asyncio.get_running_loop().call_later(_RETRY_EVERY_S, self._release_oldest)
+        self._timer = asyncio.get_running_loop().call_later(_RETRY_EVERY_S, self._release_one)
 
-    def _release_oldest(self) -> None:
+    def _release_one(self) -> None:
+        """The oldest of those that ask the least. If it is refused, all the others would be."""
         if self._waiting:
-            oldest = next(iter(self._waiting))
-            del self._waiting[oldest]
-            oldest.set()
+            chosen = min(self._waiting, key=self._waiting.__getitem__)
+            del self._waiting[chosen]
+            chosen.set()
             self._schedule_retry()

@@ -160,7 +160,7 @@ async def _connect(
         await create(lambda: connection, sock=sock, ssl=tls, server_hostname=name)
     except ProxyRefused as error:
         raise NotSent(f"{url}: HTTPS_PROXY refused it with status {error.status}") from None
-    except OSError as error:
+    except Exception as error:  # not only OSError, and no other task would ever see it
         way = " through HTTPS_PROXY" if proxy else ""
         raise NotSent(f"{url}{way}: {_cause(error)}") from error
 
@@ -173,9 +173,9 @@ async def _keep(pools: dict[str, Pool]) -> None:
         await asyncio.gather(*(pool.close() for pool in pools.values()))
 
 
-def _cause(error: OSError) -> str:
+def _cause(error: Exception) -> str:
     if isinstance(error, ssl.SSLCertVerificationError):
         return f"its certificate is not trusted ({error.verify_message}); check ca_file"
     if isinstance(error, ConnectionRefusedError):
         return "connection refused"
-    return error.strerror or str(error) or "no connection"
+    return getattr(error, "strerror", None) or str(error) or "no connection"

@@ -40,8 +40,11 @@ async def open_socket(
 
 async def _connect(address: str, timeout_s: float) -> socket.socket:
     """Takes the first of the name's addresses to answer, as RFC 8305 describes."""
-    loop = asyncio.get_running_loop()
-    found = await loop.getaddrinfo(*split_address(address), type=socket.SOCK_STREAM)
+    host, port = split_address(address)
+    try:  # a look-up waits for one of the loop's threads, which the program may be using
+        found = socket.getaddrinfo(host, port, 0, socket.SOCK_STREAM, 0, socket.AI_NUMERICHOST)
+    except socket.gaierror:
+        found = await asyncio.get_running_loop().getaddrinfo(host, port, type=socket.SOCK_STREAM)
     async with asyncio.timeout(timeout_s + _NEXT_ADDRESS_AFTER_S * (len(found) - 1)):
         connection = await start_connection(found, happy_eyeballs_delay=_NEXT_ADDRESS_AFTER_S)
     connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
