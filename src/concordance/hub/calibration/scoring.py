@@ -24,6 +24,10 @@ from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import Progress
 
 _GIVE_UP_AFTER = 40  # questions in a row that a live hub would have refused
+# Nodes that have just started may all be late at first. Asking on at full pace would use up those
+# questions in under a second.
+_WAIT_FOR_LATE_AFTER = 4
+_WAIT_FOR_LATE_S = 0.25
 _MAX_CATCH_UP_S = 0.01
 
 
@@ -45,6 +49,7 @@ class Scoring:
         self._limit = InflightLimit(smallest=2, first=4, largest=512, queueing_share=0.1)
         self._pace = Pace(len(panel.names), panel.deadline_ms, highest_per_s)
         self._refused_in_a_row = 0
+        self._last_was_late = False
         self._last_missing: list[str] = []
         self._unrepeatable: list[str] = []
 
@@ -57,6 +62,8 @@ class Scoring:
             await asyncio.sleep(due_s - time.monotonic())
             self._check_progress()
             due_s = max(due_s, time.monotonic() - _MAX_CATCH_UP_S) + 1 / self._pace.rate_per_s
+            if self._last_was_late and self._refused_in_a_row >= _WAIT_FOR_LATE_AFTER:
+                due_s += _WAIT_FOR_LATE_S
             asked, count = questions[index], partial(self._count, time.monotonic())
             results[index] = self._fanout.ask(
                 self._panel, asked.question, list(asked.candidates), self._limit, count
@@ -96,7 +103,7 @@ class Scoring:
             self._refused_in_a_row = 0
         else:
             self._refused_in_a_row += 1
-            self._last_missing = tally.without_reply()
+            self._last_missing, self._last_was_late = tally.without_reply(), tally.expired
 
     def _check_progress(self) -> None:
         if self._abandoned():

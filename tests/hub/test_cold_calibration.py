@@ -1,0 +1,50 @@
+"""A calibration that begins while too many nodes are still slow, on a simulated clock."""
+
+import asyncio
+import time
+from random import Random
+
+import pytest
+
+from concordance.epoch.record import CalibrationQuestion
+from concordance.hub.calibration.scoring import Scoring
+from concordance.hub.nodes.tally import Panel
+from concordance.hub.refusal import HubRefusal
+from concordance.wire.api import Progress
+from concordance.wire.messages import CALIBRATION
+from tests.epoch.clock import SimulatedLoop
+from tests.hub.benches import NAMES, make_bench
+
+QUESTIONS = [CalibrationQuestion(f"case {number}", ("x",), 0) for number in range(300)]
+
+
+@pytest.fixture
+def calibrate(tmp_path, monkeypatch):
+    """Two of four nodes are silent at first. Gives how many questions lack their scores."""
+
+    async def run(cold_s):
+        now_s = asyncio.get_running_loop().time
+        monkeypatch.setattr(time, "monotonic", now_s)
+        bench, warm_s = make_bench(tmp_path), now_s() + cold_s
+        for name in NAMES[:2]:
+            bench.connect(name)
+        for name in NAMES[2:]:
+            bench.connect(name, lambda question: bytes(2) if now_s() >= warm_s else None)
+        panel = Panel(CALIBRATION, NAMES, [""] * 4, 1, 80)
+        scoring = Scoring(bench.fanout, panel, 500, Progress(0, 300), lambda: False)
+        return sum(None in each.replies for each in await scoring.run(QUESTIONS))
+
+    def simulate(cold_s):
+        with asyncio.Runner(loop_factory=lambda: SimulatedLoop(Random(0))) as runner:
+            return runner.run(run(cold_s))
+
+    return simulate
+
+
+def test_it_outlasts_a_few_seconds_of_lateness_and_spends_few_questions_on_them(calibrate):
+    assert 0 < calibrate(cold_s=5) < 40
+
+
+def test_it_gives_up_on_nodes_that_stay_late(calibrate):
+    with pytest.raises(HubRefusal, match="2 of 4 nodes are down, late or failing"):
+        calibrate(cold_s=15)
