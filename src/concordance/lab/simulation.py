@@ -4,6 +4,7 @@ Each hub has its own traffic and its own policy. Sets come from the exact rule. 
 modelled as a fixed delay, in which the first proposal wins and the old epoch still serves.
 """
 
+import dataclasses
 import math
 import random
 from collections.abc import Iterator
@@ -193,8 +194,9 @@ class Simulation:
         batch = [each.decided_by(rule) for each in self._sampler.take()]
         proposal = policy.review(self.record, batch, end_s)
         if proposal and not self._saving:
-            if proposal.is_borne_out(rule, self.rule(proposal.draft)):
-                self._saving = end_s + self._traffic.epoch_delay_s, proposal
+            if draft := proposal.borne_out(rule, self.rule(proposal.draft)):
+                saved = dataclasses.replace(proposal, draft=draft)
+                self._saving = end_s + self._traffic.epoch_delay_s, saved
             else:
                 policy.withdraw(end_s)
         heard_ms = np.delete(waits_ms, list(self._consortium.muted_in(self.record)), axis=1)

@@ -90,12 +90,11 @@ class Stage:
         self.now_s += REVIEW_EVERY_S
         batch = [each.decided_by(self.rule(self.record)) for each in batch]
         proposal = self.policy.review(self.record, batch, self.now_s)
-        if proposal and not proposal.is_borne_out(
-            self.rule(self.record), self.rule(proposal.draft)
-        ):
+        if not proposal:
+            return None
+        if not (draft := proposal.borne_out(self.rule(self.record), self.rule(proposal.draft))):
             return self.policy.withdraw(self.now_s)
-        if proposal:
-            self.serve(proposal.draft)
+        self.serve(draft)
         return proposal
 
     def wait(self, seconds):

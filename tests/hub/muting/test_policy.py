@@ -78,6 +78,13 @@ def test_a_handful_of_flooded_questions_mutes_nobody_however_often_they_are_aske
     assert stage.epochs_s == []
 
 
+def test_a_flood_of_the_hot_questions_alone_is_seen(stage):
+    band, hot = stage.band("flood"), heldout().take(np.arange(40) % 20)
+    for _ in range(10):
+        stage.review_all(stage.observe(stage.fresh(60)) + stage.observe(hot, band))
+    assert stage.muted == LIAR_NAMES
+
+
 def test_slow_traffic_adds_up(stage):
     band = stage.band("flood")
     for _ in range(40):
@@ -229,6 +236,18 @@ def test_random_stragglers_and_a_slow_network_mute_nobody(stage):
             slow={node: np.where(stragglers == node, 390, 20 + 10 * node) for node in range(NODES)}
         )
     assert stage.epochs_s == []
+
+
+def test_an_absent_node_is_no_suspect(stage):
+    stage.review(stage.fresh(300), stage.band("flood", LIARS[:2]), {0: NOT_ASKED})
+    assert stage.muted == LIAR_NAMES[:2]
+
+
+def test_a_muting_promises_the_size_that_the_real_rule_gave(stage):
+    asked, band = stage.fresh(100), stage.band("flood")
+    stage.review(asked, band)
+    sizes = asked.set_sizes(band.reply(asked).kept_by(stage.rule(stage.record))).clip(1)
+    assert stage.record.promised_size == pytest.approx(sizes.mean(), rel=0.01)
 
 
 def test_far_nodes_that_lose_packets_mute_nobody(stage):

@@ -120,11 +120,11 @@ class Muting:
         # A hub that is switching epochs holds its peace: its draft would be out of date.
         elif (epoch := self._epochs.current()) and (proposal := await self._consult(epoch, closed)):
             rule = await self._epochs.rule(proposal.draft, epoch.calibration)
-            if not await asyncio.to_thread(proposal.is_borne_out, epoch.rule, rule):
+            if not (record := await asyncio.to_thread(proposal.borne_out, epoch.rule, rule)):
                 log.warning("not %s, since the real sets would be too large", proposal.reason)
                 await self._worker.ask(Policy.withdraw, time.time())
             elif self.automatic:
-                draft = Epoch(proposal.draft, epoch.calibration)
+                draft = Epoch(record, epoch.calibration)
                 log.warning("%s", proposal.reason)
                 await self._epochs.propose(successor_of(epoch.record.number, draft))
 

@@ -49,26 +49,32 @@ class Estimate:
 
         A node supports such candidates more than other nodes do, or more than it supports weaker
         candidates. Liars can hide from any one sign. Each is in robust standard deviations above
-        the median node that is not muted.
+        the median node that is not muted, and counts for less the more often a node is silent.
         """
         reach, support = self._reach(sample), sample.support
         weights = sample.weights[sample.question]
         # Liars can calibrate so that few groups have a low cutoff, and the estimate misses those.
         reach = np.where(sample.is_served, reach.clip(1), reach)
-        near, weaker = weights * (abs(reach - 1) < _NEAR), weights * (abs(reach - 0.5) < _NEAR)
-        near, weaker = (each / max(each.sum(), 1e-9) for each in (near, weaker))
+        replied = sample.replied[sample.question]
+
+        def mean(values: Floats, level: float) -> Floats:
+            """For each member, over the candidates of about this reach that it scored."""
+            counted = weights * (abs(reach - level) < _NEAR)
+            means: Floats = (counted @ values) / (counted @ replied).clip(1e-9)
+            return means
+
         shares = support / support[:, self._heard].sum(axis=1, keepdims=True).clip(1)
         # Roots show liars that each give a little to many candidates, or unusually many nothing.
         roots = np.sqrt(shares)
         signs = np.array(
             [
-                *(near @ each for each in (shares, roots, -roots)),
-                *((near - weaker) @ each for each in (shares, roots)),
+                *(mean(each, 1) for each in (shares, roots, -roots)),
+                *(mean(each, 1) - mean(each, 0.5) for each in (shares, roots)),
             ]
         )
         signs -= np.median(signs[:, self._heard], axis=1, keepdims=True)
         spread = 1.48 * np.median(abs(signs[:, self._heard]), axis=1, keepdims=True)
-        scores: Floats = signs / (spread + 1e-9)
+        scores: Floats = signs / (spread + 1e-9) * sample.replied.mean(axis=0)
         return scores
 
     def _reach(self, sample: Sample) -> Floats:

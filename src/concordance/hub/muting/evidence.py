@@ -127,6 +127,9 @@ class Sample:
         self.is_served = np.concatenate([each.is_served for each in readings])
         self.served_sizes = np.array([len(each.served) for each in self.seen], np.float64).clip(1)
         self.question = np.repeat(np.arange(len(readings)), [len(e.support) for e in readings])
+        self.replied = np.array(
+            [[r is not None for r in each.responses.replies] for each in self.seen]
+        )
         self.choices = np.array([each.choices for each in self.seen], np.float64)
         self.callers = np.unique([each.caller for each in self.seen], return_inverse=True)[1]
         alike = Counter(each.topic for each in readings)
@@ -152,35 +155,30 @@ class Sample:
 
 
 class Window:
-    """The latest distinct questions. A new one displaces its own caller's on the same topic."""
+    """The latest questions. Past its topic's share, a new one displaces its own caller's oldest."""
 
     def __init__(self, topics: Topics) -> None:
         self._topics = topics
         self._reviews = 0
-        # Oldest first, by key, each with the review that brought it.
-        self._by_caller: dict[str, dict[int, tuple[int, Reading]]] = defaultdict(dict)
+        # Oldest first, each with the review that brought it.
+        self._by_caller: dict[str, list[tuple[int, Reading]]] = defaultdict(list)
 
     def add(self, readings: Iterable[Reading]) -> None:
-        """Takes in one review's questions, and drops those that are old or over their share."""
+        """Takes in one review's questions, and forgets those that are too old or too many."""
         self._reviews += 1
         for each in readings:
-            # The latest asking stands for a question, or liars could behave the first time only.
             kept = self._by_caller[each.seen.caller]
-            kept.pop(each.seen.key, None)
-            kept[each.seen.key] = self._reviews, each
-            alike = [key for key, (_, other) in kept.items() if other.topic == each.topic]
+            kept.append((self._reviews, each))
+            alike = [at for at, (_, other) in enumerate(kept) if other.topic == each.topic]
             if len(alike) > self._topics.most(each.topic, WINDOW):
                 del kept[alike[0]]
             if sum(map(len, self._by_caller.values())) > WINDOW:
-                fullest = max(self._by_caller.values(), key=len)
-                del fullest[next(iter(fullest))]
+                del max(self._by_caller.values(), key=len)[0]
         for kept in self._by_caller.values():
-            for key, (review, _) in list(kept.items()):
-                if review <= self._reviews - REVIEWS_REMEMBERED:
-                    del kept[key]
+            kept[:] = [each for each in kept if each[0] > self._reviews - REVIEWS_REMEMBERED]
 
     def sample(self) -> Sample | None:
         """None while the questions are too few or too alike to judge by."""
-        readings = [each for kept in self._by_caller.values() for _, each in kept.values()]
+        readings = [each for kept in self._by_caller.values() for _, each in kept]
         is_enough = self._topics.make_up((each.topic for each in readings), FEWEST_QUESTIONS)
         return Sample(readings, self._topics) if is_enough else None

@@ -57,13 +57,22 @@ class Proposal:
     weights: Floats
     may_grow: float  # times
 
-    def is_borne_out(self, before: EpochRule, after: EpochRule) -> bool:
-        """An estimate can miss a group with a low cutoff, and one is enough to fill every set."""
+    def borne_out(self, before: EpochRule, after: EpochRule) -> EpochRecord | None:
+        """The draft with the size that it really gives, or None if that is too large.
 
-        def size(rule: EpochRule) -> float:
-            return float(self.weights @ [len(rule.decision(*each).kept) for each in self.questions])
+        An estimate can miss a group with a low cutoff, and one is enough to fill every set.
+        """
 
-        return size(after) <= self.may_grow * size(before)
+        def sizes(rule: EpochRule) -> Floats:
+            """The mean with its precautions, and without them."""
+            sets = [rule.decision(*each) for each in self.questions]
+            both = [(len(each.kept), len(each.kept) - len(each.precautions)) for each in sets]
+            return np.average(np.clip(both, 1, None), axis=0, weights=self.weights)
+
+        whole, firm = sizes(after).tolist()
+        if whole > self.may_grow * sizes(before)[0]:
+            return None
+        return replace(self.draft, promised_size=firm if self.draft.format_version > 1 else 0.0)
 
 
 class _Option(NamedTuple):
@@ -122,10 +131,12 @@ class Policy:
         stallers = self._holdups.stallers()
         current = self._weigh(self._record, sample, stallers)
         suspicion = current.estimate.suspicion(sample)
-        if set(_standouts(suspicion)) - self._nodes(self._record.muted):
+        size = np.average(sample.served_sizes, weights=sample.weights)
+        keeps_promise = bool(size <= _BROKEN_PROMISE * self._record.promised_size)
+        if not keeps_promise and set(_standouts(suspicion)) - self._nodes(self._record.muted):
             # An estimate may miss a flood. Otherwise it is fairer to compare two estimates.
             current = self._weigh(self._record, sample, stallers, sample.served_sizes)
-        for draft in self._mutings(current.size, suspicion, stallers, is_thorough):
+        for draft in self._mutings(keeps_promise, suspicion, stallers, is_thorough):
             option = self._weigh(draft, sample, stallers)
             saving, error = sample.saving(current.costs, option.costs)
             if saving - 3 * error > CLEAR_SAVING:
@@ -142,7 +153,7 @@ class Policy:
         return None
 
     def _mutings(
-        self, size: float, suspicion: Floats, stallers: list[int], is_thorough: bool
+        self, keeps_promise: bool, suspicion: Floats, stallers: list[int], is_thorough: bool
     ) -> Iterator[EpochRecord]:
         """The likeliest first. The smallest estimate would often be for muting honest nodes."""
         record, muted = self._record, self._nodes(self._record.muted)
@@ -156,7 +167,7 @@ class Policy:
         free = Mutes.of(record).free_places(record.budget)
         if not record.promised_size:  # format 1 has no room for one
             groups[1:] = [each[:free] for each in groups[1:]]
-        elif size <= _BROKEN_PROMISE * record.promised_size:
+        elif keeps_promise:
             groups = [each[:free] for each in groups]
         still_suspect = self._named(muted.intersection(standouts + stallers))
         tried = {muted}
@@ -171,13 +182,12 @@ class Policy:
 
     def _estimate(self, record: EpochRecord, sample: Sample) -> Estimate:
         muted = self._nodes(record.muted)
-        absent = [
-            {seat for seat, reply in enumerate(each.responses.replies) if reply is None}
-            - {*muted, *each.responses.unfinished, *each.responses.quarantined}
-            for each in sample.seen
-        ]
-        depth = record.budget + min(record.spare, round(np.mean([*map(len, absent)])))
-        return Estimate(self._basis.answers, muted, depth, record.rank)
+        absent = ~sample.replied
+        for row, each in zip(absent, sample.seen, strict=True):
+            row[[*muted, *each.responses.unfinished]] = False
+        away = frozenset(np.flatnonzero(absent.mean(axis=0) > 0.5).tolist())
+        depth = record.budget + min(record.spare, round(absent.sum(axis=1).mean())) - len(away)
+        return Estimate(self._basis.answers, muted | away, max(depth, 0), record.rank)
 
     def _weigh(
         self, record: EpochRecord, sample: Sample, stallers: list[int], sizes: Floats | None = None
@@ -211,9 +221,8 @@ class Policy:
         if before - after:
             why = "to make room" if after - before else "after their terms"
             changes.append(f"releasing {', '.join(self._named(before - after))} {why}")
-        draft = mutes.applied_to(self._record, self._basis.questions)
         return Proposal(
-            replace(draft, promised_size=best.size) if draft.format_version > 1 else draft,
+            mutes.applied_to(self._record, self._basis.questions),
             "; ".join(changes),
             [(each.responses, each.choices) for each in sample.seen],
             sample.weights,
