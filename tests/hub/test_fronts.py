@@ -331,6 +331,7 @@ def test_a_question_gets_the_same_reply_whoever_reads_it_even_across_calibration
     ]
     asked = [{"question": case.question, "candidates": each} for each in lists]
     asked += [{**asked[0], **more} for more in ({"min_epoch": 9}, {"trace": True})]
+    asked += [{**asked[0], "min_epoch": 2**64}]  # JSON holds it, and MessagePack does not
     asked += [{"question": text, "candidates": listed} for text in (" ", "zzz qqq")]
 
     def replies(connection, client):

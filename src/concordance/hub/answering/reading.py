@@ -10,6 +10,8 @@ from concordance.hub.epochs.vocabulary import Vocabulary
 from concordance.wire.api import AskRequest
 from concordance.wire.numbering import Numbering, unpack
 
+_LARGEST_IN_MESSAGEPACK = 2**64 - 1  # a number in JSON has no limit
+
 
 class Reading(Struct, array_like=True, gc=False):
     """What a `Reader` found in one request."""
@@ -46,9 +48,11 @@ class Reader:
         )
 
     def read_whole(self, request: AskRequest) -> Reading | None:
-        """The reading, if `request_in` can get the request back from it."""
+        """The reading, if it can be sent and `request_in` can get the request back from it."""
+        if request.trace or (request.min_epoch or 0) > _LARGEST_IN_MESSAGEPACK:
+            return None
         reading = self.read(request)
-        return None if request.trace or (request.candidates and not reading.numbers) else reading
+        return None if request.candidates and not reading.numbers else reading
 
     def request_in(self, reading: Reading) -> AskRequest | None:
         """The request that `read_whole` was given, unless that was for another calibration."""
