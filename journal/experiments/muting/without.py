@@ -52,7 +52,7 @@ EDITS = {
     "reviews": ("stalling", "_FEWEST_REVIEWS = 3", "_FEWEST_REVIEWS = 1"),
     "distinct": ("stalling", "len(set(each))", "len(each)"),
     "held-caller": ("stalling", "held.most_common(len(asked) > 2)", "()"),
-    "long-memory": ("stalling", "= 4 * WINDOW", "= 0"),
+    "long-memory": ("stalling", "= 2 * WINDOW", "= 0"),
     "terms": ("terms", "2 ** min(strikes, 20)", "1"),
 }
 

@@ -2,11 +2,13 @@
 
 import itertools
 
+import msgspec
 import pytest
 
 from concordance import Client
 from concordance.client.errors import TooManyMissing
 from concordance.errors import ConcordanceError
+from concordance.wire.api import CalibrationRequest
 from tests.clusters import calibrate, concordance, eventually, labelled, node_status
 
 LIARS = ["hospital-01", "hospital-04"]
@@ -66,3 +68,25 @@ def test_p4_hubs_mute_a_flood_by_themselves_unless_they_are_told_not_to(make_clu
         assert sum(len(ask().answers) for _ in range(300)) / 300 < 0.75 * sum(flooded) / 1500
     assert [answer.epoch for answer in answers] == sorted(answer.epoch for answer in answers)
     assert "strike 1" in eventually(lambda: node_status(cluster, LIARS[0]).muted)
+
+
+def test_more_questions_pay_for_a_muting_and_a_trial_says_what_they_would_give(
+    make_cluster, tmp_path
+):
+    cluster = make_cluster(hubs=1)
+    calibrate(cluster, 150, force=True)
+    profile = "--profile", cluster.profile
+    with Client.from_profile(cluster.profile) as client:
+        with pytest.raises(ConcordanceError, match="too few calibration questions"):
+            client.mute(LIARS[0])
+        trial = client.calibrate(CalibrationRequest(trial=True))
+        now, doubled = trial.outlook
+        assert (now.questions, doubled.questions) == (150, 300)
+        assert (now.usual_size, now.size_under_attack) == (trial.expected_set_size, None)
+        assert doubled.size_under_attack
+
+        more = labelled(cluster, "calibration")[100:400]
+        (tmp_path / "more.jsonl").write_bytes(msgspec.json.Encoder().encode_lines(more))
+        concordance("calibrate", "--add", tmp_path / "more.jsonl", "--force", *profile)
+        assert client.status().epoch.questions == 400
+        client.mute(LIARS[0])

@@ -199,7 +199,7 @@ def test_nodes_that_keep_holding_up_answers_are_muted_until_they_stop(stage, wai
     stage.wait(FIRST_TERM_S)
     assert stage.review(slow=slow) is None
     for _ in range(REVIEWS_REMEMBERED + 10):
-        stage.review(stage.fresh(20))
+        stage.review(stage.fresh(10))
     assert stage.muted == []
 
 

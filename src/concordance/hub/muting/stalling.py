@@ -18,7 +18,7 @@ from concordance.hub.muting.evidence import REVIEWS_REMEMBERED, WINDOW, Observat
 _FEWEST_HOLDUPS = 8  # distinct questions
 _FEWEST_REVIEWS = 3  # longer than a paused node takes to fail its heartbeats, and not be asked
 _TIMES_ITS_PEERS = 5
-_FEWEST_REMEMBERED = 4 * WINDOW  # questions, so that a few holdups are a small share of them
+_FEWEST_REMEMBERED = 2 * WINDOW  # questions, so that a few holdups are a small share of them
 
 
 class _Holdup(NamedTuple):
