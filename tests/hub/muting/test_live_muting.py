@@ -85,7 +85,7 @@ def test_more_questions_pay_for_a_muting_and_a_trial_says_what_they_would_give(
         assert (now.usual_size, now.size_under_attack) == (trial.expected_set_size, None)
         assert doubled.size_under_attack
 
-        more = labelled(cluster, "calibration")[100:400]
+        more = [each for each in labelled(cluster, "calibration") if each.group != "rare"][100:400]
         (tmp_path / "more.jsonl").write_bytes(msgspec.json.Encoder().encode_lines(more))
         concordance("calibrate", "--add", tmp_path / "more.jsonl", "--force", *profile)
         assert client.status().epoch.questions == 400
