@@ -96,6 +96,59 @@ To see that the fixes since 0.1.0 have tests, 34 of them were undone in a copy, 
 noticed by no test that was tried: a calibration that ignores its pace, and a hub that scores two
 spellings of a candidate apart. Each now has a test on real processes, which fails without it.
 
+## A third look
+
+Another model, which had written none of the changes, read each one from 640c9bc to 00167ac. Additions, and
+changes that only follow a new name or field, are not listed.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_recalibration`, `test_changed_nodes` (d8d82b4) | With spare places, a node may be passed over under load | As strict. The old assertion runs with no spare places. With them, no node may be unfinished, and every answer must bear the whole budget. |
+| `scenarios` (b14ed83) | It waits until no node is missing before the next scenario | Kept. The wait comes after the assertions, and fails if the nodes don't come back. |
+| `test_connection_limit` | Rewritten for the client's own pool. A burst may use 25 connections, where it was 24. | As strict. The 25th is the probe's, which was opened before too. The count is still exact, and the real pool now runs. |
+| `test_frames` | The reader is lazy, so the test drains it | Stricter: the same refusal on the header, and the frames before it must arrive. |
+| `test_policy` (fc1a6e5) | Nodes that stop stalling got twice the questions in which to be released | **Weaker.** It failed with the old number, since holdups were remembered for 2,048 questions. With 1,024 it passes, and so do the new tests of slow traffic. |
+| `test_pace` | The default pace rose | Stricter. The old limit still holds at the old pace. |
+
+The [independent check](independent-check.md) was rewritten for silence, orders and upgrades. It checks much more,
+but its load and faults had become lighter.
+
+| Change | Verdict |
+|---|---|
+| 100 questions a second, 4,000 distinct, in place of 300 and 6,000 | **Weaker; restored**, with one in ten traced as before. The `lists` mode now also runs with fronts. |
+| Three random mixes of faults in place of four; all hubs killed once in place of twice; a last window of 4 s in place of 6; 15 answers explained in each epoch in place of 30 | **Weaker; restored** |
+| Any answer with a missing node may be inexact | **Too wide; narrowed** to epochs with spare places |
+| A muted node in quarantine may be `absent` | **Weaker; restored.** The product now calls it `quarantined`. |
+| Calls are ordered by their return (21ebd9c) | Kept. Nothing is awaited between a call's return and its stamp, so that is the order which the promise is about. |
+| P6 is not checked while an honest node is quarantined beside 8 liars | Kept. That is outside the promise, and those sets are still held to `liars_tolerated`. |
+| An audit entry is filtered by the caller's list before it is compared | Kept. Without a filter it is compared whole. |
+| A forgery uses an acknowledged revocation | Kept. The first one broke no promise. |
+| A paid rank is held only to an upper limit | Kept. A lower rank is safe, and sets are recomputed at the record's own. |
+
+### What reading the new code found
+
+Each was shown by a test or a script before it was fixed.
+
+- **One question could strand a front's other callers.** A `min_epoch` of 2^64 is valid JSON, but does not fit
+  MessagePack. The front then dropped every message of that turn, and nobody got a reply.
+- **Familiar names in a new combination were profiled on a node's event loop**: 12 ms a question in place of 0.05,
+  on 20,000 made-up notes. A profile depends on the longer names in its list, and the check for new work did not.
+- **The client could hold every question for 10 s beside healthy hubs.** It retried the oldest waiting question,
+  even if that asked for an epoch that would never come. It now retries the one that asks the least.
+- **The client's own connections lacked three things.** A hub given by number waited for one of the program's
+  threads, an error in connecting that was no `OSError` reached nobody, and a body that ends with its connection
+  was taken for a broken one.
+
+Over TLS, on asyncio and on uvloop, 14,400 exchanges with a server that reset, closed and cut replies short, a tenth
+of them with a short time limit, gave no wrong reply and no hang. Once, uvloop logged a write to a socket that had just been reset.
+
+The union bound behind the paid rank held. Its wording did not: [guarantees.md](../docs/guarantees.md#what-the-1-in-1000-counts)
+now says what the risk counts. The rank is not monotone in the number of questions, since it spends what a whole-numbered
+rank leaves over. With 8 of 40 muted it is 55 for 2,426 questions and 49 for 2,427. That costs size, and never coverage.
+
+On 7 nodes with one upgraded hub and two of 0.1.0, all three had the same table checksum and the same 150 sets after each
+change of muting. The rank went from 72 to 63 when the upgraded hub muted a node, and stayed there when an old hub muted a second.
+
 ## What the tests found in the product
 
 **A node could stay missing for good after a recalibration.** Replay checks were filed under the
