@@ -1,4 +1,4 @@
-"""A calibration that begins while too many nodes are still slow, on a simulated clock."""
+"""A calibration while nodes are still slow, or stall, on a simulated clock."""
 
 import asyncio
 import time
@@ -48,3 +48,21 @@ def test_it_outlasts_a_few_seconds_of_lateness_and_spends_few_questions_on_them(
 def test_it_gives_up_on_nodes_that_stay_late(calibrate):
     with pytest.raises(HubRefusal, match="2 of 4 nodes are down, late or failing"):
         calibrate(cold_s=15)
+
+
+@pytest.mark.parametrize(("answered", "down"), [(1000, []), (150, [3]), (0, [3])])
+def test_a_stall_while_the_pace_is_highest_is_not_taken_for_being_down(
+    tmp_path, monkeypatch, answered, down
+):
+    async def run():
+        monkeypatch.setattr(time, "monotonic", asyncio.get_running_loop().time)
+        bench = make_bench(tmp_path)
+        for name in NAMES[:3]:
+            bench.connect(name)
+        last = bench.connect("d", lambda question: len(last.asked) <= answered and bytes(2))
+        panel = Panel(CALIBRATION, NAMES, [""] * 4, 1, 80)
+        scoring = Scoring(bench.fanout, panel, 2500, Progress(0, 2400), lambda: False)
+        return scoring.down_seats(await scoring.run(QUESTIONS * 8))
+
+    with asyncio.Runner(loop_factory=lambda: SimulatedLoop(Random(0))) as runner:
+        assert runner.run(run()) == down

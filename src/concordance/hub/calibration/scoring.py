@@ -52,6 +52,8 @@ class Scoring:
         self._last_was_late = False
         self._last_missing: list[str] = []
         self._unrepeatable: list[str] = []
+        # By seat: the time spent on questions that it answered, less that spent on the others.
+        self._answering_s = [0.0] * len(panel.names)
 
     async def run(self, questions: Sequence[CalibrationQuestion]) -> list[ScoredQuestion]:
         """The questions in their given order, though they are asked in a random one."""
@@ -61,10 +63,11 @@ class Scoring:
             await self._limit.room.until(lambda: not self._limit.full)
             await asyncio.sleep(due_s - time.monotonic())
             self._check_progress()
-            due_s = max(due_s, time.monotonic() - _MAX_CATCH_UP_S) + 1 / self._pace.rate_per_s
+            gap_s = 1 / self._pace.rate_per_s
+            due_s = max(due_s, time.monotonic() - _MAX_CATCH_UP_S) + gap_s
             if self._last_was_late and self._refused_in_a_row >= _WAIT_FOR_LATE_AFTER:
                 due_s += _WAIT_FOR_LATE_S
-            asked, count = questions[index], partial(self._count, time.monotonic())
+            asked, count = questions[index], partial(self._count, time.monotonic(), gap_s)
             results[index] = self._fanout.ask(
                 self._panel, asked.question, list(asked.candidates), self._limit, count
             )
@@ -77,8 +80,16 @@ class Scoring:
         return without_replies_of(seats, scored)
 
     def down_seats(self, scored: Sequence[ScoredQuestion]) -> list[int]:
-        """The nodes that answered under half of these. More than the budget is a failure."""
-        down = [seat for seat, share in enumerate(answered_shares(scored)) if share < 0.5]
+        """The nodes that answered under half of these. More than the budget is a failure.
+
+        The pace keeps rising, so one stall near the end can cover most of the questions. A node
+        that answered for most of the time is therefore not down.
+        """
+        down = [
+            seat
+            for seat, share in enumerate(answered_shares(scored))
+            if share < 0.5 and (self._answering_s[seat] <= 0 or not share)
+        ]
         if len(down) > self._panel.budget:
             cause = f". {explain_unrepeatable(self._unrepeatable)}" if self._unrepeatable else ""
             raise too_many_down([self._panel.names[seat] for seat in down], self._panel, cause)
@@ -96,8 +107,10 @@ class Scoring:
             )
         return notes
 
-    def _count(self, sent_s: float, tally: Tally) -> None:
+    def _count(self, sent_s: float, gap_s: float, tally: Tally) -> None:
         self._pace.observe(sent_s, tally.waits_ms)
+        for seat, reply in enumerate(tally.replies):
+            self._answering_s[seat] += -gap_s if reply is None else gap_s
         self._progress.done += 1
         if tally.has_quorum:
             self._refused_in_a_row = 0
