@@ -107,7 +107,7 @@ changes that only follow a new name or field, are not listed.
 | `scenarios` (b14ed83) | It waits until no node is missing before the next scenario | Kept. The wait comes after the assertions, and fails if the nodes don't come back. |
 | `test_connection_limit` | Rewritten for the client's own pool. A burst may use 25 connections, where it was 24. | As strict. The 25th is the probe's, which was opened before too. The count is still exact, and the real pool now runs. |
 | `test_frames` | The reader is lazy, so the test drains it | Stricter: the same refusal on the header, and the frames before it must arrive. |
-| `test_policy` (fc1a6e5) | Nodes that stop stalling got twice the questions in which to be released | **Weaker.** It failed with the old number, since holdups were remembered for 2,048 questions. With 1,024 it passes, and so do the new tests of slow traffic. |
+| `test_policy` (fc1a6e5) | Nodes that stop stalling got twice the questions in which to be released | **Weaker; restored** in 3008764. It failed with the old number, since holdups were remembered for 2,048 questions. With 1,024 it passes, and so do the new tests of slow traffic. |
 | `test_pace` | The default pace rose | Stricter. The old limit still holds at the old pace. |
 
 The [independent check](independent-check.md) was rewritten for silence, orders and upgrades. It checks much more,
