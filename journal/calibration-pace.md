@@ -33,3 +33,26 @@ Beside a silent node, whose deadline delays the signal, it took 1.6. The slow st
 
 Liars can feign a queue. The floor of 25 a second bounds that at 100 s for 2,500 questions, and the report
 names the node that set the pace.
+
+## A higher ceiling
+
+The ceiling of 500 a second made 25,000 questions take 50 s, so it is now 2,500. I expected to change one
+number. But the old ceiling had been doing part of the pace's job: it stopped the climb just above a node that
+manages 350. Without it, the rate went on doubling while a silent node held back the news for a deadline.
+
+These are from the same simulation, each beside a silent node. A cell is the slow node's share of timely
+replies over 2,500 questions. The last column is for 25,000 questions, with no slow node.
+
+| Rise for each question, past 300 a second | Manages 200 | 350 | 500 | 700 | Asking takes |
+|---|---|---|---|---|---|
+| 1.5, as before | 97.5% | 95.9% | 94.3% | 92.0% | 12.6 s |
+| 1.0 | 98.4% | 98.4% | 97.8% | 97.0% | 13.0 s |
+| 0.7, shipped | 99.0% | 100% | 100% | 100% | 13.6 s |
+| 0.5 | 99.5% | 100% | 100% | 100% | 14.3 s |
+
+Two more things assumed a low rate. I found both by reading, before they failed.
+
+- At 2,500 a second the fan-out sends about 50 questions at once, and a node replies in batches. Twelve replies
+  in a row then arrive together, which looks like a stall that has ended. A run must now also span 80 ms of sending.
+- The check that nodes repeat their scores asks some questions alone. Faster than 500 a second, the fan-out
+  would have joined them to their neighbours, so that check keeps the old ceiling.

@@ -1,0 +1,69 @@
+# Where a large calibration's time goes
+
+## The problem
+
+Version 0.1.0 took 95 s for 25,000 questions at 40 hospitals, and the aim was 30 s. Spare places had since added
+three sets of floors to each build. A muting's epoch, which needs the same build, should be ready in 3 s.
+
+I scored the questions once, without a cluster, and timed each stage alone on that calibration. These are CPU
+seconds on a busy machine, with the synthetic workload at a privacy floor of 5.
+
+| Stage | Lists | Open | What was done |
+|---|---|---|---|
+| Reading and checking the file | 1.7 | | Nothing |
+| Asking, at the ceiling of 500 a second (wall time) | 50 | 50 | [A higher ceiling](calibration-pace.md#a-higher-ceiling) |
+| Encoding or decoding 200 MB, each time | 0.5 | 0.3 | Nothing |
+| Each node's support for the answers, each time | 0.3 | 2.8 | Read from the sparse replies: 0.3 |
+| Choosing the power, which does that three times | 1.6 | 9.0 | The same: 2.3 |
+| The table | | 38 | Shared threads |
+| Floors for 3, 2 and 1 spare places | | 11, 6 and 5 | Shared threads |
+
+The build ran on two threads, table first. And it ran twice in a row: on the proposer before saving, and then on
+the other replicas.
+
+## The second build
+
+The proposer built first for two reasons: to refuse a smallest cutoff of zero, and to store the usual set size for
+an alert. Neither needs the table.
+
+A cutoff can be zero only if as many answers as the rank have no more supporters than the budget. Counting them
+takes 0.3 s. If they are fewer, the epoch is saved at once and all replicas build together. Otherwise the proposer
+builds first, as before.
+
+The alert fires at three times the usual size, so the muting policy's estimate is close enough. It is not where no
+table fits: floors can give several times the exact size, and the alert would fire on a quiet day. There the
+proposer still builds first. Sending the built table to the others was not tried, since it only replaces their
+build with 220 MB on the wire, and they would still wait for the first.
+
+An automatic muting also still builds twice in a row, because its proposer checks the real sets before it proposes.
+
+## Floors on several threads
+
+Running the table and the floors side by side was not enough. At 2,500 questions the table takes 4 s and the deepest
+floor 7 s, all in one chain of attempts, of which one takes 60% of the work.
+
+| Option | Outcome |
+|---|---|
+| Less work for floors | A quarter of the work lowered the flat floor from 2,878 to 2,763. Rejected: sets would grow. |
+| Attempts in parallel | On paper only. The longest attempt bounds the gain at 1.7 times. |
+| Each thread searches its own branches, and all stop at a shared count of work | On paper only. Whether a refutation or the end of the work comes first would depend on timing, so replicas could differ. |
+| Pause after a slice of work, hand back the open cases, and charge slices in search order | Shipped |
+
+The last gives the verdict and the work left of a single thread, so every floor and checksum stayed as it was. I
+compared the checksums before and after at 2,500 and 25,000 questions. Slices that run ahead of a refutation are
+wasted. With 8 threads the whole build used about 20 core-seconds where one thread used 17, on a machine whose load varied.
+
+A build takes half of the cores, from 2 to 8. Running it at a low priority on all of them looked better, but a
+thread that is put aside while it holds the GIL would stop the hub's answers. That was not tried.
+
+## What didn't work: a faster table
+
+`perf` put a third of the fill in loading each question's takes, and a third in counting the values below a probe.
+The loads looked like misses that a better order would avoid, and the count looked bound by one running sum. I read
+each question's takes once for the whole block, and kept four sums. A 33-node table on 25,000 questions took 11.5 s
+before and 11.6 s after, with the same profile. The data is simply larger than the cache, and the vector units were
+already full. I removed the change.
+
+The fill's cost is the table's entries times the questions near a cutoff, so it grows with the calibration. A muting
+of one node on 25,000 questions needs most of that again, and no arrangement of 8 threads fits it in 3 s. That would
+take a different method: for example, cutoffs computed only when a decision needs them.
