@@ -1,13 +1,15 @@
 # Silence in the rule: spare places, and a full unit for unfinished nodes
 
 **Decision:** an absent node gets one of 3 spare places, computed with certified floors and a witness
-for each answer. An unfinished node gets a full unit. Coverage holds in every case tried. Two size
-targets are missed: 95% of answers proved exact, and sets within 2.5 times the usual with 3
-unfinished. [waiting.md](waiting.md) has the hub's side.
+for each answer. An unfinished node gets a full unit. Coverage holds in every case tried. Three size
+targets are missed: 95% of answers proved exact, sets within 1.15 times the usual with 3 absent on two
+of the four sets, and sets within 2.5 times the usual with unfinished nodes. [waiting.md](waiting.md) has
+the hub's side, and [docs/results.md](../docs/results.md#silence) the current figures.
 
-Cells are synthetic / Banking77 / CLINC150 / Phenopackets, with 40 nodes, budget 8, 2,000 calibration
-questions, power 2, nobody muted, and the 0.1.0 search scorer at a privacy floor of 1. Times are CPU
-times on a shared 32-core VM. Current figures are in [docs/silence.md](../docs/silence.md).
+Cells are synthetic / Banking77 / CLINC150 / Phenopackets, with 40 nodes, budget 8 and nobody muted. The
+choices were first made with the 0.1.0 search scorer at a privacy floor of 1, with 2,000 calibration
+questions and power 2. The last section makes them again for the profile scorer. Times are CPU times on a
+shared 32-core VM.
 
 ## The problem
 
@@ -42,8 +44,8 @@ With m absent, groups leave out 8 + m of 40. The table for m = 3 would have 3.5 
   real support. But doubtful candidates are by definition close calls, and the proof's cost grows
   steeply near the truth. At 300 questions a second it would need 1 to 3 cores.
 - **More planes** were my guess at what would close the gap. They changed nothing, because a doubtful
-  candidate has almost no support in the nodes that the lowest groups leave out. So the sloped floor
-  gets a tenth of the work, and stays for liars that calibrate high.
+  candidate has almost no support in the nodes that the lowest groups leave out. That held only for
+  this scorer: see the last section.
 - **A deeper table** is exact, and is used wherever it has at most 50 million entries. That covers
   consortia of up to about 30, and one absent node with 8 muted.
 
@@ -91,7 +93,70 @@ questions that the first test passes, it is the best of all, and needs a new ker
 No rule met the target of 2.5 times on Banking77 or Phenopackets. The best cost 6–17% on every calm
 answer, and would do so under every attack. So the full unit ships, and the effort went into making
 unfinished nodes rare: retries in the node, declining unread when down or busy, and muting nodes that
-are often unfinished. If unfinished nodes turn out to be common, build the capped second test.
+are often unfinished.
 
 Leaving unfinished nodes out, as 0.1.0 did, got no setting of its own. `--spare 0` does that, and the
 set without its precautions is the same thing.
+
+## Again, for the profile scorer
+
+The profile scorer gives every candidate some support, where the search gave most of them none. That
+undid two conclusions above. These figures are at power 1 and a floor of 5, but 1 for Phenopackets,
+whose sets hold 39 of 50 at 5. Each is one draw.
+
+### The flat floor stopped working
+
+On the scorer's first version, 3 absent nodes doubled Phenopackets' sets, from 2.6 to 5.3, while the exact
+sets held 2.7. A flat floor assumes that the three absent nodes are among the most valuable. A sloped one
+charges each only what it is worth, and that matters once wrong candidates have support to lose.
+
+    python journal/experiments/silence/planes.py SCORES
+
+| 3 absent, drawn for each question | Work, in floors | Mean size |
+|---|---|---|
+| Nobody missing | | 4.82 / 16.9 / 10.3 / 2.31 |
+| Exact, for 4 sets of absent nodes | A table for each | 4.88 / 17.6 / 11.0 / 2.58 |
+| Mostly flat, as first shipped | 1.1 | 5.21 / 20.7 / 13.6 / 3.56 |
+| Four planes, a little work each | 0.4 | 5.19 / 20.7 / 13.5 / 3.18 |
+| **Four planes, most work on the steep two** | 1.1 | 5.12 / 20.2 / 13.3 / 3.18 |
+| Four planes, full work | 4 | 5.06 / 19.8 / 13.3 / 3.18 |
+| With slopes measured at the lowest group | 1 | 5.12 / 20.0 / 13.2 / 3.27 |
+
+I expected the last row to close the gap, since its slopes say just what each absence takes from the lowest
+cutoff. It gained nothing. Nor did more work, so the loss is in the form of the bound. One plane must lie under
+the worst 11 nodes together, though 3 of them are known. Exact sets would meet the target of 1.15 on all four,
+so a cheap exact method is still worth finding. A floor for each absent node is the next thing to try. It
+would take about 40 times the build, so it was not built.
+
+### Unfinished nodes cost more
+
+Cutoffs are now so low that a single unit reaches them on two sets. The rules of the section above, run again
+with `unfinished.py`, which still sharpens to power 2:
+
+| Rule | Nobody missing | The best-informed fails | The best 3 fail |
+|---|---|---|---|
+| **Full unit** | 4.7 / 15.9 / 10.9 / 2.8 | 6.1 / 50 / 50 / 5.9 | 50 / 50 / 50 / 50 |
+| Peeled, 6 | 4.8 / 17.0 / 11.9 / 2.9 | 5.8 / 35 / 31 / 6.2 | 7.1 / 39 / 39 / 42 |
+| Peeled, 15 | 4.9 / 18.3 / 13.1 / 3.2 | 5.5 / 29 / 26 / 7.4 | 6.4 / 32 / 31 / 36 |
+| Peeled, 36 | 5.3 / 24.1 / 18.2 / 4.4 | 5.2 / 23 / 17 / 9.0 | 6.0 / 27 / 21 / 26 |
+| Second test capped at 128, on what the first passes | 4.9 / 18.3 / 13.1 / 3.2 | 5.5 / 28 / 18 / 8.6 | 6.0 / 50 / 50 / 31 |
+
+A cap on every reply reserves no rank, and makes an unfinished node worth only the cap. These sets are exact.
+
+    python journal/experiments/silence/caps.py SCORES
+
+| Cap | Nobody missing | The best-informed fails | The best 3 fail | 8 liars flood |
+|---|---|---|---|---|
+| **None** | 4.8 / 16.9 / 10.3 / 2.3 | 7.9 / 50 / 50 / 25 | 50 / 50 / 50 / 50 | 11.1 / 41 / 33 / 10.0 |
+| 512 | 4.9 / 16.9 / 10.3 / 2.8 | 5.7 / 50 / 48 / 7.6 | 48 / 50 / 50 / 50 | 11.3 / 41 / 33 / 13.4 |
+| 256 | 4.9 / 17.0 / 10.7 / 3.6 | 5.3 / 36 / 30 / 6.2 | 6.7 / 50 / 50 / 41 | 11.8 / 41 / 33 / 17.5 |
+| 128 | 5.1 / 17.7 / 11.3 / 5.3 | 5.3 / 28 / 19 / 7.6 | 5.8 / 44 / 41 / 21 | 9.4 / 42 / 35 / 23 |
+| 64 | 5.4 / 19.0 / 13.5 / 8.3 | 5.5 / 24 / 17 / 10.6 | 5.7 / 33 / 29 / 18 | 6.5 / 42 / 39 / 32 |
+
+No design meets the target on Phenopackets, the one clinical set, and every one that helps there costs it 4% to
+260% on calm days. Under stalls, less than 1% of answers have an unfinished node. At that rate, the cheapest
+peeled rule costs the three public sets more on the other 99% than it saves. So the full unit stays.
+
+On synthetic data, a low cap is nearly free and even halves the flood. A calibration could choose the cap as it
+chooses the power, and pay for that choice in the rank. That is the most promising design left. The flood here
+was priced for the cap but not designed against it, so attack it first.

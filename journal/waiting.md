@@ -2,7 +2,7 @@
 
 **Decision:** a timer for each link, a list of absent nodes that only sheds members while it is over
 the spare places, and load shed at admission by the scorers' own account. [silence.md](silence.md) has
-the rule's side, and [docs/silence.md](../docs/silence.md) the current figures.
+the rule's side, and [docs/results.md](../docs/results.md#silence) the current figures.
 
 ## The problem
 
@@ -64,3 +64,52 @@ cleanest rule, but then 4 to 8 honest nodes can be absent by the hub's own doing
 less than it seems to, since liars can make a question unanswerable whenever one honest node is
 missing. So the hub asks again when more nodes are missing than there are spare places, and the
 guarantee names that moment as an exception.
+
+A calibration under stalls muted healthy nodes as down: 3 of 13 in one run. Its pace keeps rising, so half of
+its questions go out in the last second or two, and one stall covers them. A node is now down only if it was
+also silent for most of the time.
+
+## Lost packets
+
+Forty nodes and three hubs had a machine each, with round trips of 5, 20, 45 and 80 ms to ten nodes apiece. The
+target was a p99 of 120 ms. With stalls and no loss it was 108. With 0.5% loss each way it was about 190, stalls
+or none, so loss is the whole miss.
+
+TCP needs a further round trip to resend a packet, and holds up everything behind it. So a far link is late for
+a seventh of the time or so. With loss alone, 2.7 nodes were missing from the average answer, which leaves no place
+for the next. The hub then has to wait for a resent packet, at a little over two round trips.
+
+| With loss and stalls, 30 s a run, at 9a74337 | p50, ms | p99, ms | Mean set |
+|---|---|---|---|
+| Version 0.1.0 | 403 | 418, 423, 425, 447 | 6.5, with its own scorer |
+| **One connection, BBR** | 100–107 | 190, 192, 192, 195 | 4.8 |
+| One connection, CUBIC | 106 | 237, 242 | 4.9 |
+| Every byte on two connections, BBR | 86 | 123, 134 | 4.4 |
+| On two, CUBIC | 88 | 116, 122 | 4.5 |
+| On three, CUBIC | 88 | 106, 137 | 4.4 |
+
+Calibration at that commit muted 8 nodes, so 32 were awaited. The copies went through
+`experiments/waiting/copies.py`, a relay below TLS that passes on whichever copy comes first. They bring the p99
+to about the target, but not reliably under it. They also double a hub's reads and writes, which are what limit
+its rate. So one connection ships, and the target is missed. More spare places would also help, at a price in
+every set with nodes absent.
+
+These runs found two faults that loopback had hidden.
+
+- **A lost reply looked like a stall,** since it holds up the next receipt too. So 4% of answers had an
+  unfinished node. The hub now allows two more of that link's best round trips before it gives up, which is
+  nothing on a short link. Over three runs each, mean sets fell from 5.8, 6.6 and 6.9 to 4.7, 5.2 and 5.3. The
+  p99 rose from 216, 185 and 183 ms to 266, 239 and 191. Small sets come before speed, so it stays.
+- **Far nodes were muted for stalling:** 8 of the 10 within two minutes, which is why each of those series
+  drifts. The bar was set by the twelfth slowest node, a near one. It now leaves room for a resent packet.
+
+With no loss at all, 0.27 nodes were still missing from the average answer. That is about what BBR's pause every
+10 s would give, but I did not confirm it.
+
+## What is left in the tail
+
+I traced the slowest answers under stalls. Nearly all came as one stall ended and the next began. Four nodes then
+lack a receipt at once, and the hub must wait for the one that is catching up. I suspected the catching up itself,
+but after a pause of 0.9 s, a node answers new questions only about 10 ms later than usual. So the node was left alone.
+A node whose heartbeats have stopped is not asked, so it can't give its place back. If a fourth stall begins just
+then, those few questions wait for it or for the deadline.

@@ -3,7 +3,7 @@
 Usage: python journal/experiments/silence/caps.py SCORES
 
 Runs at 6121d44 or later. A cap reserves none of the rank, since it applies to every reply, at
-calibration too. Sets are exact. The flood is priced for the cap, and so is a real attack on it.
+calibration too. Sets are exact. The flood is priced on the capped scores, and then capped.
 """
 
 import sys
