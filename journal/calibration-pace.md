@@ -36,7 +36,7 @@ names the node that set the pace.
 
 ## A higher ceiling
 
-The ceiling of 500 a second made 25,000 questions take 50 s, so it is now 2,500. I expected to change one
+The ceiling of 500 a second made 25,000 questions take 50 s, so for them it is now 2,500. I expected to change one
 number. But the old ceiling had been doing part of the pace's job: it stopped the climb just above a node that
 manages 350. Without it, the rate went on doubling while a silent node held back the news for a deadline.
 
@@ -56,3 +56,7 @@ Two more things assumed a low rate. I found both by reading, before they failed.
   in a row then arrive together, which looks like a stall that has ended. A run must now also span 80 ms of sending.
 - The check that nodes repeat their scores asks some questions alone. Faster than 500 a second, the fan-out
   would have joined them to their neighbours, so that check keeps the old ceiling.
+
+My first version gave every calibration the new ceiling. That was a mistake: 2,500 questions were then over in three
+seconds, half of them in the last one, and a healthy node that stalled in that second lost most of its scores. The
+ceiling is now a tenth of the questions a second, from 500 to 2,500, so up to 5,000 questions are asked as slowly as before.

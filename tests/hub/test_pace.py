@@ -5,14 +5,13 @@ import math
 
 import pytest
 
-from concordance.hub.calibration.pace import Pace
+from concordance.hub.calibration.pace import Pace, usual_highest_per_s
 from concordance.node.config import ScorerConfig
-from concordance.wire.api import CalibrationRequest
 from tests.clusters import calibrate as calibrate_cluster
 from tests.faults.scorers import FACTORY, script
 
 DEADLINE_S = 0.4
-DEFAULT_PER_S = CalibrationRequest().rate_per_s
+FASTEST_PER_S = usual_highest_per_s(50_000)
 
 
 class Queueing:
@@ -38,7 +37,7 @@ class Batched(Queueing):
         return wait_s and math.ceil((sent_s + wait_s) / 0.02) * 0.02 - sent_s
 
 
-def calibrate(nodes, questions=2500, highest_per_s=DEFAULT_PER_S):
+def calibrate(nodes, questions=2500, highest_per_s=FASTEST_PER_S):
     """Each node's share of timely replies, and the time taken."""
     pace, now_s, closings, timely = Pace(len(nodes), 400, highest_per_s), 0.0, [], [0] * len(nodes)
     for _ in range(questions):
@@ -82,7 +81,14 @@ def test_a_node_whose_replies_come_in_batches_answers_in_time(per_s, beside_a_si
 )
 def test_a_node_that_is_late_for_another_reason_slows_nothing(node):
     assert calibrate([Queueing(5000), node], highest_per_s=500)[1] < 1.3 * 2500 / 500
-    assert calibrate([Queueing(5000), node], 25_000)[1] < 1.4 * 25_000 / DEFAULT_PER_S
+    assert calibrate([Queueing(5000), node], 25_000)[1] < 1.4 * 25_000 / FASTEST_PER_S
+
+
+@pytest.mark.parametrize("questions", [2500, 6000, 25_000])
+def test_a_stall_of_a_second_costs_a_node_few_of_its_replies(questions):
+    for begin_s in range(5):
+        node = Queueing(50_000, stalls=[(begin_s, begin_s + 1)])
+        assert calibrate([node], questions, usual_highest_per_s(questions))[0][0] > 0.85
 
 
 def test_a_liar_that_feigns_a_queue_cannot_go_below_the_lowest_rate():

@@ -178,7 +178,8 @@ class CalibrationRequest(Struct, forbid_unknown_fields=True, omit_defaults=True)
     deadline_ms: DeadlineMs | None = None
     strict: bool | None = None
     spare: Annotated[int, Meta(ge=0)] | None = None  # at first, 3/8 of the budget
-    rate_per_s: Annotated[float, Meta(ge=0.1, le=100_000)] = 2_500
+    # The most questions a second. None: from 500 to 2,500, by the number of questions.
+    rate_per_s: Annotated[float, Meta(ge=0.1, le=100_000)] | None = None
     force: bool = False  # save even if the smallest cutoff is zero
     trial: bool = False  # report, but save nothing
     if_changed: bool = False  # do nothing unless a member or a fingerprint has changed

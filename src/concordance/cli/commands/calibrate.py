@@ -89,11 +89,11 @@ def calibrate(
         spare=spare,
         deadline_ms=deadline_ms,
         strict=strict,
+        rate_per_s=rate,
         force=force,
         trial=trial,
         if_changed=if_changed,
     )
-    request.rate_per_s = request.rate_per_s if rate is None else rate
     repeats = 0
     with Client.from_profile(profile) as client:
         if extra:

@@ -13,6 +13,7 @@ from concordance.epoch.record import (
     Calibration,
     EpochRecord,
 )
+from concordance.hub.calibration.pace import usual_highest_per_s
 from concordance.hub.calibration.panel import catalogue_prepared, differs_from, members_of, panel_of
 from concordance.hub.calibration.questions import Questions, questions_for
 from concordance.hub.calibration.report import estimated_size, mean_size, outlook_of, report_on
@@ -97,7 +98,8 @@ class Calibrator:
 
         progress.total = len(questions.everything)
         log.info("calibrating on %d questions", progress.total)
-        scoring = Scoring(self._fanout, panel, request.rate_per_s, progress, abandoned)
+        highest_per_s = request.rate_per_s or usual_highest_per_s(progress.total)
+        scoring = Scoring(self._fanout, panel, highest_per_s, progress, abandoned)
         async with catalogue_prepared(self._links, panel):
             calibration = questions.with_replies(await scoring.run(questions.everything))
             digest = await asyncio.to_thread(calibration_digest, calibration)

@@ -25,6 +25,11 @@ _RUN_S = 0.08  # of sending. Replies come a batch at a time, so a run must span 
 _SHARE_OF_CAPACITY = 0.8
 
 
+def usual_highest_per_s(questions: int) -> float:
+    """Only a large calibration hurries. In a short one, a node's stall would cost it too much."""
+    return min(max(questions / 10, 500), 2_500)
+
+
 class _Reply(NamedTuple):
     sent_s: float
     came_s: float
