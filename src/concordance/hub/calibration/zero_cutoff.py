@@ -36,7 +36,7 @@ def explain_zero_cutoff(draft: EpochRecord, calibration: Calibration) -> str:
     answers = np.array([calibration.answer_text(each.asked) for each in cutoff], object)
     supporters = supports.sum(axis=0)
     lacking = Counter[str](answers[supporters <= budget])
-    knowers = {text: int(supports[:, answers == text].any(axis=1).sum()) for text in lacking}
+    knowers = {text: _knowers(supports[:, answers == text]) for text in lacking}
     commonest = ", ".join(
         f"{text[:_SHOWN_CHARACTERS]!r} ({count} of them; {knowers[text]} hospitals know it)"
         for text, count in lacking.most_common(_ANSWERS_SHOWN)
@@ -49,6 +49,14 @@ def explain_zero_cutoff(draft: EpochRecord, calibration: Calibration) -> str:
         f"Their commonest answers: {commonest}. "
         f"{_remedy(draft, supporters, late.sum(axis=0), known_to)}"
     )
+
+
+def _knowers(supports: NDArray[np.bool_]) -> int:
+    """The hospitals that support an answer in at least half of its questions.
+
+    One with no such patient still supports it now and then, when a question has part of its name.
+    """
+    return int(np.count_nonzero(supports.mean(axis=1) >= 0.5))
 
 
 def _counted(draft: EpochRecord) -> list[bool]:
@@ -85,7 +93,10 @@ def _remedy(
                 f"{smaller} leaves enough support, but survives only that many bad nodes"
             )
     if 2 * sum(count <= budget for count in known_to) > len(known_to):
-        return "Too few hospitals know these answers: index more documents, or add hospitals"
+        return (
+            "Too few hospitals have enough patients with these answers to pass their privacy "
+            "floor: index more documents, or add hospitals"
+        )
     return (
         "Enough hospitals know these answers, but don't match these questions to them: use a "
         "scorer that suits how the questions are worded"
