@@ -1,4 +1,5 @@
 from fractions import Fraction
+from itertools import combinations
 from math import comb
 
 import pytest
@@ -69,3 +70,8 @@ def test_p1_the_risks_of_all_groups_and_powers_add_up_to_a_thousandth(questions,
     assert total <= Fraction(1, 1000)
     bare = paid_rank(questions, 0.05, nodes=nodes, budget=budget, muted=0, power=1)
     assert bare == rank(questions)
+
+
+def test_more_questions_never_make_muting_much_dearer():
+    ranks = [paid_rank(n, 0.05, nodes=40, budget=8, muted=8, power=1) for n in range(2400, 2460)]
+    assert all(later >= earlier - 3 for earlier, later in combinations(ranks, 2))

@@ -17,6 +17,8 @@ from functools import lru_cache
 from concordance.merge.errors import RuleError
 
 RISK = Decimal("0.001")
+_LEAST_LEFT = Decimal("0.00004")
+_RANK_THAT_CAN_SPARE_ONE = 10
 _SHARE_OF_POWER = {1: Decimal("0.8"), 2: Decimal("0.1"), 4: Decimal("0.1")}
 # Floats underflow past 14,000 questions, and exact fractions take seconds at 100,000.
 _ARITHMETIC = decimal.Context(prec=80, Emin=decimal.MIN_EMIN, Emax=decimal.MAX_EMAX)
@@ -43,12 +45,16 @@ def paid_rank(
     `rank`'s. That uses a little less than the risk of 0.001, since ranks are whole numbers. What it
     leaves is divided among the powers, then among the values of k, and then among the groups. So
     the chances that any of them covers too little add up to 0.001 at most.
+
+    For some numbers of questions next to nothing would be left, and muting would cost much more
+    than with one question fewer. The first rank is then one lower.
     """
     if muted > budget:
         raise RuleError(f"at most {budget} nodes may be muted, not {muted}")
-    ranks = [rank(questions, alpha)]
+    kept_back = _LEAST_LEFT if rank(questions, alpha) >= _RANK_THAT_CAN_SPARE_ONE else 0
     with decimal.localcontext(_ARITHMETIC):
-        left = (RISK - _rank_at(RISK, questions, alpha)[1]) * _SHARE_OF_POWER[power]
+        free, used = _rank_at(RISK - kept_back, questions, alpha)
+        ranks, left = [free], (RISK - used) * _SHARE_OF_POWER[power]
         for count in range(power == 1, muted + 1):
             # Attacks end with every place taken, so that case gets half.
             share = left / 2 if count == budget else left / (2 * budget)
