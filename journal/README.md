@@ -1,0 +1,80 @@
+# The journal
+
+Each file records one design decision: the problem, the options that were tried, and why one was chosen.
+Its figures are from the time of that decision. [results.md](../docs/results.md) has the current ones, and
+[experiments/](experiments) has the code of the options that lost.
+
+## The rule
+
+- [The rule](rule.md)
+- [The exact method](exact-method.md)
+- [Growing past the table](growth.md)
+- [The order within a set](order.md)
+- [Which list lengths a calibration vouches for](list-lengths.md)
+- [Open epochs](open-epochs.md)
+
+## Liars and muting
+
+- [The adversary](adversary.md)
+- [Attacks in an open epoch](open-attacks.md)
+- [Muting: keeping sets small while 8 nodes lie](muting.md)
+
+## Slow hospitals and load
+
+- [Silence in the rule: spare places, and a full unit for unfinished nodes](silence.md)
+- [Waiting for slow nodes, and shedding load](waiting.md)
+- [Load must not spend the budget](overload.md)
+- [How fast a calibration asks](calibration-pace.md)
+
+## Scoring and privacy
+
+- [The default scorer: search, profiles, or both](scorer.md)
+- [A sentence model as a scorer](model-scorer.md)
+- [The privacy floor: counting patients is not enough](privacy.md)
+- [Reading clinical text](reading.md)
+- [Reading hospitals' own exports](exports.md)
+- [The search index: tantivy, impact order, or shuffled postings](search-index.md)
+- [The scorer's weighting](weighting.md)
+- [What a node serves while things change under it](node-changes.md)
+
+## Epochs and standing orders
+
+- [The epoch protocol](epoch-protocol.md)
+- [One writer for epochs](one-writer.md)
+- [Standing orders get a majority](standing-orders.md)
+- [Two things kept outside the epoch protocol](replays-and-orders.md)
+- [Moving a hub](moving-hubs.md)
+- [The audit record on a full disk](audit-disk.md)
+- [What a long history slows](long-history.md)
+
+## Networks and callers
+
+- [Our frames against gRPC streams](transport.md)
+- [Dialling through real networks, and the end of a certificate](dialling.md)
+- [The hub's HTTP server: a small protocol of our own](http-server.md)
+- [The client's HTTP library: aiohttp, under both clients](http-library.md)
+- [Hedging: a probe, not a timer](hedging.md)
+- [The client behind firewalls and proxies](client-networks.md)
+- [The examples for integrators](integrations.md)
+- [The page, when its hub dies](page-failover.md)
+- [Telling a clinician that a question resembles nothing](resemblance.md)
+- [Provisioning: plain files, and the same steps for tests](provisioning.md)
+
+## Speed
+
+- [The baseline](baseline.md)
+- [Where a hub's core goes](hub-speed.md)
+- [Where a large calibration's time goes](calibration-time.md)
+- [On separate machines](separate-machines.md)
+- [How `bench` and `evaluate` load a cluster](load-method.md)
+
+## Testing and layout
+
+- [Testing the promises on real processes](fault-testing.md)
+- [An independent check of the promises](independent-check.md)
+- [End to end: 43 processes under attack](end-to-end.md)
+- [The test cluster: knowing its processes, its ports and when it is ready](test-cluster.md)
+- [Synthetic data that stays hard](synthetic-data.md)
+- [Reading the hub and the node against what they rely on](code-review.md)
+- [The hub's layout](hub-layout.md)
+- [Splitting the lab](lab-layout.md)
