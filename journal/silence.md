@@ -157,6 +157,6 @@ No design meets the target on Phenopackets, the one clinical set, and every one 
 260% on calm days. Under stalls, less than 1% of answers have an unfinished node. At that rate, the cheapest
 peeled rule costs the three public sets more on the other 99% than it saves. So the full unit stays.
 
-On synthetic data, a low cap is nearly free and even halves the flood. A calibration could choose the cap as it
+On synthetic data, a low cap costs 6–11% and even shrinks the flood. A calibration could choose the cap as it
 chooses the power, and pay for that choice in the rank. That is the most promising design left. The flood here
 was priced for the cap but not designed against it, so attack it first.

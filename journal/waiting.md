@@ -65,9 +65,10 @@ less than it seems to, since liars can make a question unanswerable whenever one
 missing. So the hub asks again when more nodes are missing than there are spare places, and the
 guarantee names that moment as an exception.
 
-A calibration under stalls muted healthy nodes as down: 3 of 13 in one run. Its pace keeps rising, so half of
-its questions go out in the last second or two, and one stall covers them. A node is now down only if it was
-also silent for most of the time.
+A calibration under stalls muted healthy nodes as down: 3 of 13 in one run. There were two causes. Its pace
+keeps rising, so half of its questions go out in the last second or two, and one stall covers them. A node is now
+down only if it was also silent for most of the time. And a node whose heartbeats had stopped at the very start
+was never asked at all. It is now asked once it is back.
 
 ## Lost packets
 
@@ -79,7 +80,7 @@ TCP needs a further round trip to resend a packet, and holds up everything behin
 a seventh of the time or so. With loss alone, 2.7 nodes were missing from the average answer, which leaves no place
 for the next. The hub then has to wait for a resent packet, at a little over two round trips.
 
-| With loss and stalls, 30 s a run, at 9a74337 | p50, ms | p99, ms | Mean set |
+| With loss and stalls, 30 s a run, at e4cc556 | p50, ms | p99, ms | Mean set |
 |---|---|---|---|
 | Version 0.1.0 | 403 | 418, 423, 425, 447 | 6.5, with its own scorer |
 | **One connection, BBR** | 100–107 | 190, 192, 192, 195 | 4.8 |
@@ -108,8 +109,9 @@ With no loss at all, 0.27 nodes were still missing from the average answer. That
 
 ## What is left in the tail
 
-I traced the slowest answers under stalls. Nearly all came as one stall ended and the next began. Four nodes then
-lack a receipt at once, and the hub must wait for the one that is catching up. I suspected the catching up itself,
-but after a pause of 0.9 s, a node answers new questions only about 10 ms later than usual. So the node was left alone.
+I traced the slowest answers under stalls. Nearly all came as one stall ended and the next began, and the
+hosts' clocks may have made them overlap. Four nodes then lack a receipt at once, and the hub must wait
+for the one that is catching up. I suspected the catching up itself, but after a pause of 0.9 s, a node answers
+new questions only about 10 ms later than usual. So the node was left alone.
 A node whose heartbeats have stopped is not asked, so it can't give its place back. If a fourth stall begins just
 then, those few questions wait for it or for the deadline.

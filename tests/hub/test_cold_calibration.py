@@ -7,6 +7,7 @@ from random import Random
 import pytest
 
 from concordance.epoch.record import CalibrationQuestion
+from concordance.hub.calibration.panel import members_of, panel_of
 from concordance.hub.calibration.scoring import Scoring
 from concordance.hub.nodes.tally import Panel
 from concordance.hub.refusal import HubRefusal
@@ -66,3 +67,17 @@ def test_a_stall_while_the_pace_is_highest_is_not_taken_for_being_down(
 
     with asyncio.Runner(loop_factory=lambda: SimulatedLoop(Random(0))) as runner:
         assert runner.run(run()) == down
+
+
+def test_a_node_that_is_stalled_at_the_start_is_asked_once_it_is_back(tmp_path):
+    async def run():
+        bench = make_bench(tmp_path)
+        *_, last = map(bench.connect, NAMES)
+        last.responsive = False
+        panel = panel_of(bench.links, NAMES, 1, 80, None)
+        assert "d" not in bench.links.present(panel)
+        last.responsive = True
+        assert "d" in bench.links.present(panel)
+        assert members_of(panel)[-1].fingerprint == "fingerprint"
+
+    asyncio.run(run())

@@ -6,7 +6,7 @@ from contextlib import asynccontextmanager
 
 from concordance.epoch.record import EpochRecord, Member
 from concordance.hub.calibration.scoring import too_many_down
-from concordance.hub.nodes.links import UNPREPARED, NodeLinks
+from concordance.hub.nodes.links import STALLED, UNPREPARED, NodeLinks
 from concordance.hub.nodes.tally import Panel
 from concordance.wire.catalogue import Catalogue
 from concordance.wire.messages import CALIBRATION
@@ -22,9 +22,10 @@ def panel_of(
 ) -> Panel:
     """The members to ask, with their newest fingerprints. Refuses if too many are away."""
     away = [name for name in names if links.absence(name, "", None)]
-    fingerprints = [
-        _NEVER_REACHED if name in away else links.by_name[name].newest for name in names
-    ]
+    # A node that has only stalled is asked once it is back, and not lost for the whole epoch.
+    lost = [name for name in away if links.absence(name, "", None) != STALLED]
+    newest = ("" if name in lost else links.by_name[name].newest for name in names)
+    fingerprints = [each or _NEVER_REACHED for each in newest]
     panel = Panel(CALIBRATION, names, fingerprints, budget, deadline_ms, catalogue=catalogue)
     if len(away) > budget:
         raise too_many_down(away, panel)

@@ -37,6 +37,7 @@ from concordance.wire.tls import Identity
 
 log = logging.getLogger(__name__)
 
+STALLED = "its heartbeats have stopped"
 UNCHECKED = "its replay check has not finished"
 UNPREPARED = "it is still preparing the catalogue"
 _REVOKED = "showed a revoked certificate"
@@ -172,7 +173,7 @@ class NodeLinks:
             ending = self._endings.get(name)
             return f"it is not connected: it {ending}" if ending else "it has not connected"
         if not link.channel.responsive:
-            return "its heartbeats have stopped"
+            return STALLED
         if not link.fingerprints:
             return "it offers no snapshot"
         if fingerprint and fingerprint not in link.fingerprints:
