@@ -58,7 +58,7 @@ its main thread on a busy 32-core VM. The others include its audit thread, on 8-
 | The same, on the other machines | 133 |
 | Fronts also decode, number and hash the question | 125 |
 
-**Candidates as numbers** cut what a hub sends for a question from about 56 kB to 10 kB. The numbering
+**Candidates as numbers** cut what a hub sends for a question from about 56 kB to 10 kB, by arithmetic. The numbering
 comes from the calibration. A table for each batch would need no state on the link, but one caller's
 list would then change the size of another's.
 

@@ -55,7 +55,7 @@ The excess should get `overloaded` within 10 ms. A refusal waits for a turn of t
 hub's turns are long because it works in batches: the median was 44 ms at twice one hub's highest
 rate. Short turns would need the hub to stay under about 90% of its core, while a refusal itself costs
 about a third of an answer. By arithmetic, not by a run, that leaves under 70% of the highest rate. I
-kept the throughput. A separate process for the door would avoid the trade, and is untried.
+kept the throughput. A separate process for the door avoids the trade: see [hub-cores.md](hub-cores.md#overload).
 
 Honest nodes are still missing now and then at twice the highest rate. The last three full-size runs
 had a mean of 0.001 to 0.003 a question, where earlier ones had 0.000. Those are answers whose quorum

@@ -148,3 +148,4 @@ Gathering questions sooner when there are more nodes is the obvious next thing t
 The first calibration at 220, sent as soon as the nodes had connected, failed at once: 15 nodes on three
 hosts were late or failing. A minute later it passed unchanged. The likely cause, not confirmed, is
 that five or six cold processes on 2 cores can't all give a first answer in 80 ms.
+[hub-cores.md](hub-cores.md#220-nodes) follows up on both.
