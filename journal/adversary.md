@@ -64,7 +64,7 @@ Between rounds 3 and 4, hubs came to prefer power 1 on the public sets. The scri
 so `nudge:haze` fell to 1.3 there, which said nothing for the defence. They now expect 1, and
 `benchmarks/muting_limit.py` tries both. The later rows of rounds 4 and 5 come from such a search, with
 one review of 768 questions. `haze`, `nudge` and `feint` are set near the limits that it found.
-[The muting journal](muting.md) has the policy's side. Round 4's first attack, which is now muted:
+[The muting journal](muting-forecast.md) has the policy's side. Round 4's first attack, which is now muted:
 
     python journal/experiments/adversary/haze.py WORKLOAD
 

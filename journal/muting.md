@@ -1,204 +1,111 @@
-# Muting: keeping sets small while 8 nodes lie
+# Muting: pay for every choice, and judge by replay
 
-Figures in threes are for the synthetic data, Banking77 and CLINC150, at 40 nodes and budget 8. The
-scorer changed twice during this work, so figures compare within a section and not between sections.
-Today's are in `docs/muting.md`.
+There are 40 nodes and a budget of 8. Synthetic data is at a privacy floor of 5, and the public sets at 1.
+The *limit* is the mean size with exactly the liars muted, at the rank of a calibration that pays for
+nothing. [results.md](../docs/results.md#attacks-and-muting) has today's figures.
 
 ## The problem
 
-A flood took sets from 2.7/5.3/2.2 to 6.0/13.1/5.8, and after sly calibration to 7.6/17.7/8.1. Muting
-exactly the liars gave 2.9/6.4/2.5. So muting is enough, and the whole difficulty is knowing whom to
-mute, against liars who know the policy, without reading the scores that set the cutoffs.
+[The first policy](muting-forecast.md) chose mutings from a secret fifth of the labelled questions, so
+that the choice was blind to the cutoffs. It had three faults that no patch would mend.
 
-## Could a static change avoid the problem?
+- The fifth was not secret. Replays drew on it alone, and liars learned it in 30 s.
+- The risk of 1 in 1,000 held for each group, and liars could steer which group a hub moved to.
+- A policy that may not look at the cutoffs or the served sets can't check itself. One muting took the
+  smallest cutoff to zero, and nothing noticed.
 
-No. `experiments/muting/score_maps.py`, mean size with no attack:
+Callers could also steer it, since one reworded question counted as many.
 
-| Map of each node's support | Synthetic | Banking77 | CLINC150 |
+## A secret fifth, or a paid rank
+
+The paid rank is a union bound over every group that a muting could leave: 56 in place of 93, at 2,500
+questions with 8 muted. `experiments/muting/paid_rank.py` gives each design's mean size with exactly the
+liars muted, over 3 draws, with lists of 50 and nobody absent. It ran at 78ba407.
+
+| Data | Questions | Limit | Secret fifth | Paid | Paid, power 2 | Fifth, with the map | Paid, with the map |
+|---|---|---|---|---|---|---|---|
+| Synthetic | 1,000 | 5.37 | 5.47 | 6.08 | 6.63 | 5.36 | 5.93 |
+| | 2,500 | 5.14 | 5.19 | 5.48 | 5.53 | 5.08 | 5.41 |
+| | 10,000 | 4.98 | 5.00 | 5.13 | 5.06 | 4.89 | 5.02 |
+| Banking77 | 1,000 | 7.68 | 8.00 | 17.8 | 21.4 | 7.63 | 16.6 |
+| | 2,500 | 5.87 | 6.40 | 9.19 | 9.51 | 6.11 | 8.68 |
+| CLINC150 | 1,000 | 2.17 | 2.47 | 6.27 | 6.86 | 2.30 | 4.42 |
+| | 2,500 | 1.70 | 1.75 | 2.35 | 2.17 | 1.70 | 2.22 |
+| Phenopackets | 1,000 | 5.15 | 5.93 | 14.4 | 22.3 | 6.03 | 13.3 |
+| | 1,995 | 3.52 | 4.15 | 7.25 | 9.37 | 4.22 | 6.98 |
+
+So the fifth is far cheaper, if its policy finds the liars. `experiments/muting/secret_fifth.py` attacks
+that policy at 853f7a6, with two kinds of flood and one draw. It gives multiples of the limit.
+
+| | Synthetic | Banking77 | CLINC150 |
 |---|---|---|---|
-| Power 1 | 3.25 | 4.52 | 1.66 |
-| Power 1.5 | 3.05 | 4.52 | 1.68 |
-| Power 2 | 2.97 | 4.65 | 1.69 |
-| Power 4 | 2.95 | 4.92 | 1.74 |
-| Squared, not scaled again | 3.18 | 4.59 | 1.69 |
-| The best three candidates only | 3.26 | 4.54 | 1.67 |
-| Squared, capped at half a unit | 3.06 | 4.76 | 1.74 |
-| Squared, weighted by support for hard answers | 2.97 | 4.68 | 1.66 |
-| Squared, weighted by support for all answers | 2.94 | 4.51 | 1.69 |
-| Squared, strong nodes weighted down | 2.98 | 4.68 | 1.77 |
+| 1,000 questions, the fifth still secret | 1.10 | 2.05 | 1.17 |
+| 1,000, the fifth learned | 1.19 | 1.60 | 1.11 |
+| 2,500, still secret | 1.14 | 1.58 | 1.49 |
+| 2,500, learned | 1.13 | 2.05 | 1.63 |
 
-Nothing beats the best of powers 1, 2 and 4 by more than 1%, and none takes away a liar's unit.
+At 2,500 questions the paid rank costs no more than liars could take from the old policy. At 1,000 it
+costs much more on the public sets. It ships anyway, because only it makes the published risk true, and
+because with no attack it costs nothing. The remedy for its price is more questions.
 
-Choosing the power went wrong twice. By forecast size alone, a 7-node cluster got power 4: the size
-with no attack was the same (4.1), but the smallest cutoff fell from 273 to 21, and a flood filled
-all 50 places in place of 11. At 4 nodes the cutoff was zero. An end-to-end test caught it, and the
-choice now adds a tenth of the flood that the cutoff would allow. Then I favoured power 2, which had
-won everywhere. A sharper scorer made it lose by 1 to 2% on both public sets. The forecast ratio of
-two powers has a standard deviation of 2 to 3%, so a higher power must now win by 4%.
+**The map** spreads each node's support over the conditions that its own past replies put together. At
+2,500 questions it saves 1 to 6%. That would add a matrix for each node to every epoch, and a step to
+every answer, so it was not shipped. It was not attacked. At 1,000 questions it saved 30% on CLINC150.
 
-## The live watch, design by design
+## Attempts to make the rank cheaper
 
-**1. Forecast the size for any muted group, and mute the best group.** The idea was that a direct
-measure can't be dodged: whatever liars add, muting them takes away. It failed, because 500 questions
-place the cutoff only roughly. On one CLINC150 draw the forecast cutoff was 4,045 and the true
-one 2,242. A flood pays exactly up to the true cutoff, so sets of 8.1 were forecast as 1.8.
+| Idea | What happened |
+|---|---|
+| A rank for each size of group | The smallest groups decide the set, and they are the ones that need the lowest rank. So it was not built. |
+| Giving all of the risk to the case with 8 muted | 59 in place of 56. It would cost every calibration that is never attacked. |
+| Presuming power 2, so that it has the unpaid rank | Built. With the scorer of the time, power 2 beat power 1 on nearly every workload: 11.2 against 18.2 on Phenopackets with the liars muted. The scorer was then made sharper, which gives the same with no new field in the record, so it was dropped. |
+| Using only the risk that the unpaid rank leaves over | The leftover saw-tooths with the number of questions, and one more could lower the paid rank by 7. A little is now always kept back, and the fall is 3 at most. |
 
-**2. Six levels, and a ratio of ratios.** Sizes are forecast at 0.35 to 1.3 times the cutoff, and the
-level with the most growth is used. The evidence is the group's gain on live questions over its gain
-on the set-aside ones, which cancels the forecast's error. Over 6 draws of each data set:
+## Finding the liars
 
-| Traffic | Growth | The ratio of ratios, for the best group |
-|---|---|---|
-| Honest | 0.98 to 1.05 | 1.00 |
-| Honest, the hardest third only | 1.31 to 1.46 | 1.00 to 1.01 |
-| A flood of a quarter of the questions | 1.23 to 1.43 | 1.20 to 1.43 |
-| A full flood | 2.0 to 2.6 | 2.0 to 2.6 |
+A table takes seconds, so the policy compares mutings with an estimate that takes milliseconds. Most of
+its faults came from trusting that estimate.
 
-Growth alone would have muted on hard questions. The ratio lets the bar be as low as 1.09.
+**It missed a full flood.** After a `cliff` calibration, only groups that hold all 8 liars have a low
+cutoff, and a search by regression doesn't find them. On Banking77 it saw a quarter of the true size, and
+liars held 2.1 times the size of muting them, unnoticed. The policy now reads the sets that were served.
 
-**3. Whom to suspect.** Liars among the 8 top-ranked nodes, under a flood that spends a fifth:
+**The smallest estimate is often for the wrong group.** A flood is priced for the present epoch, so it
+looks harmless under any other. Liars that each paid for candidates of their own kept hubs changing
+epochs, at 3 times the limit. The policy now takes the likeliest group that pays.
 
-| Sign | The rest goes to true scores | The rest backs the answer |
-|---|---|---|
-| Rise in blame for doubtful candidates | 7.3 to 8 | 0 to 0.3 |
-| Rise in *aim*: the share of support for runners-up that lands near the cutoff | 7.2 to 8 | 8 |
-| Support near the cutoff over support for hard answers | 2.3 to 7.8 | 1 to 7.5 |
-| Least support for hard answers, after sly calibration | 6.3 to 7.3 | 6.3 to 7.3 |
+**Stalled nodes looked like liars.** The policy was tuned with every node answering. With two absent,
+their zeros stood out. And where cutoffs are near zero, the estimate was half the real size, so every
+muting seemed to break its promise. Hubs swapped liars for honest nodes, in 22 to 28 epochs in ten
+minutes, and synthetic sets held 9.5 where muting the liars gives 5.8. Signs now count only what a node
+answered, and the promise is the size that the real rule gave.
 
-Blame alone points at honest nodes when liars back the answer, since the liars then make fewer wrong
-guesses than before. The search starts from blame, aim and least support. Adding their sum as a fourth
-sign found nothing more at the worst draw, and put an honest node in place of a liar once in 36 floods.
+`experiments/muting/signs.py` removes each way of finding suspects, on 158 floods that were worth muting.
 
-**4. The smallest group is the wrong group.** A packed flood collapses when 4 or 5 of its liars go, so
-the search muted 4 to 7, and the rest aimed again. Nodes that stand out as the group does are now
-added: exactly the 8 in 36 of 36 full floods. Members that don't add to the ratio are dropped, since
-they got in by forecast error and would take a liar's place.
-
-**5. Muted liars won their places back.** In the first simulation, 8 muted liars that backed the answer
-looked better than any honest node, and the policy swapped them for 8 honest ones. Evidence is now
-judged with all muted nodes left out. Only the price of a swap counts those that come back.
-
-**6. The cliff.** Liars gave every answer their whole unit, except on just enough questions to lower the
-true cutoffs. The forecast took them for the best nodes, left them out of each candidate's best group,
-and missed a full flood: 2.4 to 3.3 times the usual size, for ever, in 5 of 6 runs. 500 questions can't
-tell 3.4% from 3.9%, so no better estimate helps. A second, *wary* forecast assumes that the best nodes
-lied. My first version recomputed its cutoff for each group, and muted 8 weak honest nodes because
-that raised it. With the cutoff fixed and only standouts muted, the full flood was caught in 9 of 9.
-
-**7. How much gain to ask for.** Asking for a forecast gain of 4% left creeping floods of 1.5 times
-alone on Banking77, because the forecast overprices muting after sly calibration. A group that stands
-out now needs only 0.95. One that doesn't needs 1.25: at 1.04, liars backing the answer got only honest
-nodes muted in 3 of 12 Banking77 draws. The price of a low bar is that some mutings make sets larger:
-liars that calibrate high and then hide the answer had shrunk Banking77's sets to 3.2, and muting them
-gave 5.3. That is the size that any 8 liars can force by stalling.
-
-Liars that frame can still get honest nodes muted. At power 2 on CLINC150 they had 8 muted, and sets
-stayed at 1.37 times the usual size over ten minutes, at a cost of 17 epochs.
-
-## Sly calibration
-
-Liars muted at calibration, when they withhold the answer on the hardest 5%:
-
-| Test | Synthetic | Banking77 | CLINC150 |
+| Without | Floods missed | The worst, over the size of muting the liars | Liars muted, of 8 |
 |---|---|---|---|
-| Each node alone, mean of 18 draws | 2.4 | 0.1 | 0.1 |
-| The group's joint surprise, mean of 40 draws | 7.9 | 7.6 | 7.2 |
+| Nothing | 0 | | 7.94 |
+| Trying the top 8 of each sign | 2 | 1.30 | 7.84 |
+| Nodes that stand out | 4 | 1.33 | 7.76 |
+| A node's share of the support near the cutoff | 0 | | 7.70 |
+| That share against its share for weaker candidates | 2 | 1.33 | 7.77 |
+| That support against its support for hard answers | 0 | | 7.94 |
 
-A node that backs none of 16 hard answers is not unusual on the public sets. Eight that back none of
-the same 16 are. The test muted honest nodes in 2 of 120 honest calibrations, one or two each time, so
-such small groups now need far more evidence: 0 of 120. With the final scorer it finds fewer on the
-public sets, about 6 and 7, and often takes one honest node along. Liars escape it by keeping 30% of
-the hard answers. So it is a help, and what really bounds sly liars is the live bar.
+The last was removed. So were a cap on each caller's weight, which the sample's turns already give, and
+a second look at nodes before their release. `experiments/muting/without.py` removes each mechanism that
+is left, and some test fails each time.
 
-Muting by worst-case size can't find them. Whether zero-calibrated liars are muted or not, the smallest
-cutoff is that of the 24 weakest honest nodes. The gain comes only from knowing who the liars are.
+## Stallers
 
-## Hazes and decoys
+- Asking that a staller's questions span 8 topics was meant to excuse one poison question. It let liars
+  stall on the 7 commonest topics for ever, which is 10 to 28% of all questions. Two questions now count
+  as one only if most nodes scored them alike.
+- On real networks, 8 honest nodes at 80 ms were muted for resending packets, against a bar of 1.5 times
+  the usual wait. The bar is now 4 times.
+- Rationing every epoch would give liars that stall in relay 30 s of full sets at each turn. Epochs that
+  only add to a muting soon run out of places, so they are not rationed.
 
-Liars that flood a little at calibration make the watch take their flood for usual. We believed that
-this reached 2.15 times the usual size. Once the liars expected power 1, which hubs mostly choose, the
-worst of 4 draws was 1.74/2.77/2.60.
-
-The first idea was a longer live window, so that a small excess would add up. It was not built. A haze
-leaves no excess over the set-aside questions, and the live floods that were missed already stood 12
-to 50 standard errors out. What the watch lacked was suspects, not evidence.
-
-| Step | Why | Worst draw after it, Banking77 / CLINC150 |
-|---|---|---|
-| Search the calibration at more than power 2 | Squaring crushes a flood that sits beside 65% on the answer, so one priced for power 1 was invisible | |
-| Lower the wary bar there from 1.45 to 1.15 | Honest standouts reached 1.07 in 120 calibrations; most hazes that mattered, 1.3 to 1.9 | |
-| Try every level in the wary watch | At the level that grew most nobody stood out. At the next, all 8 did. | 1.88 / 1.78 |
-| *The liars add decoys* | Each wastes support on a hopeless candidate of its own, so its aim looks ordinary | 2.06 / 2.12 |
-| At calibration, try the nodes that calibrated best, with no other sign | A cliff must look the best, or the plain forecast sees it. Honest best groups gain at most 1.19 in 160 calibrations, and hazes that held 1.9 times gain 1.4 or more. The bar is 1.3. | |
-| Live, add the rise in support near the cutoff as a sign | It is an amount, not a share, so decoys don't dilute it | not run / 2.06 |
-| Search two levels, and let a group with no sign pass on gain times swelling | The search had found 6 to 8 liars, at gains of 1.17 to 1.20 against a bar of 1.25. The one framed group had a swelling of only 1.11. | 1.87 / 1.94 |
-
-The steps were tuned on 3 or 4 draws. `docs/muting.md` has the result with 4 more.
-
-What failed:
-
-- The same amount as a sign at calibration. With no baseline for each node, liars stood only 0.7 to
-  2.6 deviations out, as large honest hospitals do.
-- The lower bar for any group. It muted an honest node in 4 of 20 calibrations of 7 CLINC150 nodes, so
-  one or two nodes still need 1.45. That made it 0 of 20.
-- One bar for the best group at any budget. At 40 nodes and budget 13, honest groups gained up to 1.35,
-  so the bar grows with the budget's share.
-
-One cost remains. With highly specialised hospitals and 250 questions set aside, 1 of 20 honest
-calibrations muted someone, where none had. That count is from before the stricter bar for small groups.
-
-**Still open:** sly liars with a small flood and decoys sit at about 2 times. Most of that is the low
-cutoff, which they get for withholding a few answers that the set-aside questions can't prove. Each
-round of new attacks has found more than the last defence allowed for, and the next may too.
-
-## Setting fewer questions aside: measured, and not shipped
-
-| Banking77 / CLINC150 | A fifth | A tenth |
-|---|---|---|
-| No attack, over the bare rule on all questions, 8 draws | +5% / +4% | +1% / +1% |
-| Sly liars at the watch's limit, worst of 4 draws | 1.79 / 1.93 | 2.03 / 2.00 |
-| A haze of 25% with decoys, likewise | 1.46 / 1.54 | 1.96 / 2.14 |
-
-A tenth still misses the bare rule, and takes the attacks past 2 times. Its rows tried liars that
-expect power 1 only, so they understate the loss.
-
-## Time
-
-- Remembering blame across turns needs no extra state. Each squad is muted when its turn comes, and
-  strikes stay in the record. A finding that meets the rate limit is kept until it can be acted on.
-- "Release a node if its muting didn't shrink sets" would release the first squad when the second takes
-  over. A first offender is released early only if sets would clearly be smaller with it back.
-- The latest asking stands for a question. With the first, liars could behave once and flood the repeats.
-- Counting each question once hides a flood of the hot ones, so those get a second look.
-- Scores are forgotten at each new epoch. Otherwise a node that was cleaned up and let back was muted
-  again on the old evidence.
-- A calibration ends terms. Keeping them would save one flood of a few seconds, and would keep nodes
-  muted after a clean-up.
-
-The child's resident memory on Banking77 stayed at 53.5 to 53.6 MB over 60 derived epochs, each with a
-flood to find. With a new policy in each epoch it began at 53.4 MB, peaked at 58.4 and ended at 53.5.
-
-Before the searches above were widened, a review of honest traffic took about 20 ms of CPU at 40 nodes
-and 50 ms at 220. One that found a flood took 0.3 s and 2.3 s, and `choose` 0.1 s and 0.3 s.
-The hot path takes 1 µs a question. In a thread, the review took p99 at 2,500 questions a second
-from 31 to 110 ms, so it runs in a child process.
-
-## Proof of guilt: measured, and not shipped
-
-Counting the liars as missing gives 2.29/3.24/1.31, against 3.12/5.46/1.91 for muting them and
-2.91/4.58/1.68 with no attack. `experiments/muting/guilt.py` convicts a node whose own replies (their
-top support and their breadth) differ from its own set-aside ones, with a chance of 1e-9 for an honest
-node on exchangeable questions. No other node can affect the test.
-
-| Nodes convicted | Synthetic | Banking77 | CLINC150 |
-|---|---|---|---|
-| Liars, full flood | 8 | 8 | 8 |
-| Liars, creeping | 0 | 0 | 8 |
-| Honest, no drift | 0 | 0 | 0 |
-| Honest, the hardest third of the questions | 1 | 0 | 2 |
-| Honest, ten topics asked over and over | 1 | 0 | 0 |
-| Honest, lists of 20 in place of 50 | 40 | 37 | 40 |
-
-Ordinary drift convicts honest nodes, and anyone who may ask questions can cause drift. A convicted
-honest node plus 8 liars is over the budget, which breaks P1 in silence. The one proof that drift can't
-touch is a node contradicting its own earlier reply, and the replay check already counts that as missing.
+**Still open.** Two unfinished nodes fill every set until they are muted, so a relay gets four turns in
+each term, and is the worst attack on an open epoch. A hub could stop waiting for such a node at once and
+call it absent, with no new epoch. That needs a proof that P6 survives, since absence would then follow
+earlier questions. It was not built.
