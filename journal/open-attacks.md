@@ -54,7 +54,8 @@ adds 1.2% of the catalogue to the mean: under 1 with a list of 50, and over 200 
 **From strata.** A stratum's cutoffs come from its own hard questions, so they are lower. `swamp` prices
 its flood against them, after hiding only that stratum's answers at calibration. `alarm` buys the
 `backed` mark, which is what a clinician sees first. Neither changes the guarantee.
-docs/attacks.md has their figures.
+On the synthetic data at a floor of 5, `alarm` took the conditions marked `backed` from 0.1 to 8.3 for each
+question. It makes `answers` no larger, so hubs don't mute for it.
 
 ## Should `evaluate` send a file's lists?
 
