@@ -102,7 +102,8 @@ These runs found two faults that loopback had hidden.
   nothing on a short link. Over three runs each, mean sets fell from 5.8, 6.6 and 6.9 to 4.7, 5.2 and 5.3. The
   p99 rose from 216, 185 and 183 ms to 266, 239 and 191. Small sets come before speed, so it stays.
 - **Far nodes were muted for stalling:** 8 of the 10 within two minutes, which is why each of those series
-  drifts. The bar was set by the twelfth slowest node, a near one. It now leaves room for a resent packet.
+  drifts. The bar was set by the twelfth slowest node, a near one. It now leaves room for a resent packet, and a
+  later run of 80 s ended with 2 nodes muted.
 
 With no loss at all, 0.27 nodes were still missing from the average answer. That is about what BBR's pause every
 10 s would give, but I did not confirm it.
@@ -115,3 +116,7 @@ for the one that is catching up. I suspected the catching up itself, but after a
 new questions only about 10 ms later than usual. So the node was left alone.
 A node whose heartbeats have stopped is not asked, so it can't give its place back. If a fourth stall begins just
 then, those few questions wait for it or for the deadline.
+
+A calibration under stalls gives waits of 1 to 3 s when everything shares one machine. I first blamed the change of
+epoch. But the slow answers fall in the seconds when three hubs build their tables, with 8 threads each, and on
+separate machines the change itself cost under 75 ms. Giving those threads a lower priority is untried.
