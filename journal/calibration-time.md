@@ -67,3 +67,17 @@ already full. I removed the change.
 The fill's cost is the table's entries times the questions near a cutoff, so it grows with the calibration. A muting
 of one node on 25,000 questions needs most of that again, and no arrangement of 8 threads fits it in 3 s. That would
 take a different method: for example, cutoffs computed only when a decision needs them.
+
+## What is left
+
+Both [targets are missed](../docs/results.md#a-large-calibration). In one busy run, asking and tuning took 21 s, copying
+200 MB to the replicas 3 s, and the build 11 s.
+
+The most promising lead is the pace. On a quiet machine, one calibration of 2,500 questions on nodes that had just started
+took 37 s and ended at 198 a second. That is what the slow rise gives after a fall to the lowest rate at the very start.
+The likely cause, not confirmed, is a node that was still profiling its first candidates. A slowdown should be forgotten
+once the node has kept up for a while.
+
+With a catalogue of 20,000 conditions, of which 2,000 are rare and never excluded, 10 hospitals on a busy machine
+calibrated in 11 to 14 s, against 3 s with 100. Every other command but `evaluate` took under a second. But at 300 questions a
+second p99 was about 1 s. The hubs were not saturated, so the load generator may be the limit.

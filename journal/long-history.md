@@ -1,7 +1,7 @@
 # What a long history slows
 
 `benchmarks/history.py` gives a small cluster a month of audit files or a year of epochs, and times the commands. The
-times here are from a busy machine with a busy disk. [The results](../docs/results.md#a-long-history) has quiet ones.
+times here are from a busy machine with a busy disk. [The results](../docs/results.md#a-long-history) has a quiet one for `explain`.
 
 ## Finding an audited answer
 
@@ -31,6 +31,9 @@ and checks the files in the background. The trouble was elsewhere, wherever reco
 | A wiped replica's recovery | The same, and a round trip. Each arrival also sorted every name again for the inventory. | 24 records at once, and the names stay sorted |
 | The first `prune` after a start took 18 s | A trip to a thread for each record | 100 in a trip |
 | Every new epoch | Finding the newest parsed every name, on the event loop | The records stay sorted |
+
+With the changes, 15,000 records took 26 s to restore and 36 s to copy to a wiped replica, so a year still takes a
+minute or two. The change to `prune` has not been timed. A backup of the year took 15 s.
 
 After the changes, `py-spy` shows a recovering replica in the file system's calls: creating, syncing and renaming. Going
 much faster would take many records in one file, which is a new format. A running checksum for the inventory would
