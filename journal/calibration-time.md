@@ -80,4 +80,4 @@ once the node has kept up for a while.
 
 With a catalogue of 20,000 conditions, of which 2,000 are rare and never excluded, 10 hospitals on a busy machine
 calibrated in 11 to 14 s, against 3 s with 100. Every other command but `evaluate` took under a second. But at 300 questions a
-second p99 was about 1 s. The hubs were not saturated, so the load generator may be the limit.
+second p99 was about 1 s. Whether a hub or the load generator was the limit is not known.
