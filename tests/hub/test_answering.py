@@ -3,11 +3,9 @@
 import asyncio
 import time
 from types import SimpleNamespace
-from unittest.mock import patch
 
 import pytest
 
-from concordance.hub.answering import answerer
 from concordance.hub.answering.answerer import Answerer
 from concordance.hub.http.asking import Asking
 from concordance.hub.nodes.tally import Panel
@@ -61,16 +59,6 @@ async def with_receipts(bench, deadline_ms=4_000):
     await bench.ask()
     await asyncio.sleep(0.11)  # until the timers are next refreshed
     return nodes
-
-
-@scenario
-async def test_a_hub_calls_itself_quiet_only_while_answers_are_few(bench):
-    for name in NAMES:
-        bench.connect(name)
-    assert (await bench.ask()).quiet_hub
-    with patch.object(answerer, "time", SimpleNamespace(monotonic=int, time_ns=int)):
-        burst = await asyncio.gather(*(bench.ask() for _ in range(150)))
-    assert burst[0].quiet_hub and not burst[-1].quiet_hub
 
 
 @scenario

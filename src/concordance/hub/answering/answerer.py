@@ -19,6 +19,7 @@ from concordance.hub.answering.candidates import (
 )
 from concordance.hub.answering.reading import Reader, Reading
 from concordance.hub.answering.set_sizes import SetSizes
+from concordance.hub.answering.spare_time import SpareTime
 from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.epochs.prepared import PreparedEpoch
 from concordance.hub.nodes.fanout import Fanout
@@ -28,14 +29,9 @@ from concordance.hub.nodes.tally import Asked, Tally
 from concordance.hub.refusal import HubRefusal, overloaded
 from concordance.merge.sparse import gather
 from concordance.wire.api import Answer, AskRequest, AuditEntry, Trace
-from concordance.wire.bucket import Bucket
 
 _MAX_ATTEMPTS = 3
 _MAX_IN_PROGRESS = 20_000
-# A send to the nodes costs the same for one question as for a few. So below this rate, callers do
-# best to share one hub, whose batches are then larger.
-_QUIET_PER_S = 1_000
-_QUIET_BURST = 100
 
 Observer = Callable[[PreparedEpoch, Asked, Tally], None]
 
@@ -59,7 +55,7 @@ class Answerer:
         self._audit = audit
         self._limit = InflightLimit(smallest=8, first=1_024, largest=4_096, queueing_share=0.3)
         self._in_progress = 0
-        self._quiet = Bucket(_QUIET_PER_S, 2 * _QUIET_BURST)
+        self._spare_time = SpareTime(time.monotonic(), time.process_time())
         self._suggestions = Suggestions()
         self._reader: Reader | None = None
         self._observers = observers  # each gets every live question's closed tally
@@ -201,13 +197,8 @@ class Answerer:
             [epoch.panel.names[seat] for seat in responses.unfinished],
             decision.liars_tolerated,
             reading.is_unusual,
-            self._is_quiet(),
+            self._spare_time.is_quiet(time.monotonic(), time.process_time()),
         )
-
-    def _is_quiet(self) -> bool:
-        """Call once for each answer."""
-        self._quiet.take(now_s := time.monotonic())
-        return not self._quiet.wait_s(now_s, _QUIET_BURST)
 
 
 def _refusal(tally: Tally) -> HubRefusal:
