@@ -81,3 +81,26 @@ once the node has kept up for a while.
 With a catalogue of 20,000 conditions, of which 2,000 are rare and never excluded, 10 hospitals on a busy machine
 calibrated in 11 to 14 s, against 3 s with 100. Every other command but `evaluate` took under a second. But at 300 questions a
 second p99 was about 1 s. Whether a hub or the load generator was the limit is not known.
+
+## A parallel build holds up live answers
+
+Building all depths and floors side by side halved the build, and nobody had asked questions during it.
+Each row is two mutings by an operator, on 2,500 questions, with 40 nodes and 3 hubs on one idle 32-core
+machine. The p99 is over 9 s at 300 questions a second.
+
+| Build | The muting takes | p99 |
+|---|---|---|
+| Side by side, 8 threads | 2.8–3.1 s | 400 and 776 ms |
+| The same, with no quadratic proof | 2.7–3.1 s | 451 and 547 ms |
+| The same, with one quadratic proof at a time | 3.7–3.8 s | 398 and 545 ms |
+| The same, with the threads at the lowest priority | 3.8–4.1 s | 849 and 1,043 ms |
+| **Side by side, 4 threads** | 4.4 s | 156 and 206 ms |
+| One floor at a time, 8 threads | 7.4–7.5 s | 37 and 43 ms, but the run ended before the build did |
+
+A profile showed the build's threads holding the GIL for two samples in three, most often in the quadratic
+proof. So I blamed that proof, and leaving it out changed little. Lower priority made things worse, as it
+would if a thread loses the processor while it holds the GIL. The likely cause is the GIL, since each
+of the hub's TLS calls must win it back, but I did not find which steps matter.
+
+Four threads are a compromise between ending a flood and the wait. A build in a child process, which hands
+the table back in shared memory, should avoid the choice. It was not built.

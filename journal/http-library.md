@@ -74,3 +74,20 @@ hubs in turn, and 5.4 with all questions to one.
 | **The hub says when it is quiet** | Kept. With no such word, clients take turns as before. |
 
 Only the last was built.
+
+**My first test of "quiet" was wrong.** It was a rate, under 1,000 answers a second. But what fills a
+hub is the number of sends times the number of nodes. At 220 nodes, 300 a second made one hub 76% busy, and
+the calm p99 rose from 30 to 86 ms. On a slow machine, 40 nodes did the same: from 14 ms to 20–34. A hub is
+now quiet while its process uses under 0.7 of a core, which also covers the building of a table.
+
+`experiments/one-hub/variants.py` switched one running cluster of 40 nodes between the choices, three times
+for 6 s each, on an idle 32-core machine with no liars:
+
+| At 300 a second | Cores | p50, ms | p99, ms |
+|---|---|---|---|
+| Three hubs in turn | 4.1–5.2 | 3.4–4.2 | 7–10 |
+| **One hub, gathering for 2 ms** | 3.5–3.9 | 6.3–6.5 | 11–14 |
+| One hub, 5 ms | 3.1–3.6 | 8.6–9.8 | 14–16 |
+| One hub, 8 ms | 2.7–3.1 | 11.5–12.1 | 18–21 |
+
+Gathering for 2 ms is the last step that stays within the 15 ms target on this machine.

@@ -1,4 +1,4 @@
-"""One hub or three in turn, and how long to gather, at 300 a second. Runs at commit 458b445.
+"""One hub or three in turn, and how long to gather, at 300 a second. Runs at commit 6d8b290.
 
 python journal/experiments/one-hub/variants.py WORKLOAD honest --seconds 8
 """

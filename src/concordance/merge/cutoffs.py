@@ -16,8 +16,8 @@ from concordance.merge.limits import table_entries
 from concordance.merge.slopes import cutoff, fit_slopes, sample_drops
 from concordance.merge.workers import BuildThreads, side_by_side, usable_cores
 
-# A hub builds while it serves, and so may its neighbours on the machine.
-DEFAULT_THREADS = min(max(usable_cores() // 2, 2), 8)
+# A hub builds while it serves, and more threads than this hold its answers up.
+DEFAULT_THREADS = min(max(usable_cores() // 2, 2), 4)
 CUTOFFS_PER_TASK = 1 << 20
 # In percent of the fitted slope. A bound is tightest where its slope resembles the live support.
 TABLE_SLOPES = (0, 30, 60, 100)
