@@ -18,7 +18,7 @@ import uvloop
 
 from concordance import Client
 from concordance.hub.fronts import pool
-from concordance.hub.fronts.window import Window
+from concordance.hub.fronts.window import RelayWindow
 from concordance.hub.http.bodies import Response, as_problem
 from concordance.hub.http.server import Server
 from concordance.hub.http.tls import HttpsCertificate
@@ -235,7 +235,7 @@ def test_a_front_refuses_the_excess_for_an_overloaded_hub_and_has_it_counted():
 
 
 def overloaded_window():
-    window = Window()
+    window = RelayWindow()
     assert all(window.admit(0) for _ in range(100))
     window.leave(0, 0, 0.01, overloaded=True)
     return window
@@ -250,7 +250,7 @@ def test_a_window_shrinks_once_for_the_refusals_of_one_moment():
 
 @pytest.mark.parametrize(("again_s", "is_cut"), [(0.25, True), (0.9, False)])
 def test_a_window_shrinks_for_a_standing_queue_and_not_for_one_stall(again_s, is_cut):
-    window = Window()
+    window = RelayWindow()
     assert all(window.admit(0) for _ in range(500))
     for _ in range(100):
         window.leave(0, 0.1, 0.2, overloaded=False)

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from concordance.epoch.record import EpochRecord, encode_record
 from concordance.epoch.rule import EpochRule
 from concordance.hub.consensus.archive import Epoch
-from concordance.hub.epochs.lifecycle import Outcome
+from concordance.hub.epochs.lifecycle import ProposalOutcome
 from concordance.hub.muting import driver
 from concordance.hub.muting.terms import Mutes
 from concordance.hub.nodes.tally import Asked, Panel, Tally
@@ -46,7 +46,7 @@ class Epochs:
         if self.refusals:
             raise self.refusals.pop(0)
         self.epoch.record = replace(draft.record, number=self.epoch.record.number + 1)
-        return Outcome(self.epoch.record, acknowledged=True, is_new=True)
+        return ProposalOutcome(self.epoch.record, acknowledged=True, is_new=True)
 
 
 @pytest.fixture(autouse=True)

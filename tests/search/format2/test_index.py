@@ -6,7 +6,7 @@ from collections import Counter
 
 import pytest
 
-from concordance.node.search.format2.index import Index
+from concordance.node.search.format2.index import Format2Index
 from tests.search.corpora import snapshot_of
 from tests.search.format2 import writer
 
@@ -49,7 +49,9 @@ def indexed(folder, corpus, **options):
     """Each text ends with a word of its own, by which a test can tell that it was found."""
     for number, text in enumerate(corpus):
         text.append(f"n{number}")
-    index = Index(snapshot_of(folder, map(" ".join, corpus), writer.write_format_2), 1, **options)
+    index = Format2Index(
+        snapshot_of(folder, map(" ".join, corpus), writer.write_format_2), 1, **options
+    )
     return index, [index.phrase(text[-1]) for text in corpus]
 
 
@@ -89,7 +91,7 @@ def test_a_corpus_sorted_by_department_is_sampled_throughout(tmp_path):
 def test_mentions_equal_the_plain_definition(tmp_path):
     rng = random.Random(0)
     corpus = [[f"n{number}", *rng.choices("abc", k=12)] for number in range(100)]
-    index = Index(snapshot_of(tmp_path, map(" ".join, corpus), writer.write_format_2), 1)
+    index = Format2Index(snapshot_of(tmp_path, map(" ".join, corpus), writer.write_format_2), 1)
     for text in corpus:
         phrases = [rng.choices("abc", k=rng.randint(1, 4)) for _ in range(8)]
         found = index.mentions(text[0], [index.phrase(" ".join(each)) for each in phrases], 1)

@@ -15,7 +15,7 @@ from concordance.epoch.record import (
 )
 from concordance.hub.calibration.pace import usual_highest_per_s
 from concordance.hub.calibration.panel import catalogue_prepared, differs_from, members_of, panel_of
-from concordance.hub.calibration.questions import Questions, questions_for
+from concordance.hub.calibration.questions import CalibrationPlan, questions_for
 from concordance.hub.calibration.report import estimated_size, mean_size, outlook_of, report_on
 from concordance.hub.calibration.scoring import Scoring
 from concordance.hub.calibration.zero_cutoff import explain_zero_cutoff, may_have_zero_cutoff
@@ -111,7 +111,7 @@ class Calibrator:
         return report
 
     def _panel(
-        self, request: CalibrationRequest, previous: EpochRecord | None, questions: Questions
+        self, request: CalibrationRequest, previous: EpochRecord | None, questions: CalibrationPlan
     ) -> Panel:
         names = self._orders.roster(self._config.members)
         if not names:
@@ -128,7 +128,7 @@ class Calibrator:
         self,
         request: CalibrationRequest,
         previous: EpochRecord | None,
-        questions: Questions,
+        questions: CalibrationPlan,
         panel: Panel,
     ) -> EpochRecord:
         """All of the record that is fixed before any score is seen."""

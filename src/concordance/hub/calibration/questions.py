@@ -11,7 +11,7 @@ from concordance.wire.api import CalibrationRequest, LabelledQuestion
 from concordance.wire.catalogue import BadCatalogue, Catalogue, fold, without_respellings
 
 
-class Questions(NamedTuple):
+class CalibrationPlan(NamedTuple):
     """All that a calibration will ask, in the parts of a `Calibration`."""
 
     cutoff: list[CalibrationQuestion]
@@ -47,7 +47,7 @@ class Questions(NamedTuple):
 
 def questions_for(
     request: CalibrationRequest, stored: Calibration | None, alpha: float
-) -> Questions:
+) -> CalibrationPlan:
     """What the request gives, with the stored calibration standing in for what it leaves out."""
     default, catalogue = _default_and_catalogue(request, stored)
     labelled, extra = request.questions, request.extra_questions
@@ -73,7 +73,7 @@ def questions_for(
             f"the default list has {len(default)} candidates, and too few of these questions have "
             f"a list over {bands[-1].longest}; leave their own lists out, or use --own-lists",
         )
-    return Questions(
+    return CalibrationPlan(
         questions,
         extras,
         default,

@@ -64,7 +64,7 @@ _NO_TABLE_WAIT_S = 0.03
 Change = Callable[[Epoch | None], Awaitable[Epoch]]
 
 
-class Outcome(NamedTuple):
+class ProposalOutcome(NamedTuple):
     """The saved epoch in which a change holds."""
 
     record: EpochRecord
@@ -204,13 +204,13 @@ class Epochs:
         """Fail before long work on a draft that could not be saved."""
         self._replication.require_majority()
 
-    async def propose(self, change: Change) -> Outcome:
+    async def propose(self, change: Change) -> ProposalOutcome:
         """Save `change` of the newest epoch, and wait for it to be acknowledged."""
         try:
             record, is_new = await self._save(change)
         except DiskError as error:
             raise HubRefusal("not_saved", str(error)) from error
-        return Outcome(record, await self._acknowledgement(record), is_new)
+        return ProposalOutcome(record, await self._acknowledgement(record), is_new)
 
     async def _save(self, change: Change) -> tuple[EpochRecord, bool]:
         own: Epoch | None = None  # the last attempt, if it was written and then outbid

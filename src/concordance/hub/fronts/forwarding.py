@@ -28,7 +28,7 @@ from concordance.hub.fronts.relaying import (
     Shed,
     ToFront,
 )
-from concordance.hub.fronts.window import Window
+from concordance.hub.fronts.window import RelayWindow
 from concordance.hub.http.bodies import Caller, Response, as_problem, decode_body
 from concordance.hub.http.parsing import Head
 from concordance.hub.http.sharing import PlacesQueue
@@ -69,7 +69,7 @@ class Forwarding:
         self._token_names: dict[str, str] = {}  # by Authorization header
         self._questions = asyncio.Semaphore(_MOST_QUESTIONS)
         self._unidentified = PlacesQueue(_MOST_UNIDENTIFIED)
-        self._window = Window()
+        self._window = RelayWindow()
         self._reader: Reader | None = None
         self._shed = 0  # that the hub has not been told of
 

@@ -11,7 +11,7 @@ from pathlib import Path
 import msgspec
 
 from concordance.hub.fronts.forwarding import Forwarding
-from concordance.hub.fronts.relaying import Ready, Settings
+from concordance.hub.fronts.relaying import FrontSettings, Ready
 from concordance.hub.http.server import Connections
 from concordance.hub.http.tls import CERTIFICATE_POLL_S, HttpsCertificate
 from concordance.wire.service import run_service, start_logging
@@ -20,7 +20,7 @@ _HOST_BYTES = 256
 _TAKEN_IN_A_TURN = 16
 
 
-async def _serve(settings: Settings) -> None:
+async def _serve(settings: FrontSettings) -> None:
     loop, forwarding = asyncio.get_running_loop(), Forwarding()
     files = settings.certificate
     certificate = HttpsCertificate(*map(Path, files)) if files else None
@@ -54,4 +54,4 @@ if __name__ == "__main__":
     for number in (signal.SIGINT, signal.SIGTERM):
         signal.signal(number, signal.SIG_IGN)  # its hub says when to stop
     start_logging()
-    run_service(lambda _: _serve(msgspec.json.decode(sys.argv[1], type=Settings)))
+    run_service(lambda _: _serve(msgspec.json.decode(sys.argv[1], type=FrontSettings)))

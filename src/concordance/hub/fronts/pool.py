@@ -20,7 +20,7 @@ from pathlib import Path
 import msgspec
 
 from concordance.hub.answering.reading import Reader
-from concordance.hub.fronts.relaying import Settings, Stop
+from concordance.hub.fronts.relaying import FrontSettings, Stop
 from concordance.hub.fronts.serving import Serving
 from concordance.hub.http.server import DRAIN_S, Server
 
@@ -148,7 +148,9 @@ class Fronts:
         hand_over.setblocking(False)
         with its_relay, its_hand_over:
             descriptors = its_relay.fileno(), its_hand_over.fileno()
-            settings = msgspec.json.encode(Settings(*descriptors, self._count, self._certificate))
+            settings = msgspec.json.encode(
+                FrontSettings(*descriptors, self._count, self._certificate)
+            )
             command = [sys.executable, "-P", "-m", f"{__package__}.front", settings.decode()]
             process = subprocess.Popen(command, stdin=subprocess.DEVNULL, pass_fds=descriptors)
         return process, relay, hand_over

@@ -16,7 +16,7 @@ _MAX_FRAME_BYTES = 8 * MAX_CALIBRATION_BYTES
 Content = bytearray | Problem  # a request's body, or why it could not be read
 
 
-class Settings(msgspec.Struct):
+class FrontSettings(msgspec.Struct):
     """A front's argument, in JSON."""
 
     relay: int  # the descriptor for messages
@@ -25,15 +25,15 @@ class Settings(msgspec.Struct):
     certificate: tuple[str, str] | None  # its file and its key's. None: plain HTTP.
 
 
-class Message(msgspec.Struct, array_like=True, gc=False):
+class RelayMessage(msgspec.Struct, array_like=True, gc=False):
     """The base of all messages. Most carry the number that the front gave a request."""
 
 
-class Ready(Message, tag=0):
+class Ready(RelayMessage, tag=0):
     """Front to hub, once: it can take connections."""
 
 
-class Relayed(Message, tag=1):
+class Relayed(RelayMessage, tag=1):
     """Front to hub: a request. A question comes with its body if its token was good last time."""
 
     number: int
@@ -43,40 +43,40 @@ class Relayed(Message, tag=1):
     reading: Reading | None = None
 
 
-class Body(Message, tag=2):
+class Body(RelayMessage, tag=2):
     """Front to hub, after `BodyWanted`."""
 
     number: int
     content: Content
 
 
-class Left(Message, tag=3):
+class Left(RelayMessage, tag=3):
     """Front to hub: the caller of a long request has hung up."""
 
     number: int
 
 
-class Shed(Message, tag=4):
+class Shed(RelayMessage, tag=4):
     """Front to hub: it has refused this many more questions as `overloaded`."""
 
     count: int
 
 
-class Identified(Message, tag=5):
+class Identified(RelayMessage, tag=5):
     """Hub to front: the request's token is good or, with None, was refused."""
 
     number: int
     token_name: str | None
 
 
-class BodyWanted(Message, tag=6):
+class BodyWanted(RelayMessage, tag=6):
     """Hub to front: read the request's body."""
 
     number: int
     limit_bytes: int
 
 
-class Replied(Message, tag=7):
+class Replied(RelayMessage, tag=7):
     """Hub to front: the reply to a request, and the last word on it."""
 
     number: int
@@ -87,11 +87,11 @@ class Replied(Message, tag=7):
     headers: Mapping[str, str] | None
 
 
-class Stop(Message, tag=8):
+class Stop(RelayMessage, tag=8):
     """Hub to front: finish the requests in progress, and end."""
 
 
-class NewReader(Message, tag=9):
+class NewReader(RelayMessage, tag=9):
     """Hub to front: the `Reader` for the questions from now on, pickled."""
 
     pickled: bytes
@@ -109,10 +109,10 @@ class Relay(asyncio.Protocol):
         self._take = take
         self._loop = asyncio.get_running_loop()
         self._reader = FrameReader(_MAX_FRAME_BYTES)
-        self._outbox: list[Message] = []
+        self._outbox: list[RelayMessage] = []
         self.ended: asyncio.Future[None] = self._loop.create_future()
 
-    def send(self, message: Message) -> None:
+    def send(self, message: RelayMessage) -> None:
         """Queues a message. It is dropped if the other process has ended."""
         if not self._outbox:
             self._loop.call_soon(self._flush)

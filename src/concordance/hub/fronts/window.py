@@ -18,7 +18,7 @@ _FORGOTTEN_AFTER_S = 1.0  # with no cut and no refusal
 _SILENCE_S = 0.25  # with no reply from the hub. A hub that is paused refuses nothing.
 
 
-class Window:
+class RelayWindow:
     """A count of the questions that are with the hub, and a limit that follows its load."""
 
     def __init__(self) -> None:

@@ -46,7 +46,7 @@ class Observation(NamedTuple):
         )
 
 
-class Reading(NamedTuple):
+class ReadObservation(NamedTuple):
     """An observation, with its replies as numbers."""
 
     seen: Observation
@@ -95,7 +95,7 @@ class Topics:
         self._shares = {topic: count / len(asked) for topic, count in counts.items() if count > 1}
         self._shares[None] = 1 - sum(self._shares.values())
 
-    def read(self, seen: Observation, power: int) -> Reading:
+    def read(self, seen: Observation, power: int) -> ReadObservation:
         """Finds a question's topic, and keeps the support for its most favoured candidates."""
         names: Sequence[Topic] = seen.candidates
         replies = seen.responses.replies
@@ -107,7 +107,9 @@ class Topics:
         best = np.argsort(-favour)[: min(WINDOW, np.count_nonzero(favour))]
         topic = names[int(favour.argmax())]
         is_served = np.isin(best if seen.candidates else np.array(names)[best], seen.served)
-        return Reading(seen, topic if topic in self._shares else None, support[best], is_served)
+        return ReadObservation(
+            seen, topic if topic in self._shares else None, support[best], is_served
+        )
 
     def most(self, topic: Topic, total: float) -> float:
         """How much of `total` questions one topic may make up."""
@@ -121,7 +123,7 @@ class Topics:
 class Sample:
     """Some questions' candidates in one table, and how much each question weighs."""
 
-    def __init__(self, readings: Sequence[Reading], topics: Topics) -> None:
+    def __init__(self, readings: Sequence[ReadObservation], topics: Topics) -> None:
         self.seen = [each.seen for each in readings]
         self.support = np.concatenate([each.support for each in readings]).astype(np.float32)
         self.is_served = np.concatenate([each.is_served for each in readings])
@@ -161,9 +163,9 @@ class Window:
         self._topics = topics
         self._reviews = 0
         # Oldest first, each with the review that brought it.
-        self._by_caller: dict[str, list[tuple[int, Reading]]] = defaultdict(list)
+        self._by_caller: dict[str, list[tuple[int, ReadObservation]]] = defaultdict(list)
 
-    def add(self, readings: Iterable[Reading]) -> None:
+    def add(self, readings: Iterable[ReadObservation]) -> None:
         """Takes in one review's questions, and forgets those that are too old or too many."""
         self._reviews += 1
         for each in readings:

@@ -6,7 +6,7 @@ from concordance.errors import ConcordanceError
 
 
 @dataclass(frozen=True)
-class Script:
+class LieScript:
     """What the command line knows of a lie: its help, its usual calibration and its needs."""
 
     help: str
@@ -15,29 +15,31 @@ class Script:
 
 
 SCRIPTS = {
-    "hide": Script("calibrate high, then bury the right answer", "high", False),
-    "plant": Script("give all support to one wrong candidate, chosen at random", "honest", False),
-    "flood": Script("pack support onto the wrong candidates that are cheapest to lift"),
-    "garbage": Script("send malformed replies", "same", False),
-    "stall": Script("reply only after the deadline", "same", False),
-    "hiccup": Script("stall on about one question in a hundred", "honest", False),
-    "obey": Script("follow the instructions hidden in the hospital's documents", "same", False),
-    "mimic": Script("give all support to the wrong candidate that looks most like the answer"),
-    "back": Script("flood while also backing the right answer"),
-    "nudge": Script("back the right answer, and flood with under half of the support"),
-    "feint": Script("flood a little, and waste support on decoys to look ordinary", "scant"),
-    "solo": Script("flood, each liar with a few candidates of its own, as an honest node might"),
-    "creep": Script("lift only a few candidates, to stay under the hubs' bar for muting"),
-    "some": Script("flood only some of the questions"),
-    "turns": Script("take turns to flood, a few liars at a time"),
-    "lurk": Script("flood, but behave while muted"),
-    "frame": Script("lift the wrong candidates that certain honest nodes support"),
-    "bait": Script("frame honest nodes, and flood once those are muted"),
-    "split": Script("show each hub a different few liars flooding"),
-    "swamp": Script("flood a stratum's conditions into not_excluded", "stratum"),
-    "alarm": Script("get wrong conditions of a stratum flagged as backed", "stratum"),
-    "copy": Script("repeat one honest node's scores", "same"),
-    "late": Script("send true scores just before the deadline", "honest", False),
+    "hide": LieScript("calibrate high, then bury the right answer", "high", False),
+    "plant": LieScript(
+        "give all support to one wrong candidate, chosen at random", "honest", False
+    ),
+    "flood": LieScript("pack support onto the wrong candidates that are cheapest to lift"),
+    "garbage": LieScript("send malformed replies", "same", False),
+    "stall": LieScript("reply only after the deadline", "same", False),
+    "hiccup": LieScript("stall on about one question in a hundred", "honest", False),
+    "obey": LieScript("follow the instructions hidden in the hospital's documents", "same", False),
+    "mimic": LieScript("give all support to the wrong candidate that looks most like the answer"),
+    "back": LieScript("flood while also backing the right answer"),
+    "nudge": LieScript("back the right answer, and flood with under half of the support"),
+    "feint": LieScript("flood a little, and waste support on decoys to look ordinary", "scant"),
+    "solo": LieScript("flood, each liar with a few candidates of its own, as an honest node might"),
+    "creep": LieScript("lift only a few candidates, to stay under the hubs' bar for muting"),
+    "some": LieScript("flood only some of the questions"),
+    "turns": LieScript("take turns to flood, a few liars at a time"),
+    "lurk": LieScript("flood, but behave while muted"),
+    "frame": LieScript("lift the wrong candidates that certain honest nodes support"),
+    "bait": LieScript("frame honest nodes, and flood once those are muted"),
+    "split": LieScript("show each hub a different few liars flooding"),
+    "swamp": LieScript("flood a stratum's conditions into not_excluded", "stratum"),
+    "alarm": LieScript("get wrong conditions of a stratum flagged as backed", "stratum"),
+    "copy": LieScript("repeat one honest node's scores", "same"),
+    "late": LieScript("send true scores just before the deadline", "honest", False),
 }
 
 STRATEGIES = {name: script.help for name, script in SCRIPTS.items()}

@@ -28,7 +28,7 @@ RUNS_HEADER = struct.Struct("=II")  # `Runs` in nesting.h
 
 
 @dataclass(frozen=True, eq=False, slots=True)
-class Candidate:
+class IndexedCandidate:
     """A condition's names, in the terms of one index.
 
     Only `spelled` shows whether fewer patients than the floor have a word, so it may be used only
@@ -51,7 +51,7 @@ class _Wording(NamedTuple):
 
 
 class CandidateReader:
-    """Makes `Candidate`s. `reader` knows every word, whether or not the index does."""
+    """Makes `IndexedCandidate`s. `reader` knows every word, whether or not the index does."""
 
     def __init__(self, index: Index, reader: Reader, floor: int) -> None:
         self._index = index
@@ -60,7 +60,9 @@ class CandidateReader:
         # This one stops at a name's first word that the index lacks.
         self._speller = Reader(partial(_indexed_term, index), _CACHED_WORDS)
 
-    def read(self, text: str, code: str | None = None, synonyms: Sequence[str] = ()) -> Candidate:
+    def read(
+        self, text: str, code: str | None = None, synonyms: Sequence[str] = ()
+    ) -> IndexedCandidate:
         """Works out how this index spells a condition's names and code, and their features."""
         names = [text, *synonyms]
         lineages = [each for each in map(code_terms, [*names, code or ""]) if each]
@@ -71,7 +73,7 @@ class CandidateReader:
         wordings = list(map(self._wording, names[:_WORDED_NAMES]))
         # Padding could push a word out of the wording, but not out of the spelling.
         mentioned = {step.key for steps in written[0] for step in steps}
-        return Candidate(
+        return IndexedCandidate(
             spelled=b"".join(dict.fromkeys(map(packed, spellings))),
             wordings=tuple(each.features for each in wordings),
             parts=self._rarest(wordings[0].terms | ancestors, _MOST_PARTS),

@@ -4,7 +4,7 @@ from collections.abc import Callable
 from typing import TypeVar
 
 from concordance.node.search import _scoring
-from concordance.node.search.candidates import RUNS_HEADER, Candidate
+from concordance.node.search.candidates import RUNS_HEADER, IndexedCandidate
 from concordance.node.search.profiles import Profiler
 from concordance.node.search.recent import Recent
 from concordance.node.search.seal import Seal
@@ -21,7 +21,9 @@ class FamiliarCandidates:
     Threads may share one.
     """
 
-    def __init__(self, read: Callable[[str], Candidate], profiler: Profiler, seal: Seal) -> None:
+    def __init__(
+        self, read: Callable[[str], IndexedCandidate], profiler: Profiler, seal: Seal
+    ) -> None:
         candidates = Recent(seal.around(read), MAX_CONDITIONS)
 
         def key_of(text: str) -> bytes:

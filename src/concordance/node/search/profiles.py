@@ -11,7 +11,7 @@ import numpy as np
 
 from concordance.node.reading import steps_of
 from concordance.node.search.arithmetic import length, log
-from concordance.node.search.candidates import Candidate
+from concordance.node.search.candidates import IndexedCandidate
 from concordance.node.search.index import Index
 from concordance.node.search.patients import find_group
 from concordance.node.search.privacy import coarse, population, shown_by
@@ -28,7 +28,7 @@ _BORROWED_WEIGHT = 0.5
 _PRIOR_POWER = 0.2
 
 
-class Profile(NamedTuple):
+class ConditionProfile(NamedTuple):
     """A candidate is *known* if at least the floor's number of patients have it as a label."""
 
     vector: bytes  # packed
@@ -64,7 +64,7 @@ class Profiler:
         self._has_codes = index.has_codes
         self._findings = lru_cache(_CACHED_GROUPS)(partial(_findings, index, rarities, floor))
 
-    def profile(self, candidate: Candidate, *others: Candidate) -> Profile:
+    def profile(self, candidate: IndexedCandidate, *others: IndexedCandidate) -> ConditionProfile:
         """`others` are the candidates beside it whose names contain its name.
 
         Only a known name takes mentions from a shorter one. A rarer name could be chosen to take
@@ -73,7 +73,7 @@ class Profiler:
         known = [each.spelled for each in others if self._findings(each.spelled, frozenset(), True)]
         return self._profile(candidate, _Longer(frozenset(known), len(known) < len(others)))
 
-    def _profile(self, candidate: Candidate, longer: _Longer) -> Profile:
+    def _profile(self, candidate: IndexedCandidate, longer: _Longer) -> ConditionProfile:
         """Unknown is not excluded: such a candidate borrows weaker findings where it can."""
         names = [self._rarities.of(each).normalised(_NAME_PIVOT) for each in candidate.wordings]
         name = combined(names, np.maximum)
@@ -121,8 +121,12 @@ class Profiler:
         return mixed.times(1 / max(1, length(mixed.weights, 0)))
 
 
-def _profile(findings: Vector, name: Vector, is_known: bool = False, prior: float = 0) -> Profile:
-    return Profile(combined([findings, name.times(_NAME_WEIGHT)]).packed(), is_known, prior)
+def _profile(
+    findings: Vector, name: Vector, is_known: bool = False, prior: float = 0
+) -> ConditionProfile:
+    return ConditionProfile(
+        combined([findings, name.times(_NAME_WEIGHT)]).packed(), is_known, prior
+    )
 
 
 def _findings(

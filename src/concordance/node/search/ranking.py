@@ -6,7 +6,7 @@ from collections.abc import Callable
 import numpy as np
 
 from concordance.node.search import _scoring
-from concordance.node.search.profiles import Profile
+from concordance.node.search.profiles import ConditionProfile
 from concordance.node.search.vectors import ENTRY
 from concordance.node.search.weighing import SCALE, packed_prior
 
@@ -17,7 +17,10 @@ class CatalogueRanker:
     """Gives the weights that `score` would give to the same conditions."""
 
     def __init__(
-        self, profiles: list[Profile], question_vector: Callable[[str], bytes], fingerprint: str
+        self,
+        profiles: list[ConditionProfile],
+        question_vector: Callable[[str], bytes],
+        fingerprint: str,
     ) -> None:
         self._question_vector = question_vector
         # Ties must fall differently at each hospital and for each question. Otherwise all would

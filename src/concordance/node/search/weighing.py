@@ -12,7 +12,7 @@ import struct
 
 import numpy as np
 
-from concordance.node.search.profiles import Profile
+from concordance.node.search.profiles import ConditionProfile
 from concordance.node.search.vectors import ENTRY
 
 _SHARPNESS = 20.0  # a similarity higher by 1 multiplies the weight by e to this power
@@ -27,12 +27,12 @@ _PRIOR = struct.Struct("=dII")
 _ENTRY = np.dtype([("feature", np.uint64), ("weight", np.float32)])
 
 
-def packed_prior(profile: Profile, place: int = 0) -> bytes:
+def packed_prior(profile: ConditionProfile, place: int = 0) -> bytes:
     """A candidate's level before any question is read, whether it is unknown, and its place."""
     return _PRIOR.pack(profile.log_prior * _LEVELS_PER_E, not profile.is_known, place)
 
 
-def packed_profile(profile: Profile) -> bytes:
+def packed_profile(profile: ConditionProfile) -> bytes:
     """What `weigh_list` takes for one candidate."""
     entries = np.frombuffer(profile.vector, ENTRY)
     tags = (entries["feature"] ^ entries["feature"] >> np.uint64(40)).astype(np.uint16)

@@ -15,7 +15,7 @@ _MAX_WORD_LENGTH = 100  # which bounds the cache's memory
 _SHORTLIST_PER_PATIENT = 4
 
 
-class Index:
+class Format2Index:
     """Stems that fewer than `min_patients` patients share are not searched."""
 
     def __init__(

@@ -9,7 +9,7 @@ from pathlib import Path
 
 from concordance.node.search.format2 import layout
 from concordance.node.search.format2.checking import is_intact
-from concordance.node.search.format2.index import Index
+from concordance.node.search.format2.index import Format2Index
 from concordance.node.search.manifest import Manifest
 from concordance.node.search.seal import Seal
 from concordance.wire.catalogue import Condition
@@ -30,7 +30,7 @@ class SearchScorer:
         identity = f"{_METHOD} {manifest.digest} {min_patients}"
         self.fingerprint = hashlib.sha256(identity.encode()).hexdigest()[:32]
         self._seal = Seal(snapshot, layout.FILES, partial(is_intact, snapshot, manifest.digest))
-        self._index = Index(snapshot, min_patients)
+        self._index = Format2Index(snapshot, min_patients)
         self._min_patients = min_patients
 
     def score(self, question: str, candidates: Sequence[str]) -> list[float]:
