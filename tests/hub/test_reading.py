@@ -2,11 +2,11 @@
 
 import pytest
 
-from concordance.hub.answering.reading import Reader
+from concordance.hub.answering.reading import RequestReader
 from concordance.wire.api import AskRequest, Candidate
 from concordance.wire.numbering import Numbering
 
-READER = Reader(b"first", Numbering([["gout", "lupus", "mumps"]]), None, str.upper)
+READER = RequestReader(b"first", Numbering([["gout", "lupus", "mumps"]]), None, str.upper)
 
 
 def test_a_plain_request_comes_back_with_its_list_in_order():
@@ -30,5 +30,5 @@ def test_any_other_request_is_left_to_the_hub(fields):
 
 
 def test_p4_numbers_from_another_calibration_are_never_used():
-    later = Reader(b"second", Numbering([["acne", "gout"]]), None, None)
+    later = RequestReader(b"second", Numbering([["acne", "gout"]]), None, None)
     assert later.request_in(READER.read_whole(AskRequest("why", ["gout"]))) is None

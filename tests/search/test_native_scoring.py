@@ -15,7 +15,7 @@ from concordance.node.reading import Reader
 from concordance.node.search import rarity, weighing
 from concordance.node.search.layout import term_of
 from concordance.node.search.rarity import Rarities
-from concordance.node.search.recent import Recent
+from concordance.node.search.recent import RecentlyUsed
 from concordance.node.search.vectors import ENTRY, features_of
 from concordance.wire.catalogue import Condition
 from tests.search.corpora import scorer_of
@@ -104,7 +104,7 @@ def test_a_catalogue_gets_the_plain_weights_and_ties_fall_by_the_question(plain,
 
 def test_a_flood_of_new_keys_is_bounded_and_spares_those_in_use():
     made = []
-    recent = Recent(lambda key: made.append(key) or key.upper(), room=4)
+    recent = RecentlyUsed(lambda key: made.append(key) or key.upper(), room=4)
     for number in range(100):
         assert recent.of(["usual", f"new{number}"]) == ["USUAL", f"NEW{number}"]
         assert recent.held([f"new{max(number - 1, 0)}"])

@@ -17,7 +17,7 @@ from concordance.hub.answering.candidates import (
     describe_kept,
     describe_not_excluded,
 )
-from concordance.hub.answering.reading import Reader, Reading
+from concordance.hub.answering.reading import ReadRequest, RequestReader
 from concordance.hub.answering.set_sizes import SetSizes
 from concordance.hub.answering.spare_time import SpareTime
 from concordance.hub.epochs.lifecycle import Epochs
@@ -57,13 +57,13 @@ class Answerer:
         self._in_progress = 0
         self._spare_time = SpareTime(time.monotonic(), time.process_time())
         self._suggestions = Suggestions()
-        self._reader: Reader | None = None
+        self._reader: RequestReader | None = None
         self._observers = observers  # each gets every live question's closed tally
         self.unanswered: Counter[str] = Counter()  # by node: questions without a valid reply
         self.set_sizes = SetSizes()
 
     @property
-    def reader(self) -> Reader | None:
+    def reader(self) -> RequestReader | None:
         """The reader for the active epoch, if there is one."""
         active = self._epochs.active
         return self._reader_for(active) if active else None
@@ -79,7 +79,7 @@ class Answerer:
             raise overloaded()
 
     async def answer(
-        self, request: AskRequest, caller: str, reading: Reading | None = None
+        self, request: AskRequest, caller: str, reading: ReadRequest | None = None
     ) -> Answer:
         """Asks the nodes and applies the rule, or raises `HubRefusal`.
 
@@ -116,11 +116,13 @@ class Answerer:
         finally:
             self._in_progress -= 1
 
-    def _reader_for(self, epoch: PreparedEpoch) -> Reader:
+    def _reader_for(self, epoch: PreparedEpoch) -> RequestReader:
         calibration = epoch.record.calibration_digest
         if self._reader is None or self._reader.calibration != calibration:
             hashing = self._audit.hash_question if self._audit else None
-            self._reader = Reader(calibration, epoch.panel.numbering, epoch.vocabulary, hashing)
+            self._reader = RequestReader(
+                calibration, epoch.panel.numbering, epoch.vocabulary, hashing
+            )
         return self._reader
 
     def _take_room(self, epoch: PreparedEpoch) -> None:
@@ -153,7 +155,7 @@ class Answerer:
         self,
         epoch: PreparedEpoch,
         request: AskRequest,
-        reading: Reading,
+        reading: ReadRequest,
         caller: str,
         choices: Choices,
         tally: Tally,

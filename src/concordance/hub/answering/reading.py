@@ -13,8 +13,8 @@ from concordance.wire.numbering import Numbering, unpack
 _LARGEST_IN_MESSAGEPACK = 2**64 - 1  # a number in JSON has no limit
 
 
-class Reading(Struct, array_like=True, gc=False):
-    """What a `Reader` found in one request."""
+class ReadRequest(Struct, array_like=True, gc=False):
+    """What a `RequestReader` found in one request."""
 
     calibration: bytes  # the digest of the only one for which this holds
     question: str
@@ -25,7 +25,7 @@ class Reading(Struct, array_like=True, gc=False):
 
 
 @dataclass(frozen=True, eq=False)
-class Reader:
+class RequestReader:
     """Reads requests for the epochs of one calibration. It holds no state, and can be pickled."""
 
     calibration: bytes
@@ -33,12 +33,12 @@ class Reader:
     vocabulary: Vocabulary | None
     hash_question: Callable[[str], str] | None  # None with no audit record
 
-    def read(self, request: AskRequest) -> Reading:
+    def read(self, request: AskRequest) -> ReadRequest:
         """It refuses nothing: a list that it can't number is checked later."""
         question, given, numbers = request.question, request.candidates, None
         if given and self.numbering and self.numbering.has_each_once(given):
             numbers = self.numbering.pack(sorted(cast(list[str], given)))
-        return Reading(
+        return ReadRequest(
             self.calibration,
             question,
             request.min_epoch,
@@ -47,14 +47,14 @@ class Reader:
             self.vocabulary is not None and self.vocabulary.is_unusual(question),
         )
 
-    def read_whole(self, request: AskRequest) -> Reading | None:
+    def read_whole(self, request: AskRequest) -> ReadRequest | None:
         """The reading, if it can be sent and `request_in` can get the request back from it."""
         if request.trace or (request.min_epoch or 0) > _LARGEST_IN_MESSAGEPACK:
             return None
         reading = self.read(request)
         return None if request.candidates and not reading.numbers else reading
 
-    def request_in(self, reading: Reading) -> AskRequest | None:
+    def request_in(self, reading: ReadRequest) -> AskRequest | None:
         """The request that `read_whole` was given, unless that was for another calibration."""
         if reading.calibration != self.calibration:
             return None

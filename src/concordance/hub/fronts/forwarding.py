@@ -14,7 +14,7 @@ from functools import partial
 
 import msgspec
 
-from concordance.hub.answering.reading import Reader, Reading
+from concordance.hub.answering.reading import ReadRequest, RequestReader
 from concordance.hub.fronts.relaying import (
     Body,
     BodyWanted,
@@ -70,7 +70,7 @@ class Forwarding:
         self._questions = asyncio.Semaphore(_MOST_QUESTIONS)
         self._unidentified = PlacesQueue(_MOST_UNIDENTIFIED)
         self._window = RelayWindow()
-        self._reader: Reader | None = None
+        self._reader: RequestReader | None = None
         self._shed = 0  # that the hub has not been told of
 
     async def respond(self, head: Head, caller: Caller) -> Response:
@@ -94,7 +94,7 @@ class Forwarding:
         self._window.leave(*times_s, overloaded=_is_overloaded(response))
         return response
 
-    def _read(self, content: Content) -> Reading | None:
+    def _read(self, content: Content) -> ReadRequest | None:
         """If anything is wrong with the request, it is for the hub to say so."""
         with suppress(HubRefusal):
             if self._reader and not isinstance(content, Problem):

@@ -19,7 +19,7 @@ from pathlib import Path
 
 import msgspec
 
-from concordance.hub.answering.reading import Reader
+from concordance.hub.answering.reading import RequestReader
 from concordance.hub.fronts.relaying import FrontSettings, Stop
 from concordance.hub.fronts.serving import Serving
 from concordance.hub.http.server import DRAIN_S, Server
@@ -55,7 +55,7 @@ class Fronts:
         count: int | None,
         admitted: Callable[[], int],
         count_shed: Callable[[int], None],
-        reader: Callable[[], Reader | None] = lambda: None,
+        reader: Callable[[], RequestReader | None] = lambda: None,
     ) -> None:
         self._server = server
         self._certificate = certificate and (str(certificate[0]), str(certificate[1]))

@@ -6,7 +6,7 @@ from typing import Any, cast
 
 import msgspec
 
-from concordance.hub.answering.reading import Reading
+from concordance.hub.answering.reading import ReadRequest
 from concordance.hub.http.parsing import Head
 from concordance.wire.api import MAX_CALIBRATION_BYTES, Problem
 from concordance.wire.frames import FrameReader, frames_of
@@ -40,7 +40,7 @@ class Relayed(RelayMessage, tag=1):
     head: Head
     token_name: str | None = None  # that the front has charged the connection to
     content: Content | None = None
-    reading: Reading | None = None
+    reading: ReadRequest | None = None
 
 
 class Body(RelayMessage, tag=2):

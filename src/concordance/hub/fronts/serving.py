@@ -7,7 +7,7 @@ from collections.abc import Callable
 
 import msgspec
 
-from concordance.hub.answering.reading import Reader
+from concordance.hub.answering.reading import RequestReader
 from concordance.hub.fronts.relaying import (
     Body,
     BodyWanted,
@@ -75,9 +75,9 @@ class Serving:
         self._count_shed = count_shed
         self._loop = asyncio.get_running_loop()
         self._callers: dict[int, _RelayedCaller] = {}
-        self._reader: Reader | None = None
+        self._reader: RequestReader | None = None
 
-    def use(self, reader: Reader | None) -> None:
+    def use(self, reader: RequestReader | None) -> None:
         """Has the front read questions with this. Until it does, the hub reads them again."""
         if reader is not self._reader:
             self._reader = reader

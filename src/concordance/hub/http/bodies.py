@@ -8,7 +8,7 @@ from urllib.parse import parse_qsl
 
 import msgspec
 
-from concordance.hub.answering.reading import Reading
+from concordance.hub.answering.reading import ReadRequest
 from concordance.hub.http.parsing import Head
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import MAX_REQUEST_BYTES
@@ -22,7 +22,7 @@ class Caller(Protocol):
     """The connection that a request came on."""
 
     address: str
-    reading: Reading | None  # of the question in its body, if a front has made one
+    reading: ReadRequest | None  # of the question in its body, if a front has made one
 
     async def read_body(self, limit_bytes: int) -> bytearray:
         """Waits for the whole body. Refuses one that is over the limit or too slow."""

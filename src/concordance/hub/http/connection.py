@@ -22,7 +22,7 @@ from functools import lru_cache, partial
 from http import HTTPStatus
 from typing import cast
 
-from concordance.hub.answering.reading import Reading
+from concordance.hub.answering.reading import ReadRequest
 from concordance.hub.http.bodies import Caller, Response, as_problem
 from concordance.hub.http.parsing import BodyParser, Head, HeadParser
 from concordance.hub.http.sharing import ConnectionBudget, HandshakeQueue, WorkQueue
@@ -65,7 +65,7 @@ class Shared:
 class Connection(asyncio.BufferedProtocol):
     """Serves one caller's requests in order. `context` is None for plain HTTP."""
 
-    reading: Reading | None = None
+    reading: ReadRequest | None = None
 
     def __init__(self, shared: Shared, address: str, context: ssl.SSLContext | None) -> None:
         self._shared = shared

@@ -6,7 +6,7 @@ from typing import TypeVar
 from concordance.node.search import _scoring
 from concordance.node.search.candidates import RUNS_HEADER, IndexedCandidate
 from concordance.node.search.profiles import Profiler
-from concordance.node.search.recent import Recent
+from concordance.node.search.recent import RecentlyUsed
 from concordance.node.search.seal import Seal
 from concordance.node.search.weighing import packed_profile
 from concordance.wire.catalogue import MAX_CONDITIONS
@@ -24,7 +24,7 @@ class FamiliarCandidates:
     def __init__(
         self, read: Callable[[str], IndexedCandidate], profiler: Profiler, seal: Seal
     ) -> None:
-        candidates = Recent(seal.around(read), MAX_CONDITIONS)
+        candidates = RecentlyUsed(seal.around(read), MAX_CONDITIONS)
 
         def key_of(text: str) -> bytes:
             return candidates[text].runs + text.encode(errors="surrogatepass")
@@ -33,8 +33,8 @@ class FamiliarCandidates:
             named = [candidates[_text_of(key)] for key in as_tuple(keys)]
             return packed_profile(profiler.profile(*named))
 
-        self._keys = Recent(key_of, MAX_CONDITIONS)
-        self._profiles = Recent(seal.around(profile), MAX_CONDITIONS)
+        self._keys = RecentlyUsed(key_of, MAX_CONDITIONS)
+        self._profiles = RecentlyUsed(seal.around(profile), MAX_CONDITIONS)
 
     def profiles(self, texts: list[str]) -> list[bytes]:
         """Each one's packed profile, which is made now if need be."""

@@ -9,7 +9,7 @@ Key = TypeVar("Key")
 Value = TypeVar("Value")
 
 
-class Recent(dict[Key, Value]):
+class RecentlyUsed(dict[Key, Value]):
     """Makes each missing value, and keeps at least the last `room` used. Threads may share one.
 
     A hit changes nothing. When it is full, everything moves to a second dictionary, from which a
