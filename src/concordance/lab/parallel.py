@@ -6,6 +6,8 @@ from collections.abc import Callable, Sequence
 from concurrent.futures import ProcessPoolExecutor, as_completed
 from typing import TypeVar
 
+from concordance.merge.workers import usable_cores
+
 Result = TypeVar("Result")
 
 _MOST_WORKERS = 8  # each may hold a cutoff table or two
@@ -20,10 +22,9 @@ def in_parallel(
     """Calls `work` with each task's arguments, and returns the results in the tasks' order."""
     # Workers inherit this. Without it, each would start a thread for every core.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
-    cores = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count()
     # Forking would copy the locks of other threads.
     context = multiprocessing.get_context("spawn")
-    workers = workers or min(cores or 1, _MOST_WORKERS)
+    workers = workers or min(usable_cores(), _MOST_WORKERS)
     pool = ProcessPoolExecutor(min(workers, len(tasks)), context)
     try:
         futures = [pool.submit(work, *task) for task in tasks]

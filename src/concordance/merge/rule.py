@@ -9,7 +9,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from concordance.merge.cutoffs import DEFAULT_THREADS, FULL_UNIT, cutoffs_by_spare_used
+from concordance.merge.cutoffs import DEFAULT_THREADS, FULL_UNIT, Row, cutoffs_by_spare_used
 from concordance.merge.errors import RuleError
 from concordance.merge.inputs import as_nodes, as_support
 from concordance.merge.limits import check_missing, check_size, check_spare
@@ -143,8 +143,7 @@ class Rule:
         precautions: frozenset[int] = frozenset()
         if credited:
             without = {index for index, _ in kept}
-            rows = [FULL_UNIT if node in credited else replies[node] for node in self._unmuted]
-            depth = tolerated + len(missing) - len(credited)
+            rows, depth = self._with_credit(replies, credited, tolerated)
             kept, exact = decide(rows, depth=depth, suspects=tolerated)
             precautions = frozenset(index for index, _ in kept if index not in without)
         kept.sort(key=itemgetter(1), reverse=True)  # stable, so ties stay in index order
@@ -160,11 +159,17 @@ class Rule:
         """Each candidate's margin, for responses that `decision` has accepted."""
         missing = [node for node in self._unmuted if replies[node] is None]
         credited, spare_used, tolerated = self._treat(missing, unfinished, quarantined)
-        rows = [FULL_UNIT if node in credited else replies[node] for node in self._unmuted]
-        depth = tolerated + len(missing) - len(credited)
+        rows, depth = self._with_credit(replies, credited, tolerated)
         cutoffs = self._by_spare_used[spare_used]
         found = cutoffs.shortfalls(rows, candidates, depth=depth, power=self._power)
         return list(map(Margin._make, found))
+
+    def _with_credit(
+        self, replies: Sequence[bytes | None], credited: list[int], tolerated: int
+    ) -> tuple[list[Row], int]:
+        """The unmuted nodes' rows with full units put in, and how many a group may leave out."""
+        rows: list[Row] = [FULL_UNIT if n in credited else replies[n] for n in self._unmuted]
+        return rows, tolerated + rows.count(None)
 
     def _treat(
         self, missing: list[int], unfinished: Collection[int], quarantined: Collection[int]

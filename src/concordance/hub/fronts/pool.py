@@ -7,7 +7,6 @@ while the hub is paused. A quiet hub serves its callers itself, which costs less
 
 import asyncio
 import logging
-import os
 import socket
 import subprocess
 import sys
@@ -23,6 +22,7 @@ from concordance.hub.answering.reading import RequestReader
 from concordance.hub.fronts.relaying import FrontSettings, Stop
 from concordance.hub.fronts.serving import Serving
 from concordance.hub.http.server import DRAIN_S, Server
+from concordance.merge.workers import usable_cores
 
 log = logging.getLogger(__name__)
 
@@ -37,8 +37,7 @@ _RESTART_S = 2.0
 
 def usual_count() -> int:
     """How many fronts suit the cores that this process may use."""
-    affinity = getattr(os, "sched_getaffinity", None)
-    cores = len(affinity(0)) if affinity else os.cpu_count() or 1
+    cores = usable_cores()
     return min(cores // 2, _MOST_FRONTS) if cores >= _FEWEST_CORES else 0
 
 
