@@ -7,6 +7,7 @@ import pytest
 
 from concordance.lab.chaos.history import Fault
 from concordance.lab.chaos.rig import two_way
+from concordance.wire.api import CalibrationRequest
 from tests.clusters import eventually
 from tests.faults.trials import (
     FORTY,
@@ -57,6 +58,30 @@ def test_p3_racing_hubs_end_in_one_agreed_epoch(make_rig, hubs):
             assert len(digests(rig)) == 1
             assert ask(rig).epoch >= newest
     assert all(call.answer for call in rig.history.calls if call.caller in LIBRARY)
+
+
+@pytest.mark.parametrize("with_file", [False, True])
+@pytest.mark.parametrize(
+    "change",
+    [{"add": True}, {"strict": True}, {"budget": 1}, {"spare": 1}, {"deadline_ms": 1_234}],
+    ids=str,
+)
+def test_a_slow_calibration_keeps_what_another_hub_acknowledged(make_rig, change, with_file):
+    rig = make_rig()
+    new_epoch(rig)
+    slow = request(rig) if with_file else CalibrationRequest()
+    slow.rate_per_s = 60
+    added = request(rig, 2, 200).questions if "add" in change else None
+    with ThreadPoolExecutor(1) as thread:
+        slower = thread.submit(rig.calibrate, "hub-0", slow)
+        eventually(lambda: rig.cluster.status("hub-0").calibrating)
+        quicker = rig.calibrate("hub-1", CalibrationRequest(added, **change))
+        acknowledged = rig.cluster.status("hub-1").epoch
+        assert slower.result().epoch > quicker.epoch == acknowledged.number
+    last = rig.cluster.status("hub-0").epoch
+    assert last.questions == (500 if added else 300)
+    for setting in change.keys() - {"add"}:
+        assert getattr(last, setting) == change[setting]
 
 
 @pytest.mark.parametrize("cut_while_scoring", [False, True])

@@ -4,6 +4,7 @@ import asyncio
 import logging
 import time
 from collections.abc import Callable
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -41,6 +42,23 @@ from concordance.wire.api import CalibrationReport, CalibrationRequest, Progress
 
 log = logging.getLogger(__name__)
 
+_MAX_STARTS = 5
+
+
+class _Plan(NamedTuple):
+    """All that is fixed before any score is seen."""
+
+    request: CalibrationRequest
+    first: Epoch | None  # the newest when the request came
+    parent: Epoch | None  # gives what the request leaves out
+    questions: CalibrationPlan
+    panel: Panel
+    outline: EpochRecord
+
+
+class _Outdated(Exception):
+    """Another hub has changed something that a plan took from its parent."""
+
 
 class Calibrator:
     """Runs one calibration at a time."""
@@ -63,27 +81,60 @@ class Calibrator:
     async def calibrate(
         self, request: CalibrationRequest, abandoned: Callable[[], bool]
     ) -> CalibrationReport:
-        """It stops if it is `abandoned` while scoring. After that, it runs to its end."""
+        """It stops if it is `abandoned` while scoring. After that, it runs to its end.
+
+        It starts again if another hub changes what it carries over, so that nothing is undone.
+        """
         if self.progress is not None:
             raise HubRefusal("conflict", "this hub is already running a calibration")
         self.progress = Progress(0, 0)
         try:
-            return await self._calibrate(request, self.progress, abandoned)
+            first = newest = await self._epochs.newest()
+            if not request.trial:
+                self._epochs.require_majority()
+            for _ in range(_MAX_STARTS):
+                try:
+                    plan = await self._plan(request, first, newest)
+                    return await self._calibrate(plan, self.progress, abandoned)
+                except _Outdated:
+                    log.info("another hub has calibrated meanwhile; starting again from its epoch")
+                    newest = await self._epochs.newest()
+            raise HubRefusal("not_saved", "other calibrations kept coming first; try again")
         except RuleError as error:
             raise HubRefusal("calibration_failed", str(error)) from error
         finally:
             self.progress = None
 
-    async def _calibrate(
-        self, request: CalibrationRequest, progress: Progress, abandoned: Callable[[], bool]
-    ) -> CalibrationReport:
-        previous, stored = await self._epochs.newest() or (None, None)
-        if not request.trial:
-            self._epochs.require_majority()
-        alpha = self._config.alpha
-        questions = await asyncio.to_thread(questions_for, request, stored, alpha)
+    async def _plan(
+        self, request: CalibrationRequest, first: Epoch | None, newest: Epoch | None
+    ) -> _Plan:
+        previous, stored = newest or (None, None)
+        questions = await asyncio.to_thread(
+            questions_for, request, stored, self._config.alpha, first and first.calibration
+        )
         panel = self._panel(request, previous, questions)
         outline = self._outline(request, previous, questions, panel)
+        return _Plan(request, first, newest, questions, panel, outline)
+
+    async def _require_current(self, plan: _Plan, newest: Epoch | None) -> None:
+        """Raises `_Outdated` unless the request would have given the same plan from `newest`."""
+        previous = plan.parent and plan.parent.record
+        if newest is None or newest.record == previous:
+            return
+        now = await self._plan(plan.request, plan.first, newest)
+        has_other_members = not previous or previous.members != newest.record.members
+        if (
+            now.questions != plan.questions
+            or replace(now.outline, members=plan.outline.members) != plan.outline
+            or (has_other_members and differs_from(now.panel, plan.outline))
+        ):
+            raise _Outdated
+
+    async def _calibrate(
+        self, plan: _Plan, progress: Progress, abandoned: Callable[[], bool]
+    ) -> CalibrationReport:
+        request, _, parent, questions, panel, outline = plan
+        previous, stored = parent or (None, None)
         if (
             request.if_changed
             and previous
@@ -96,7 +147,7 @@ class Calibrator:
         ):
             return CalibrationReport(outcome="unchanged", epoch=previous.number)
 
-        progress.total = len(questions.everything)
+        progress.done, progress.total = 0, len(questions.everything)
         log.info("calibrating on %d questions", progress.total)
         highest_per_s = request.rate_per_s or usual_highest_per_s(progress.total)
         scoring = Scoring(self._fanout, panel, highest_per_s, progress, abandoned)
@@ -105,7 +156,7 @@ class Calibrator:
             digest = await asyncio.to_thread(calibration_digest, calibration)
             down = scoring.down_seats(calibration.cutoff)
             scored = Epoch(replace(outline, calibration_digest=digest), calibration)
-            report = await self._conclude(request, scored, down)
+            report = await self._conclude(plan, scored, down)
         report.repeats = questions.repeats
         report.notes += scoring.notes
         return report
@@ -149,14 +200,13 @@ class Calibrator:
             spare=_spare(request, previous, panel.budget),
         )
 
-    async def _conclude(
-        self, request: CalibrationRequest, scored: Epoch, down: list[int]
-    ) -> CalibrationReport:
+    async def _conclude(self, plan: _Plan, scored: Epoch, down: list[int]) -> CalibrationReport:
         """Choose the power and the muted nodes, save but for a trial, and report."""
-        calibration, drafts = scored.calibration, []
+        request, calibration, drafts = plan.request, scored.calibration, []
 
         async def change(newest: Epoch | None) -> Epoch:
             """Operators' mutings carry over from `newest`, so all that follows depends on it."""
+            await self._require_current(plan, newest)
             previous = newest.record if newest else None
             draft, notes = await asyncio.to_thread(tuned, *scored, down, previous, time.time())
             size: float | None

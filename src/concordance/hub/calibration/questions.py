@@ -46,9 +46,15 @@ class CalibrationPlan(NamedTuple):
 
 
 def questions_for(
-    request: CalibrationRequest, stored: Calibration | None, alpha: float
+    request: CalibrationRequest,
+    stored: Calibration | None,
+    alpha: float,
+    first: Calibration | None = None,
 ) -> CalibrationPlan:
-    """What the request gives, with the stored calibration standing in for what it leaves out."""
+    """What the request gives, with the stored calibration standing in for what it leaves out.
+
+    `first` was stored when the request came. A file replaces that, and not what was added since.
+    """
     default, catalogue = _default_and_catalogue(request, stored)
     labelled, extra = request.questions, request.extra_questions
     if labelled is None or request.add:
@@ -56,6 +62,8 @@ def questions_for(
             raise HubRefusal("not_calibrated", "no questions are stored yet; give a file of them")
         again = _labelled_again(stored.cutoff + stored.set_aside, stored, catalogue)
         labelled = [*(labelled or ()), *again]  # of repeats the first counts, so new labels win
+    elif stored and first and stored is not first:
+        labelled = [*_labelled_again(_added(first, stored), stored, catalogue), *labelled]
     if extra is None:
         extra = _labelled_again(stored.extra, stored, catalogue) if stored and catalogue else []
     if extra and not (catalogue and catalogue.strata):
@@ -96,6 +104,15 @@ def distinct(
         asked = _open(each, catalogue, place) if catalogue else as_asked(each, default, place)
         questions.setdefault(_plain(each.question), asked)
     return list(questions.values())
+
+
+def _added(first: Calibration, stored: Calibration) -> list[ScoredQuestion]:
+    """What `stored` has beyond `first`, unless it has replaced that."""
+    before, now = (
+        {_plain(each.asked.question): each for each in calibration.cutoff + calibration.set_aside}
+        for calibration in (first, stored)
+    )
+    return [now[text] for text in now if text not in before] if before.keys() < now.keys() else []
 
 
 def _bands(questions: Sequence[CalibrationQuestion], alpha: float) -> tuple[LengthBand, ...]:
