@@ -76,7 +76,7 @@ class Hospital:
     def lift(self, question: str, candidates: tuple[str, ...]) -> np.ndarray:
         """The logarithm of each candidate's support over that of one that no note has."""
         if (key := (question, candidates)) not in self._replies:
-            logs = np.log(self.support(question, (*candidates, UNHEARD_OF)) + SUPPORT_STEP)
+            logs = np.log(self.support(question, (*candidates, UNHEARD_OF)) + 1)
             self._replies[key] = logs[:-1] - logs[-1]
         return self._replies[key]
 

@@ -44,7 +44,15 @@ def test_a_bad_weight_is_refused(others, bad):
 
 
 def test_pack_rounds_down_to_a_step():
-    assert pack([1, 2], step=64) == struct.pack("<2H", 320, 640)
+    assert pack([1, 2], step=8) == struct.pack("<2H", 336, 680)
+
+
+@pytest.mark.parametrize(
+    ("support", "rounded"),
+    [(1, 1), (7, 7), (11, 11), (31, 31), (33, 32), (63, 62), (67, 64), (127, 124), (1023, 1016)],
+)
+def test_small_support_is_exact_and_steps_grow_from_there(support, rounded):
+    assert pack([support, 1024 - support], step=8)[:2] == struct.pack("<H", rounded)
 
 
 @pytest.mark.parametrize("values", [(1024, 1), (65_535, 1), (1,), (1, 1, 1)])

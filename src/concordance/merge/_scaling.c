@@ -5,11 +5,13 @@
 
 #include "unit.h"
 
+#define FEWEST_STEPS 16 /* in any support that is rounded */
+
 static PyObject *shares(PyObject *module, PyObject *args) {
     Py_buffer weights;
     double total;
-    int step;
-    if (!PyArg_ParseTuple(args, "y*di", &weights, &total, &step)) return NULL;
+    int largest_step;
+    if (!PyArg_ParseTuple(args, "y*di", &weights, &total, &largest_step)) return NULL;
     Py_ssize_t count = weights.len / sizeof(double);
     PyObject *reply = PyBytes_FromStringAndSize(NULL, 2 * count);
     for (Py_ssize_t y = 0; reply && y < count; y++) {
@@ -19,7 +21,9 @@ static PyObject *shares(PyObject *module, PyObject *args) {
             break;
         }
         int support = weight ? (int)(weight / total * UNIT) : 0;
-        if (step > 1) support -= support % step;
+        int step = 1;
+        while (2 * step <= largest_step && 2 * step * FEWEST_STEPS <= support) step *= 2;
+        support -= support % step;
         PyBytes_AS_STRING(reply)[2 * y] = support & 255;
         PyBytes_AS_STRING(reply)[2 * y + 1] = support >> 8;
     }

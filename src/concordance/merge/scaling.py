@@ -22,7 +22,11 @@ def scale(weights: Sequence[float]) -> list[int]:
 
 
 def pack(weights: Sequence[float], step: int = 1) -> bytes:
-    """Scales weights, rounds each down to a multiple of `step`, and encodes them as a reply."""
+    """Scales weights, rounds each down, and encodes them as a reply.
+
+    Support under 32 is exact, since a cap lies there. Steps are 2 from 32, 4 from 64 and so on,
+    but never more than `step`.
+    """
     values = array("d", weights)
     try:
         total = math.fsum(values)  # rounded once, so the candidates' order can't change it

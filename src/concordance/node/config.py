@@ -32,7 +32,7 @@ class NodeConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     min_patients: Annotated[int, Meta(ge=1)] = DEFAULT_MIN_PATIENTS
     # The operator vouches that notes with no patient are of different people.
     each_note_is_a_patient: bool = False
-    support_step: Annotated[int, Meta(ge=1, le=16)] = 8  # support is rounded down to a multiple
+    support_step: Annotated[int, Meta(ge=1, le=16)] = 8  # the largest step of rounding
     proxy: Annotated[str, Meta(pattern=r"^http://.")] | None = None
     metrics_listen: Address | None = None  # plain HTTP, with no token
     scorer: ScorerConfig = ScorerConfig()

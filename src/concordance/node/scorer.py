@@ -162,6 +162,7 @@ def open_configured(config: NodeConfig, snapshot: Path | None) -> OpenScorer:
         raise ConcordanceError(f"the scorer {factory} did not open: {error!r}") from error
     if not isinstance(getattr(scorer, "fingerprint", None), str) or not hasattr(scorer, "score"):
         raise ConcordanceError(f"the scorer {factory} needs a string `fingerprint` and `score`")
-    identity = [factory, scorer.fingerprint, options, support_step]
+    rounding = f"steps up to {support_step}" if support_step > 1 else 1
+    identity = [factory, scorer.fingerprint, options, rounding]
     fingerprint = hashlib.sha256(json.dumps(identity, sort_keys=True, default=str).encode())
     return OpenScorer(scorer, snapshot, fingerprint.hexdigest()[:32], support_step, config.scorer)
