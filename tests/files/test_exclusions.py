@@ -1,15 +1,18 @@
+from pathlib import Path
+
 import pytest
 
 from concordance.errors import ConcordanceError
 from concordance.files.documents import Document
-from concordance.files.exclusions import Exclusions
+from concordance.files.exclusions import ExclusionFilter, Exclusions, remembered
 from concordance.files.omissions import Omissions
 
 NOTES = [Document("42", "", "007"), Document("43", "", "42"), Document("44", "", "44")]
 
 
-def kept(**lists):
-    return [note.id for note in Exclusions(**lists).apply(NOTES, Omissions())]
+def kept(notes_read=NOTES, **lists):
+    excluding = ExclusionFilter(Exclusions(**lists))
+    return [note.id for note in excluding.apply(notes_read, Omissions())]
 
 
 def test_excluding_a_patient_keeps_another_patients_note_with_that_number():
@@ -29,3 +32,30 @@ def test_an_id_that_a_spreadsheet_has_changed_is_an_error():
     with pytest.raises(ConcordanceError, match="a spreadsheet has rounded"):
         kept(patients={"1.23457E+11"})
     assert kept(patients={"7000"}) == ["42", "43", "44"]
+
+
+@pytest.mark.parametrize(
+    "spellings",
+    [
+        ("007", "7"),
+        ("AB12", "ab12"),
+        ("7", "https://example.org/fhir/Patient/7/_history/2"),
+        ("7", "7.0000000000"),
+        ("100000", "1e+05"),
+        ("1000", "1,000"),
+        ("007", "'007"),
+        ("943 476 5919", "943-476-5919"),
+        ("0af3-be71-c2c2", "urn:uuid:0AF3BE71C2C2"),
+    ],
+)
+def test_a_second_spelling_stops_the_run_though_the_first_matched(spellings):
+    notes = [Document("a", "", spellings[0]), Document("b", "", spellings[1])]
+    for listed in spellings:
+        with pytest.raises(ConcordanceError, match="the sources have also"):
+            kept(notes, patients={listed})
+    assert kept([*notes, Document("c", "", "70")], patients=set(spellings)) == ["c"]
+
+
+def test_the_saved_sample_opens():
+    saved = remembered(Path(__file__).parents[1] / "samples" / "exclusions-1")
+    assert saved == Exclusions(patients={"007", "p2"}, notes={"n1"}, either={"44"})

@@ -8,8 +8,9 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from concordance.files.documents import read_documents
+from concordance.files.ids import as_id
 from concordance.files.omissions import Omissions
-from concordance.files.rows import CsvRows, as_id
+from concordance.files.rows import CsvRows
 from concordance.files.streams import UnreadableFile
 
 NOTES = st.lists(st.sampled_from(["fine", " ", "2", ",", "\t", "|", "\n"]), max_size=4).map("".join)

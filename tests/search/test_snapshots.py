@@ -8,8 +8,10 @@ import pytest
 from msgspec.structs import replace
 
 from concordance.errors import ConcordanceError
+from concordance.files.exclusions import Exclusions
 from concordance.node import snapshots
 from concordance.node.scorer import open_configured
+from concordance.node.search.documents import stored_documents
 from concordance.node.search.scorer import open_scorer
 from tests.clusters import concordance
 from tests.search.corpora import snapshot_of, supported
@@ -173,3 +175,41 @@ def test_above_floor_1_a_stored_snapshot_without_patients_does_not_serve(tmp_pat
         with pytest.raises(ConcordanceError, match="no patient"):
             snapshots.ensure(tmp_path, corpus, needs_patients=True)
     assert snapshots.listed(tmp_path) == [good]
+
+
+def patients_file(folder, patients, coded=""):
+    rows = [f"n{n},fever flu,{each},{'J11' * (each in coded)}\n" for n, each in enumerate(patients)]
+    (folder / "notes.csv").write_text("id,text,patient,diagnoses\n" + "".join(rows))
+    return folder / "notes.csv"
+
+
+def patients_in(snapshot):
+    return "".join(each.patient for each in stored_documents(snapshot))
+
+
+@pytest.mark.parametrize(
+    ("patients", "coded", "cause"),
+    [("abcde", "ab", "2 documents with coded diagnoses"), ("aaabb", "ab", "2 patients")],
+)
+def test_an_export_that_lost_its_codes_or_patients_is_a_collapse(tmp_path, patients, coded, cause):
+    good = snapshots.build(tmp_path, [patients_file(tmp_path, "abcde", "abcde")])
+    with pytest.raises(ConcordanceError, match=f"only {cause}, where .* has 5"):
+        snapshots.build(tmp_path, [patients_file(tmp_path, patients, coded)])
+    assert snapshots.listed(tmp_path) == [good]
+
+
+def test_a_node_remembers_its_exclusions_until_it_is_told_to_forget(tmp_path):
+    def index(listed="", **options):
+        exclusions = Exclusions(patients=set(listed))
+        return patients_in(snapshots.build(tmp_path, [notes], exclusions, **options))
+
+    notes = patients_file(tmp_path, "abcde")
+    assert index("af") == index() == "bcde"
+    with pytest.raises(ConcordanceError, match="only 'c'"):
+        index("C")
+    assert index("b") == "cde"
+    snapshots.ensure(tmp_path, patients_file(tmp_path, "abcdef"))
+    assert patients_in(snapshots.listed(tmp_path)[-1]) == "cde"
+    with pytest.raises(ConcordanceError, match="notes that this node excludes"):
+        snapshots.ensure(tmp_path, snapshots.build(tmp_path / "far", [notes]))
+    assert index("c", forget_exclusions=True) == index() == "abdef"

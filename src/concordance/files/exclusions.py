@@ -1,16 +1,20 @@
-"""The notes and patients that the operator keeps out of an index."""
+"""The notes and patients that the operator keeps out of an index, and a node's memory of them."""
 
-import re
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
+from typing import Literal
 
+import msgspec
+
+from concordance.durable import write_durably
 from concordance.errors import ConcordanceError
 from concordance.files.documents import Document
+from concordance.files.ids import is_rounded, loosely
 from concordance.files.lists import list_items
 from concordance.files.omissions import Omissions
-from concordance.files.streams import read_text
+from concordance.files.streams import UnreadableFile, read_text
 
-_ROUNDED = re.compile(r"\d[.,]\d+E\+\d+", re.IGNORECASE)
+_FILE_NAME = "exclusions.json"
 
 
 def read_ids(path: Path) -> frozenset[str]:
@@ -18,71 +22,119 @@ def read_ids(path: Path) -> frozenset[str]:
     return frozenset(id for _, id in list_items(path, read_text(path)))
 
 
-class Exclusions:
-    """Filters documents by ids of `patients`, of `notes`, and of `either` kind.
+class Exclusions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """Ids of `patients`, of `notes`, and of `either` kind."""
+
+    format: Literal[1] = 1
+    patients: frozenset[str] = frozenset()
+    notes: frozenset[str] = frozenset()
+    either: frozenset[str] = frozenset()
+
+    @property
+    def ids(self) -> frozenset[str]:
+        """Those of every kind."""
+        return frozenset((*self.patients, *self.notes, *self.either))
+
+    def plus(self, later: "Exclusions") -> "Exclusions":
+        """Both sets of ids. The later one may say which kind an earlier id is."""
+        return Exclusions(
+            patients=self.patients.union(later.patients),
+            notes=self.notes.union(later.notes),
+            either=self.either.difference(later.patients, later.notes).union(later.either),
+        )
+
+
+def remembered(data_dir: Path) -> Exclusions:
+    """What this node keeps out of every index."""
+    if not (path := data_dir / _FILE_NAME).exists():
+        return Exclusions()
+    try:
+        return msgspec.json.decode(read_text(path), type=Exclusions)
+    except msgspec.DecodeError as error:
+        raise UnreadableFile(
+            f"{path}: {error}; run `node index` with --forget-exclusions and every list of ids"
+        ) from None
+
+
+def remember(data_dir: Path, exclusions: Exclusions) -> None:
+    """Replaces what the node remembers. The caller holds the lock on its snapshots."""
+    if exclusions.ids or (data_dir / _FILE_NAME).exists():
+        content = msgspec.json.format(msgspec.json.encode(exclusions, order="deterministic"))
+        write_durably(data_dir / _FILE_NAME, content + b"\n", private=True)
+
+
+class ExclusionFilter:
+    """Takes what is excluded out of one run's documents.
 
     Patients and notes are often both numbered from 1, so an id of either kind may name one of each.
-    That is an error, since each guess could leave in what had to stay out. So is an id that names
-    nothing as it is spelt, but would after undoing what spreadsheets do to ids.
+    That is an error, since each guess could leave in what had to stay out. So is a document that
+    would be excluded if its patient or id were spelt a little differently.
     """
 
-    def __init__(
-        self,
-        *,
-        patients: Collection[str] = (),
-        notes: Collection[str] = (),
-        either: Collection[str] = (),
-    ) -> None:
+    def __init__(self, exclusions: Exclusions) -> None:
+        patients, notes, either = exclusions.patients, exclusions.notes, exclusions.either
         self._patients = _by_bare_id([*patients, *either], "Patient/", "DocumentReference/")
         self._notes = _by_bare_id([*notes, *either], "DocumentReference/", "Patient/")
-        self._ambiguous = frozenset(either) - (frozenset(patients) | frozenset(notes))
-        self.unmatched = {*patients, *notes, *either}
+        self._loose_patients = {loosely(id): listed for id, listed in self._patients.items()}
+        self._loose_notes = {loosely(id): listed for id, listed in self._notes.items()}
+        self._ambiguous = {*either} - {*patients, *notes}
+        self._listed = exclusions.ids
+        self._as_patient: set[str] = set()
+        self._as_note: set[str] = set()
+        self._near: dict[str, str] = {}  # by listed id, its spelling in the sources
+        self._near_other_names: dict[str, str] = {}
+        self.unmatched = set(self._listed)
+
+    def known_as(self, patient: str, names: Iterable[str]) -> None:
+        """Hears of a patient's other names, such as a record number, before their documents."""
+        for name in names if self._patients else ():
+            if name in self._listed and name in self._patients:
+                self._patients.setdefault(patient, name)
+                self._as_patient.add(name)
+            elif listed := self._loose_patients.get(loosely(name)):
+                self._near_other_names[listed] = name
 
     def apply(self, documents: Iterable[Document], omissions: Omissions) -> Iterator[Document]:
-        """Yields the documents that are not excluded.
-
-        At the end, it refuses ids that are ambiguous or that nearly matched.
-        """
-        if not self.unmatched:
+        """Yields the documents that are not excluded, and refuses doubtful ids at the end."""
+        if not self._listed:
             yield from documents
             return
-        loose_patients = {_loosely(id): listed for id, listed in self._patients.items()}
-        loose_notes = {_loosely(id): listed for id, listed in self._notes.items()}
-        as_patient: set[str] = set()
-        as_note: set[str] = set()
-        near: dict[str, str] = {}
         for document in documents:
             patient, note = self._patients.get(document.patient), self._notes.get(document.id)
             if patient is not None:
-                as_patient.add(patient)
+                self._as_patient.add(patient)
                 omissions.add("notes of excluded patients")
             elif note is not None:
                 omissions.add("excluded notes")
             else:
-                if listed := loose_patients.get(_loosely(document.patient)):
-                    near[listed] = document.patient
-                if listed := loose_notes.get(_loosely(document.id)):
-                    near[listed] = document.id
+                if listed := self._loose_patients.get(loosely(document.patient)):
+                    self._near[listed] = document.patient
+                if self._notes and (listed := self._loose_notes.get(loosely(document.id))):
+                    self._near[listed] = document.id
                 yield document
-            if note is not None:
-                self.unmatched.discard(note)
-                if note != patient:
-                    as_note.add(note)
-        self.unmatched -= as_patient
-        if both := as_patient & as_note & self._ambiguous:
+            if note is not None and note != patient:
+                self._as_note.add(note)
+        self.unmatched -= self._as_patient | self._as_note
+        self._refuse_doubts()
+
+    def _refuse_doubts(self) -> None:
+        if both := self._as_patient & self._as_note & self._ambiguous:
             raise ConcordanceError(
                 f"{min(both)!r} is both a patient and another patient's note; "
                 "pass the list as --exclude-patients or as --exclude-notes"
             )
-        if rounded := set(filter(_ROUNDED.fullmatch, self.unmatched)):
+        near = {id: name for id, name in self._near_other_names.items() if id in self.unmatched}
+        if near := near | self._near:
+            id = min(near)
+            raise ConcordanceError(
+                f"{id!r} is to be excluded, but the sources have "
+                f"{'only' if id in self.unmatched else 'also'} {near[id]!r}; "
+                "add that spelling to the list, so that neither is indexed"
+            )
+        if rounded := {id for id in self.unmatched if is_rounded(id.upper())}:
             raise ConcordanceError(
                 f"{min(rounded)!r} is to be excluded, but it is a long id that a spreadsheet has "
                 "rounded; make the list again, with its column formatted as text"
-            )
-        if misspelt := self.unmatched & near.keys():
-            raise ConcordanceError(
-                f"{min(misspelt)!r} is to be excluded, but the sources have only "
-                f"{near[min(misspelt)]!r}; correct it in the list, or remove it"
             )
 
 
@@ -90,7 +142,3 @@ def _by_bare_id(listed: list[str], prefix: str, other_prefix: str) -> dict[str, 
     """Each listed id by the ids that it names: FHIR's `Patient/7` is also the patient 7."""
     own = [id for id in listed if not id.startswith(other_prefix)]
     return {**{id.removeprefix(prefix): id for id in own}, **{id: id for id in own}}
-
-
-def _loosely(id: str) -> str:
-    return id and "0" + id.casefold().removesuffix(".0").lstrip("0")

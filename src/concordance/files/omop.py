@@ -5,9 +5,10 @@ from collections.abc import Iterator
 from functools import lru_cache
 from typing import IO
 
+from concordance.files.ids import as_id
 from concordance.files.omissions import Omissions
 from concordance.files.plain import Note, Table
-from concordance.files.rows import NULLS, CsvRows, as_id
+from concordance.files.rows import NULLS, CsvRows
 from concordance.files.streams import error_at
 from concordance.files.visits import Visits
 

@@ -8,8 +8,9 @@ from typing import Any
 
 import msgspec
 
+from concordance.files.ids import as_id
 from concordance.files.parquet import ParquetRows
-from concordance.files.rows import NULLS, CsvRows, Layout, as_id, as_name, json_rows, split_cell
+from concordance.files.rows import NULLS, CsvRows, Layout, as_name, json_rows, split_cell
 from concordance.files.streams import UnreadableFile, error_at, open_text
 
 MAX_DOCUMENT_CHARACTERS = 1_000_000

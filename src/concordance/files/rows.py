@@ -75,14 +75,6 @@ def json_objects(path: Path, text: str, kind: type[Row]) -> Iterator[tuple[int, 
         raise error_at(path, line, error) from None
 
 
-def as_id(cell: str) -> str:
-    """pandas writes 7.0 or 7,0 for 7 in a column with gaps, so in one file but not the next."""
-    cell = cell.strip()
-    if cell.endswith((".0", ",0")) and cell[:-2].isdigit():
-        return cell[:-2]
-    return "" if cell in NULLS else cell
-
-
 def as_name(cell: str) -> str:
     """A header's cell as readers spell it. After a byte-order mark, a cell keeps its quotes."""
     return cell.strip(BYTE_ORDER_MARK + '"').strip().casefold()

@@ -13,21 +13,26 @@ from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 
+import numpy as np
+
 from concordance.durable import make_folder, sync_path, write_durably
 from concordance.errors import ConcordanceError
-from concordance.files.documents import Document, ReadOptions, read_documents, source_files
-from concordance.files.exclusions import Exclusions
+from concordance.files.documents import ReadOptions, read_documents, source_files
+from concordance.files.exclusions import ExclusionFilter, Exclusions, remember, remembered
 from concordance.files.omissions import Omissions
+from concordance.node.search import layout
+from concordance.node.search.documents import stored_documents
 from concordance.node.search.indexing import write_snapshot
 from concordance.node.search.manifest import FILE_NAME, read_manifest
 
 log = logging.getLogger(__name__)
 
-_LEAST_SHARE = 0.5  # of the last snapshot's documents, that the next has unless the operator agrees
+_LEAST_SHARE = 0.5  # of the last snapshot's sizes, that the next has unless the operator agrees
+_CODED = "documents with coded diagnoses"
 
 
 class Collapse(ConcordanceError):
-    """The new snapshot would hold far fewer documents than it should."""
+    """The new snapshot would hold far fewer documents, patients or codes than it should."""
 
 
 def listed(data_dir: Path) -> list[Path]:
@@ -49,30 +54,32 @@ def build(
     *,
     options: ReadOptions | None = None,
     omissions: Omissions | None = None,
-    labelled: Callable[[int], None] = lambda documents: None,
+    tell: Callable[[str], None] = log.info,
     allow_shrink: bool = False,
+    forget_exclusions: bool = False,
 ) -> Path:
-    """Index the sources as the newest snapshot.
+    """Index the sources as the newest snapshot, less these exclusions and those of earlier runs.
 
-    `omissions` hears of all that is left out, and `labelled` of how many documents have diagnoses.
+    `omissions` hears of all that is left out, and `tell` of what else the operator should know.
     """
-    exclusions, omissions = exclusions or Exclusions(), omissions or Omissions()
-
-    def kept(scratch: Path) -> Iterator[Document]:
-        count = with_diagnoses = 0
-        documents = read_documents(sources, options, omissions, scratch)
-        for document in exclusions.apply(documents, omissions):
-            count += 1
-            with_diagnoses += bool(document.diagnoses)
-            yield document
-        labelled(with_diagnoses)
-        if not allow_shrink:
-            if not count and omissions.counts:
-                raise Collapse("no document is left to index; --allow-shrink accepts that")
-            _check_size(data_dir, count)
-
+    omissions = omissions or Omissions()
     with _new_snapshot(data_dir) as directory:
-        write_snapshot(directory, kept(directory), progress)
+        earlier = Exclusions() if forget_exclusions else remembered(data_dir)
+        exclusions = earlier.plus(exclusions or Exclusions())
+        excluding = ExclusionFilter(exclusions)
+        documents = read_documents(sources, options, omissions, directory)
+        write_snapshot(directory, excluding.apply(documents, omissions), progress)
+        sizes = _sizes(directory)
+        tell(f"Documents with coded diagnoses: {sizes[_CODED]:,}.")
+        if not allow_shrink:
+            if not sizes["documents"] and omissions.counts:
+                raise Collapse("no document is left to index; --allow-shrink accepts that")
+            _check_sizes(data_dir, sizes)
+        remember(data_dir, exclusions)
+    if exclusions.ids:
+        tell(f"The node remembers {len(exclusions.ids):,} ids to exclude from every later index.")
+    if unmatched := excluding.unmatched:
+        tell(f"{len(unmatched):,} ids to exclude matched nothing, such as {min(unmatched)!r}.")
     return listed(data_dir)[-1]
 
 
@@ -121,18 +128,35 @@ def _is_snapshot(corpus: Path) -> bool:
     return (corpus / FILE_NAME).is_file()
 
 
-def _check_size(data_dir: Path, documents: int) -> None:
+def _sizes(snapshot: Path) -> dict[str, int]:
+    """How much it holds, of each thing that a failed export loses."""
+    manifest = read_manifest(snapshot)
+    if not manifest.documents_digest:  # format 2, which has no codes
+        return {"documents": manifest.documents}
+    ends, sources, patients = (
+        np.fromfile(snapshot / column.name, column.dtype)
+        for column in (layout.ENDS, layout.SOURCES, layout.PATIENTS)
+    )
+    return {
+        "documents": manifest.documents,
+        "patients": int(patients[-1]) + 1 if len(patients) else 0,
+        _CODED: int(np.count_nonzero(np.bincount(sources[ends[1::2] > ends[::2]]))),
+    }
+
+
+def _check_sizes(data_dir: Path, sizes: dict[str, int]) -> None:
     """A failed export looks like a small one, and the next epoch would delete the good snapshot."""
     for snapshot in reversed(listed(data_dir)):
         try:
-            before = read_manifest(snapshot).documents
+            before = _sizes(snapshot)
         except ConcordanceError:
             continue
-        if documents < _LEAST_SHARE * before:
-            raise Collapse(
-                f"there are only {documents:,} documents, where snapshot {snapshot.name} has "
-                f"{before:,}; if that is right, run `node index` with --allow-shrink"
-            )
+        for things, count in before.items():
+            if (now := sizes.get(things, count)) < _LEAST_SHARE * count:
+                raise Collapse(
+                    f"there are only {now:,} {things}, where snapshot {snapshot.name} has "
+                    f"{count:,}; if that is right, run `node index` with --allow-shrink"
+                )
         return
 
 
@@ -141,7 +165,13 @@ def _adopt(data_dir: Path, snapshot: Path, needs_patients: bool) -> None:
     if needs_patients:
         check_patients(snapshot)
     with _new_snapshot(data_dir) as directory:
-        _check_size(data_dir, read_manifest(snapshot).documents)
+        _check_sizes(data_dir, _sizes(snapshot))
+        if (exclusions := remembered(data_dir)).ids:
+            kept = ExclusionFilter(exclusions).apply(stored_documents(snapshot), Omissions())
+            if sum(1 for _ in kept) < read_manifest(snapshot).documents:
+                raise ConcordanceError(
+                    f"{snapshot} holds notes that this node excludes; build it again without them"
+                )
         for path in snapshot.iterdir():
             shutil.copyfile(path, directory / path.name)
         read_manifest(directory)  # the original may have been changing

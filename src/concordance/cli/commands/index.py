@@ -29,6 +29,9 @@ def index(
     exclude: Annotated[
         list[Path] | None, Option(help="A file of both kinds of id. None may name one of each.")
     ] = None,
+    forget_exclusions: Annotated[
+        bool, Option("--forget-exclusions", help="Drop the ids that earlier runs excluded.")
+    ] = False,
     id_column: Annotated[str, Option(help="The column or JSON key of a note's id.")] = "id",
     text_column: Annotated[str, Option(help="That of its text.")] = "text",
     patient_column: Annotated[
@@ -45,7 +48,11 @@ def index(
         bool, Option("--skip-without-patient", help="Leave out notes that name no patient.")
     ] = False,
     allow_shrink: Annotated[
-        bool, Option("--allow-shrink", help="Accept under half of the last snapshot's documents.")
+        bool,
+        Option(
+            "--allow-shrink",
+            help="Accept under half of the last snapshot's documents, patients or coded documents.",
+        ),
     ] = False,
 ) -> None:
     """Index all of the hospital's documents as a new snapshot. The node may keep running."""
@@ -61,11 +68,11 @@ def index(
     from concordance.node.config import NodeConfig
     from concordance.node.search.manifest import read_manifest
 
-    def ids(paths: list[Path] | None) -> set[str]:
+    def ids(paths: list[Path] | None) -> frozenset[str]:
         lists = {path: read_ids(path) for path in paths or ()}
         for path in (path for path, listed in lists.items() if not listed):
             say(f"{path} lists no ids to exclude.")
-        return set().union(*lists.values())
+        return frozenset().union(*lists.values())
 
     settings = read_settings(config, NodeConfig)
     options = ReadOptions(
@@ -86,7 +93,8 @@ def index(
                 lambda count: status.update(f"{count:,} documents read"),
                 options=options,
                 omissions=omissions,
-                labelled=lambda count: say(f"Documents with coded diagnoses: {count:,}."),
+                tell=say,
+                forget_exclusions=forget_exclusions,
                 allow_shrink=allow_shrink,
             )
     finally:  # what was left out often explains a failure
@@ -99,5 +107,3 @@ def index(
     )
     if manifest.without_patient:
         say(f"{manifest.without_patient:,} name no patient, so each counts as its own.")
-    if unmatched := exclusions.unmatched:
-        say(f"{len(unmatched):,} ids to exclude matched nothing, such as {min(unmatched)!r}.")

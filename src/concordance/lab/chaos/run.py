@@ -183,7 +183,8 @@ class _Run:
             if corpus.exists():
                 left_out = {each.id for each in read_documents([corpus]) if draw.random() < 0.1}
                 data_dir = self._cluster.processes[name].data_dir
-                snapshots.build(data_dir, [corpus], Exclusions(notes=left_out))
+                exclusions = Exclusions(notes=frozenset(left_out))
+                snapshots.build(data_dir, [corpus], exclusions, forget_exclusions=True)
                 self._reindexed.add(name)
 
     def _repair(self, episode: Episode) -> bool:
