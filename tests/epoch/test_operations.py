@@ -1,5 +1,6 @@
 """The procedures of docs/recovery.md, on real processes."""
 
+import resource
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -37,6 +38,25 @@ def test_p3_each_replica_in_turn_is_replaced_by_an_empty_one(make_cluster):
         assert epoch_served(cluster, hub) == 2
         assert all((folder / "epochs" / name).exists() for name in files)
     assert len(files) == 4
+
+
+def test_a_calibration_that_does_not_fit_on_one_disk_is_saved_by_the_others(make_cluster):
+    cluster = make_cluster()
+    calibrate(cluster, 300)
+    full = cluster.processes["hub-0"]
+    _, unlimited = resource.prlimit(full.pid, resource.RLIMIT_FSIZE)
+    resource.prlimit(full.pid, resource.RLIMIT_FSIZE, (50_000, unlimited))  # small files still fit
+    known = [each for each in labelled(cluster, "calibration") if each.group != "rare"]
+    with Client.from_profile(cluster.profile) as client:
+        client._client._hubs._favour_from_s = 0  # as when the hubs are quiet: hub-0 comes first
+        report = client.calibrate(CalibrationRequest(questions=known[:400]))
+    assert "calibrating on 400" in full.log.read_text()
+    assert (report.outcome, report.questions) == ("acknowledged", 400)
+    assert [cluster.status(hub).voting for hub in cluster.hubs] == [False, True, True]
+
+    resource.prlimit(full.pid, resource.RLIMIT_FSIZE, (unlimited, unlimited))
+    eventually(lambda: cluster.status("hub-0").voting)
+    eventually(lambda: cluster.status("hub-0").epoch.number == report.epoch)
 
 
 def test_p4_backup_and_restore(make_cluster, tmp_path):

@@ -225,9 +225,21 @@ async def test_the_alert_for_a_calibration_that_could_not_be_written_ends_with_t
     with pytest.raises(HubRefusal, match="Input/output error"):
         await a.calibrate("second")
     await asyncio.sleep(60)
-    assert a.replication.voting and "Input/output error" in a.replication.problem
+    assert not a.epochs.voting and "Input/output error" in a.replication.problem
     a.disk_fails = False
-    await world.until(lambda: a.replication.problem is None)
+    await world.until(lambda: a.epochs.voting and a.replication.problem is None)
+
+
+@story()
+async def test_a_hub_with_a_full_disk_does_not_vote_though_it_has_had_nothing_to_write(world):
+    a = world.hubs[0]
+    await a.calibrate()
+    await world.agreed()
+    with mock.patch("shutil.disk_usage", return_value=mock.Mock(free=4096)):
+        assert not a.epochs.voting and "the disk is full" in a.epochs.problem
+        with pytest.raises(HubRefusal, match="use another hub"):
+            a.epochs.require_majority()
+    assert a.epochs.voting
 
 
 def test_p3_no_single_failed_fsync_is_ever_counted_as_a_write(tmp_path):

@@ -5,14 +5,21 @@ import os
 import re
 import time
 import weakref
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Awaitable, Callable, Iterable, Mapping
 from contextlib import suppress
 from typing import TYPE_CHECKING, Self, TypeVar
 
 import msgspec
 
 from concordance.client.epoch_queue import EpochQueue
-from concordance.client.errors import ConnectionBroke, EpochNotReady, NotFound, Refusal, Unreachable
+from concordance.client.errors import (
+    ConnectionBroke,
+    EpochNotReady,
+    NotFound,
+    NotSaved,
+    Refusal,
+    Unreachable,
+)
 from concordance.client.hubs import Hubs, successes
 from concordance.client.liveness import WatchedHub
 from concordance.client.profile import Profile, ProfileError, read_profile
@@ -143,16 +150,18 @@ class AsyncClient:
         request: api.CalibrationRequest,
         on_progress: Callable[[api.Progress], None] | None = None,
     ) -> api.CalibrationReport:
-        """Runs on one hub, and is never sent to a second."""
+        """Runs on one hub, and goes to a second only if the first could not write to its disk."""
         call = Request("POST", "/v1/calibrations", self._admin_token, _encode(request))
-        hub = await self._choose()
-        follower = asyncio.create_task(self._follow(hub, on_progress)) if on_progress else None
-        try:
-            body = await self._hubs.once(hub, call, _CALIBRATION_LIMIT_S)
-        finally:
-            if follower:
-                follower.cancel()
-        report = _decode(body, api.CalibrationReport)
+
+        async def run_on(hub: WatchedHub) -> bytes:
+            follower = asyncio.create_task(self._follow(hub, on_progress)) if on_progress else None
+            try:
+                return await self._hubs.once(hub, call, _CALIBRATION_LIMIT_S)
+            finally:
+                if follower:
+                    follower.cancel()
+
+        report = _decode(await self._saved(run_on), api.CalibrationReport)
         if report.outcome == "acknowledged" and report.epoch:
             self.highest_epoch = max(self.highest_epoch, report.epoch)
         return report
@@ -260,7 +269,24 @@ class AsyncClient:
 
     async def _act(self, method: str, path: str) -> api.Done:
         request = Request(method, path, self._admin_token)
-        return _decode(await self._hubs.once(await self._choose(), request), api.Done)
+        return _decode(await self._saved(lambda hub: self._hubs.once(hub, request)), api.Done)
+
+    async def _saved(self, act: Callable[[WatchedHub], Awaitable[bytes]]) -> bytes:
+        """Acts on one hub. If that hub's own disk turns out to fail, it acts on a sound one."""
+        hub, status = await self._choose(), Request("GET", "/v1/status", self._admin_token)
+        tried = []
+        while True:
+            try:
+                return await act(hub)
+            except NotSaved as unsaved:
+                tried.append(hub)
+                try:
+                    votes = _decode(await self._hubs.once(hub, status), api.Status).voting
+                    hub = hub if votes else await self._choose()
+                except (Refusal, Unreachable):
+                    raise unsaved from None
+                if hub in tried:
+                    raise
 
     async def _every(self, request: Request, kind: type[Body]) -> dict[str, Body | Failure]:
         outcomes: dict[str, Body | Failure] = {}

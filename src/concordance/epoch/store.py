@@ -9,6 +9,7 @@ import hashlib
 import logging
 import os
 import re
+import shutil
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -23,7 +24,7 @@ from concordance.errors import ConcordanceError
 FORMAT_VERSION = 1
 BLOB_NAME = re.compile(r"(record-\d{10,19}|calibration)-[0-9a-f]{64}")
 STATE_FILE = "state"
-_TRIAL_BYTES = 1 << 20
+_FULL_BELOW_BYTES = 1 << 20
 _CHECKSUM_BYTES = 32
 
 log = logging.getLogger(__name__)
@@ -147,11 +148,19 @@ class Store:
             if not name.endswith(checksum.hexdigest()):
                 raise Damaged(f"the contents of {name} do not match its digest")
 
-    def try_writing(self) -> None:
-        """Raises `DiskError` unless the disk takes a write. It leaves nothing behind."""
+    def lack_of_room(self) -> DiskError | None:
+        """Says that the disk is full, before any write has to fail."""
+        try:
+            is_full = shutil.disk_usage(self.folder).free < _FULL_BELOW_BYTES
+        except OSError as error:
+            return DiskError(f"cannot write to {self.folder}: {error.strerror}")
+        return DiskError(f"cannot write to {self.folder}: the disk is full") if is_full else None
+
+    def try_writing(self, size_bytes: int) -> None:
+        """Raises `DiskError` unless the disk takes this much. It leaves nothing behind."""
         path = self.folder / f"trial{DRAFT_SUFFIX}"
         with writing(path) as file:
-            file.write(bytes(_TRIAL_BYTES))
+            file.write(bytes(size_bytes))
         with suppress(OSError):  # the next start sweeps it up
             path.unlink()
 

@@ -5,6 +5,7 @@ import bisect
 import hashlib
 import logging
 from collections.abc import Callable, Iterable, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Annotated
 
@@ -65,7 +66,7 @@ class Blobs:
         self.records = records_among(self.held)
         self._in_order = sorted(self.held)
         self.disk_error: DiskError | None = None
-        self._write_failed = asyncio.Event()
+        self._refused_bytes = 0  # of the largest blob that the disk refused, until it takes as much
         self.losses = 0
         self._inventory: bytes | None = None
         self._store = store
@@ -93,13 +94,21 @@ class Blobs:
         """Stores a blob unless it is held already. A failure is kept in `disk_error` too."""
         if name in self.held:
             return
+        size_bytes = 0
+
+        def write() -> None:
+            nonlocal size_bytes
+            whole = list(pieces)
+            size_bytes = sum(map(len, whole))
+            self._store.write(name, whole)
+
         try:
-            await asyncio.to_thread(self._store.write, name, pieces)
+            await asyncio.to_thread(write)
         except DiskError as error:
-            self.disk_error = error
-            self._write_failed.set()
+            self.disk_error, self._refused_bytes = error, max(self._refused_bytes, size_bytes)
+            self._changes.notify()
             raise
-        self.disk_error = None
+        self._note_written(size_bytes)
         self._hold(name)
         self._changes.notify()
 
@@ -188,15 +197,16 @@ class Blobs:
     async def watch_disk(self) -> None:
         """Clear `disk_error` once the disk works, even if no blob is written. Until cancelled."""
         while True:
-            await self._write_failed.wait()
-            self._write_failed.clear()
+            await self._changes.until(lambda: self.disk_error)
             await asyncio.sleep(_RETRY_DISK_S)
-            try:
-                await asyncio.to_thread(self._store.try_writing)
-            except DiskError:
-                self._write_failed.set()
-            if not self._write_failed.is_set():
-                self.disk_error = None
+            with suppress(DiskError):
+                await asyncio.to_thread(self._store.try_writing, size_bytes := self._refused_bytes)
+                self._note_written(size_bytes)
+
+    def _note_written(self, size_bytes: int) -> None:
+        """A disk that is nearly full takes small files, which shows nothing."""
+        if size_bytes >= self._refused_bytes:
+            self.disk_error, self._refused_bytes = None, 0
 
     def _hold(self, name: str) -> None:
         if name not in self.held:

@@ -108,9 +108,14 @@ class Replication:
         return self._replica.fence_is_durable
 
     @property
+    def disk_error(self) -> DiskError | None:
+        """Why this replica could not store a new epoch now."""
+        return self._disk_error or self._blobs.disk_error or self._store.lack_of_room()
+
+    @property
     def problem(self) -> str | None:
         """Why this replica does not vote or lags behind, in plain words."""
-        if error := self._disk_error or self._blobs.disk_error:
+        if error := self.disk_error:
             return str(error)
         if unheard := self._replica.unheard:
             return f"recovering: waiting to hear from {', '.join(sorted(unheard))}"
@@ -129,7 +134,9 @@ class Replication:
         return wait_s * self._random.uniform(1, 2)
 
     def require_majority(self) -> None:
-        """Refuses at once if no majority is linked, or a replica is too old to take part."""
+        """Refuses at once if this disk is full, no majority is linked, or a replica is too old."""
+        if error := self._store.lack_of_room():
+            raise HubRefusal("not_saved", f"{error}; free some space, or use another hub")
         if not self._peers.reach_majority:
             away = ", ".join(self._peers.away())
             raise HubRefusal("not_saved", f"no majority of hub replicas: cannot reach {away}")

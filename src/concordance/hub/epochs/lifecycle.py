@@ -124,7 +124,7 @@ class Epochs:
     @property
     def voting(self) -> bool:
         """Whether this replica takes part in saving epochs."""
-        return self._replication.voting
+        return self._replication.voting and not self._replication.disk_error
 
     @property
     def problem(self) -> str | None:
@@ -153,7 +153,8 @@ class Epochs:
 
     async def wait_for(self, at_least: int = 0) -> PreparedEpoch:
         """The current epoch, after a short wait if this hub is still switching to it."""
-        if self.voting and not (self.newest_known or self._replication.saved.number or at_least):
+        has_epoch = self.newest_known or self._replication.saved.number or at_least
+        if self._replication.voting and not has_epoch:
             raise HubRefusal("not_calibrated", "no epoch exists yet; run `concordance calibrate`")
         # Without a table the wait would be seconds, and the caller does better at another hub.
         has_table = any(epoch is not self.active for epoch in self._prepared.values())
@@ -414,7 +415,7 @@ class Epochs:
 
     async def first_to_keep(self, calibrations: int) -> int:
         """The epoch before which to prune, so as to keep the last few calibrations."""
-        if not (self.voting and (epoch := self.current())):
+        if not (self._replication.voting and (epoch := self.current())):
             raise HubRefusal("epoch_not_ready", "only a hub that votes and serves can prune")
         return await self._archive.oldest_of_last(calibrations, epoch.record.number)
 
