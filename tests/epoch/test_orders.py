@@ -177,6 +177,18 @@ async def test_a_token_that_was_revoked_behind_the_nodes_backs_gives_no_order(wo
 
 
 @story()
+async def test_unknown_tokens_share_a_round_and_only_a_majority_calls_them_false(world):
+    _, _, c = await calibrated(world)
+    before = c.exchange.start_round()
+    flood = (refusal(c.admit(f"false-{number}", "ask")) for number in range(100))
+    assert set(await asyncio.gather(*flood)) == {"unauthorized"}
+    assert c.exchange.start_round() == before + 2
+    world.cut(c, world.hubs)
+    assert await refusal(c.admit("false", "ask")) == "epoch_not_ready"
+    await c.admit("admin", "ask")
+
+
+@story()
 async def test_after_an_old_backup_hubs_answer_only_once_a_calibration_accepts_the_loss(world):
     a, *_ = await calibrated(world)
     await a.give({"member/north": "admin"})

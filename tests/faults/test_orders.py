@@ -118,6 +118,43 @@ def test_a_lone_restarted_hub_answers_but_no_order_succeeds_on_its_one_disk(make
     assert [call(cluster, hub, leaked) for hub in cluster.hubs] == [401] * 3
 
 
+def test_an_order_that_too_few_nodes_have_heard_of_fails_its_command_with_a_remark(make_rig):
+    rig = make_rig()
+    cluster, (first, second, *_) = rig.cluster, rig.cluster.nodes
+    new_epoch(rig)
+    profile = cluster.directory / "majority.toml"
+    hubs = json.dumps([cluster.urls[A]])
+    profile.write_text(f'hubs = {hubs}\nadmin_token = "{cluster.admin_token}"\n')
+
+    def fails(command):
+        done = concordance(*command, "--profile", profile, check=False)
+        assert (done.returncode, "not acknowledged: " in done.stderr) == (1, True), done
+        return done.stdout.strip()
+
+    # C and the nodes can't hear of what A and B save.
+    with rig.during(Fault("partition", cuts=two_way([A, B], [C, *cluster.nodes]))):
+        commands = [
+            ("token", "issue", "new"),
+            ("mute", first),
+            ("mute", first),  # one of the two changes nothing
+            ("prune", "--keep", 1),
+            ("automatic-muting", "on"),
+            ("member", "add", "north", "south"),
+            ("member", "remove", first),
+            ("member", "revoke", second, "--consortium", cluster.directory),
+            ("quarantine", second, "--lift"),
+        ]
+        with ThreadPoolExecutor(len(commands)) as threads:
+            token, *_ = threads.map(fails, commands)
+        assert [call(cluster, hub, token) for hub in (A, C)] == [200, 503]
+        assert call(cluster, C, cluster.admin_token, "DELETE", "/v1/tokens/new") == 503
+        assert call(cluster, C, "") == 401
+        fails(("token", "revoke", "new"))
+        done = concordance("quarantine", first, "--force", "--profile", profile)
+        assert "too few nodes have heard" in done.stdout
+    eventually(lambda: [call(cluster, hub, token) for hub in cluster.hubs] == [401] * 3)
+
+
 @pytest.mark.parametrize("fast", [A, C])
 def test_an_older_lift_from_a_fast_clock_does_not_beat_a_newer_quarantine(make_rig, fast):
     rig = make_rig()

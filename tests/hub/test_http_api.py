@@ -78,6 +78,30 @@ def test_retry_after_says_when_the_token_may_ask_again(make_cluster):
     assert 900 < int(headers_of(cluster, "/v1/status", token)["Retry-After"]) <= 1_000
 
 
+def test_an_action_runs_once_for_one_key_and_only_while_its_token_is_valid(make_cluster):
+    cluster = make_cluster(hubs=1)
+
+    def send(method, path, key, token):
+        headers = {"Authorization": f"Bearer {token}", "Idempotency-Key": key}
+        with closing(http.client.HTTPConnection(cluster.urls["hub-0"][7:])) as connection:
+            connection.request(method, path, headers=headers)
+            return connection.getresponse().status
+
+    with Client.from_profile(cluster.profile) as client:
+        token = client.issue_token(TokenRequest("second", "admin")).token
+        assert send("DELETE", "/v1/members/north", "1", token) == 404  # no failure is remembered
+        client.add_member("north")
+        assert send("DELETE", "/v1/members/north", "1", token) == 200
+        assert send("DELETE", "/v1/members/south", "1", token) == 404
+        assert send("DELETE", "/v1/automatic-muting", "1", token) == 200
+        for key, sender, runs in (("1", token, 0), ("2", token, 1), ("1", cluster.admin_token, 1)):
+            client.set_automatic_muting(True)
+            assert send("DELETE", "/v1/automatic-muting", key, sender) == 200
+            assert client.status().automatic_muting != runs
+        client.revoke_token("second")
+        assert send("DELETE", "/v1/automatic-muting", "1", token) == 401
+
+
 def test_a_refused_token_gets_the_challenge_of_rfc_6750(shared_cluster):
     def challenge(token):
         return headers_of(shared_cluster, "/v1/tokens", token)["WWW-Authenticate"]

@@ -274,23 +274,6 @@ def test_a_slow_answer_has_no_deadline_and_can_say_that_it_is_coming(impatient, 
     assert untold.startswith(b"HTTP/1.1 200") and untold.endswith(b"done")
 
 
-def test_an_action_is_repeated_only_for_the_same_key_token_and_path():
-    runs = []
-
-    async def act(head, caller):
-        runs.append(head.path)
-        return Response(b"%d" % len(runs), "text/plain", 503 if head.path == "/fails" else 200)
-
-    with serving(act) as stage, stage.connect() as connection:
-
-        def delete(path="/a", key="1", token="ward"):
-            head = f"DELETE {path} HTTP/1.1\r\nAuthorization: {token}\r\nIdempotency-Key: {key}"
-            return int(exchange(connection, f"{head}\r\n\r\n".encode())[1])
-
-        assert [delete(), delete(key="2"), delete(token="other"), delete("/b")] == [1, 2, 3, 4]
-        assert [delete(), delete("/fails"), delete("/fails")] == [1, 5, 6]
-
-
 def test_idle_connections_push_out_only_their_own_address(monkeypatch, serve):
     monkeypatch.setattr(server_module, "ANONYMOUS_CONNECTIONS", 20)
     monkeypatch.setattr(connection_module, "PATIENCE_S", 600)

@@ -1,10 +1,16 @@
 """Writing to a terminal, in such a way that users' text stays text."""
 
 import sys
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
+from typing import TYPE_CHECKING
 
 import typer
+
+from concordance.errors import ConcordanceError
+
+if TYPE_CHECKING:
+    from concordance.wire.api import Done
 
 
 def printable(text: str) -> str:
@@ -22,6 +28,16 @@ def say(line: str = "") -> None:
 def warn(line: str) -> None:
     """Prints a line on stderr, with any control characters made harmless."""
     typer.echo(printable(line), err=True)
+
+
+def say_orders(orders: Iterable["Done"]) -> None:
+    """Prints each order's message. If any is not acknowledged, the command then fails."""
+    remark = None
+    for order in orders:
+        say(order.message)
+        remark = remark or order.remark
+    if remark:
+        raise ConcordanceError(f"not acknowledged: {remark}")
 
 
 def say_json(value: object) -> None:

@@ -17,13 +17,13 @@ Failure = Refusal | Unreachable
 
 # Refusals that depend on the hub, most telling first. Any other would be the same everywhere.
 _LOCAL_CODES = (
+    "unauthorized",  # a hub says so only when it knows
     "too_many_missing",
     "overloaded",
     "rate_limited",
     "epoch_not_ready",
     "not_calibrated",
     "not_found",
-    "unauthorized",
     "request_timeout",
 )
 # Of those, the ones that asking again can make worse.

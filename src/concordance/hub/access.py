@@ -23,6 +23,9 @@ one.
 A hub confirms once before it trusts anyone, and again for each admin request. A question needs no
 round of its own: its answer takes 2A + 1 confirmed replies, and each node shows its mark first.
 
+Nodes can't show that a hub has an order which is saved but not acknowledged. So a hub calls a token
+unknown only after the first way.
+
 An order that only takes trust away is put in force before any of this, and spreads over every link
 that is up. Without a majority it is not saved, and the operator is told so.
 """
@@ -38,7 +41,7 @@ from concordance.hub.consensus.peers import MAJORITY_S, NoMajority, Peers
 from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.orders.pins import OrderPins
 from concordance.hub.orders.standing import StandingOrders, Values
-from concordance.hub.orders.tokens import Tokens
+from concordance.hub.orders.tokens import Tokens, UnknownToken
 from concordance.hub.refusal import HubRefusal
 from concordance.hub.waiting import Changes
 from concordance.wire.api import Role
@@ -48,6 +51,7 @@ log = logging.getLogger(__name__)
 # These bound how long things take. No promise depends on any of them.
 _CATCH_UP_S = 0.5
 _PEERS_FIRST_S = 0.05  # for the other replicas to confirm, before the nodes are asked too
+_GATHER_S = 0.02  # unknown tokens share one round, so that a flood of them starts few
 _SHORT_WAIT_S = 1.5  # a little longer than it takes to notice that a link has gone quiet
 
 _LOST = (
@@ -55,7 +59,9 @@ _LOST = (
     "be lost; check `token list` and `status`, give such orders again, and then calibrate"
 )
 _LOSS_ACCEPTED = "some standing orders were lost: check `token list` and `status`"
-_NOT_PINNED = "; too few nodes have heard of it, so a hub that is cut off may not know"
+_MEMBERS_LACK_ORDERS = "the members have not pinned the standing orders"
+_NOT_PINNED = "too few nodes have heard of it, so a hub that is cut off may not know"
+_MAY_BE_NEW = "this hub does not know the token, and reaches no majority to learn whether it is new"
 
 # The orders to give, worked out from those that the hub holds. It raises to give none.
 OrdersChange = Callable[[], Values]
@@ -81,6 +87,7 @@ class Access:
         self._epochs = epochs
         self._changes = Changes()
         self._lost = b""  # a mark that nodes showed, and that a majority of replicas lack
+        self._next_round: asyncio.Task[bool] | None = None  # for unknown tokens, and not yet begun
 
     @property
     def voting(self) -> bool:
@@ -115,27 +122,39 @@ class Access:
             wait_s = _SHORT_WAIT_S if role == "admin" else _CATCH_UP_S
             if not await self._changes.until(self._is_current, wait_s):
                 raise self._doubt(code)
-        caller = self._tokens.check(authorization, role)
+        try:
+            caller = self._tokens.check(authorization, role)
+        except UnknownToken:
+            self._next_round = self._next_round or asyncio.create_task(self._gathered_round())
+            if not await asyncio.shield(self._next_round):
+                raise HubRefusal(code, _MAY_BE_NEW) from None
+            caller = self._tokens.check(authorization, role)
         if role == "admin":
             if not await self._confirm():
                 raise self._doubt(code)
             self._tokens.check_again(caller)
         return caller
 
-    async def give(self, change: OrdersChange, caller: TokenEntry) -> str:
-        """Give orders through a majority. Returns words to add to the reply, if any are needed."""
-        await self._read_majority("nothing was changed")
+    async def give(self, change: OrdersChange, caller: TokenEntry) -> str | None:
+        """Give orders through a majority. Returns a remark if they are not acknowledged."""
+        await self.read_majority()
         self._tokens.check_again(caller)
         return await self._save(
             self._exchange.apply(change()), "the order is not saved, but may still take effect"
         )
 
-    async def restrict(self, values: Values) -> str:
+    async def restrict(self, values: Values) -> str | None:
         """As `give`, for orders that only take trust away. They act at once, saved or not."""
         outcome = "the order is in force on the hubs in reach, and a lost disk could undo it"
         await self._wait_for_disk(self._exchange.apply(values))
-        await self._read_majority(outcome)
+        await self.read_majority(outcome)
         return await self._save(self._exchange.apply(values), outcome)
+
+    async def read_majority(self, outcome: str = "nothing was changed") -> None:
+        """Waits until this hub holds every saved order. `outcome` ends the refusal's message."""
+        number = self._exchange.start_round()
+        if not await self._wait(lambda: self._exchange.is_answered(number)):
+            raise NoMajority(self._peers, outcome)
 
     async def after_calibration(self, *, accepts_loss: bool) -> list[str]:
         """Have any new members pin the orders. Returns notes for the calibration's report."""
@@ -145,7 +164,8 @@ class Access:
             if accepts_loss:
                 revision = self._exchange.outrank(self._lost)
         try:
-            await self._save(revision, "the members have not pinned the standing orders")
+            if await self._save(revision, _MEMBERS_LACK_ORDERS):
+                notes.append(_MEMBERS_LACK_ORDERS)
         except HubRefusal as refusal:
             notes.append(str(refusal))
         return notes
@@ -195,10 +215,10 @@ class Access:
         confirmed = sum(pin.confirmed and pin.epoch == record.number for pin in echoes)
         return fence.proves_current(confirmed, record.budget)
 
-    async def _read_majority(self, outcome: str) -> None:
-        number = self._exchange.start_round()
-        if not await self._wait(lambda: self._exchange.is_answered(number)):
-            raise NoMajority(self._peers, outcome)
+    async def _gathered_round(self) -> bool:
+        await asyncio.sleep(_GATHER_S)
+        self._next_round, number = None, self._exchange.start_round()
+        return await self._changes.until(lambda: self._exchange.is_answered(number), _CATCH_UP_S)
 
     async def _wait_for_disk(self, revision: int) -> None:
         def is_written() -> bool:
@@ -209,7 +229,7 @@ class Access:
             cause = self._exchange.disk_error or "it is too slow"
             raise HubRefusal("not_saved", f"in force, but not on this hub's disk: {cause}")
 
-    async def _save(self, revision: int, outcome: str) -> str:
+    async def _save(self, revision: int, outcome: str) -> str | None:
         exchange = self._exchange
         await self._wait_for_disk(revision)
         is_saved = await self._wait(lambda: exchange.saved_revision >= revision)
@@ -221,7 +241,7 @@ class Access:
         await self._changes.until(
             lambda: self._is_pinned(probe) and exchange.linked_peers_hold(mark), _SHORT_WAIT_S
         )
-        return "" if self._is_pinned(probe) else _NOT_PINNED
+        return None if self._is_pinned(probe) else _NOT_PINNED
 
     def _is_pinned(self, probe: int) -> bool:
         if (record := self._epochs.settled_record) is None:

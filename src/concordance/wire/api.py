@@ -38,6 +38,7 @@ STATUSES = {
     "request_timeout": 408,
     "conflict": 409,
     "too_large": 413,
+    "target_too_long": 414,
     "invalid_request": 422,
     "calibration_failed": 422,
     "rate_limited": 429,
@@ -306,7 +307,7 @@ class Status(Struct, kw_only=True):
     to_do: list[str] = []  # the steps that are left after an upgrade
 
 
-class Done(Struct):
+class Done(Struct, omit_defaults=True):
     """The reply to an operator's action.
 
     PUT and DELETE  /v1/quarantines/{name}   (PUT takes ?force=true; without, 409 past the budget)
@@ -318,6 +319,12 @@ class Done(Struct):
     """
 
     message: str
+    remark: str | None = None  # why it may not be in force everywhere. None: it is acknowledged.
+
+    @classmethod
+    def of(cls, outcome: str, remark: str | None) -> "Done":
+        """Any remark also ends the message, for callers that only show that."""
+        return cls(f"{outcome}; {remark}" if remark else outcome, remark)
 
 
 class PruningRequest(Struct, forbid_unknown_fields=True):
@@ -343,6 +350,7 @@ class TokenInfo(Struct, omit_defaults=True):
     rate_per_s: float
     token: str | None = None
     expires_s: int | None = None  # Unix time
+    remark: str | None = None  # as in `Done`, when it is issued
 
 
 class AuditEntry(Struct):

@@ -8,7 +8,7 @@ from typing import Annotated
 import typer
 
 from concordance.cli.app import ProfileOption, group
-from concordance.cli.terminal import say, say_table
+from concordance.cli.terminal import say_orders, say_table
 from concordance.errors import ConcordanceError
 
 member_app = group("member", "Change which hospitals the next calibration includes.")
@@ -25,8 +25,7 @@ def add(names: Hospitals, profile: ProfileOption = None) -> None:
     from concordance.client.blocking import Client
 
     with Client.from_profile(profile) as client:
-        for name in names:
-            say(client.add_member(name).message)
+        say_orders(map(client.add_member, names))
 
 
 @member_app.command()
@@ -35,8 +34,7 @@ def remove(names: Hospitals, profile: ProfileOption = None) -> None:
     from concordance.client.blocking import Client
 
     with Client.from_profile(profile) as client:
-        for name in names:
-            say(client.remove_member(name).message)
+        say_orders(map(client.remove_member, names))
 
 
 @member_app.command("revoke")
@@ -51,21 +49,23 @@ def revoke_member(
     from concordance.client.blocking import Client
     from concordance.client.errors import NotFound, NotSaved
     from concordance.provision.authority import Authority
+    from concordance.wire.api import Done
 
     with Client.from_profile(profile) as client:
         certificates = Authority(consortium).revoke(name)
-        unsaved = None
+        unsaved, remark = None, None
         for certificate in certificates:
             try:
-                client.revoke_certificate(f"{certificate.serial_number:x}")
+                remark = client.revoke_certificate(f"{certificate.serial_number:x}").remark
             except NotSaved as error:  # it acts on the hubs in reach, so go on to the others
                 unsaved = error
         if unsaved:
             raise unsaved
         with suppress(NotFound):  # it may have been signed and never added
-            client.remove_member(name)
-    say(f"Revoked every certificate of {name} ({len(certificates)}).")
-    say("As a member it is missing, and uses budget, until you run `concordance calibrate`.")
+            remark = client.remove_member(name).remark  # the last order's mark covers them all
+    revoked = f"Revoked every certificate of {name} ({len(certificates)})."
+    missing = "As a member it is missing, and uses budget, until you run `concordance calibrate`."
+    say_orders([Done(revoked, remark), Done(missing)])
 
 
 @token_app.command()
@@ -82,7 +82,7 @@ def issue(
     import msgspec
 
     from concordance.client.blocking import Client
-    from concordance.wire.api import TokenRequest
+    from concordance.wire.api import Done, TokenRequest
 
     fields = {"name": name, "role": role, "rate_per_s": rate_per_s}
     if expires_in is not None:
@@ -92,7 +92,8 @@ def issue(
     except msgspec.ValidationError as error:
         raise ConcordanceError(str(error)) from None
     with Client.from_profile(profile) as client:
-        say(str(client.issue_token(request).token))
+        issued = client.issue_token(request)
+    say_orders([Done(str(issued.token), issued.remark)])
 
 
 @token_app.command("list")
@@ -112,7 +113,7 @@ def revoke_token(name: str, profile: ProfileOption = None) -> None:
     from concordance.client.blocking import Client
 
     with Client.from_profile(profile) as client:
-        say(client.revoke_token(name).message)
+        say_orders([client.revoke_token(name)])
 
 
 def _seconds(duration: str) -> int:

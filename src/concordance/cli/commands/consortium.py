@@ -6,7 +6,7 @@ from typing import Annotated
 import typer
 
 from concordance.cli.app import ProfileOption, group, hub_app, node_app
-from concordance.cli.terminal import say
+from concordance.cli.terminal import say, say_orders
 
 consortium_app = group("consortium", "Found a consortium, and sign and renew its certificates.")
 
@@ -112,9 +112,10 @@ def move(
     authority, plan = Authority(directory), parse_hub(hub)
     own_profile = directory / PROFILE if (directory / PROFILE).exists() else None
     with Client.from_profile(profile or own_profile) as client:
-        say(client.move_hubs(move_hub(authority, plan, days)).message)
+        moved = client.move_hubs(move_hub(authority, plan, days))
     update_profile(authority)
     kit = authority.kit(plan.name)
     say(f"Start {plan.name} at {plan.link_address} with its own folder and {kit}/tls.crt.")
     say(f"If its ports have changed, copy `link_listen` and `http_listen` from {kit}/hub.toml.")
     say(f"Callers should now ask it at {plan.url}. Until they do, they use the other hubs.")
+    say_orders([moved])

@@ -5,7 +5,7 @@ from typing import Annotated
 import typer
 
 from concordance.cli.app import ProfileOption, app
-from concordance.cli.terminal import say
+from concordance.cli.terminal import say_orders
 
 
 @app.command()
@@ -17,4 +17,4 @@ def prune(
     from concordance.client.blocking import Client
 
     with Client.from_profile(profile) as client:
-        say(client.prune(keep).message)
+        say_orders([client.prune(keep)])

@@ -6,7 +6,7 @@ from typing import Annotated
 import typer
 
 from concordance.cli.app import ProfileOption, app
-from concordance.cli.terminal import say, warn
+from concordance.cli.terminal import say_orders, warn
 from concordance.errors import ConcordanceError
 
 LiftOption = Annotated[bool, typer.Option("--lift", help="Undo it.")]
@@ -32,6 +32,7 @@ def quarantine(
     from concordance.client.blocking import Client
     from concordance.client.errors import Conflict
     from concordance.client.hubs import successes
+    from concordance.wire.api import Done
 
     with Client.from_profile(profile) as client:
         outcomes = client.quarantine(name, lift=lift, force=force)
@@ -44,10 +45,14 @@ def quarantine(
         detail = conflicts[0].problem.detail.rstrip(".")
         raise ConcordanceError(f"nothing was changed: {detail}; --force overrides") from None
     for url, outcome in outcomes.items():
-        if url in done:
-            say(f"{url}: {done[url].message}")
-        else:
+        if url not in done:
             warn(f"warning: not done on {url} ({outcome})")
+    # A quarantine has done its urgent work once it acts. For a lift, one hub's word is enough.
+    succeeds = not (lift and all(each.remark for each in done.values()))
+    say_orders(
+        Done(f"{url}: {each.message}", None if succeeds else each.remark)
+        for url, each in done.items()
+    )
 
 
 @app.command()
@@ -56,7 +61,7 @@ def mute(name: str, lift: LiftOption = False, profile: ProfileOption = None) -> 
     from concordance.client.blocking import Client
 
     with Client.from_profile(profile) as client:
-        say(client.mute(name, lift=lift).message)
+        say_orders([client.mute(name, lift=lift)])
 
 
 @app.command()
@@ -65,4 +70,4 @@ def automatic_muting(switch: Switch, profile: ProfileOption = None) -> None:
     from concordance.client.blocking import Client
 
     with Client.from_profile(profile) as client:
-        say(client.set_automatic_muting(switch is Switch.on).message)
+        say_orders([client.set_automatic_muting(switch is Switch.on)])

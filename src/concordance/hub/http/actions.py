@@ -2,46 +2,37 @@
 
 import asyncio
 from collections import OrderedDict
+from collections.abc import Awaitable, Callable
 
-from concordance.hub.http.bodies import Caller, Response
-from concordance.hub.http.connection import Application
-from concordance.hub.http.parsing import Head
+from concordance.hub.config import TokenEntry
+from concordance.hub.http.bodies import ReceivedRequest, Response
 
 _REMEMBERED = 1_000
 
-_Key = tuple[str | None, ...]
+Endpoint = Callable[[ReceivedRequest, TokenEntry], Awaitable[Response]]  # it raises any refusal
 
 
 class RepeatedActions:
-    """Stands before an application, and runs each action with an Idempotency-Key once.
+    """Runs each action with an Idempotency-Key once. The caller's token has been checked."""
 
-    Only successes are remembered, so a caller with no token can't push any out.
-    """
+    def __init__(self) -> None:
+        self._replies: OrderedDict[tuple[str, ...], asyncio.Future[Response]] = OrderedDict()
 
-    def __init__(self, application: Application) -> None:
-        self._application = application
-        self._running: dict[_Key, asyncio.Future[Response]] = {}
-        self._succeeded: OrderedDict[_Key, Response] = OrderedDict()
-
-    async def respond(self, head: Head, caller: Caller) -> Response:
-        """Passes a request on, unless its `Idempotency-Key` is running or has succeeded."""
+    async def run(
+        self, endpoint: Endpoint, request: ReceivedRequest, token: TokenEntry
+    ) -> Response:
+        """Calls the endpoint, unless the request's key is running or has succeeded."""
+        head = request.head
         if head.method not in ("PUT", "DELETE") or "idempotency-key" not in head.headers:
-            return await self._application(head, caller)
-        headers = head.headers
-        key = headers["idempotency-key"], headers.get("authorization"), head.method, head.path
-        if key in self._succeeded:
-            return self._succeeded[key]
-        if key not in self._running:
-            self._running[key] = asyncio.ensure_future(self._run(key, head, caller))
-        return await self._running[key]
-
-    async def _run(self, key: _Key, head: Head, caller: Caller) -> Response:
+            return await endpoint(request, token)
+        key = head.headers["idempotency-key"], token.sha256, head.method, head.path, head.query
+        if (reply := self._replies.get(key)) is None:
+            reply = self._replies[key] = asyncio.ensure_future(endpoint(request, token))
         try:
-            response = await self._application(head, caller)
-        finally:
-            del self._running[key]
-        if response.status == 200:
-            self._succeeded[key] = response
-            if len(self._succeeded) > _REMEMBERED:
-                self._succeeded.popitem(last=False)
+            response = await reply
+        except Exception:
+            self._replies.pop(key, None)
+            raise
+        if len(self._replies) > _REMEMBERED:
+            self._replies.popitem(last=False)
         return response

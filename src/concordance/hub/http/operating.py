@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import re
+from functools import partial
 
 from concordance.epoch.codec import encode_calibration
 from concordance.epoch.record import Calibration, EpochRecord, encode_record
@@ -56,8 +57,8 @@ class Operating:
             known = int(self._hub.orders.of("switch").get(PRUNED_BEFORE) or 0)
             return {key_of("switch", PRUNED_BEFORE): str(max(first, known))}
 
-        await self._access.give(change, caller)
-        return _done(caller, f"every replica deletes the calibrations from before epoch {first}")
+        outcome = f"every replica deletes the calibrations from before epoch {first}"
+        return _done(caller, outcome, await self._access.give(change, caller))
 
     async def epoch(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """GET /v1/epochs/N: the settings, and the support that set the cutoffs."""
@@ -105,8 +106,8 @@ class Operating:
         if node is None and name not in self._hub.links.quarantined:
             raise HubRefusal("not_found", f"no node is named {name}")
         if request.method == "DELETE":
-            note = await self._access.give(lambda: self._hub.orders.lifting(name), caller)
-            return _done(caller, f"{name} is no longer quarantined{note}")
+            remark = await self._access.give(lambda: self._hub.orders.lifting(name), caller)
+            return _done(caller, f"{name} is no longer quarantined", remark)
         if node and node.member and not node.missing and status.epoch:
             after, budget = status.budget_in_use + 1, status.epoch.budget
             if after > budget and force == "false":
@@ -116,24 +117,26 @@ class Operating:
                     "every question would be refused",
                 )
         try:
-            note = await self._access.restrict(self._hub.orders.quarantining(name, caller.name))
+            remark = await self._access.restrict(self._hub.orders.quarantining(name, caller.name))
         except NoMajority as unsaved:
-            note = f", but {unsaved}"
-        return _done(caller, f"{name} is quarantined, and counts as missing{note}")
+            remark = str(unsaved)
+        return _done(caller, f"{name} is quarantined, and counts as missing", remark)
 
     async def mute(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """PUT or DELETE /v1/mutes/NAME, which makes a new epoch."""
         name, muting = _name(request), self._hub.muting
         if request.method == "DELETE":
-            return _done(caller, await muting.lift(name))
-        return _done(caller, await muting.mute(name, caller.name))
+            return _done(caller, *await muting.lift(name))
+        return _done(caller, *await muting.mute(name, caller.name))
 
     async def automatic_muting(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """PUT or DELETE /v1/automatic-muting, to switch it on or off on every hub."""
         state = "on" if request.method == "PUT" else "off"
-        note = await self._access.give(lambda: {key_of("switch", AUTOMATIC_MUTING): state}, caller)
+        remark = await self._access.give(
+            lambda: {key_of("switch", AUTOMATIC_MUTING): state}, caller
+        )
         stay = "; nodes that are muted stay so until you lift it" if state == "off" else ""
-        return _done(caller, f"automatic muting is {state}{stay}{note}")
+        return _done(caller, f"automatic muting is {state}{stay}", remark)
 
     async def member(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """PUT or DELETE /v1/members/NAME, which acts at the next calibration."""
@@ -144,9 +147,9 @@ class Operating:
                 raise HubRefusal("not_found", f"{name} is not a member of the next calibration")
             return {key_of("member", name): caller.name if joins else None}
 
-        note = await self._access.give(change, caller)
+        remark = await self._access.give(change, caller)
         standing = "a member" if joins else "no member"
-        return _done(caller, f"{name} is {standing} from the next calibration{note}")
+        return _done(caller, f"{name} is {standing} from the next calibration", remark)
 
     async def revoke_certificate(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """PUT /v1/revocations/SERIAL. It acts at once, even with no majority."""
@@ -154,20 +157,21 @@ class Operating:
         if not re.fullmatch(r"[0-9a-fA-F]{1,40}", serial):
             raise HubRefusal("invalid_request", "a serial number is up to 40 hexadecimal digits")
         key = key_of("revocation", f"{int(serial, 16):x}")
-        note = await self._access.restrict({key: caller.name})
-        return _done(caller, f"certificate {serial} is revoked{note}")
+        remark = await self._access.restrict({key: caller.name})
+        return _done(caller, f"certificate {serial} is revoked", remark)
 
     async def move_hubs(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """Pass on the authority's word of where the hubs are, and name the nodes that miss it."""
         addresses = await read_body(request, Addresses)
         self._hub.peers.require_upgraded("can't follow a hub that moves")
-        note = await self._access.give(lambda: moving(self._hub.addresses, addresses), caller)
+        remark = await self._access.give(lambda: moving(self._hub.addresses, addresses), caller)
+        outcome = "the hubs have saved the new address, and told the nodes"
         nodes = status_of(self._hub).nodes
         if away := [node.name for node in nodes if not node.connected]:
-            note += f"; not connected, and told when they next reach a hub: {', '.join(away)}"
+            outcome += f"; not connected, and told when they next reach a hub: {', '.join(away)}"
         if old := [node.name for node in nodes if node.version == FIRST_VERSION]:
-            note += f"; too old to follow until they are upgraded: {', '.join(old)}"
-        return _done(caller, f"the hubs have saved the new address, and told the nodes{note}")
+            outcome += f"; too old to follow until they are upgraded: {', '.join(old)}"
+        return _done(caller, outcome, remark)
 
     async def tokens(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """GET /v1/tokens lists the tokens, and POST issues one."""
@@ -175,7 +179,8 @@ class Operating:
         if request.method != "POST":
             return as_json(tokens.listed())
         entry, issued = draw_token(await read_body(request, api.TokenRequest))
-        await self._access.give(lambda: tokens.issuing(entry, issued.expires_s), caller)
+        issuing = partial(tokens.issuing, entry, issued.expires_s)
+        issued.remark = await self._access.give(issuing, caller)
         if not tokens.holds(entry):
             raise HubRefusal("conflict", f"another order for the token {entry.name} came first")
         log.info("%s: the token %s is issued", caller.name, issued.name)
@@ -183,8 +188,11 @@ class Operating:
 
     async def revoke_token(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """DELETE /v1/tokens/NAME. It acts at once, even with no majority."""
-        note = await self._access.restrict(self._hub.tokens.revoking(name := _name(request)))
-        return _done(caller, f"the token {name} is revoked{note}")
+        name, tokens = _name(request), self._hub.tokens
+        if not tokens.has_name(name):  # it may be newer than this hub's orders
+            await self._access.read_majority()
+        remark = await self._access.restrict(tokens.revoking(name))
+        return _done(caller, f"the token {name} is revoked", remark)
 
     async def _epoch(self, request: ReceivedRequest) -> tuple[EpochRecord, Calibration]:
         number = request.path_params["number"]
@@ -200,6 +208,7 @@ def _name(request: ReceivedRequest) -> str:
     return name
 
 
-def _done(caller: TokenEntry, message: str) -> Response:
-    log.info("%s: %s", caller.name, message)
-    return as_json(api.Done(message))
+def _done(caller: TokenEntry, outcome: str, remark: str | None) -> Response:
+    done = api.Done.of(outcome, remark)
+    log.info("%s: %s", caller.name, done.message)
+    return as_json(done)

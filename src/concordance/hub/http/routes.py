@@ -7,6 +7,7 @@ from collections.abc import Awaitable, Callable, Mapping
 from dataclasses import dataclass, replace
 
 from concordance.hub.config import TokenEntry
+from concordance.hub.http.actions import Endpoint, RepeatedActions
 from concordance.hub.http.asking import Asking
 from concordance.hub.http.bodies import Caller, ReceivedRequest, Response, as_json, as_problem
 from concordance.hub.http.metrics import Metrics
@@ -21,7 +22,6 @@ from concordance.wire.bucket import Bucket
 
 log = logging.getLogger(__name__)
 
-Endpoint = Callable[[ReceivedRequest, TokenEntry], Awaitable[Response]]
 PublicEndpoint = Callable[[ReceivedRequest], Awaitable[Response]]
 
 _CHALLENGE = 'Bearer realm="concordance"'
@@ -39,6 +39,7 @@ class Routes:
 
     def __init__(self, hub: Services) -> None:
         self._access = hub.access
+        self._actions = RepeatedActions()
         self._metrics = Metrics(hub)
         self._complaints = Bucket(rate_per_s=0.1, burst=5)
         self._page = Page(lambda: [each.url for each in hub.addresses.hubs.values()])
@@ -109,7 +110,7 @@ class Routes:
                 writes = request.method not in ("GET", "HEAD")
                 token = await self._access.authorize(shown, role, writes=writes)
                 request.caller.identified(token.name)
-                return await endpoint(request, token)
+                return await self._actions.run(endpoint, request, token)
             except HubRefusal as refusal:
                 # A token that is over its rate waits its turn like a caller with none.
                 if refusal.problem.code in ("unauthorized", "rate_limited"):

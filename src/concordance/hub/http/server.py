@@ -8,7 +8,6 @@ from collections.abc import Callable
 from contextlib import suppress
 from itertools import islice
 
-from concordance.hub.http.actions import RepeatedActions
 from concordance.hub.http.connection import Application, Connection, Shared
 from concordance.hub.http.sharing import ConnectionBudget
 from concordance.hub.http.tls import HttpsCertificate
@@ -99,8 +98,8 @@ class Server:
         # Or the kernel would hold megabytes for each caller that reads no replies.
         listening.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, _UNSENT_IN_KERNEL_BYTES)
         self.address: tuple[str, int] = listening.getsockname()[:2]
-        self.application = RepeatedActions(application).respond
-        self.connections = Connections(certificate, self.application)
+        self.application = application
+        self.connections = Connections(certificate, application)
 
     async def serve_until(self, stopping: asyncio.Event, hand_over: HandOver | None = None) -> None:
         """Then stop listening, and finish the requests in progress."""

@@ -81,8 +81,8 @@ class Muting:
                 self._lineage, self.problem = None, "the review of live traffic failed; see the log"
                 await asyncio.sleep(_AFTER_FAILURE_S)
 
-    async def mute(self, name: str, operator: str) -> str:
-        """Mutes a node on an operator's word, in a new epoch. Returns the message for them."""
+    async def mute(self, name: str, operator: str) -> tuple[str, str | None]:
+        """Mutes a node for an operator, in a new epoch. Returns the outcome and any remark."""
 
         def change(record: EpochRecord) -> Mutes:
             mutes = Mutes.of(record)
@@ -94,13 +94,14 @@ class Muting:
                 raise HubRefusal("conflict", detail)
             return mutes
 
-        message = f"{name} is muted {await self._order(name, change)}"
+        where, remark = await self._order(name, change)
+        message = f"{name} is muted {where}"
         active = self._epochs.active
         if active and active.rule.smallest_cutoff == 0:
             message += "; the smallest cutoff is now zero, so sets may hold every candidate"
-        return message
+        return message, remark
 
-    async def lift(self, name: str) -> str:
+    async def lift(self, name: str) -> tuple[str, str | None]:
         """Unmutes a node in a new epoch. One that was down at calibration is refused."""
 
         def change(record: EpochRecord) -> Mutes:
@@ -111,7 +112,8 @@ class Muting:
                 raise HubRefusal("conflict", detail)
             return Mutes.of(record).releasing([name])
 
-        return f"{name} is not muted {await self._order(name, change)}"
+        where, remark = await self._order(name, change)
+        return f"{name} is not muted {where}", remark
 
     async def _review(self) -> None:
         closed = self._sampler.take()
@@ -138,8 +140,10 @@ class Muting:
         batch = await asyncio.to_thread(lambda: [each.decided_by(epoch.rule) for each in seen])
         return await self._worker.ask(Policy.review, record, batch, time.time())
 
-    async def _order(self, name: str, change: Callable[[EpochRecord], Mutes]) -> str:
-        """Returns where the change now holds."""
+    async def _order(
+        self, name: str, change: Callable[[EpochRecord], Mutes]
+    ) -> tuple[str, str | None]:
+        """Returns where the change now holds, and a remark if that epoch is not acknowledged."""
 
         async def apply(newest: Epoch | None) -> Epoch:
             if newest is None:
@@ -156,10 +160,10 @@ class Muting:
             return Epoch(draft, newest.calibration)
 
         record, acknowledged, is_new = await self._epochs.propose(apply)
+        remark = None if acknowledged else "that epoch is saved but not yet served everywhere"
         if not is_new:
-            return f"in epoch {record.number}, so nothing changed"
-        pending = "" if acknowledged else ", which is saved but not yet served everywhere"
-        return f"from epoch {record.number}{pending}"
+            return f"in epoch {record.number}, so nothing changed", remark
+        return f"from epoch {record.number}", remark
 
 
 def _lineage(record: EpochRecord) -> object:

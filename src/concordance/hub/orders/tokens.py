@@ -15,6 +15,7 @@ from concordance.wire.api import Role, TokenInfo, TokenRequest
 from concordance.wire.bucket import Bucket
 
 _SMALLEST_BURST = 1
+_HOW_TO_SEND = "send a valid token as `Authorization: Bearer TOKEN`"
 # A token that ends is an order of its own kind, so that a hub of version 0.1.0 never accepts it.
 _LASTING, _EXPIRING = key_of("token", ""), key_of("expiring-token", "")
 
@@ -27,6 +28,10 @@ def new_token() -> str:
 def hash_token(token: str) -> str:
     """A token is 192 random bits, so a fast hash is as safe as a slow one."""
     return hashlib.sha256(token.encode()).hexdigest()
+
+
+class UnknownToken(HubRefusal):
+    """This replica has never held the token. It is false, or newer than the replica's orders."""
 
 
 @dataclass(slots=True)
@@ -50,6 +55,7 @@ class Tokens:
         self._orders_read = 0  # a place in `orders.log`
         self._by_key: dict[str, list[_Token]] = defaultdict(list)
         self._by_hash: dict[str, _Token] = {}
+        self._withdrawn: set[str] = set()  # hashes, since this process began
         for entry in configured:
             self._add(_LASTING + entry.name, _Token(entry))
         self._follow_orders()
@@ -57,7 +63,9 @@ class Tokens:
     def check(self, authorization: str, role: Role) -> TokenEntry:
         """The caller, whose rate this request counts against."""
         scheme, _, text = authorization.partition(" ")
-        token = self._valid(hash_token(text.strip()) if scheme.lower() == "bearer" else "")
+        if scheme.lower() != "bearer" or not text:
+            raise HubRefusal("unauthorized", _HOW_TO_SEND)
+        token = self._valid(hash_token(text.strip()))
         entry, now_s = token.entry, time.monotonic()
         if role == "admin":
             require_admin(entry)
@@ -76,6 +84,10 @@ class Tokens:
         """Whether the current orders have a token with this hash."""
         self._follow_orders()
         return entry.sha256 in self._by_hash
+
+    def has_name(self, name: str) -> bool:
+        """Whether the current orders have a token with this name."""
+        return bool(self._named(name))
 
     def listed(self) -> list[TokenInfo]:
         """Every token that is not revoked, by name and without its text."""
@@ -107,7 +119,8 @@ class Tokens:
     def _valid(self, sha256: str) -> _Token:
         self._follow_orders()
         if (token := self._by_hash.get(sha256)) is None:
-            raise HubRefusal("unauthorized", "send a valid token as `Authorization: Bearer TOKEN`")
+            kind = HubRefusal if sha256 in self._withdrawn else UnknownToken
+            raise kind("unauthorized", _HOW_TO_SEND)
         if token.has_expired:
             raise HubRefusal("unauthorized", f"the token {token.entry.name} has expired")
         return token
@@ -130,6 +143,7 @@ class Tokens:
             if key.startswith((_LASTING, _EXPIRING)):
                 for token in self._by_key.pop(key, ()):
                     self._by_hash.pop(token.entry.sha256, None)
+                    self._withdrawn.add(token.entry.sha256)
                 if value := self._orders.entries[key].value:
                     self._add(key, _decode(key, value))
         self._orders_read = len(log)

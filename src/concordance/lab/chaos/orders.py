@@ -63,8 +63,8 @@ class Operator:
             def quarantine(lift: bool = False) -> Done:
                 return successes(client.quarantine(suspect, lift=lift, force=True)).popitem()[1]
 
-            self._give(Ordered("revocation", token), partial(client.revoke_token, token), "revoked")
-            self._give(hold := Ordered("quarantine", suspect), quarantine, "counts as missing")
+            self._give(Ordered("revocation", token), partial(client.revoke_token, token))
+            self._give(hold := Ordered("quarantine", suspect), quarantine)
             cut = cut or rig.inject(apart)  # so that they come back with nobody to copy from
             rig.mend(rig.inject(loss))
             time.sleep(_AFTER_THE_RESTART_S)
@@ -76,11 +76,10 @@ class Operator:
             quarantine(lift=True)
         return True
 
-    def _give(self, order: Ordered, give: Callable[[], Done], ending: str) -> None:
-        """A hub adds words to its reply if it can't vouch for the order."""
+    def _give(self, order: Ordered, give: Callable[[], Done]) -> None:
         self._history.orders.append(order)
         try:
-            if give().message.endswith(ending):
+            if give().remark is None:
                 order.acknowledged_s = time.monotonic()
         except ConcordanceError:
             pass
