@@ -6,7 +6,11 @@ import pytest
 
 from concordance.files.documents import Document
 from concordance.merge.scaling import scale
-from tests.search.corpora import scorer_of, supported
+from concordance.node.plugins import labels
+from concordance.node.search.indexing import write_snapshot
+from concordance.wire.catalogue import Condition
+from tests.search.corpora import scorer_of, snapshot_of, supported
+from tests.search.format2.writer import write_format_2
 
 DIAGNOSES = ["asthma", "gout", "migraine", "syphilis"]
 FINDINGS = ["wheeze", "podagra", "aura"]
@@ -119,3 +123,61 @@ def test_a_longer_candidate_does_not_show_whether_any_note_has_it(tmp_path):
     corpora = [[*group, f"chancre. {name} has syphilis."] for name in ("Quill", "Smith")]
     candidates = ["syphilis", "Quill has syphilis", "gout"]
     assert not tells_apart(tmp_path, corpora, ["chancre", "", "chancre, podagra"], candidates)
+
+
+SURNAMES = ("Abel", "Birch", "Cole", "Dunn", "Eyre")
+
+
+def ward(secret):
+    """Patients who share a finding. Quill has the secret diagnosis, in the text and as a code."""
+    others = [f"{name}, tremor. migraine." for name in SURNAMES]
+    code = {"kuru": "A81.81", "yaws": "A66"}[secret]
+    coded = [Document("q", f"Quill, tremor. {secret}.", "q"), Document("c", "tremor", "q", (code,))]
+    return crowd() + others + coded + ["tremor. sailing club."] * 5
+
+
+@pytest.mark.parametrize("write", [write_snapshot, write_format_2])
+@pytest.mark.parametrize(
+    "chosen",
+    [
+        [Condition("kuru", synonyms=SURNAMES[:4])],
+        [Condition("unnamed", "A81", SURNAMES[:4])],
+        [Condition("sailing club", synonyms=("kuru", *SURNAMES[:4]))],
+        [Condition("sailing club", synonyms=("tremor kuru", "Quill, tremor kuru", "kuru"))],
+        [Condition("sailing club", "A81.81")],
+        [Condition("Quill", synonyms=SURNAMES[:4]), Condition("yaws", synonyms=SURNAMES[:3])],
+    ],
+)
+def test_a_chosen_catalogue_cannot_make_up_a_group(tmp_path, write, chosen):
+    def replies(secret):
+        ranker = scorer_of(tmp_path, ward(secret), write).for_catalogue(
+            [*chosen, Condition("gout")]
+        )
+        return [dict(zip(*ranker.best(each, 9), strict=True)) for each in ("tremor", "", "podagra")]
+
+    assert replies("kuru") == replies("yaws")
+
+
+def test_names_that_pass_the_floor_do_not_show_whether_they_share_a_patient(tmp_path):
+    group = crowd() + ["rash. sailing club."] * 4 + ["rash. syphilis."] * 5
+    chosen = [Condition("syphilis", synonyms=("sailing club",)), Condition("gout")]
+    corpora = [group + [f"rash. sailing club. {each}."] for each in ("syphilis", "kuru")]
+    corpora[0].remove("rash. syphilis.")
+    corpora[0].append("rash.")
+    first, second = (scorer_of(tmp_path, each).for_catalogue(chosen) for each in corpora)
+    assert first.best("rash", 2) == second.best("rash", 2)
+
+
+def test_a_rare_synonym_of_a_longer_name_takes_no_patient_from_a_group(tmp_path):
+    corpus = crowd() + ["chancre. syphilis."] * 4 + ["chancre. Quill has syphilis."]
+    scorer = scorer_of(tmp_path, corpus)
+    longer = [Condition("gout", synonyms=(f"{name} has syphilis",)) for name in ("Quill", "Smith")]
+    first, second = (scorer.for_catalogue([Condition("syphilis"), each]) for each in longer)
+    assert first.best("chancre", 2) == second.best("chancre", 2)
+
+
+def test_with_a_floor_a_plug_ins_labels_follow_one_name(tmp_path):
+    snapshot = snapshot_of(tmp_path, ward("kuru"))
+    chosen = [Condition("kuru", synonyms=SURNAMES), Condition("Quill", synonyms=("sailing club",))]
+    assert labels(snapshot, chosen)[1].tolist().count(0) == 6
+    assert labels(snapshot, chosen, min_patients=5)[1].tolist() == [1] * 5

@@ -167,7 +167,7 @@ def test_a_catalogue_gets_the_best_of_the_weights_that_a_list_would(tmp_path, wr
 
 @pytest.mark.parametrize("write", [write_snapshot, write_format_2])
 def test_a_synonyms_mentions_count(tmp_path, write):
-    scorer = scorer_of(tmp_path, ["Heartburn. Dx: GERD"] * 3 + ["Heartburn. Reflux"] * 2, write)
+    scorer = scorer_of(tmp_path, ["Heartburn. Dx: GERD"] * 5 + ["Heartburn. Reflux"] * 2, write)
     conditions = [Condition("gout"), Condition("reflux", synonyms=("GERD",))]
     places, weights = scorer.for_catalogue(conditions).best("heartburn", 2)
     assert places[0] == 1

@@ -10,6 +10,7 @@ import msgspec
 from msgspec import Meta, Struct
 
 from concordance.errors import ConcordanceError
+from concordance.wire.codes import Code, looks_like_code, read_code, read_diagnosis
 
 MAX_CONDITIONS = 20_000
 MAX_SYNONYMS = 200
@@ -30,6 +31,20 @@ class Condition(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=T
     id: ConditionName | None = None
     synonyms: Annotated[tuple[ConditionName, ...], Meta(max_length=MAX_SYNONYMS)] = ()
     stratum: ConditionName | None = None
+
+
+def codes_of(id: str | None, names: Iterable[str]) -> list[Code]:
+    """A condition's id, and those of its names that are codes.
+
+    A synonym such as `ICPC|K86` says which system the id K86 is in, and takes its place.
+    """
+    named = [code for name in names if looks_like_code(name) and (code := read_code(name))]
+    own = read_code(id or "")
+    if own is None or any(
+        code.system and code == read_code(id or "", code.system) for code in named
+    ):
+        return named
+    return [own, *named]
 
 
 def fold(name: str) -> str:
@@ -100,9 +115,25 @@ class Catalogue:
         return self._by_name.get(fold(name), [])
 
     def place_of(self, name: str) -> int | None:
-        """The one condition with this id or text."""
-        place = self._by_id.get(name)
-        return self._by_text.get(fold(name)) if place is None else place
+        """The one condition with this id or text, or else the nearest that its code belongs to."""
+        place = self._by_id.get(name, self._by_text.get(fold(name)))
+        if place is None and len(codes := read_diagnosis(name).codes) == 1:
+            places = self.places_of(codes[0])
+            return places[0] if len(places) == 1 else None
+        return place
+
+    def places_of(self, code: Code) -> list[int]:
+        """The conditions that have this code, or else its nearest ancestor."""
+        return next(filter(None, map(self._by_key.get, code.filed_under())), [])
+
+    @cached_property
+    def _by_key(self) -> dict[str, list[int]]:
+        places: dict[str, list[int]] = {}
+        for place, each in enumerate(self.conditions):
+            codes = codes_of(each.id, (each.text, *each.synonyms))
+            for key in {key for code in codes for key in code.sought()}:
+                places.setdefault(key, []).append(place)
+        return places
 
     def _enter(self, place: int, condition: Condition) -> None:
         if not (text := fold(condition.text)):

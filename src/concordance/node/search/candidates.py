@@ -5,17 +5,18 @@ from array import array
 from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import partial
-from itertools import chain
 from typing import NamedTuple
 
 import numpy as np
 
 from concordance.node.reading import UNKNOWN, Reader, Step, packed, steps_of
-from concordance.node.search.codes import code_terms
 from concordance.node.search.index import Features, Index
+from concordance.node.search.labelling import Scope, key_terms, scope_of, spelled
 from concordance.node.search.layout import term_of
 from concordance.node.search.patients import places_to_look
 from concordance.node.search.vectors import features_of
+from concordance.wire.catalogue import codes_of
+from concordance.wire.codes import Code, looks_like_code
 
 _CACHED_WORDS = 20_000
 # Only the start of a long name, and the first few synonyms, are compared word by word.
@@ -27,18 +28,25 @@ _MOST_PARTS = 3
 RUNS_HEADER = struct.Struct("=II")  # `Runs` in nesting.h
 
 
-@dataclass(frozen=True, eq=False, slots=True)
-class IndexedCandidate:
-    """A condition's names, in the terms of one index.
+class Name(NamedTuple):
+    """One name or one code of a condition, in the terms of one index.
 
-    Only `spelled` shows whether fewer patients than the floor have a word, so it may be used only
-    to find patients.
+    It shows whether fewer patients than the floor have a word, so it may be used only to find
+    patients, and by itself: together, two names would count patients whom neither may show.
     """
 
-    spelled: bytes  # its spellings and its code, as far as the index may hold them
+    spelled: bytes  # as far as the index may hold its spellings
+    scope: Scope
+    family: bytes  # its rarest word or ancestor, spelled, or nothing
+
+
+@dataclass(frozen=True, eq=False, slots=True)
+class IndexedCandidate:
+    """A condition, in the terms of one index."""
+
+    names: tuple[Name, ...]  # those that the index may hold
     wordings: tuple[Features, ...]  # the features of each name
-    parts: tuple[bytes, ...]  # its rarest words and ancestors of its code, each spelled
-    family: bytes  # the rarest of those that its mentions have, or nothing
+    parts: tuple[bytes, ...]  # its rarest words and ancestors of its codes, each spelled
     runs: bytes  # a hash of each name's terms, and of each shorter run of terms inside one
 
 
@@ -65,20 +73,32 @@ class CandidateReader:
     ) -> IndexedCandidate:
         """Works out how this index spells a condition's names and code, and their features."""
         names = [text, *synonyms]
-        lineages = [each for each in map(code_terms, [*names, code or ""]) if each]
-        ancestors = {term for lineage in lineages for term in lineage[1:]}
-        written = [list(steps_of(self._speller.spell(name))) for name in names]
-        spellings = [*chain(*written), *([Step(lineage[0])] for lineage in lineages)]
-        spellings = [steps for steps in spellings if len(places_to_look(self._index, steps))]
+        codes = codes_of(code, names)
+        scope = scope_of(codes)
+        found = [self._name(name, scope) for name in names if not looks_like_code(name)]
+        found += map(self._code, codes)
         wordings = list(map(self._wording, names[:_WORDED_NAMES]))
-        # Padding could push a word out of the wording, but not out of the spelling.
-        mentioned = {step.key for steps in written[0] for step in steps}
+        ancestors = set().union(*map(_ancestors, codes))
         return IndexedCandidate(
-            spelled=b"".join(dict.fromkeys(map(packed, spellings))),
+            names=tuple(name for name in dict.fromkeys(found) if name.spelled),
             wordings=tuple(each.features for each in wordings),
             parts=self._rarest(wordings[0].terms | ancestors, _MOST_PARTS),
-            family=b"".join(self._rarest(mentioned | ancestors, 1)),
             runs=_packed_runs([each.phrase for each in wordings]),
+        )
+
+    def _name(self, name: str, scope: Scope) -> Name:
+        spellings = list(steps_of(self._speller.spell(name)))
+        # Padding could push a word out of the wording, but not out of the spelling.
+        words = {step.key for steps in spellings for step in steps}
+        return Name(self._held(spellings), scope, b"".join(self._rarest(words, 1)))
+
+    def _code(self, code: Code) -> Name:
+        spellings = [[Step(term)] for term in key_terms(code.sought())]
+        return Name(self._held(spellings), Scope(), b"".join(self._rarest(_ancestors(code), 1)))
+
+    def _held(self, spellings: list[list[Step]]) -> bytes:
+        return b"".join(
+            packed(each) for each in spellings if len(places_to_look(self._index, each))
         )
 
     def _wording(self, name: str) -> _Wording:
@@ -95,7 +115,11 @@ class CandidateReader:
         """Of those that reach the floor, each spelled."""
         users = self._index.users(np.fromiter(terms, np.uint64)).tolist()
         common = sorted(each for each in zip(users, terms, strict=True) if each[0] >= self._floor)
-        return tuple(packed([Step(term)]) for _, term in common[:count])
+        return tuple(spelled([term]) for _, term in common[:count])
+
+
+def _ancestors(code: Code) -> set[int]:
+    return set(key_terms(key for each in code.ancestors() for key in each.sought()))
 
 
 def _packed_runs(phrases: list[tuple[int, ...]]) -> bytes:

@@ -18,10 +18,13 @@ from concordance.errors import ConcordanceError
 from concordance.files.documents import Document
 from concordance.node.reading import Names, Reader
 from concordance.node.search.arithmetic import Integers
-from concordance.node.search.candidates import CandidateReader
+from concordance.node.search.candidates import CandidateReader, Name
 from concordance.node.search.index import Index
+from concordance.node.search.labelling import in_scope
 from concordance.node.search.layout import DOCUMENTS, term_of
 from concordance.node.search.manifest import Manifest, read_manifest, unusable
+from concordance.node.search.patients import find_group
+from concordance.node.search.privacy import coarse
 from concordance.wire.catalogue import Condition
 
 
@@ -63,24 +66,47 @@ def stored_documents(snapshot: Path) -> Iterator[Document]:
 
 
 def labels(
-    snapshot: Path, conditions: Sequence[Condition]
+    snapshot: Path, conditions: Sequence[Condition], min_patients: int = 1
 ) -> tuple[Integers, Integers, NDArray[np.float32]]:
     """Which documents have which conditions: by their coded diagnoses, or else their mentions.
 
     Each row of the three arrays is a document's number in `stored_documents`, a condition's place,
-    and a weight that is under 1 for "possible" or a history. No privacy floor is applied.
+    and a weight that is under 1 for "possible" or a history. With `min_patients`, a condition has
+    only the documents of its commonest name or code, and none unless so many patients have that.
     """
     snapshot = Path(snapshot)
     index = Index(snapshot, _manifest_with_documents(snapshot))
     read = CandidateReader(index, Reader(term_of), floor=1).read
-    names = Names([read(each.text, each.id, each.synonyms).spelled for each in conditions])
-    segments = index.labelling(np.arange(len(index.ends)))
-    found = names.find(index.terms, index.marks, index.ends, segments)
+    named = [read(each.text, each.id, each.synonyms).names for each in conditions]
+    if min_patients > 1:
+        named = [_commonest(index, each, min_patients) for each in named]
+    places = np.arange(len(named)).repeat([len(each) for each in named])
+    names = [name for each in named for name in each]
+    found = Names([each.spelled for each in names]).find(index.terms, index.marks, index.ends)
+    is_label = np.zeros(len(found.notes), np.bool_)
+    for scope in {each.scope for each in names}:
+        rows = np.array([each.scope == scope for each in names])[found.names]
+        is_label[rows] = in_scope(index, found.notes[rows], scope)
+    segments, numbers, weights = (
+        found.notes[is_label],
+        found.names[is_label],
+        found.weights[is_label],
+    )
     # A long document has several passages, and keeps its best weight.
-    heaviest_first = np.argsort(-found.weights, kind="stable")
-    pairs = index.sources[found.notes >> 1].astype(np.int64) << 32 | found.names
+    heaviest_first = np.argsort(-weights, kind="stable")
+    pairs = index.sources[segments >> 1].astype(np.int64) << 32 | places[numbers]
     pairs, firsts = np.unique(pairs[heaviest_first], return_index=True)
-    return pairs >> 32, pairs & 0xFFFFFFFF, found.weights[heaviest_first[firsts]]
+    return pairs >> 32, pairs & 0xFFFFFFFF, weights[heaviest_first[firsts]]
+
+
+def _commonest(index: Index, names: Sequence[Name], floor: int) -> tuple[Name, ...]:
+    groups = {name: find_group(index, name.spelled, [], floor, name.scope) for name in names}
+    sizes = {
+        name: (group.certainty, float(coarse(group.in_hospital, floor)))
+        for name, group in groups.items()
+        if group
+    }
+    return (max(sizes, key=sizes.__getitem__),) if sizes else ()
 
 
 def _manifest_with_documents(snapshot: Path) -> Manifest:

@@ -68,12 +68,6 @@ class Index:
         lengths: Integers = self.ends[segments] - self.ends[segments - 1] * (segments > 0)
         return lengths
 
-    def labelling(self, segments: Integers) -> Integers:
-        """Those that give their documents' labels: coded diagnoses, or the text if it has none."""
-        if not self.has_codes:
-            return segments
-        return np.compress((segments & 1 == 1) | (self.lengths(segments | 1) == 0), segments)
-
     def page_out(self) -> None:
         """Takes the notes' pages out of this process's memory, until they are next read."""
         for array in (self.terms, self.marks, self.ends, self.patients, self._postings):

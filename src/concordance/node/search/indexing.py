@@ -18,10 +18,11 @@ from concordance.files.documents import Document
 from concordance.node.reading import BREAK, SENTENCE, Reader
 from concordance.node.search import _features, layout
 from concordance.node.search.arithmetic import Integers
-from concordance.node.search.codes import code_terms, is_only_a_code
 from concordance.node.search.documents import DocumentWriter
 from concordance.node.search.index import mapped
+from concordance.node.search.labelling import key_terms, sign_terms, signs_of
 from concordance.node.search.manifest import FILE_NAME, FORMAT, Manifest, digest_of
+from concordance.wire.codes import read_diagnosis
 
 _PASSAGE_TERMS = 2000
 _OVERLAP_TERMS = 50
@@ -91,16 +92,24 @@ class _Spool:
     def add(self, batch: Sequence[Document]) -> None:
         reading = self._reader.read([document.text for document in batch])
         texts = self._append(reading.terms.tobytes(), reading.marks.tobytes(), reading.ends)
-        coded = [[*map(self._diagnosis, document.diagnoses)] for document in batch]
+        coded = [self._diagnoses(document.diagnoses) for document in batch]
         diagnoses = self._append(
-            b"".join([terms for each in coded for terms, _ in each]),
-            b"".join([marks for each in coded for _, marks in each]),
-            np.cumsum([sum([len(marks) for _, marks in each]) if each else 0 for each in coded]),
+            b"".join([terms for terms, _ in coded]),
+            b"".join([marks for _, marks in coded]),
+            np.cumsum([len(marks) for _, marks in coded]),
         )
         self._bounds.frombytes(np.column_stack([*texts, *diagnoses]).tobytes())
         # Two patients whose hashes collide count as one, which errs on the private side.
         names = [(each.patient or f"\0{each.id}").encode(errors="replace") for each in batch]
         self._patients.extend(map(zlib.crc32, names))
+
+    def _diagnoses(self, diagnoses: tuple[str, ...]) -> tuple[bytes, bytes]:
+        """The terms and marks of a document's signs, and then of each diagnosis."""
+        if not diagnoses:
+            return b"", b""
+        terms, marks, signs = zip(*map(self._diagnosis, diagnoses), strict=True)
+        first_terms, first_marks = _standing_alone(sign_terms(frozenset().union(*signs)))
+        return first_terms + b"".join(terms), first_marks + b"".join(marks)
 
     def _append(self, terms: bytes, marks: bytes, ends: Integers) -> tuple[Integers, Integers]:
         first = self._marks.tell()
@@ -122,13 +131,17 @@ class _Spool:
             _write(directory, column, (spooled[places] for places in _places(starts, lengths)))
 
 
-def _read_diagnosis(reader: Reader, diagnosis: str) -> tuple[bytes, bytes]:
-    """Its terms and marks: those of its words, and then those of its code and the ancestors."""
-    terms, marks, _ = reader.read(["" if is_only_a_code(diagnosis) else diagnosis])
-    codes = np.array(code_terms(diagnosis), layout.TERMS.dtype)
-    return terms.tobytes() + codes.tobytes(), marks.tobytes() + bytes(
-        [BREAK | SENTENCE] * len(codes)
-    )
+def _read_diagnosis(reader: Reader, text: str) -> tuple[bytes, bytes, frozenset[str]]:
+    """The terms and marks of its words and then of its codes' keys, and its signs."""
+    diagnosis = read_diagnosis(text)
+    terms, marks, _ = reader.read([diagnosis.words])
+    keys = [key for code in diagnosis.codes for key in code.filed_under()]
+    more_terms, more_marks = _standing_alone(key_terms(keys))
+    return terms.tobytes() + more_terms, marks.tobytes() + more_marks, signs_of(diagnosis)
+
+
+def _standing_alone(terms: list[int]) -> tuple[bytes, bytes]:
+    return np.array(terms, layout.TERMS.dtype).tobytes(), bytes([BREAK | SENTENCE] * len(terms))
 
 
 def _shuffled(hashes: NDArray[np.uint32]) -> NDArray[np.uint32]:

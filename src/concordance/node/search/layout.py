@@ -1,7 +1,7 @@
 """The files of a snapshot. Numbers are little-endian, and features.h repeats what C needs.
 
-A *term* is the CRC-32 of a stem or of a diagnosis code. A *feature* is a term, a negated term, or
-two of those in a row, as one 64-bit key.
+A *term* is the CRC-32 of a stem, or of a code's key or a sign from `labelling`. A *feature* is a
+term, a negated term, or two of those in a row, as one 64-bit key.
 
 A *passage* is a document, or part of a very long one. It has two *segments*: passage i has its text
 in segment 2i, and its document's coded diagnoses in segment 2i + 1. Passages are stored patient by

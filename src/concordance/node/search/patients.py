@@ -11,6 +11,7 @@ from concordance.node.reading import BREAK, Names, Step, steps_of
 from concordance.node.search import layout
 from concordance.node.search.arithmetic import Integers
 from concordance.node.search.index import Index
+from concordance.node.search.labelling import Scope, in_scope
 
 _SEARCHED_TERMS_PER_FLOOR = 40_000
 _SEARCHED_FIRST = 320  # segments, which are often enough
@@ -41,18 +42,18 @@ def places_to_look(index: Index, steps: Sequence[Step]) -> NDArray[np.uint32]:
 
 
 def find_group(
-    index: Index, spelled: bytes, longer: Sequence[bytes], floor: int, *, labels_only: bool
+    index: Index, spelled: bytes, longer: Sequence[bytes], floor: int, scope: Scope | None
 ) -> Group | None:
     """The patients with a name, if there are `floor` of them. The surest mentions come first.
 
-    A mention inside one of the `longer` names doesn't count. With `labels_only`, neither does one
-    in the text of a note that has coded diagnoses.
+    A mention inside one of the `longer` names doesn't count. With a `scope`, neither does one
+    that is not a label.
     """
     lists = [places_to_look(index, steps) for steps in steps_of(spelled)]
     if sum(map(len, lists)) < floor:
         return None
     segments = (np.unique(np.concatenate(lists)) if lists[1:] else lists[0]).astype(np.int64)
-    segments = index.labelling(segments) if labels_only else segments
+    segments = segments if scope is None else segments[in_scope(index, segments, scope)]
     budget = _SEARCHED_TERMS_PER_FLOOR * max(floor, _USUAL_FLOOR)
     affordable = segments[: index.lengths(segments).cumsum().searchsorted(budget) + 1]
     notes, weights, searched = _mentions(index, Names([spelled, *longer]), affordable, floor)

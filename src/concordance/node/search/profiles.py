@@ -11,8 +11,9 @@ import numpy as np
 
 from concordance.node.reading import steps_of
 from concordance.node.search.arithmetic import length, log
-from concordance.node.search.candidates import IndexedCandidate
+from concordance.node.search.candidates import IndexedCandidate, Name
 from concordance.node.search.index import Index
+from concordance.node.search.labelling import Scope
 from concordance.node.search.patients import find_group
 from concordance.node.search.privacy import coarse, population, shown_by
 from concordance.node.search.rarity import Rarities
@@ -26,6 +27,7 @@ _NAME_PIVOT = 1.0
 _NAME_WEIGHT = 0.5
 _BORROWED_WEIGHT = 0.5
 _PRIOR_POWER = 0.2
+_NONE: frozenset[bytes] = frozenset()
 
 
 class ConditionProfile(NamedTuple):
@@ -43,6 +45,9 @@ class _Findings(NamedTuple):
     typical: Vector  # those of its features that many of the patients have
     patients: float  # coarse
     certainty: float
+
+
+_Named = tuple[Name, _Findings]
 
 
 class _Longer(NamedTuple):
@@ -70,48 +75,62 @@ class Profiler:
         Only a known name takes mentions from a shorter one. A rarer name could be chosen to take
         one patient's.
         """
-        known = [each.spelled for each in others if self._findings(each.spelled, frozenset(), True)]
-        return self._profile(candidate, _Longer(frozenset(known), len(known) < len(others)))
+        known = [[name.spelled for name, _ in self._labelled(each, _NONE)] for each in others]
+        return self._profile(candidate, _Longer(_NONE.union(*known), not all(known)))
 
     def _profile(self, candidate: IndexedCandidate, longer: _Longer) -> ConditionProfile:
         """Unknown is not excluded: such a candidate borrows weaker findings where it can."""
         names = [self._rarities.of(each).normalised(_NAME_PIVOT) for each in candidate.wordings]
         name = combined(names, np.maximum)
-        labelled = self._findings(candidate.spelled, longer.known, True)
+        labelled = self._labelled(candidate, longer.known)
+        patients = sum(each.patients for _, each in labelled)
         # A few patients with "asthma" may all have forms of it that are too rare to be told apart.
         needed = 2 * self._floor if longer.any_unknown and self._floor > 1 else self._floor
-        if labelled and labelled.patients >= needed:
-            log_prior = _PRIOR_POWER * log(labelled.patients / self._floor) + log(
-                labelled.certainty
-            )
-            return _profile(
-                self._own(labelled, name, candidate.family), name, True, float(log_prior)
-            )
-        if doubtful := labelled or self._mentioning(candidate.spelled, longer.known):
-            return _profile(
-                self._own(doubtful, name, candidate.family).times(_BORROWED_WEIGHT), name
-            )
-        return _profile(self._borrowed(candidate.parts).times(_BORROWED_WEIGHT), name)
+        if patients >= needed:
+            certainty = max(each.certainty for _, each in labelled)
+            log_prior = _PRIOR_POWER * log(patients / self._floor) + log(certainty)
+            return _profile(self._own(labelled, name), name, True, float(log_prior))
+        doubtful = labelled or [
+            (each, found)
+            for each in candidate.names
+            if (found := self._mentioning(each.spelled, longer.known))
+        ]
+        findings = self._own(doubtful, name) if doubtful else self._borrowed(candidate.parts)
+        return _profile(findings.times(_BORROWED_WEIGHT), name)
+
+    def _labelled(self, candidate: IndexedCandidate, longer: frozenset[bytes]) -> list[_Named]:
+        """Each of its names that passes the floor by itself."""
+        each = (
+            (name, self._findings(name.spelled, longer, name.scope)) for name in candidate.names
+        )
+        return [(name, found) for name, found in each if found]
 
     def _mentioning(self, spelled: bytes, longer: frozenset[bytes]) -> _Findings | None:
         """Those whose notes mention a name, even where coded diagnoses are the notes' labels."""
-        return self._findings(spelled, longer, False) if self._has_codes else None
+        return self._findings(spelled, longer, None) if self._has_codes else None
 
-    def _own(self, own: _Findings, name: Vector, family: bytes) -> Vector:
+    def _own(self, named: list[_Named], name: Vector) -> Vector:
+        """The mean of its names' findings, in which each weighs as its patients do."""
+        weights = [each.patients * each.certainty for _, each in named]
+        vectors = [self._within_family(*each) for each in named]
+        mean = combined(list(map(Vector.times, vectors, np.divide(weights, sum(weights)))))
+        return mean.without(name).heaviest(2 * _MOST_FEATURES).normalised(_FINDINGS_PIVOT)
+
+    def _within_family(self, name: Name, own: _Findings) -> Vector:
         """What is typical of the name's family takes its weight from there.
 
         The forms of a disease share most findings. Whether a small group happens to show one of
         those says nothing about medicine, and something about who is in the group.
         """
-        relatives = self._findings(family, frozenset(), True) if self._floor > 1 else None
+        relatives = self._findings(name.family, _NONE, name.scope) if self._floor > 1 else None
         inherited = relatives.typical if relatives else EMPTY
-        vector = combined([own.vector.without(inherited), inherited]).without(name)
-        return vector.normalised(_FINDINGS_PIVOT)
+        return combined([own.vector.without(inherited), inherited])
 
     def _borrowed(self, parts: Sequence[bytes]) -> Vector:
         """The parts' findings together. The rarer a part, the more it says about the name."""
-        none: frozenset[bytes] = frozenset()
-        each = (self._findings(part, none, True) or self._mentioning(part, none) for part in parts)
+        each = (
+            self._findings(part, _NONE, Scope()) or self._mentioning(part, _NONE) for part in parts
+        )
         found = list(filter(None, each))
         rarities = np.maximum(self._rarities.of_count([part.patients for part in found]), 0.01)
         shares = rarities * np.sqrt(rarities)
@@ -135,9 +154,9 @@ def _findings(
     floor: int,
     spelled: bytes,
     longer: frozenset[bytes],
-    labels_only: bool,
+    scope: Scope | None,
 ) -> _Findings | None:
-    group = find_group(index, spelled, list(longer), floor, labels_only=labels_only)
+    group = find_group(index, spelled, list(longer), floor, scope)
     if group is None:
         return None
     features, shares, is_typical = shown_by(index, group, floor)

@@ -27,7 +27,8 @@ class SearchScorer:
     inline = True
 
     def __init__(self, snapshot: Path, manifest: Manifest, min_patients: int) -> None:
-        identity = f"{_METHOD} {manifest.digest} {min_patients}"
+        floor = f"{min_patients} for each name" if min_patients > 1 else 1
+        identity = f"{_METHOD} {manifest.digest} {floor}"
         self.fingerprint = hashlib.sha256(identity.encode()).hexdigest()[:32]
         self._seal = Seal(snapshot, layout.FILES, partial(is_intact, snapshot, manifest.digest))
         self._index = Format2Index(snapshot, min_patients)
@@ -46,7 +47,9 @@ class SearchScorer:
         named = [
             (phrase, place)
             for place, condition in enumerate(conditions)
-            for phrase in map(self._index.phrase, (condition.text, *condition.synonyms))
+            for phrase in dict.fromkeys(
+                map(self._index.phrase, (condition.text, *condition.synonyms))
+            )
             if phrase
         ]
         return SearchRanker(self._weights, [each for each, _ in named], [at for _, at in named])
@@ -57,8 +60,13 @@ class SearchScorer:
         self._seal.check()
         found = self._index.mentions(question, phrases, _PATIENTS_PER_FLOOR * self._min_patients)
         self._seal.check()
-        mentions = ((owners[phrase], patient, score) for phrase, patient, score in found)
-        return weigh(mentions, self._min_patients)
+        if self._min_patients == 1:
+            return weigh(((owners[at], patient, score) for at, patient, score in found), 1)
+        # Each name passes the floor by itself, or a chosen synonym could make up a group.
+        weights: dict[int, float] = defaultdict(float)
+        for phrase, weight in weigh(found, self._min_patients).items():
+            weights[owners[phrase]] += weight
+        return weights
 
 
 class SearchRanker:
