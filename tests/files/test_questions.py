@@ -86,7 +86,7 @@ def test_an_error_names_the_file_the_line_and_the_cause(tmp_path, name, content,
         read_questions(saved(tmp_path, name, content))
 
 
-def test_a_repeated_question_counts_once(tmp_path):
+def test_a_file_that_was_pasted_twice_counts_once(tmp_path):
     found = read_questions(saved(tmp_path, "a.csv", HEADER + ROWS + ROWS))
     assert (found.questions, found.repeats, found.rows) == (EXPECTED, 2, [0, 1, 0, 1])
 

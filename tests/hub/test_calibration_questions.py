@@ -1,24 +1,51 @@
 import pytest
 
 from concordance.epoch.record import Calibration, CalibrationQuestion, ScoredQuestion
-from concordance.hub.calibration.questions import distinct, questions_for
+from concordance.hub.calibration.questions import all_as_asked, questions_for
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import CalibrationRequest, LabelledQuestion
 
 
 def test_the_answers_position_in_the_file_does_not_reach_the_nodes():
     first, last = (
-        distinct([LabelledQuestion("why", "m", candidates)], ())
+        all_as_asked([LabelledQuestion("why", "m", candidates)], ())
         for candidates in (["m", "z", "a"], ["z", "a", "m"])
     )
     assert first == last
     assert first[0].candidates[first[0].answer] == "m"
 
 
-def test_a_repeat_counts_once_whatever_its_case_and_spacing():
-    texts = ["Dry cough", "dry  cough ", "wet cough"]
-    kept = distinct([LabelledQuestion(text, "a") for text in texts], ["a", "b"])
-    assert [each.question for each in kept] == ["Dry cough", "wet cough"]
+def as_stored(plan):
+    return plan.with_replies([ScoredQuestion(each, ()) for each in plan.everything])
+
+
+def patients(name):
+    """100 with their own words, and 60 who have only chest pain."""
+    own = [(f"{name} {number} has had a cough since Monday", "a") for number in range(100)]
+    terse = [("Chest pain", answer) for answer in "a" * 30 + "b" * 20 + "c" * 10]
+    return [LabelledQuestion(text, answer, [*"abc"]) for text, answer in own + terse]
+
+
+def test_every_patient_counts_and_no_file_counts_twice():
+    first = questions_for(CalibrationRequest(patients("man") * 3), None, 0.05)
+    assert (len(first.cutoff), first.repeats) == (160, 320)
+    stored = as_stored(first)
+    for name, questions, repeats in [("man", 160, 160), ("woman", 320, 0), ("woman", 320, 160)]:
+        plan = questions_for(CalibrationRequest(patients(name), add=True), stored, 0.05)
+        assert (len(plan.cutoff), plan.repeats) == (questions, repeats)
+        assert plan.are_those_of(stored) == bool(repeats)
+        stored = as_stored(plan)
+    assert questions_for(CalibrationRequest(), stored, 0.05).cutoff == plan.cutoff
+
+
+def test_a_file_replaces_what_was_stored_when_it_came_and_not_what_was_added_since():
+    def after(name, stored, *, add=False, first=None):
+        request = CalibrationRequest(patients(name), add=add)
+        return as_stored(questions_for(request, stored, 0.05, first))
+
+    first = after("man", None)
+    assert len(after("boy", after("woman", first, add=True), first=first).cutoff) == 320
+    assert len(after("boy", after("woman", first), first=first).cutoff) == 160
 
 
 @pytest.mark.parametrize(
@@ -28,7 +55,7 @@ def test_a_repeat_counts_once_whatever_its_case_and_spacing():
 def test_a_bad_question_is_named(candidates, cause):
     questions = [LabelledQuestion("fine", "a", ["a"]), LabelledQuestion("bad", "a", candidates)]
     with pytest.raises(HubRefusal, match=f"question 2.*{cause}"):
-        distinct(questions, ())
+        all_as_asked(questions, ())
 
 
 def test_added_questions_join_the_stored_ones_and_a_repeat_takes_the_new_label():

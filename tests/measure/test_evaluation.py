@@ -42,7 +42,7 @@ def test_only_a_group_that_is_clearly_under_is_called_out_and_names_stay_text():
 
 
 def test_each_group_gets_a_verdict_and_refused_and_ungrouped_questions_keep_their_rows():
-    totals = AnswerTotals([], calibration_questions=[])
+    totals = AnswerTotals([], checks_seen=True)
     for group, hits, misses in [("good", 980, 20), ("bad", 80, 20), ("few", 20, 0), (None, 9, 1)]:
         for right in "a" * hits + "b" * misses:
             totals.add(LabelledQuestion("q", right, group=group), answer())
@@ -62,9 +62,9 @@ def test_each_group_gets_a_verdict_and_refused_and_ungrouped_questions_keep_thei
 
 
 def test_the_calibrations_own_questions_are_warned_of_and_prove_nothing():
-    totals = AnswerTotals([], calibration_questions=[f"Case  {n}" for n in range(990)])
+    totals = AnswerTotals([], checks_seen=True)
     for number in range(1000):
-        totals.add(LabelledQuestion(f"case {number}", "a"), answer())
+        totals.add(LabelledQuestion(f"case {number}", "a"), answer(), is_seen=number < 990)
     found = totals.conclude(1000)
     assert (found.coverage, found.verdict, found.groups) == (1, "unclear", [])
     page = render(found, "cases.csv")

@@ -103,3 +103,12 @@ def test_node_score_records_what_the_running_node_sends(shared_cluster, tmp_path
         for asked, support in zip(scored.questions, scored.support, strict=True):
             trace = client.ask(asked.question, list(asked.candidates), trace=True).trace
             assert trace.support["hospital-02"] == support[0, : len(asked.candidates)].tolist()
+
+
+def test_patients_whose_cases_read_alike_all_count(tmp_path):
+    for part in ("january", "heldout"):
+        texts = [f"{part} {number}" for number in range(5)] + ["chest pain"] * 3
+        questions = [CalibrationQuestion(text, ("a", "b"), 0) for text in texts]
+        save_part(tmp_path, part, questions, {"north": [bytes(4)] * 8})
+    scores = load_scores(tmp_path)
+    assert (len(scores.heldout), len(scores.pooled())) == (8, 16)

@@ -10,6 +10,7 @@ from pathlib import Path
 import msgspec
 
 from concordance.files.catalogue import read_conditions
+from concordance.files.copies import originals
 from concordance.files.rows import NULLS, CsvRows, is_json, json_objects, split_cell
 from concordance.files.streams import UnreadableFile, error_at, read_text
 from concordance.wire.api import (
@@ -31,9 +32,9 @@ _fold = lru_cache(1 << 16)(fold)  # the same candidates come in row after row
 class QuestionFile:
     """The labelled questions of one file."""
 
-    questions: list[LabelledQuestion]  # distinct, in the order of their first lines
-    repeats: int
-    rows: list[int]  # for each row of the file, repeats too: its index in `questions`
+    questions: list[LabelledQuestion]  # one for each patient, in the file's order
+    repeats: int  # the copies that were left out
+    rows: list[int]  # for each row of the file, copies too: its index in `questions`
 
 
 class _Row(msgspec.Struct):
@@ -46,7 +47,7 @@ class _Row(msgspec.Struct):
 def read_questions(
     path: Path, default_candidates: Sequence[str] | None = (), catalogue: Catalogue | None = None
 ) -> QuestionFile:
-    """Reads JSON Lines or CSV. A row that repeats a question and its answer counts once.
+    """Reads JSON Lines or CSV. Each row is a patient, unless it is a copy of another.
 
     With a catalogue, an answer is one of its ids or texts, and comes back as the text. Otherwise
     it is among the row's candidates or, if there are none, the default ones. None stands for a
@@ -56,10 +57,8 @@ def read_questions(
     defaults = (
         None if default_candidates is None else {_fold(each): each for each in default_candidates}
     )
-    indices: dict[tuple[str, str], int] = {}
     questions: list[LabelledQuestion] = []
     groups: dict[str, str] = {}
-    rows = []
     for line, row in (
         json_objects(path, text, _Row) if is_json(path, text) else _csv_rows(path, text)
     ):
@@ -69,12 +68,13 @@ def read_questions(
             raise error_at(path, line, error) from None
         if question.group:  # "Rare" and "rare" are one group, spelt as it first was
             question.group = groups.setdefault(fold(question.group), question.group)
-        rows.append(indices.setdefault((question.question, question.answer), len(indices)))
-        if len(indices) > len(questions):
-            questions.append(question)
+        questions.append(question)
     if not questions:
         raise UnreadableFile(f"{path}: the file holds no questions")
-    return QuestionFile(questions, len(rows) - len(questions), rows)
+    indices: dict[int, int] = {}
+    cases = [(each.question, _fold(each.answer)) for each in questions]
+    rows = [indices.setdefault(original, len(indices)) for original in originals(cases)]
+    return QuestionFile([questions[at] for at in indices], len(rows) - len(indices), rows)
 
 
 def read_candidates(path: Path) -> list[str]:

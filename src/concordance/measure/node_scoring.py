@@ -6,7 +6,7 @@ from pathlib import Path
 from concordance.epoch.record import CalibrationQuestion
 from concordance.errors import ConcordanceError
 from concordance.files.questions import read_questions
-from concordance.hub.calibration.questions import distinct
+from concordance.hub.calibration.questions import all_as_asked
 from concordance.node import snapshots
 from concordance.node.config import NodeConfig
 from concordance.node.scorer import OpenScorer, open_configured
@@ -16,9 +16,9 @@ from concordance.wire.catalogue import Catalogue
 def read_labelled(
     path: Path, default_candidates: Sequence[str] = (), catalogue: Catalogue | None = None
 ) -> list[CalibrationQuestion]:
-    """A file's distinct questions as a hub would send them, with the candidates sorted."""
+    """A file's questions as a hub would send them, with the candidates sorted."""
     labelled = read_questions(path, default_candidates, catalogue).questions
-    return distinct(labelled, sorted(default_candidates), catalogue)
+    return all_as_asked(labelled, sorted(default_candidates), catalogue)
 
 
 def newest_scorer(config: NodeConfig, catalogue: Catalogue | None = None) -> OpenScorer:

@@ -18,6 +18,7 @@ import msgspec
 from concordance.durable import write_durably
 from concordance.epoch.record import CalibrationQuestion, ScoredQuestion
 from concordance.errors import ConcordanceError
+from concordance.files.copies import Case, also_in
 from concordance.measure.support_table import SupportTable
 from concordance.merge.scaling import UNIT, fits
 from concordance.merge.sparse import MOST_NAMED, fits_sparse
@@ -31,7 +32,7 @@ _MOST_CELLS = 1 << 31  # in a table, at 2 bytes each
 
 @dataclass(frozen=True)
 class ScoreFolder:
-    """Everything in a folder of score files. A question that occurs again counts once."""
+    """Everything in a folder of score files. A patient who is in two files counts once."""
 
     nodes: tuple[str, ...]
     catalogue: Catalogue | None
@@ -52,16 +53,20 @@ class ScoreFolder:
         return self._table(sorted(self.parts, key=lambda name: name == HELDOUT))
 
     def _table(self, parts: Iterable[str]) -> SupportTable:
-        first: dict[str, ScoredQuestion] = {}
-        for record in (record for part in parts for record in self.parts[part]):
-            first.setdefault(record.asked.question, record)
-        records = list(first.values())
+        records: list[ScoredQuestion] = []
+        for scored in map(self.parts.__getitem__, parts):
+            found = zip(scored, also_in(self._cases(scored), self._cases(records)), strict=True)
+            records += [each for each, is_there in found if not is_there]
         if len(records) * len(self.nodes) * self._widest(records) > _MOST_CELLS:
             raise ConcordanceError(
                 f"{len(records):,} questions with so many candidates need over "
                 f"{2 * _MOST_CELLS >> 30} GiB; use fewer questions"
             )
         return SupportTable.from_records(records, len(self.nodes), self.catalogue)
+
+    def _cases(self, records: Sequence[ScoredQuestion]) -> list[Case]:
+        texts = self.catalogue.texts if self.catalogue else ()
+        return [(r.asked.question, (texts or r.asked.candidates)[r.asked.answer]) for r in records]
 
     def _widest(self, records: Sequence[ScoredQuestion]) -> int:
         """Roughly, for open questions."""

@@ -158,7 +158,7 @@ def _say_report(report: "CalibrationReport") -> None:
         say_table([("With questions", "Usual size", "With the liars muted"), *estimates])
         say()
     if report.repeats:
-        say(f"Repeated questions count once: {report.repeats:,} left out.")
+        say(f"Copies of a case count once: {report.repeats:,} left out.")
     if not report.exact:
         say("At this size, sets may be larger than the exact rule's.")
     for note in report.notes:

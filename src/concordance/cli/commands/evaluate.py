@@ -80,7 +80,7 @@ def _say_findings(found: "Evaluation") -> None:
     ]
     rows += [("Refused", f"{count:,} {code}") for code, count in found.refusals.items()]
     if found.repeats:
-        rows.append(("Repeats", f"{found.repeats:,}, each counted once"))
+        rows.append(("Copies", f"{found.repeats:,} rows, left out"))
     groups = [
         (
             each.name,

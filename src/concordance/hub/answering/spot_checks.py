@@ -5,6 +5,7 @@ import logging
 import random
 
 from concordance.epoch.record import Calibration
+from concordance.files.copies import also_in
 from concordance.files.questions import read_questions
 from concordance.hub.answering.answerer import Answerer
 from concordance.hub.answering.coverage_alarm import CoverageAlarm
@@ -48,22 +49,23 @@ class SpotChecks:
             # At random times, so that nodes can't tell a check by its rhythm.
             await asyncio.sleep(self._random.expovariate(1 / self._interval_s))
             if epoch := self._epochs.current():
-                self._follow(epoch)
+                await asyncio.to_thread(self._follow, epoch)
                 if self._pool and self._alarm is not None:
                     await self._check(self._random.choice(self._pool), self._alarm)
 
     def _follow(self, epoch: PreparedEpoch) -> None:
         """Start afresh at each calibration, without the questions that it has seen."""
         if epoch.record.calibration_digest != self._calibration:
-            self._calibration = epoch.record.calibration_digest
             calibration = epoch.calibration
-            seen = {
-                each.asked.question
-                for each in calibration.cutoff + calibration.set_aside + calibration.extra
-            }
-            unseen = (each for each in self._questions if each.question not in seen)
-            self._pool = [each for each in (_askable(each, calibration) for each in unseen) if each]
+            scored = calibration.cutoff + calibration.set_aside + calibration.extra
+            askable = list(filter(None, (_askable(each, calibration) for each in self._questions)))
+            seen = also_in(
+                [(each.question, each.answer) for each in askable],
+                [(each.asked.question, calibration.answer_text(each.asked)) for each in scored],
+            )
+            self._pool = [each for each, is_seen in zip(askable, seen, strict=True) if not is_seen]
             self._alarm = CoverageAlarm(epoch.record.alpha, len(self._pool)) if self._pool else None
+            self._calibration = epoch.record.calibration_digest
 
     async def _check(self, known: LabelledQuestion, alarm: CoverageAlarm) -> None:
         request = AskRequest(known.question, [*known.candidates] if known.candidates else None)

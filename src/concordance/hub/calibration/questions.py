@@ -1,10 +1,12 @@
 """Checks labelled questions, and joins them with those that are stored."""
 
+from collections import Counter
 from collections.abc import Sequence
 from typing import NamedTuple
 
 from concordance.epoch.lengths import length_bands
 from concordance.epoch.record import Calibration, CalibrationQuestion, LengthBand, ScoredQuestion
+from concordance.files.copies import Case, also_in, originals
 from concordance.hub.refusal import HubRefusal
 from concordance.merge.rank import fewest_questions
 from concordance.wire.api import CalibrationRequest, LabelledQuestion
@@ -19,7 +21,7 @@ class CalibrationPlan(NamedTuple):
     default_candidates: tuple[str, ...]
     catalogue: Catalogue | None
     bands: tuple[LengthBand, ...]  # of the cutoff questions' lists
-    repeats: int  # those left out
+    repeats: int  # the copies that were left out
 
     @property
     def everything(self) -> list[CalibrationQuestion]:
@@ -34,14 +36,14 @@ class CalibrationPlan(NamedTuple):
     def are_those_of(self, stored: Calibration) -> bool:
         """Whether the stored calibration has the same questions, list and catalogue."""
 
-        def asked(*parts: Sequence[ScoredQuestion]) -> set[CalibrationQuestion]:
-            return {each.asked for part in parts for each in part}
+        def asked(*parts: Sequence[ScoredQuestion]) -> Counter[CalibrationQuestion]:
+            return Counter(each.asked for part in parts for each in part)
 
         return (
             (self.default_candidates, self.catalogue)
             == (stored.default_candidates, stored.catalogue)
-            and set(self.cutoff) == asked(stored.cutoff, stored.set_aside)
-            and set(self.extra) == asked(stored.extra)
+            and Counter(self.cutoff) == asked(stored.cutoff, stored.set_aside)
+            and Counter(self.extra) == asked(stored.extra)
         )
 
 
@@ -56,24 +58,29 @@ def questions_for(
     `first` was stored when the request came. A file replaces that, and not what was added since.
     """
     default, catalogue = _default_and_catalogue(request, stored)
-    labelled, extra = request.questions, request.extra_questions
-    if labelled is None or request.add:
+    given = _without_copies(all_as_asked(request.questions or (), default, catalogue))
+
+    def again(scored: Sequence[ScoredQuestion]) -> list[CalibrationQuestion]:
+        labelled = _labelled_again(scored, stored, catalogue) if stored else []
+        return all_as_asked(labelled, default, catalogue, "stored question")
+
+    newer, older = given, []
+    if request.questions is None or request.add:
         if stored is None:
             raise HubRefusal("not_calibrated", "no questions are stored yet; give a file of them")
-        again = _labelled_again(stored.cutoff + stored.set_aside, stored, catalogue)
-        labelled = [*(labelled or ()), *again]  # of repeats the first counts, so new labels win
+        older = again(stored.cutoff + stored.set_aside)
     elif stored and first and stored is not first:
-        labelled = [*_labelled_again(_added(first, stored), stored, catalogue), *labelled]
-    if extra is None:
-        extra = _labelled_again(stored.extra, stored, catalogue) if stored and catalogue else []
-    if extra and not (catalogue and catalogue.strata):
-        if request.extra_questions:
+        newer, older = again(_added(first, stored)), given
+    questions = newer + _not_in(older, newer)
+
+    extra = []
+    if catalogue and catalogue.strata and request.extra_questions is None:
+        extra = again(stored.extra if stored else ())
+    elif request.extra_questions:
+        if not (catalogue and catalogue.strata):
             raise HubRefusal("invalid_request", "extra cases need a catalogue that has a stratum")
-        extra = []
-    questions = distinct(labelled, default, catalogue)
-    seen = {_plain(each.question) for each in questions}
-    extras = distinct(extra, default, catalogue, "extra case")
-    extras = [each for each in extras if _plain(each.question) not in seen]
+        extra = _without_copies(all_as_asked(request.extra_questions, (), catalogue, "extra case"))
+    extras = _not_in(extra, questions)
     bands = () if catalogue else _bands(questions, alpha)
     if bands and len(default) > bands[-1].longest:
         raise HubRefusal(
@@ -81,38 +88,54 @@ def questions_for(
             f"the default list has {len(default)} candidates, and too few of these questions have "
             f"a list over {bands[-1].longest}; leave their own lists out, or use --own-lists",
         )
-    return CalibrationPlan(
-        questions,
-        extras,
-        default,
-        catalogue,
-        bands,
-        len(labelled) + len(extra) - len(questions) - len(extras),
-    )
+    rows = len(request.questions or ()) + len(request.extra_questions or extra)
+    rows += len(newer) + len(older) - len(given)
+    repeats = rows - len(questions) - len(extras)
+    return CalibrationPlan(questions, extras, default, catalogue, bands, repeats)
 
 
-def distinct(
+def all_as_asked(
     labelled: Sequence[LabelledQuestion],
     default: Sequence[str],
     catalogue: Catalogue | None = None,
     noun: str = "question",
 ) -> list[CalibrationQuestion]:
-    """The first of each question. A repeat would count one piece of evidence twice."""
-    questions: dict[str, CalibrationQuestion] = {}
-    for number, each in enumerate(labelled, 1):
-        place = f"{noun} {number}"
-        asked = _open(each, catalogue, place) if catalogue else as_asked(each, default, place)
-        questions.setdefault(_plain(each.question), asked)
-    return list(questions.values())
+    """The questions as the nodes get them. A refusal names a bad one by `noun` and its number."""
+    places = (f"{noun} {number}" for number in range(1, len(labelled) + 1))
+    return [
+        _open(each, catalogue, place) if catalogue else as_asked(each, default, place)
+        for each, place in zip(labelled, places, strict=True)
+    ]
+
+
+def _cases(questions: Sequence[CalibrationQuestion]) -> list[Case]:
+    return [
+        (each.question, fold(each.candidates[each.answer]) if each.candidates else each.answer)
+        for each in questions
+    ]
+
+
+def _without_copies(questions: Sequence[CalibrationQuestion]) -> list[CalibrationQuestion]:
+    return [questions[at] for at in dict.fromkeys(originals(_cases(questions)))]
+
+
+def _not_in(
+    questions: Sequence[CalibrationQuestion], others: Sequence[CalibrationQuestion]
+) -> list[CalibrationQuestion]:
+    found = also_in(_cases(questions), _cases(others))
+    return [each for each, is_there in zip(questions, found, strict=True) if not is_there]
 
 
 def _added(first: Calibration, stored: Calibration) -> list[ScoredQuestion]:
     """What `stored` has beyond `first`, unless it has replaced that."""
     before, now = (
-        {_plain(each.asked.question): each for each in calibration.cutoff + calibration.set_aside}
-        for calibration in (first, stored)
+        [(s.asked.question, each.answer_text(s.asked)) for s in each.cutoff + each.set_aside]
+        for each in (first, stored)
     )
-    return [now[text] for text in now if text not in before] if before.keys() < now.keys() else []
+    if not all(also_in(before, now)):
+        return []
+    found = zip(stored.cutoff + stored.set_aside, also_in(now, before), strict=True)
+    return [each for each, is_old in found if not is_old]
 
 
 def _bands(questions: Sequence[CalibrationQuestion], alpha: float) -> tuple[LengthBand, ...]:
@@ -179,7 +202,3 @@ def _checked(candidates: Sequence[str], place: str) -> list[str]:
     if len(set(candidates)) < len(candidates):
         raise HubRefusal("invalid_request", f"{place} has duplicate candidates")
     return without_respellings(candidates)
-
-
-def _plain(question: str) -> str:
-    return " ".join(question.casefold().split())

@@ -3,6 +3,7 @@
 import asyncio
 import time
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 
 from concordance.client.asynchronous import AsyncClient
 from concordance.client.errors import (
@@ -13,6 +14,7 @@ from concordance.client.errors import (
     Unreachable,
 )
 from concordance.client.profile import Profile
+from concordance.files.copies import also_in
 from concordance.measure.evaluation.pacing import InFlightLimit
 from concordance.measure.evaluation.totals import AnswerTotals, Evaluation
 from concordance.wire.api import DEFAULT_DEADLINE_MS, Answer, LabelledQuestion
@@ -39,19 +41,25 @@ def evaluate(
             epoch = (await client.status()).epoch
             window = InFlightLimit(epoch.deadline_ms if epoch else DEFAULT_DEADLINE_MS)
             catalogue = await client.catalogue() if epoch and epoch.conditions else []
-            seen = await _calibration_questions(client, epoch.number) if epoch else None
-            totals = AnswerTotals(epoch.members if epoch else [], catalogue, seen)
-            await _Asker(client, window, totals, on_answer).ask_all(questions, progress)
+            seen = await _seen(client, epoch.number, questions) if epoch else None
+            members = epoch.members if epoch else []
+            totals = AnswerTotals(members, catalogue, checks_seen=seen is not None)
+            asker = _Asker(client, window, totals, on_answer)
+            await asker.ask_all(questions, seen or [False] * len(questions), progress)
             return totals.conclude(len(questions), repeats)
 
     return asyncio.run(run())
 
 
-async def _calibration_questions(client: AsyncClient, epoch: int) -> list[str] | None:
-    try:
-        return await client.calibration_questions(epoch) if client.profile.admin_token else None
-    except Refusal:
-        return None
+async def _seen(
+    client: AsyncClient, epoch: int, questions: Sequence[LabelledQuestion]
+) -> list[bool] | None:
+    """For each, whether the calibration used it, or None if that can't be checked."""
+    if client.profile.admin_token:
+        with suppress(Refusal):
+            used = [(text, None) for text in await client.calibration_questions(epoch)]
+            return also_in([(each.question, None) for each in questions], used)
+    return None
 
 
 class _Asker:
@@ -70,7 +78,10 @@ class _Asker:
         self._on_answer = on_answer
 
     async def ask_all(
-        self, questions: Sequence[LabelledQuestion], progress: Callable[[int, int], None]
+        self,
+        questions: Sequence[LabelledQuestion],
+        seen: Sequence[bool],
+        progress: Callable[[int, int], None],
     ) -> None:
         running: set[asyncio.Task[None]] = set()
 
@@ -86,7 +97,7 @@ class _Asker:
             await wait_for_fewer_than(self._window.size, sent)
             if self._hopeless():
                 break
-            running.add(asyncio.create_task(self._ask(question)))
+            running.add(asyncio.create_task(self._ask(question, seen[sent])))
             await asyncio.sleep(self._window.spacing_s)
         await wait_for_fewer_than(1, len(questions))
 
@@ -95,7 +106,7 @@ class _Asker:
         blameless = refusals.total() - refusals["invalid_request"]
         return not self._totals.answered and blameless >= _REFUSALS_TO_GIVE_UP
 
-    async def _ask(self, question: LabelledQuestion) -> None:
+    async def _ask(self, question: LabelledQuestion, is_seen: bool) -> None:
         try:
             answer, wait_ms = await self._ask_until_admitted(question)
         except (Refusal, Unreachable) as failure:
@@ -104,7 +115,7 @@ class _Asker:
             self._totals.refused(question, failure)
             return
         self._window.answered(wait_ms, answer.trace.waits_ms.values() if answer.trace else ())
-        self._totals.add(question, answer)
+        self._totals.add(question, answer, is_seen)
         self._on_answer(question, answer)
 
     async def _ask_until_admitted(self, question: LabelledQuestion) -> tuple[Answer, float]:

@@ -1,7 +1,7 @@
 """Adds answers up into coverage, set sizes and each node's part in them."""
 
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import Literal
 
@@ -13,7 +13,7 @@ from concordance.measure.figures import mean, percentile, wilson_interval
 from concordance.merge.binomial import binomial_at_most
 from concordance.merge.scaling import UNIT
 from concordance.wire.api import Answer, LabelledQuestion, Trace
-from concordance.wire.catalogue import Condition, fold
+from concordance.wire.catalogue import Condition
 
 # The chance that any group is called out although all are covered as promised.
 _FALSE_ALARM = 0.05
@@ -146,9 +146,10 @@ class AnswerTotals:
         self,
         members: Sequence[str],
         catalogue: Sequence[Condition] = (),
-        calibration_questions: Iterable[str] | None = None,
+        *,
+        checks_seen: bool = False,
     ) -> None:
-        self._seen = None if calibration_questions is None else {*map(fold, calibration_questions)}
+        self._checks_seen = checks_seen  # whether `add` is told which the calibration used
         self._is_open = bool(catalogue)
         self._stratum_of = {
             name: each.stratum for each in catalogue for name in (each.id, each.text)
@@ -180,10 +181,9 @@ class AnswerTotals:
         self.refusals[failure.code] += 1
         self._first_refusal = self._first_refusal or str(failure)
 
-    def add(self, question: LabelledQuestion, answer: Answer) -> None:
+    def add(self, question: LabelledQuestion, answer: Answer, is_seen: bool = False) -> None:
         """Counts an answer's coverage and size, and each node's part in it."""
         covered = answer.holds(question.answer)
-        is_seen = fold(question.question) in (self._seen or ())
         for sets in self._sets_of(question):
             sets.add(answer, covered, is_seen)
         if stratum := self._stratum_of.get(question.answer):
@@ -230,7 +230,7 @@ class AnswerTotals:
             target=self._target,
             clearly_under=overall.clearly_under,
             verdict=overall.verdict,
-            seen_in_calibration=None if self._seen is None else seen,
+            seen_in_calibration=seen if self._checks_seen else None,
             set_sizes=dict(sorted(Counter(self._all.sizes).items())),
             epochs=sorted(self._epochs),
             refusals=dict(self.refusals),

@@ -1,0 +1,77 @@
+"""Tells the copies of a case from patients whose cases read alike.
+
+Each case is a patient. Many come with just "chest pain", and those are the hard ones, so counting
+them once would set cutoffs on too easy a mixture. But a copy is no new evidence. Cases have no ids,
+so the wordings that can be only one patient's show how much was copied, and the rest follow them.
+"""
+
+from collections import Counter
+from collections.abc import Hashable, Sequence
+from math import gcd
+from statistics import fmean, median_low
+
+from concordance.wire.catalogue import fold
+
+_WORDS_OF_ONE_PATIENT = 6
+# A detailed wording that comes more often, and as often as few others do, is a form's stock phrase.
+_STRAY_COPIES = 3
+_CASES_IN_A_COPIED_FILE = 5
+
+Case = tuple[str, Hashable]  # a question and its answer
+
+
+def originals(cases: Sequence[Case]) -> list[int]:
+    """For each case, its own index or, if it is a copy, that of the first case like it."""
+    cases = _folded(cases)
+    left = _patients(Counter(cases))
+    first: dict[Case, int] = {}
+    indices = []
+    for index, case in enumerate(cases):
+        first.setdefault(case, index)
+        indices.append(index if left[case] > 0 else first[case])
+        left[case] -= 1
+    return indices
+
+
+def also_in(cases: Sequence[Case], others: Sequence[Case]) -> list[bool]:
+    """For each case, whether its patient is among `others`. Neither holds copies of its own.
+
+    A wording that each has once is one patient's, even if the answer has been corrected.
+    """
+    cases, others = _folded(cases), _folded(others)
+    here, there = Counter(cases), Counter(others)
+    wordings = Counter(text for text, _ in cases), Counter(text for text, _ in others)
+    common = {text for text, count in (wordings[0] | wordings[1]).items() if count > 1}
+    own_here, own_there = (each.keys() - common for each in wordings)
+    shared, left = own_here & own_there, here & there
+    if not (here <= there or there <= here):
+        share_here, share_there = (len(shared) / (len(own) or 1) for own in (own_here, own_there))
+        for case, most in left.items():
+            left[case] = min(most, round(max(share_here * here[case], share_there * there[case])))
+    found = []
+    for case in cases:
+        found.append(case[0] in shared or left[case] > 0)
+        left[case] -= 1
+    return found
+
+
+def _patients(rows: Counter[Case]) -> dict[Case, int]:
+    answers = Counter(text for text, _ in rows)
+    of_one_answer = {case: count for case, count in rows.items() if answers[case[0]] == 1}
+    as_often = Counter(of_one_answer.values())
+    of_one_patient = {
+        case: count
+        for case, count in of_one_answer.items()
+        if len(case[0].split()) >= _WORDS_OF_ONE_PATIENT
+        and (count <= _STRAY_COPIES or as_often[count] >= _CASES_IN_A_COPIED_FILE)
+    }
+    copies = fmean(of_one_patient.values() or [median_low(of_one_answer.values() or [1])])
+    copies = max(copies, gcd(*rows.values()))
+    return {
+        case: 1 if case in of_one_patient else max(1, round(count / copies))
+        for case, count in rows.items()
+    }
+
+
+def _folded(cases: Sequence[Case]) -> list[Case]:
+    return [(fold(question), answer) for question, answer in cases]
