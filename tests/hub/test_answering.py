@@ -1,6 +1,7 @@
 """When a hub waits, asks again or sheds load, so as not to spend the budget by its own doing."""
 
 import asyncio
+import math
 import time
 from types import SimpleNamespace
 
@@ -85,8 +86,12 @@ async def test_p4_a_question_caught_by_a_switch_is_asked_again_in_the_new_epoch(
         return "failed"
 
     nodes = [*map(bench.connect, NAMES[:3]), bench.connect("d", switches)]
+    observed = []
+    bench.observers.append(lambda epoch, asked, served: observed.append(epoch.record.number))
     answer = await bench.ask()
     assert (answer.epoch, answer.missing, nodes[0].asked) == (2, [], ["why", "why"])
+    await until(lambda: observed)
+    assert observed == [2]
 
 
 @scenario
@@ -196,13 +201,52 @@ async def test_long_questions_are_shed_before_honest_nodes_seem_to_have_stopped_
 
 @scenario
 async def test_a_failing_observer_leaves_no_question_waiting(bench):
-    bench.epoch = make_epoch(deadline_ms=20)
-    bench.observers.append(lambda *seen: 1 / 0)
-    for name in NAMES:
-        bench.connect(name, lambda question: None)
-    answers = [bench.ask(), bench.ask()]
-    await until(lambda: all(each.done() for each in answers))
-    assert all(isinstance(each.exception(), HubRefusal) for each in answers)
+    seen = []
+    bench.observers.append(lambda *each: seen.append(each) or 1 / 0)
+    nodes = [bench.connect(name) for name in NAMES]
+    answers = await asyncio.gather(bench.ask(), bench.ask())
+    await until(lambda: len(seen) == 2)
+    assert [each.missing for each in answers] == [[], []]
+    assert [node.close_reason for node in nodes] == [None] * 4
+
+
+async def observed_after_a_late_reply(bench, liar):
+    """The liar sends a receipt, ignores the probe, and sends true scores just after the answer."""
+    held, seen, decided = [], [], []
+    truth, decide = liar.support, bench.epoch.rule.decision
+    bench.observers.append(lambda epoch, asked, served: seen.append(served))
+    bench.epoch.rule.decision = lambda *given: decided.append(given[0]) or decide(*given)
+
+    def hold(question):
+        held.append(question)
+        liar.stalled, liar.support = [], truth
+
+    liar.support = hold
+    answer = await bench.ask()
+    liar.reply(*held)
+    await until(lambda: seen)
+    assert seen[0].responses is decided[0]
+    return answer, seen[0]
+
+
+@scenario
+async def test_observers_see_a_node_as_it_was_served_though_its_scores_came_just_after(bench):
+    *_, liar = await with_receipts(bench)
+    answer, served = await observed_after_a_late_reply(bench, liar)
+    assert answer.unfinished == ["d"]
+    for responses in (served.responses, served.with_muted):
+        assert (responses.replies[3], responses.unfinished) == (None, [3])
+    assert served.costs_ms[3] == math.inf
+    assert bench.answering.unanswered == {"d": 1}
+
+
+@scenario
+async def test_observers_also_get_what_a_muted_node_sent_after_the_answer(bench):
+    *_, muted = await with_receipts(bench)
+    bench.epoch.panel.muted = frozenset("d")
+    _, served = await observed_after_a_late_reply(bench, muted)
+    assert (served.responses.replies[3], served.with_muted.replies[3]) == (None, bytes(4))
+    assert not bench.answering.unanswered
 
 
 @scenario

@@ -41,7 +41,7 @@ def test_p6_liars_cannot_choose_which_slow_nodes_count(tmp_path, quarantined, fa
             truth, liar.support = liar.support, held.append
         used = []
         result = bench.fanout.ask(panel, "why", ["x"])
-        result.add_done_callback(lambda done: used.extend(done.result().responses().replies))
+        result.add_done_callback(lambda done: used.extend(done.result().responses.replies))
         await asyncio.sleep(0.4)  # well past the timers
         for name in SLOW:
             nodes[name].resume()

@@ -75,9 +75,11 @@ def play(panel, nodes, roll_call=RollCall):
         if at < DEADLINE:
             act(*arguments)
             if tally.settled:
+                tally.freeze(at)
                 return tally, at
     roll.pass_deadline()
     tally.expire()
+    tally.freeze(DEADLINE)
     return tally, DEADLINE
 
 
@@ -92,7 +94,7 @@ def honest_group(panel, honest):
 
 def has_group(panel, tally, group):
     """Whether the rule's set must contain this group's. A full unit is as good as leaving out."""
-    replies, unfinished, _ = tally.responses()
+    replies, unfinished, _ = tally.responses
     unmuted = [seat for seat, name in enumerate(panel.names) if name not in panel.muted]
     absent = {seat for seat in unmuted if replies[seat] is None and seat not in unfinished}
     left_out = {seat for seat in unmuted if panel.names[seat] not in group} - set(unfinished)
@@ -146,7 +148,7 @@ def test_p6_one_honest_group_stays_in_the_rule_whatever_liars_time(size, budget,
         assert tally.answerable == (in_time >= panel.quorum), f"P2, seed {seed}"
         if tally.answerable:
             assert has_group(panel, tally, honest_group(panel, honest)), f"seed {seed}"
-            used = tally.responses().replies
+            used = tally.responses.replies
             let_in += any(used[panel.seats[name]] for name in tally.roll.absent)
     assert let_in
 
@@ -170,7 +172,7 @@ def forty(spare=3, **odd):
     names = [f"n{number}" for number in range(40)]
     panel = Panel(1, names, [""] * 40, 8, DEADLINE, spare=spare)
     tally, at = play(panel, dict.fromkeys(names, Node(10, 1, 2)) | odd)
-    replies, unfinished, _ = tally.responses()
+    replies, unfinished, _ = tally.responses
     return at, [seat for seat, reply in enumerate(replies) if reply is None], list(unfinished)
 
 
@@ -201,6 +203,5 @@ def test_muting_is_told_that_an_unfinished_node_costs_much_and_one_passed_over_l
     names = [f"n{number}" for number in range(40)]
     odd = {"n0": Node(10, NEVER, NEVER), "n1": Node(10, 1, 2, scores=False)}
     panel = Panel(1, names, [""] * 40, 8, DEADLINE, spare=3)
-    tally, at = play(panel, dict.fromkeys(names, Node(10, 1, 2)) | odd)
-    tally.note_settled(at)
-    assert tally.costs_ms()[:3] == [0, NEVER, 0]
+    tally, _ = play(panel, dict.fromkeys(names, Node(10, 1, 2)) | odd)
+    assert tally.served().costs_ms[:3] == [0, NEVER, 0]

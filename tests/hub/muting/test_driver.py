@@ -64,8 +64,9 @@ def flood(stage, epochs, muting):
         tally.ask(members)
         for name, reply in zip(members, replies, strict=True):
             tally.take(name, reply, True, 3.0)
+        tally.freeze(3.0)
         listed = [*question.candidates, *[""] * (tally.candidates - len(question.candidates))]
-        muting.observe(epochs.epoch, Asked("ward", question.question, listed), tally)
+        muting.observe(epochs.epoch, Asked("ward", question.question, listed), tally.served())
 
 
 def run_until(muting, condition):

@@ -1,5 +1,6 @@
 """Turns a request into a set or a refusal."""
 
+import asyncio
 import random
 import time
 from array import array
@@ -25,7 +26,7 @@ from concordance.hub.epochs.prepared import PreparedEpoch
 from concordance.hub.nodes.fanout import Fanout
 from concordance.hub.nodes.inflight import InflightLimit
 from concordance.hub.nodes.links import NodeLinks
-from concordance.hub.nodes.tally import Asked, Tally
+from concordance.hub.nodes.tally import Asked, Served, Tally
 from concordance.hub.refusal import HubRefusal, overloaded
 from concordance.merge.sparse import gather
 from concordance.wire.api import Answer, AskRequest, AuditEntry, Trace
@@ -33,7 +34,7 @@ from concordance.wire.api import Answer, AskRequest, AuditEntry, Trace
 _MAX_ATTEMPTS = 3
 _MAX_IN_PROGRESS = 20_000
 
-Observer = Callable[[PreparedEpoch, Asked, Tally], None]
+Observer = Callable[[PreparedEpoch, Asked, Served], None]
 
 
 class Answerer:
@@ -58,7 +59,7 @@ class Answerer:
         self._spare_time = SpareTime(time.monotonic(), time.process_time())
         self._suggestions = Suggestions()
         self._reader: RequestReader | None = None
-        self._observers = observers  # each gets every live question's closed tally
+        self._observers = observers  # each is told of every question that was answered
         self.unanswered: Counter[str] = Counter()  # by node: questions without a valid reply
         self.set_sizes = SetSizes()
 
@@ -97,18 +98,19 @@ class Answerer:
                 choices = choices_in(epoch, request.candidates, is_numbered=bool(reading.numbers))
                 if attempt == 1:
                     self._take_room(epoch)
-                asked = Asked(caller, request.question, choices.asked)
-                observe, bans = partial(self._observe, epoch, asked), self._links.bans
+                closed, bans = asyncio.Future[Tally](), self._links.bans
                 tally = await self._fanout.ask(
                     epoch.panel,
                     request.question,
                     choices.asked,
                     self._limit,
-                    observe,
+                    closed.set_result,
                     reading.numbers,
                 )
                 await self._links.wait_for_orders()  # the replies may have shown newer ones
                 if bans == self._links.bans and not self._was_caught_by_switch(epoch, tally):
+                    asked = Asked(caller, request.question, choices.asked)
+                    closed.add_done_callback(partial(self._observe, epoch, asked))
                     return self._decide(epoch, request, reading, caller, choices, tally)
             raise HubRefusal("epoch_not_ready", "the epoch or the orders kept changing meanwhile")
         except UnknownCondition as unknown:
@@ -137,11 +139,17 @@ class Answerer:
         await self._links.wait_for_returning(epoch.panel)
         return epoch
 
-    def _observe(self, epoch: PreparedEpoch, asked: Asked, tally: Tally) -> None:
-        if tally.has_gaps:
+    def _observe(self, epoch: PreparedEpoch, asked: Asked, closed: asyncio.Future[Tally]) -> None:
+        tally = closed.result()
+        if not tally.answerable:
             self.unanswered.update(tally.without_reply())
+            return
+        served = tally.served()
+        if None in (replies := served.with_muted.replies):
+            pairs = zip(epoch.panel.names, replies, strict=True)
+            self.unanswered.update(name for name, reply in pairs if reply is None)
         for observer in self._observers:
-            observer(epoch, asked, tally)
+            observer(epoch, asked, served)
 
     def _was_caught_by_switch(self, epoch: PreparedEpoch, tally: Tally) -> bool:
         """Nodes that have pinned a newer epoch decline. That must not spend the budget."""
@@ -149,7 +157,7 @@ class Answerer:
             return False
         if not tally.answerable:
             return True
-        return len(epoch.missing(tally.responses().replies)) > epoch.panel.spare
+        return len(epoch.missing(tally.responses.replies)) > epoch.panel.spare
 
     def _decide(
         self,
@@ -162,7 +170,7 @@ class Answerer:
     ) -> Answer:
         if not tally.answerable:
             raise _refusal(tally)
-        responses = tally.responses()
+        responses = tally.responses
         decision = epoch.rule.decision(responses, tally.candidates)
         self.set_sizes.add(len(decision.kept), tally.candidates)
         not_excluded = epoch.rule.not_excluded(responses, decision.kept)

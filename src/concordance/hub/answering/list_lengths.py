@@ -4,7 +4,7 @@ from statistics import fmean, pstdev
 
 from concordance.hub.answering.recent import Recent
 from concordance.hub.epochs.prepared import PreparedEpoch
-from concordance.hub.nodes.tally import Asked, Tally
+from concordance.hub.nodes.tally import Asked, Served
 
 _FEWEST = 30
 _STANDARD_ERRORS = 4
@@ -17,10 +17,10 @@ class ListLengths:
     def __init__(self) -> None:
         self._recent = Recent()
 
-    def observe(self, epoch: PreparedEpoch, asked: Asked, tally: Tally) -> None:
+    def observe(self, epoch: PreparedEpoch, asked: Asked, served: Served) -> None:
         """Notes the length of a question's list. Open epochs have none."""
-        if tally.panel.catalogue is None:
-            self._recent.add(tally.candidates)
+        if epoch.panel.catalogue is None:
+            self._recent.add(served.candidates)
 
     def excess(self, epoch: PreparedEpoch) -> str | None:
         """A description of the excess, if recent lists are clearly longer than at calibration."""

@@ -19,7 +19,7 @@ from concordance.hub.epochs.prepared import PreparedEpoch
 from concordance.hub.muting.evidence import Observation, Sampler
 from concordance.hub.muting.policy import REVIEW_EVERY_S, Basis, Policy, Proposal
 from concordance.hub.muting.terms import Mutes
-from concordance.hub.nodes.tally import Asked, Tally
+from concordance.hub.nodes.tally import Asked, Served
 from concordance.hub.orders.standing import StandingOrders
 from concordance.hub.refusal import HubRefusal
 from concordance.hub.worker import Worker
@@ -33,7 +33,7 @@ _AFTER_FAILURE_S = 10.0
 class _Closed(NamedTuple):
     epoch: int
     asked: Asked
-    tally: Tally
+    served: Served
 
 
 class Muting:
@@ -53,10 +53,9 @@ class Muting:
         """Whether hubs may mute by themselves: the standing order, or else the configuration."""
         return self._orders.of("switch").get(AUTOMATIC_MUTING, self._default) == "on"
 
-    def observe(self, epoch: PreparedEpoch, asked: Asked, tally: Tally) -> None:
+    def observe(self, epoch: PreparedEpoch, asked: Asked, served: Served) -> None:
         """The hot path: it only keeps a reference, and only for a sample."""
-        if tally.answerable:
-            self._sampler.offer(asked.caller, _Closed(epoch.record.number, asked, tally))
+        self._sampler.offer(asked.caller, _Closed(epoch.record.number, asked, served))
 
     async def run(self) -> None:
         """Review the traffic, until cancelled."""
@@ -179,6 +178,6 @@ def _lineage(record: EpochRecord) -> object:
 
 
 def _observation(closed: _Closed) -> Observation:
-    _, (caller, question, candidates), tally = closed
-    scores = candidates, tally.candidates, tally.responses()
-    return Observation(caller, hash(question), *scores, tally.costs_ms())
+    _, (caller, question, candidates), served = closed
+    scores = candidates, served.candidates, served.with_muted
+    return Observation(caller, hash(question), *scores, served.costs_ms)

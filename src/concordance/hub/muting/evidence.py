@@ -35,7 +35,7 @@ class Observation(NamedTuple):
     candidates: Sequence[str]  # empty in an open epoch
     choices: int  # how many a full set would hold
     responses: Responses  # of every member, muted or not
-    waits_ms: Sequence[float]  # as `Tally.costs_ms` gives them
+    waits_ms: Sequence[float]  # as in `Served.costs_ms`
     served: Sequence[int] = ()  # the set, without its precautions
 
     def decided_by(self, rule: EpochRule) -> "Observation":

@@ -1,7 +1,6 @@
 """The questions that are out with the nodes, from their sending until each is closed."""
 
 import asyncio
-import logging
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -12,8 +11,6 @@ from concordance.hub.nodes.inflight import InflightLimit
 from concordance.hub.nodes.tally import Tally
 from concordance.hub.nodes.waits import Wait, Waits
 from concordance.wire.messages import Decline, FromNode, Receipt, Reply
-
-log = logging.getLogger(__name__)
 
 
 @dataclass(slots=True)
@@ -76,10 +73,7 @@ class Flights:
             self.waiting_bytes -= len(flight.encoded)
         self._settle(flight, time.monotonic())
         if flight.on_closed is not None:
-            try:
-                flight.on_closed(flight.tally)
-            except Exception:  # it would strand the rest of the batch, or cut an honest node's link
-                log.exception("an observer of closed questions failed")
+            flight.on_closed(flight.tally)
 
     def _advance(self, flight: Flight, now_s: float) -> None:
         tally = flight.tally
@@ -97,5 +91,5 @@ class Flights:
 
     def _settle(self, flight: Flight, now_s: float) -> None:
         if not flight.result.done():
-            flight.tally.note_settled((now_s - flight.sent_s) * 1000)
+            flight.tally.freeze((now_s - flight.sent_s) * 1000)
             flight.result.set_result(flight.tally)

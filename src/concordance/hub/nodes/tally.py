@@ -54,6 +54,17 @@ class Asked(NamedTuple):
     candidates: Sequence[str]  # empty in an open epoch
 
 
+class Served(NamedTuple):
+    """An answered question, as its observers see it. Nothing in it changes."""
+
+    responses: Responses  # the very ones that decided the set
+    with_muted: Responses  # the same, and the replies that muted nodes sent after the answer
+    candidates: int
+    # By seat, how long each node held the answer up, or would have if it were not muted. It is
+    # NaN for a node that was not asked, and infinite for one that was served as unfinished.
+    costs_ms: Sequence[float]
+
+
 class Tally:
     """What each node of a panel has said to one question so far."""
 
@@ -66,7 +77,8 @@ class Tally:
         self.waits_ms: list[float | None] = [None] * len(panel.names)
         self.pending: set[str] = set()  # asked, and not yet heard from
         self.expired = False  # whether the deadline ended it
-        self.settled_ms = math.inf
+        self.responses = Responses(())  # what the rule is to see, from `freeze` on
+        self._settled_ms = math.inf
         self.replied = 0
         self.roll = _NO_ROLL
         self._quarantined: Set[str] = frozenset()
@@ -112,9 +124,19 @@ class Tally:
         """Records that the deadline has passed."""
         self.expired = True
 
-    def note_settled(self, wait_ms: float) -> None:
-        """Records how long after its sending the question was settled."""
-        self.settled_ms = wait_ms
+    def freeze(self, wait_ms: float) -> None:
+        """Fixes `responses`. Call it as soon as the tally is settled, `wait_ms` after the send."""
+        self._settled_ms = wait_ms
+        if not (self.has_gaps or self.roll.absent):
+            self.responses = Responses(tuple(self.replies))
+            return
+        replies, seats = self.replies.copy(), self.panel.seats
+        for seat in self._late_seats()[: max(self.replied - self.panel.quorum, 0)]:
+            replies[seat] = None
+        silent = set(self.without_reply()) - self.roll.absent - self.panel.muted
+        unfinished = sorted(seats[name] for name in silent - self._quarantined)
+        quarantined = sorted(seats[name] for name in self._quarantined)
+        self.responses = Responses(tuple(replies), unfinished, quarantined)
 
     @property
     def largest_reply_bytes(self) -> int:
@@ -161,38 +183,23 @@ class Tally:
         on_time = self.replied - len(self._late_seats())
         return on_time >= self.panel.quorum or self.pending <= self.roll.absent
 
-    def responses(self) -> Responses:
-        """What the rule is to see. Call it once the tally is settled and answerable."""
-        replies = self.replies.copy()  # more may still come in
-        if not (self.has_gaps or self.roll.absent):
-            return Responses(replies)
-        for seat in self._late_seats()[: self.replied - self.panel.quorum]:
-            replies[seat] = None
-        quarantined = {self.panel.seats[name] for name in self._quarantined}
-        return Responses(replies, sorted(self.unfinished_seats()), sorted(quarantined))
-
-    def unfinished_seats(self) -> set[int]:
-        """Of the unmuted nodes that took the question, and have given no valid scores."""
-        names = set(self.without_reply()) - self.roll.absent - self.panel.muted - self._quarantined
-        return {self.panel.seats[name] for name in names}
-
-    def costs_ms(self) -> list[float]:
-        """By seat, how long each node held the answer up, or would have if it were not muted.
-
-        NaN if it was not asked. A node that widened the set by not finishing counts as never
-        replying, and one that was passed over counts only until the answer left. That is nothing
-        at all if there were spare places for it, since then others made the answer wait.
-        """
-        unfinished = self.unfinished_seats() if self.has_gaps and self.panel.spare else ()
-        was_awaited = len(self.roll.absent) > self.panel.spare
-        costs_ms = []
-        for seat, (name, wait_ms) in enumerate(zip(self.panel.names, self.waits_ms, strict=True)):
-            if wait_ms is None:
-                wait_ms = math.inf if name in self.pending else math.nan
-            if name in self.roll.absent:
-                wait_ms = min(wait_ms, self.settled_ms if was_awaited else 0)
-            costs_ms.append(math.inf if seat in unfinished else wait_ms)
-        return costs_ms
+    def served(self) -> Served:
+        """Call it once the question is closed, so that the muted nodes have had their time."""
+        panel, responses = self.panel, self.responses
+        replies = list(responses.replies)
+        for name in panel.muted:
+            replies[panel.seats[name]] = self.replies[panel.seats[name]]
+        costs_ms = [
+            (math.inf if name in self.pending else math.nan) if wait_ms is None else wait_ms
+            for name, wait_ms in zip(panel.names, self.waits_ms, strict=True)
+        ]
+        # An absent node cost nothing if it had a spare place, since then others set the wait.
+        most_ms = self._settled_ms if len(self.roll.absent) > panel.spare else 0
+        for name in self.roll.absent:
+            costs_ms[panel.seats[name]] = min(costs_ms[panel.seats[name]], most_ms)
+        for seat in responses.unfinished if panel.spare else ():
+            costs_ms[seat] = math.inf
+        return Served(responses, responses._replace(replies=replies), self.candidates, costs_ms)
 
     def without_reply(self) -> list[str]:
         """The members that have no valid reply, muted ones too."""
