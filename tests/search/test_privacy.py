@@ -150,9 +150,8 @@ def ward(secret):
 )
 def test_a_chosen_catalogue_cannot_make_up_a_group(tmp_path, write, chosen):
     def replies(secret):
-        ranker = scorer_of(tmp_path, ward(secret), write).for_catalogue(
-            [*chosen, Condition("gout")]
-        )
+        scorer = scorer_of(tmp_path, ward(secret), write)
+        ranker = scorer.for_catalogue([*chosen, Condition("gout")])
         return [dict(zip(*ranker.best(each, 9), strict=True)) for each in ("tremor", "", "podagra")]
 
     assert replies("kuru") == replies("yaws")
@@ -161,9 +160,8 @@ def test_a_chosen_catalogue_cannot_make_up_a_group(tmp_path, write, chosen):
 def test_names_that_pass_the_floor_do_not_show_whether_they_share_a_patient(tmp_path):
     group = crowd() + ["rash. sailing club."] * 4 + ["rash. syphilis."] * 5
     chosen = [Condition("syphilis", synonyms=("sailing club",)), Condition("gout")]
-    corpora = [group + [f"rash. sailing club. {each}."] for each in ("syphilis", "kuru")]
-    corpora[0].remove("rash. syphilis.")
-    corpora[0].append("rash.")
+    sharing = [*group[:-1], "rash. sailing club. syphilis.", "rash."]
+    corpora = [sharing, [*group, "rash. sailing club. kuru."]]
     first, second = (scorer_of(tmp_path, each).for_catalogue(chosen) for each in corpora)
     assert first.best("rash", 2) == second.best("rash", 2)
 
