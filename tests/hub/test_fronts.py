@@ -124,8 +124,8 @@ def test_a_front_waits_for_no_body_before_the_hub_has_accepted_the_token():
 
     with fronted(refuse) as stage:
         connection = stage.through_front()
-        head = b"POST /v1/answers HTTP/1.1\r\nAuthorization: Bearer a\r\nContent-Length: 9\r\n\r\n"
-        connection.sock.sendall(head)
+        head = b"POST /v1/answers HTTP/1.1\r\nHost: hub\r\nAuthorization: Bearer a\r\n"
+        connection.sock.sendall(head + b"Content-Length: 9\r\n\r\n")
         assert connection.sock.recv(12) == b"HTTP/1.1 401"
 
 

@@ -2,8 +2,11 @@
 
 import asyncio
 import http.client
+import os
 import socket
+import ssl
 import time
+import tracemalloc
 from contextlib import ExitStack, suppress
 from functools import partial
 
@@ -20,6 +23,7 @@ from concordance.hub.http.sharing import WorkQueue
 from concordance.hub.http.tls import HttpsCertificate, TlsSession
 from concordance.hub.listening import Acceptor
 from concordance.wire.api import MAX_REQUEST_BYTES
+from tests.clusters import eventually
 from tests.hub.http_stage import echo, serving, write_certificate
 
 ANONYMOUS = b"POST /anonymous HTTP/1.1\r\nHost: hub\r\n"
@@ -117,6 +121,29 @@ REFUSED = {
     "a broken chunk": (HEAD + CHUNKED + b"zz\r\n\r\n", 400),
     "no URL": (b"GET http://[ HTTP/1.1\r\n\r\n", 400),
     "a tunnel": (b"CONNECT hub:443 HTTP/1.1\r\n\r\n", 400),
+    "an endless target": (b"GET /" + b"x" * (1 << 20), 414),
+    "no host": (b"GET / HTTP/1.1\r\n\r\n", 400),
+    "no host but in the target": (b"GET http://hub/ HTTP/1.1\r\n\r\n", 400),
+    "two hosts": (HEAD + b"Host: hub\r\n\r\n", 400),
+    "two empty hosts in HTTP/1.0": (b"GET / HTTP/1.0\r\nHost:\r\nHost:\r\n\r\n", 400),
+    "a host with a path": (b"GET / HTTP/1.1\r\nHost: hub/path\r\n\r\n", 400),
+    "a host with a user": (b"GET / HTTP/1.1\r\nHost: user@hub\r\n\r\n", 400),
+    "chunks in HTTP/1.0": (HEAD.replace(b"1.1", b"1.0") + CHUNKED + b"0\r\n\r\n", 400),
+    "another version": (HEAD.replace(b"1.1", b"2.0") + b"\r\n", 400),
+    "no version": (b"GET /\r\n\r\n", 400),
+    "bare line feeds": (b"GET / HTTP/1.0\n\n", 400),
+    "a bare line feed last": (HEAD + b"\n", 400),
+    "a bare carriage return": (HEAD + b"A: b\rc\r\n\r\n", 400),
+    "a folded header": (HEAD + b"A: b\r\n c\r\n\r\n", 400),
+    "a space before a colon": (HEAD + b"A : b\r\n\r\n", 400),
+    "a space before the headers": (b"GET / HTTP/1.1\r\n Host: hub\r\n\r\n", 400),
+    "a NUL in a header": (HEAD + b"A: b\0\r\n\r\n", 400),
+    "a signed length": (HEAD + b"Content-Length: +1\r\n\r\na", 400),
+    "an empty length": (HEAD + b"Content-Length:\r\n\r\n", 400),
+    "an empty coding": (HEAD + b"Transfer-Encoding:\r\n\r\n", 400),
+    "chunks twice": (HEAD + b"Transfer-Encoding: chunked\r\n" + CHUNKED + b"0\r\n\r\n", 400),
+    "a chunk with a bare line feed": (HEAD + CHUNKED + b"1\na\r\n0\r\n\r\n", 400),
+    "a chunk longer than it says": (HEAD + CHUNKED + b"1\r\nab\r\n0\r\n\r\n", 400),
     "a large body": (request(bytes(30 << 20)), 413),
     "a large body in chunks": (HEAD + CHUNKED + b"200000\r\n" + bytes(2 << 20), 413),
     "an endless trailer": (HEAD + CHUNKED + b"0\r\nA: " + b"x" * (3 << 20), 413),
@@ -141,6 +168,10 @@ UNUSUAL = {
     "an offer to upgrade": request(b"body", HEAD + UPGRADE),
     "an offer to upgrade, in chunks": HEAD + UPGRADE + CHUNKED + b"4\r\nbody\r\n0\r\n\r\n",
     "a length with many zeros": HEAD + b"Content-Length: " + b"0" * 5000 + b"4\r\n\r\nbody",
+    "a whole URL": request(b"body", HEAD.replace(b" / ", b" http://hub/ ")),
+    "an empty host": request(b"body", HEAD.replace(b"hub", b"")),
+    "an IPv6 host": request(b"body", HEAD.replace(b"hub", b"[::1]:8443")),
+    "chunks with extensions": HEAD + CHUNKED + b"4;a=b\r\nbody\r\n0\r\nA: b\r\n\r\n",
     "blank lines first": b"\r\n\r\n\r\n" + request(b"body"),
 }
 
@@ -150,6 +181,18 @@ def test_an_unusual_request_keeps_its_body_and_its_connection(stage, case):
     with stage.connect() as connection:
         for _ in range(2):
             assert exchange(connection, UNUSUAL[case]) == (200, b"body")
+
+
+def test_http_1_0_needs_no_host(stage):
+    assert stage.all_that_follows(b"GET /old HTTP/1.0\r\n\r\n").endswith(b"/old")
+
+
+@pytest.mark.parametrize("head", [HEAD, ANONYMOUS])
+def test_a_line_end_after_a_body_begins_no_request(impatient, stage, head):
+    with stage.connect() as connection:
+        assert exchange(connection, request(b"first", head) + b"\r\n")[0] == 200
+        time.sleep(2 * connection_module.PATIENCE_S)
+        assert exchange(connection, request(b"next")) == (200, b"next")
 
 
 def test_a_caller_that_asks_first_is_told_to_send_its_body(stage):
@@ -167,7 +210,7 @@ def test_a_body_that_is_not_wanted_is_skipped_and_never_taken_for_a_request(stag
 
 
 def test_head_gets_the_length_and_no_body(stage):
-    received = stage.all_that_follows(b"HEAD /four HTTP/1.1\r\n" + CLOSE + b"\r\n")
+    received = stage.all_that_follows(b"HEAD /four HTTP/1.1\r\nHost: hub\r\n" + CLOSE + b"\r\n")
     assert b"content-length: 5\r\n" in received and received.endswith(b"\r\n\r\n")
 
 
@@ -221,6 +264,72 @@ def test_a_caller_that_closes_its_own_end_still_gets_its_reply(sent, status):
         connection.shutdown(socket.SHUT_WR)
         assert reply(connection)[0] == status
         assert is_closed(connection)
+
+
+@pytest.mark.parametrize("count", [3, 1_000])
+@pytest.mark.parametrize("head", [HEAD, ANONYMOUS])
+def test_a_caller_that_pipelines_and_closes_its_own_end_gets_every_reply(stage, head, count):
+    with stage.connect() as connection:
+        connection.sendall(request(b"a", head) * count + HEAD)
+        socket.socket.shutdown(connection, socket.SHUT_WR)  # TLS's own would stop decrypting
+        assert connection.makefile("rb").read().count(b"HTTP/1.1 200") == count
+
+
+def test_requests_that_come_with_the_end_of_tls_are_answered(tmp_path):
+    files, incoming, outgoing = write_certificate(tmp_path), ssl.MemoryBIO(), ssl.MemoryBIO()
+    context = ssl.create_default_context(cafile=files[0])
+    tls = context.wrap_bio(incoming, outgoing, server_hostname="127.0.0.1")
+    with serving(echo, HttpsCertificate(*files)) as stage, stage.connect() as connection:
+        while not tls.version():
+            with suppress(ssl.SSLWantReadError):
+                tls.do_handshake()
+                break
+            connection.sendall(outgoing.read())
+            incoming.write(connection.recv(1 << 16))
+        tls.write(request(b"a") * 3)
+        with suppress(ssl.SSLWantReadError):
+            tls.unwrap()
+        connection.sendall(outgoing.read())
+        incoming.write(connection.makefile("rb").read())
+    assert [tls.read()[:12] for _ in range(3)] == [b"HTTP/1.1 200"] * 3
+
+
+@pytest.mark.parametrize("is_shared", [True, False])
+def test_callers_that_do_not_read_large_replies_hold_little(monkeypatch, serve, is_shared):
+    monkeypatch.setattr(server_module, "WITH_TOKEN_BYTES", 32 << 20)
+    body, replies = os.urandom(4 << 20), []
+
+    async def large(head, caller):
+        caller.identified(head.headers["authorization"])
+        replies.append(head)
+        own = body if is_shared else bytes(bytearray(body))
+        return Response(own, "text/plain", is_shared=is_shared)
+
+    with serve(large) as stage, ExitStack() as stack:
+        slow, *greedy = (stack.enter_context(stage.connect()) for _ in range(41))
+        tracemalloc.start()
+        stack.callback(tracemalloc.stop)
+        slow.sendall(request())
+        for connection in greedy:
+            connection.sendall(request(head=HEAD.replace(b"ward", b"greedy")))
+        eventually(lambda: len(replies) == 41)
+        eventually(lambda: tracemalloc.get_traced_memory()[0] < 40 << 20, limit_s=5)
+        for connection in [slow, *greedy] if is_shared else [slow]:
+            assert reply(connection) == (200, body)
+
+
+def test_a_caller_that_stops_reading_a_reply_is_dropped(impatient, monkeypatch, serve):
+    monkeypatch.setattr(connection_module, "IDLE_S", 0.5)
+    monkeypatch.setattr(connection_module, "PROCESSING_EVERY_S", 0.01)
+
+    async def large(head, caller):
+        return Response(bytes(30 << 20), "text/plain", is_shared=True)
+
+    with serve(large) as stage, stage.connect() as connection:
+        connection.sendall(request(head=HEAD + b"Prefer: processing\r\n"))
+        eventually(lambda: stage.server.connections.open)
+        eventually(lambda: not stage.server.connections.open)
+        assert b"Processing" not in connection.makefile("rb").read().partition(b"200 OK")[2]
 
 
 @pytest.mark.parametrize("sent", [HEAD, request(b"body")[:-1]])

@@ -95,6 +95,7 @@ _KINDS: dict[str, type[Refusal]] = {
     "forbidden": Forbidden,
     "invalid_request": InvalidRequest,
     "too_large": InvalidRequest,
+    "target_too_long": InvalidRequest,
     "headers_too_large": InvalidRequest,
     "bad_request": InvalidRequest,
     "not_found": NotFound,

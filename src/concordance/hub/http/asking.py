@@ -44,7 +44,8 @@ class Asking:
     async def catalogue(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """GET /v1/catalogue: the epoch's conditions, or none if it is not open."""
         catalogue = (await self._hub.epochs.wait_for()).calibration.catalogue
-        return Response(catalogue.as_json if catalogue else b"[]", "application/json")
+        body = catalogue.as_json if catalogue else b"[]"
+        return Response(body, "application/json", is_shared=True)
 
     async def metrics(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """GET /metrics, in Prometheus's text format."""

@@ -61,6 +61,7 @@ class Response:
     media_type: str
     status: int = 200
     headers: Mapping[str, str] | None = None
+    is_shared: bool = False  # the hub keeps this body anyway, so a slow reader costs it nothing
 
 
 async def read_body(

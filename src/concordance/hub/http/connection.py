@@ -1,8 +1,8 @@
 """One HTTP/1.1 connection, with a bound on everything that its caller can make the hub do.
 
 A connection has one request at a time. It reads a head, and hands it to the application, which
-checks the token and only then asks for the body. The next head is not parsed until the reply has
-been written and the caller is reading it, so pipelined requests wait in the caller's own socket.
+checks the token and only then asks for the body. The reply is written piece by piece, as the caller
+reads it. Only then is the next head parsed, so pipelined requests wait in the caller's own socket.
 
 Whenever the hub waits for the caller, a deadline runs. Unless its last request showed a token, all
 of a connection's work waits its turn in a queue, and so does reading a large body. A TLS handshake
@@ -31,13 +31,15 @@ from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import MAX_REQUEST_BYTES, PREFER_PROCESSING
 
 PATIENCE_S = 10.0  # for a head, and for the next piece of a body
-IDLE_S = 120.0  # above that of clients and load balancers, so that they close first
+# Between requests, and for each piece of a reply. Clients and load balancers close sooner.
+IDLE_S = 120.0
 SLOWEST_BODY_BYTES_PER_S = 16 << 10
 PROCESSING_EVERY_S = 1.0
 LONGEST_HANDSHAKE_WAIT_S = 1.0
 
 _READ_AHEAD_BYTES = 16 << 10
 _LARGE_BODY_BYTES = 64 << 10
+_REPLY_PIECE_BYTES = 64 << 10
 _TLS_SESSION_BYTES = 48 << 10
 # Enough for a handshake and a request. Those steps go ahead of connections that have not begun,
 # or an overloaded hub would begin every handshake and finish none.
@@ -84,11 +86,11 @@ class Connection(asyncio.BufferedProtocol):
         self._body: tuple[BodyParser, asyncio.Future[None]] | None = None
         self._unread: int | None = 0  # bytes of a body that nobody has asked for; None: chunks
         self._is_reading = True
-        self._is_backed_up = False  # the caller is behind with reading replies
+        self._response: Response | None = None  # that is being written
+        self._backed_up: asyncio.Future[None] | None = None  # until the caller has read enough
         self._is_last_request = False
         self._has_hung_up = False  # nothing more will be received
         self._is_ending = False  # nothing more will be sent
-        self._unsent_bytes = 0
         self._deadline_s = time.monotonic() + PATIENCE_S
         self.is_kept = True  # after its next reply
         self.closed: asyncio.Future[None] = self._loop.create_future()
@@ -156,19 +158,20 @@ class Connection(asyncio.BufferedProtocol):
             self._step_soon()
 
     def eof_received(self) -> bool:
-        """Stays open for the reply that it owes, as probes often close their end and then read."""
-        self._has_hung_up = self._is_last_request = True
-        self._fail_body(_left())
-        return self._head is not None
+        """Stays open for the replies that it owes, as callers may close their end and then read."""
+        self._has_hung_up = True
+        self._step_soon()
+        return not self._is_ending
 
     def pause_writing(self) -> None:
-        """Holds back the next request while the caller is not reading replies."""
-        self._is_backed_up = True
+        """Holds back the rest of the reply, and the next request, while the caller is behind."""
+        self._backed_up = self._loop.create_future()
 
     def resume_writing(self) -> None:
-        """Goes on to the next request, now that the caller reads again."""
-        self._is_backed_up = False
-        self._step_soon()
+        """Goes on, now that the caller reads again."""
+        backed_up, self._backed_up = self._backed_up, None
+        if backed_up and not backed_up.done():
+            backed_up.set_result(None)
 
     def connection_lost(self, exc: Exception | None) -> None:
         """Frees all that the connection held, and fails any wait for its body."""
@@ -176,6 +179,7 @@ class Connection(asyncio.BufferedProtocol):
         self._timer.cancel()
         self._release()
         self._fail_body(_left())
+        self.resume_writing()
         self._received, self._buffer, self._tls = b"", bytearray(), None
         self._drop_head_parser()
         self.closed.set_result(None)
@@ -223,8 +227,12 @@ class Connection(asyncio.BufferedProtocol):
                 self._buffer += self._decrypt(received)
                 if self._body:
                     self._feed_body(*self._body, len(received))
-                elif self._head is None and not self._is_backed_up:
+                elif self._head is None:
                     self._feed_head()
+                if self._has_hung_up:
+                    self._fail_body(_left())
+                    if self._head is None:
+                        self._end()
             except HubRefusal as refusal:
                 self._refuse(refusal)
             except ssl.SSLError:
@@ -237,6 +245,9 @@ class Connection(asyncio.BufferedProtocol):
         if self._tls is None:
             return received
         plain = self._tls.decrypt(received)
+        if self._tls.has_hung_up:
+            self._set_reading(False)
+            self._has_hung_up = True
         if handshake := self._tls.unsent():
             self._write_raw(handshake)
         return plain
@@ -246,9 +257,11 @@ class Connection(asyncio.BufferedProtocol):
             skipped = min(self._unread, len(self._buffer))
             del self._buffer[:skipped]
             self._unread -= skipped
-        if not self._buffer:
-            return
         if self._head_parser is None:
+            # Some callers end a body with a line end of their own. That begins no request.
+            del self._buffer[: len(self._buffer) - len(self._buffer.lstrip(b"\r\n"))]
+            if not self._buffer:
+                return
             self._head_parser = HeadParser()
             self._deadline_s = time.monotonic() + PATIENCE_S
         if head := self._head_parser.feed(self._buffer):
@@ -304,19 +317,35 @@ class Connection(asyncio.BufferedProtocol):
         keep_alive = (
             head.keep_alive and can_skip_body and self.is_kept and not self._is_last_request
         )
-        self._write(_encode(response, keep_alive, with_body=head.method != "HEAD"))
+        body = b"" if head.method == "HEAD" else response.body
+        self._write(_encode_head(response, keep_alive) + body[:_REPLY_PIECE_BYTES])
+        if len(body) > _REPLY_PIECE_BYTES or self._backed_up:
+            await self._write_rest(response, memoryview(body)[_REPLY_PIECE_BYTES:])
         self._head, self._deadline_s = None, time.monotonic() + IDLE_S
         self._replies_since_token += 1
-        if not keep_alive:
+        if not keep_alive or self._is_last_request:
             self._end()
-        if self._buffer or not self._is_reading:
+        if self._buffer or self._has_hung_up or not self._is_reading:
             self._step_soon()
         else:
             self._account()
 
+    async def _write_rest(self, response: Response, rest: memoryview) -> None:
+        """Returns once the caller has read nearly all of it, or has been dropped."""
+        self._response = response
+        while (rest or self._backed_up) and not self._transport.is_closing():
+            if backed_up := self._backed_up:
+                self._deadline_s = time.monotonic() + IDLE_S
+                self._account()
+                await backed_up
+            else:
+                self._write(rest[:_REPLY_PIECE_BYTES])
+                rest = rest[_REPLY_PIECE_BYTES:]
+        self._response = None
+
     def _say_processing(self, head: Head) -> None:
         """Keeps a long request's connection from looking idle to firewalls and proxies."""
-        if self._head is head and not self._is_ending:
+        if self._head is head and not (self._response or self._is_ending):
             self._write(b"HTTP/1.1 102 Processing\r\n\r\n")
             self._loop.call_later(PROCESSING_EVERY_S, self._say_processing, head)
 
@@ -325,14 +354,15 @@ class Connection(asyncio.BufferedProtocol):
         if self._body:
             self._fail_body(refusal)
         else:
-            self._write(_encode(as_problem(refusal), keep_alive=False, with_body=True))
+            problem = as_problem(refusal)
+            self._write(_encode_head(problem, keep_alive=False) + problem.body)
             self._end()
 
-    def _write(self, plain: bytes) -> None:
+    def _write(self, plain: bytes | memoryview) -> None:
         if not self._is_ending:
             self._write_raw(self._tls.encrypt(plain) if self._tls else plain)
 
-    def _write_raw(self, data: bytes) -> None:
+    def _write_raw(self, data: bytes | memoryview) -> None:
         if not self._transport.is_closing():
             self._transport.write(data)
 
@@ -350,7 +380,7 @@ class Connection(asyncio.BufferedProtocol):
         self._drop_head_parser()
         self._buffer.clear()
         self._deadline_s = time.monotonic() + PATIENCE_S
-        if self._is_last_request:
+        if self._is_last_request or self._has_hung_up:
             self._transport.close()
         elif not self._transport.is_closing():
             self._transport.write_eof()
@@ -361,13 +391,11 @@ class Connection(asyncio.BufferedProtocol):
     def _check_deadline(self) -> None:
         """No deadline is ever set less than PATIENCE_S ahead, so one timer serves them all."""
         if time.monotonic() >= self._deadline_s:
-            unsent_bytes = self._transport.get_write_buffer_size()
             self._deadline_s = time.monotonic() + PATIENCE_S
-            if self._body or (self._head_parser and not unsent_bytes):
+            if self._body or self._head_parser:
                 self._refuse(HubRefusal("request_timeout", "the request was sent too slowly"))
-            elif unsent_bytes in (0, self._unsent_bytes):  # else a long reply is still being read
+            else:
                 self.abort()
-            self._unsent_bytes = unsent_bytes
         wait_s = min(self._deadline_s - time.monotonic(), PATIENCE_S)
         self._timer = self._loop.call_later(wait_s, self._check_deadline)
 
@@ -376,9 +404,10 @@ class Connection(asyncio.BufferedProtocol):
             return
         size = len(self._received) + len(self._buffer) + self._transport.get_write_buffer_size()
         size += self._head_parser.size if self._head_parser else 0
-        size += self._body[0].size if self._body else 0
-        # Only an operator's calibration or backup is larger, and must not be closed for that.
-        size = min(size, MAX_REQUEST_BYTES) + (_TLS_SESSION_BYTES if self._tls else 0)
+        # Only an operator's calibration is larger, and must not be closed for that.
+        size += min(self._body[0].size, MAX_REQUEST_BYTES) if self._body else 0
+        size += len(self._response.body) if self._response and not self._response.is_shared else 0
+        size += _TLS_SESSION_BYTES if self._tls else 0
         self._budget.hold(self._owner, self.abort, size)
 
     def _release(self) -> None:
@@ -404,7 +433,7 @@ def _left() -> HubRefusal:
     return HubRefusal("bad_request", "the caller left before sending the body")
 
 
-def _encode(response: Response, keep_alive: bool, with_body: bool) -> bytes:
+def _encode_head(response: Response, keep_alive: bool) -> bytes:
     head = (
         f"{_STATUS_LINES[response.status]}date: {_date(int(time.time()))}\r\n"
         f"content-type: {response.media_type}\r\ncontent-length: {len(response.body)}\r\n"
@@ -412,7 +441,7 @@ def _encode(response: Response, keep_alive: bool, with_body: bool) -> bytes:
     if response.headers:
         head += "".join(f"{name}: {value}\r\n" for name, value in response.headers.items())
     head += "\r\n" if keep_alive else "connection: close\r\n\r\n"
-    return head.encode() + response.body if with_body else head.encode()
+    return head.encode()
 
 
 @lru_cache(maxsize=1)

@@ -5,6 +5,7 @@ body of one that offers an upgrade. So each head and each body gets a parser of 
 never fed past its end.
 """
 
+import re
 from contextlib import suppress
 from urllib.parse import unquote
 
@@ -17,6 +18,8 @@ MAX_HEAD_BYTES = 64 << 10
 MAX_HEADERS = 100
 
 _BLANK_LINE = b"\r\n\r\n"
+# RFC 9112, section 3.2. Two Host headers are joined by a comma and a space, so they fail it too.
+_HOST = re.compile(r"(\[[\w.:%~-]+\]|[\w.~%!$&'()*+,;=-]*)(:\d*)?", re.ASCII)
 _CHUNKED_HEAD = b"POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n"
 
 
@@ -51,7 +54,8 @@ class HeadParser:
             self.size += len(piece)
             if self.size > MAX_HEAD_BYTES:
                 detail = f"the request's line and headers are over {MAX_HEAD_BYTES:,} bytes"
-                raise HubRefusal("headers_too_large", detail)
+                is_target = len(self._target) > MAX_HEAD_BYTES // 2 and not self._fields
+                raise HubRefusal("target_too_long" if is_target else "headers_too_large", detail)
             _parse(self._parser, piece)
             if len(self._fields) > MAX_HEADERS:
                 raise HubRefusal("headers_too_large", f"there are over {MAX_HEADERS} headers")
@@ -77,13 +81,20 @@ class HeadParser:
     def _head(self) -> Head:
         headers: dict[str, str] = {}
         for raw_name, raw_value in self._fields:
-            name, value = raw_name.decode("latin-1").lower(), raw_value.decode("latin-1").strip()
+            name = raw_name.decode("latin-1").lower()
+            value = raw_value.strip(b" \t").decode("latin-1")
             headers[name] = f"{headers[name]}, {value}" if name in headers else value
         try:
             url = httptools.parse_url(self._target)
         except httptools.HttpParserInvalidURLError:
             raise HubRefusal("bad_request", "the request's target is not a URL") from None
-        is_http_1_1 = self._parser.get_http_version() == "1.1"
+        if (version := self._parser.get_http_version()) not in ("1.0", "1.1"):
+            raise HubRefusal("bad_request", "the request is neither HTTP/1.1 nor HTTP/1.0")
+        is_http_1_1 = version == "1.1"
+        if (is_http_1_1 and "host" not in headers) or not _HOST.fullmatch(headers.get("host", "")):
+            raise HubRefusal("bad_request", "a request needs exactly one valid Host header")
+        if "transfer-encoding" in headers and not is_http_1_1:
+            raise HubRefusal("bad_request", "HTTP/1.0 has no chunks; send a Content-Length")
         return Head(
             self._parser.get_method().decode(),
             unquote((url.path or b"/").decode("latin-1")),
@@ -150,9 +161,10 @@ class BodyParser:
 
 def _take_to_blank_line(buffer: bytearray) -> bytearray:
     """A head and a chunked body both end in a blank line, so this never passes the end of one."""
-    found = buffer.find(_BLANK_LINE)
-    # The last three bytes may be the start of a blank line.
-    end = max(len(buffer) - 3, 0) if found < 0 else found + len(_BLANK_LINE)
+    if (found := buffer.find(_BLANK_LINE)) >= 0:
+        end = found + len(_BLANK_LINE)
+    else:  # leave what may be the start of one
+        end = len(buffer) - next(n for n in (3, 2, 1, 0) if buffer.endswith(_BLANK_LINE[:n]))
     piece = buffer[:end]
     del buffer[:end]
     return piece

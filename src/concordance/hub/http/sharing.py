@@ -31,6 +31,8 @@ class ConnectionBudget:
     def __init__(self, limit_bytes: int, most_connections: int) -> None:
         self._left_bytes = limit_bytes
         self._least_bytes = limit_bytes // most_connections
+        # Only an operator's backup is larger, and it must not be closed for its own size.
+        self._most_bytes = limit_bytes // 4
         self._connections: dict[str, OrderedDict[Action, int]] = {}
         self._held: Counter[str] = Counter()
 
@@ -39,7 +41,7 @@ class ConnectionBudget:
         if owner not in self._connections:
             self._connections[owner] = OrderedDict()
         connections = self._connections[owner]
-        size_bytes = max(size_bytes, self._least_bytes)
+        size_bytes = max(min(size_bytes, self._most_bytes), self._least_bytes)
         growth = size_bytes - connections.pop(close, 0)
         connections[close] = size_bytes
         self._held[owner] += growth

@@ -61,21 +61,21 @@ class TlsSession:
     def __init__(self, context: ssl.SSLContext) -> None:
         self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
         self._session = context.wrap_bio(self._incoming, self._outgoing, server_side=True)
+        self.has_hung_up = False  # the caller has said that it sends no more
 
     def decrypt(self, data: bytes) -> bytes:
-        """Also carries the handshake on. Raises SSLError once the session has failed or ended."""
+        """Also carries the handshake on. Raises SSLError once the session has failed."""
         self._incoming.write(data)
         plain = b""
         try:
-            while self._incoming.pending:
-                if not (record := self._session.read(_RECORD_BYTES)):
-                    raise ssl.SSLZeroReturnError
-                plain += record
+            while self._incoming.pending and not self.has_hung_up:
+                plain += (record := self._session.read(_RECORD_BYTES))
+                self.has_hung_up = not record
         except ssl.SSLWantReadError:
             pass
         return plain
 
-    def encrypt(self, plain: bytes) -> bytes:
+    def encrypt(self, plain: bytes | memoryview) -> bytes:
         """The TLS records to send for these bytes."""
         self._session.write(plain)
         return self._outgoing.read()
