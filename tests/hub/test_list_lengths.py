@@ -6,14 +6,15 @@ from hypothesis import given
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from concordance.epoch.lengths import length_bands
-from concordance.epoch.record import Calibration
+from concordance.epoch.lengths import length_bands, longest_vouched_for
+from concordance.epoch.record import Calibration, LengthBand
 from concordance.epoch.rule import EpochRule, Responses
 from concordance.hub.answering.candidates import choices_in
 from concordance.hub.calibration.report import report_on
-from concordance.hub.epochs.prepared import PreparedEpoch
+from concordance.hub.epochs.prepared import PreparedEpoch, summarise
 from concordance.hub.muting.terms import Mutes
 from concordance.hub.refusal import HubRefusal
+from concordance.merge.rank import rank
 from tests.hub.made_up_epochs import holds, listed, record_for
 
 
@@ -66,13 +67,45 @@ def test_p1_a_length_with_too_few_lists_to_pay_for_a_muting_keeps_every_candidat
     assert len(rule.decide(listed(dice, 20).replies, 20)) < 5
 
 
+def longest_answered(counts, **changes):
+    scored = {length: listed(np.random.default_rng(0), length) for length in counts}
+    questions = tuple(scored[length] for length, count in counts.items() for _ in range(count))
+    calibration = Calibration(questions, ())
+    return summarise(record_for(calibration, **changes), calibration).longest_list
+
+
+@pytest.mark.parametrize(
+    ("counts", "now", "stored"),
+    [
+        ({40: 2499, 50: 1}, 40, 40),
+        ({40: 2000, 45: 366, 50: 134}, 45, 40),
+        ({40: 1250, 50: 1250}, 50, 40),
+        ({40: 13, 50: 2487}, 50, 50),
+        ({40: 14, 50: 2486}, 50, 40),
+        ({50: 2500}, 50, 50),
+    ],
+)
+def test_p1_shorter_lists_vouch_for_no_longer_one_even_in_a_stored_epoch(counts, now, stored):
+    assert longest_answered(counts) == now
+    for bands in (), (LengthBand(40, 50, 2500, own_floors=False),):
+        assert longest_answered(counts, bands=bands, rank=rank(2500)) == stored
+
+
+def test_p1_a_stored_default_list_is_refused_like_any_other_of_its_length():
+    calibration = calibration_with(np.random.default_rng(0), {40: 300, 50: 1})
+    calibration = replace(calibration, default_candidates=calibration.cutoff[-1].asked.candidates)
+    record = record_for(calibration, bands=(LengthBand(40, 50, 301, own_floors=False),))
+    with pytest.raises(HubRefusal, match="too few lists longer than 40"):
+        choices_in(PreparedEpoch(record, calibration, EpochRule(record, calibration)), None)
+
+
 @given(st.dictionaries(st.integers(1, 1000), st.integers(1, 300), min_size=1, max_size=12))
-def test_every_length_up_to_the_last_band_has_enough_lists_about_as_long(counts):
-    lengths = [length for length, count in counts.items() for _ in range(count)] + [1] * 135
+def test_p1_each_length_gets_its_rank_from_lists_that_are_at_least_as_long(counts):
+    lengths = sorted([length for length, count in counts.items() for _ in range(count)] + [1] * 135)
     bands = length_bands(lengths, 135)
-    assert not bands[0].own_floors
-    for length in range(1, bands[-1].longest + 1):
-        band = next(band for band in bands if length <= band.longest)
-        assert length <= 1.25 * band.shortest
-        assert band.questions == sum(each >= band.shortest for each in lengths) >= 135
-    assert all(length <= bands[-1].longest for length, count in counts.items() if count >= 135)
+    assert [band.own_floors for band in bands] == [False] + [True] * (len(bands) - 1)
+    for band in bands:
+        assert band.shortest == band.longest
+        assert band.questions == sum(each >= band.longest for each in lengths) >= 135
+    assert bands[-1].longest == lengths[-135]
+    assert longest_vouched_for(bands, lengths, 0.05) == lengths[-135]

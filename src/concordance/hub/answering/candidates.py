@@ -51,9 +51,11 @@ def choices_in(epoch: PreparedEpoch, given: Given | None, *, is_numbered: bool =
     if not given:
         if not epoch.summary.default_candidates:
             raise HubRefusal("invalid_request", "no candidates, and this epoch has no default list")
-        return Choices(epoch.summary.default_candidates)
-    # Numbered candidates are plain, distinct texts, so `_list` would only sort them, slowly.
-    choices = Choices(sorted(cast(Sequence[str], given))) if is_numbered else _list(given)
+        choices = Choices(epoch.summary.default_candidates)
+    elif is_numbered:  # plain, distinct texts, so `_list` would only sort them, slowly
+        choices = Choices(sorted(cast(Sequence[str], given)))
+    else:
+        choices = _list(given)
     if len(choices.asked) > epoch.summary.longest_list:
         raise HubRefusal(
             "invalid_request",

@@ -102,7 +102,7 @@ def _notes_on_lengths(draft: EpochRecord, calibration: Calibration) -> Iterator[
     if longer := sum(len(each.asked.candidates) > longest for each in scored):
         yield (
             f"lists of more than {longest} candidates will be refused: {longer} of these questions "
-            f"have one, and a length needs {fewest_questions(draft.alpha)} about as long or longer"
+            f"have one, and a length needs {fewest_questions(draft.alpha)} at least as long"
         )
 
 

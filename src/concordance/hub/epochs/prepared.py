@@ -4,13 +4,12 @@ from collections.abc import Sequence
 from functools import cached_property
 from statistics import fmean
 
-from concordance.epoch.lengths import length_bands
+from concordance.epoch.lengths import longest_vouched_for
 from concordance.epoch.record import Calibration, EpochRecord, digest
 from concordance.epoch.rule import EpochRule
 from concordance.hub.epochs.vocabulary import Vocabulary
 from concordance.hub.nodes.drift import replay_key
 from concordance.hub.nodes.tally import Panel
-from concordance.merge.rank import fewest_questions
 from concordance.merge.scaling import UNIT
 from concordance.wire.api import MAX_CANDIDATES, EpochSummary, KeptCandidate, NotExcluded
 from concordance.wire.numbering import Numbering
@@ -76,8 +75,7 @@ def summarise(record: EpochRecord, calibration: Calibration) -> EpochSummary:
     """The epoch as the API shows it."""
     catalogue = calibration.catalogue
     lengths = (len(each.asked.candidates) for each in calibration.cutoff)
-    # A record of format 1 has no bands, though the same lengths are beyond its calibration.
-    bands = record.bands or length_bands(lengths, fewest_questions(record.alpha))
+    longest_list = longest_vouched_for(record.bands, lengths, record.alpha)
     return EpochSummary(
         number=record.number,
         parent=record.parent,
@@ -92,7 +90,7 @@ def summarise(record: EpochRecord, calibration: Calibration) -> EpochSummary:
         strict=record.strict,
         spare=record.spare,
         questions=len(calibration.cutoff),
-        longest_list=MAX_CANDIDATES if catalogue else bands[-1].longest,
+        longest_list=MAX_CANDIDATES if catalogue else longest_list,
         default_candidates=list(calibration.default_candidates),
         conditions=len(catalogue or ()),
         catalogue_digest=catalogue.digest.hex() if catalogue else None,
