@@ -14,10 +14,11 @@ from typing import IO, TYPE_CHECKING, Literal
 import msgspec
 
 from concordance.files import plain
+from concordance.files.ids import is_rounded
 from concordance.files.omissions import Omissions
 from concordance.files.parquet import ParquetRows
 from concordance.files.plain import MAX_DOCUMENT_CHARACTERS as MAX_DOCUMENT_CHARACTERS
-from concordance.files.plain import Columns, Note, Table
+from concordance.files.plain import Columns, KnownAs, Note, Table
 from concordance.files.rows import JSON_LINES_SUFFIXES, NULLS, CsvRows
 from concordance.files.streams import (
     STANDARD_INPUT,
@@ -39,6 +40,7 @@ _OMOP_CONDITIONS = [  # CONDITION_ERA has a concept too, but neither of these oc
     for occasion in ("visit_occurrence_id", "condition_start_date")
 ]
 _OMOP_CONCEPT = ("concept_id", "concept_name", "concept_code")
+_MARKER = re.compile(r"_(SUCCESS|temporary|(common_|spark_)?metadata|(started|committed)_\w+)")
 _QUOTING_ADVICE = "pass --no-quotes if quotes are ordinary text here, or --quotes if not"
 
 
@@ -65,19 +67,28 @@ def read_documents(
     options: ReadOptions | None = None,
     omissions: Omissions | None = None,
     scratch: Path | None = None,
+    known_as: KnownAs = lambda patient, names: None,
 ) -> Iterator[Document]:
     """Every document of every source. A missing source is found before any is read.
 
     Plain notes come in their order. Those of exports follow, having waited in the folder `scratch`.
+    Before them, `known_as` hears of the other names that an export has for its patients.
     """
     options, omissions = options or ReadOptions(), omissions or Omissions()
     listed = [(source, source_files(source, omissions)) for source in sources]
     with ExitStack() as spools:
-        for origin, notes in _Reader(options, omissions, scratch, spools).read(listed):
+        for origin, notes in _Reader(options, omissions, scratch, spools, known_as).read(listed):
             for note in notes:
                 id, text, patient, _ = note
                 if text.strip() in NULLS:
                     omissions.add("notes with no text", id)
+                elif len(text) > MAX_DOCUMENT_CHARACTERS:
+                    omissions.add(f"notes over {MAX_DOCUMENT_CHARACTERS:,} characters", id)
+                elif is_rounded(patient):
+                    raise UnreadableFile(
+                        f"{origin}: the patient {patient!r} is a long id that a spreadsheet has "
+                        "rounded; export the notes again, with that column formatted as text"
+                    )
                 elif patient or options.without_patient == "keep":
                     yield Document(*note)
                 elif options.without_patient == "skip":
@@ -85,7 +96,8 @@ def read_documents(
                 else:
                     raise UnreadableFile(
                         f"{origin}: the note {id!r} has no patient, and the privacy floor counts "
-                        "patients. Name their column with --patient-column, or pass "
+                        "patients. Name their column with --patient-column, put text files in a "
+                        "folder for each patient and not for each date, or pass "
                         "--skip-without-patient. Only if every such note is about a different "
                         "person, set `each_note_is_a_patient = true` in the node's configuration"
                     )
@@ -132,12 +144,18 @@ class _Reader:
     """
 
     def __init__(
-        self, options: ReadOptions, omissions: Omissions, scratch: Path | None, spools: ExitStack
+        self,
+        options: ReadOptions,
+        omissions: Omissions,
+        scratch: Path | None,
+        spools: ExitStack,
+        known_as: KnownAs,
     ) -> None:
         self._options = options
         self._omissions = omissions
         self._scratch = scratch
         self._spools = spools
+        self._known_as = known_as
         self._exports: dict[str, FhirExport | OmopExport] = {}
 
     def read(
@@ -146,10 +164,14 @@ class _Reader:
         """Runs of notes, each with where it comes from."""
         for source, files in listed:
             is_folder = files != [source]
+            folder = source if is_folder else source.parent
+            files = [path for path in files if self._is_data(path, folder)]
             is_export = is_folder and any(map(self._belongs_to_export, files))
+            texts = () if is_export else {path for path in files if format_suffix(path) == ".txt"}
+            by_patient = not plain.is_sorted_by_date(folder, texts)
             for path in files:
-                if format_suffix(path) == ".txt" and not is_export:
-                    yield path, plain.read_text_file(path, source if is_folder else path.parent)
+                if path in texts:
+                    yield path, plain.read_text_file(path, folder, by_patient)
                     continue
                 try:
                     opened = self._open(path)
@@ -163,6 +185,18 @@ class _Reader:
                     yield path, self._take(path, opened)
         for name, export in self._exports.items():
             yield name, export.notes()
+
+    def _is_data(self, path: Path, folder: Path) -> bool:
+        """Spark and its like leave markers and unfinished parts beside a table's files."""
+        parts = path.relative_to(folder).parts
+        if "_delta_log" in parts or path.name.endswith(".metadata.json"):
+            raise UnreadableFile(
+                f"{folder}: a Delta or Iceberg table's folder still holds its deleted rows; "
+                "write the table out as plain Parquet"
+            )
+        if is_marker := any(map(_MARKER.fullmatch, parts)):
+            self._omissions.add("files that hold neither notes nor conditions", path)
+        return not is_marker
 
     def _take(self, path: Path, opened: _JsonLines | Table) -> Iterator[Note]:
         """A plain file's notes. An export's file gives none yet."""
@@ -223,7 +257,8 @@ class _Reader:
     def _fhir(self) -> "FhirExport":
         from concordance.files.fhir import FhirExport
 
-        export = self._exports["the FHIR export"] = FhirExport(self._spool(), self._omissions)
+        export = FhirExport(self._spool, self._omissions, self._known_as)
+        self._exports["the FHIR export"] = export
         return export
 
     @cached_property

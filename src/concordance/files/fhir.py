@@ -1,118 +1,52 @@
 """A FHIR bulk export: DocumentReference for the notes, and Condition for their diagnoses.
 
-Only the fields that are used are declared. Where STU3, R4 and R5 differ, a field takes each form.
+Binary holds the text of some notes, Encounter lists and ranks some visits' diagnoses, and Patient
+says which references are to the same person.
 """
 
 import re
 from array import array
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from functools import lru_cache
 from pathlib import Path
 from typing import IO
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
+from concordance.files import fhir_resources as fhir
 from concordance.files.attachments import Attachment, NoText, text_of
+from concordance.files.fhir_copies import Copies
+from concordance.files.fhir_patients import Patients
+from concordance.files.fhir_resources import codes, value_of
 from concordance.files.omissions import Omissions
-from concordance.files.plain import Note
+from concordance.files.plain import KnownAs, Note
 from concordance.files.rows import json_rows
-from concordance.files.visits import Visits
+from concordance.files.spool import Spool
+from concordance.files.visits import UNRANKED, Rows, Visits, hashes, label, paired, places_of
 
 _WITHDRAWN_NOTE = frozenset({"entered-in-error", "cancelled", "deprecated"})
 _NOT_A_DIAGNOSIS = frozenset({"entered-in-error", "refuted", "differential"})
+_UNCERTAIN = frozenset({"provisional", "unconfirmed"})
+_FINAL_USES = frozenset({"DD", "final", "post-op"})
+_LESSER_USES = frozenset({"AD", "CM", "pre-op", "working"})
 _SNOMED_TAG = re.compile(r" \((disorder|finding|situation|event|morphologic abnormality)\)$")
 
-
-class _Element(msgspec.Struct, rename="camel", frozen=True, gc=False):
-    pass
+_Diagnosis = tuple[fhir.Concept, fhir.Concept | str]  # its code and its verification status
 
 
-class _Coding(_Element, frozen=True):
-    code: str = ""
-    display: str = ""
+class _Waiting(msgspec.Struct, array_like=True, gc=False):
+    """One copy of a note."""
 
-
-class _Concept(_Element, frozen=True):
-    coding: tuple[_Coding, ...] = ()
-    text: str = ""
-
-
-class _Identifier(_Element, frozen=True):
-    value: str = ""
-
-
-class _Reference(_Element, frozen=True):
-    reference: str = ""
-    identifier: _Identifier = _Identifier()
-
-
-class _Period(_Element, frozen=True):
-    start: str = ""
-
-
-class _Context(_Element, frozen=True):
-    encounter: tuple[_Reference, ...] | _Reference = ()
-    period: _Period = _Period()
-
-
-class _Content(_Element, frozen=True):
-    attachment: Attachment = Attachment()
-
-
-class _Relation(_Element, frozen=True):
-    code: _Concept | str = ""
-    target: _Reference = _Reference()
-
-
-class _Request(_Element, frozen=True):
-    method: str = ""
-    url: str = ""
-
-
-class _Entry(_Element, frozen=True):
-    request: _Request = _Request()
-
-
-class _Resource(_Element, frozen=True, tag_field="resourceType"):
-    pass
-
-
-class _DocumentReference(_Resource, frozen=True, tag="DocumentReference"):
     id: str
-    status: str = ""
-    doc_status: str = ""
-    type: _Concept = _Concept()
-    subject: _Reference = _Reference()
-    date: str = ""
-    period: _Period = _Period()
-    context: _Context | tuple[_Reference, ...] = ()
-    relates_to: tuple[_Relation, ...] = ()
-    content: tuple[_Content, ...] = ()
+    text: str
+    fault: str  # why it has no text; it completes "Left out notes ..."
+    binaries: list[str]  # the ids of those that may hold the text
+    identifiers: tuple[fhir.Identifier, ...]  # by which another note may replace it
 
-
-class _Condition(_Resource, frozen=True, tag="Condition"):
-    id: str = ""
-    verification_status: _Concept | str = ""
-    code: _Concept = _Concept()
-    subject: _Reference = _Reference()
-    encounter: _Reference | None = None
-    context: _Reference = _Reference()
-    recorded_date: str = ""
-    onset_date_time: str = ""
-
-
-class _Bundle(_Resource, frozen=True, tag="Bundle"):
-    entry: tuple[_Entry, ...] = ()
-
-
-class _Other(_Element, frozen=True):
-    resource_type: str
-
-
-_Read = _DocumentReference | _Condition | _Bundle
-_READ_TYPES = ("DocumentReference", "Condition", "Bundle")
-_decode_read = msgspec.json.Decoder(_Read).decode
+    def names(self) -> Iterator[str]:
+        return (name for each in self.identifiers for name in each.names)
 
 
 class FhirExport:
@@ -122,25 +56,30 @@ class FhirExport:
     patient's latest note so, and dropping those would lose nearly the whole export.
     """
 
-    def __init__(self, spool: IO[bytes], omissions: Omissions) -> None:
-        self._omissions = omissions
-        self._visits: Visits[_Concept] = Visits(spool, omissions)
-        self._ids = array("q")  # this and the next two have an item for each note, as hashes
-        self._subjects = array("q")  # the same for all notes of one type about one visit
+    def __init__(
+        self, new_file: Callable[[], IO[bytes]], omissions: Omissions, known_as: KnownAs
+    ) -> None:
+        self._omissions, self._known_as = omissions, known_as
+        self._visits: Visits[_Diagnosis] = Visits(omissions)
+        self._patients = Patients(new_file())
+        self._notes, self._binaries = Spool(new_file(), _Waiting), Spool(new_file(), Attachment)
+        self._copies = {
+            kind: Copies() for kind in ("DocumentReference", "Binary", "Condition", "Encounter")
+        }
+        self._topics = array("q")  # for each note, a hash of its visit and type
         self._superseded = array("b")
-        self._withdrawn_notes: set[str] = set()
-        self._withdrawn_conditions = array("q")
-        self._deleted_patients: set[str] = set()
+        self._replaced_ids: set[str] = set()
+        self._replaced_identifiers: set[tuple[str, str]] = set()  # each with its patient
+        # Four for each of a visit's diagnoses: the Encounter's copy, the two ids' hashes, the rank.
+        self._listed = array("q")
 
     def add_file(self, path: Path, lines: Iterable[str]) -> None:
-        """Takes in one file's notes, conditions and deletions, and counts what it skips."""
-        for count, (_, _, resource) in enumerate(json_rows(path, lines, _decode)):
-            if isinstance(resource, _Condition):
-                self._add_condition(resource)
-            elif isinstance(resource, _DocumentReference):
-                self._add_note(resource)
-            elif isinstance(resource, _Bundle):
+        """Takes in one file's resources, and counts what it skips."""
+        for count, (_, _, resource) in enumerate(json_rows(path, lines, self._take)):
+            if isinstance(resource, fhir.Bundle):
                 self._add_deletions(path, resource)
+            elif not isinstance(resource, fhir.Other):
+                continue
             elif resource.resource_type == "OperationOutcome":
                 self._omissions.add("the FHIR server's reports of errors in the export", path)
             elif not count and resource.resource_type in re.findall("[A-Za-z]+", path.name):
@@ -151,115 +90,203 @@ class FhirExport:
 
     def notes(self) -> Iterator[Note]:
         """Yields each note that still stands, with its diagnoses. Call it after the last file."""
-        ids, subjects = np.asarray(self._ids), np.asarray(self._subjects)
-        superseded = np.asarray(self._superseded).astype(bool)
-        is_last = np.zeros(len(ids), bool)
-        is_last[len(ids) - 1 - np.unique(ids[::-1], return_index=True)[1]] = True
-        succeeded = superseded & (subjects != 0)
-        succeeded &= np.isin(subjects, subjects[is_last & ~superseded])
-        notes = self._visits.join(_spell, np.asarray(self._withdrawn_conditions))
-        for note, last, replaced in zip(notes, is_last.data, succeeded.data, strict=True):
-            id, _, patient, _ = note
-            if not last:
-                self._omissions.add("earlier copies of notes that come again", id)
-            elif replaced or id in self._withdrawn_notes or patient in self._deleted_patients:
-                self._omissions.add("notes that another line replaces, withdraws or deletes", id)
+        numbers = self._visits.patients
+        people, deleted = self._patients.resolve(numbers, self._known_as)
+        replaced = {(name, people[numbers[each]]) for name, each in self._replaced_identifiers}
+        stands = self._standing_notes(people, deleted)
+        binaries = self._copies["Binary"]
+        newest = np.flatnonzero(binaries.newest())
+        places = dict(zip(binaries.ids[newest].tolist(), newest.tolist(), strict=True))
+        labels = list(map(_spell, self._visits.diagnoses))
+        joined = self._visits.join(people, self._standing_conditions(labels), labels)
+        for note, standing, (patient, diagnoses) in zip(
+            self._notes, stands.data, joined, strict=True
+        ):
+            text, fault = note.text, note.fault
+            if fault and (held := [places[id] for id in map(hash, note.binaries) if id in places]):
+                text, fault = _text([self._binaries[place] for place in held])
+            if (
+                not standing
+                or note.id in self._replaced_ids
+                or (replaced and any((n, patient) in replaced for n in note.names()))
+            ):
+                self._omissions.add(
+                    "notes that another line replaces, withdraws or deletes", note.id
+                )
+            elif fault:
+                self._omissions.add(f"notes {fault}", note.id)
             else:
-                yield note
+                yield note.id, text, patient, diagnoses
 
-    def _add_note(self, note: _DocumentReference) -> None:
-        if note.status in _WITHDRAWN_NOTE or note.doc_status in _WITHDRAWN_NOTE:
-            self._withdrawn_notes.add(note.id)
-            self._omissions.add("notes entered in error or cancelled", note.id)
-            return
-        for relation in note.relates_to:
-            earlier = _id_of(relation.target, "DocumentReference")
-            if "replaces" in _codes(relation.code) and earlier != note.id:
-                self._withdrawn_notes.add(earlier)
-        try:
-            text = text_of([each.attachment for each in note.content])
-        except NoText as reason:
-            self._omissions.add(f"notes {reason}", note.id)
-            return
-        patient, (visit, day) = _id_of(note.subject, "Patient"), _occasion(note)
-        if self._visits.add_note(note.id, text, patient, visit, day):
-            self._ids.append(hash(note.id))
-            self._subjects.append(hash((patient, visit, note.type)) if visit else 0)
-            self._superseded.append(note.status == "superseded")
+    def _standing_notes(self, people: list[str], deleted: list[bool]) -> NDArray[np.bool_]:
+        patients = self._visits.notes["patient"]
+        stands = self._copies["DocumentReference"].newest()
+        stands &= ~np.array(deleted, bool)[patients]
+        topics = paired(hashes(people)[patients], np.asarray(self._topics))
+        superseded = np.asarray(self._superseded).astype(bool)
+        stands[superseded] &= ~np.isin(
+            topics[superseded], topics[stands & ~superseded & (topics != 0)]
+        )
+        return stands
 
-    def _add_condition(self, condition: _Condition) -> None:
-        if denials := _NOT_A_DIAGNOSIS.intersection(_codes(condition.verification_status)):
-            if condition.id:
-                self._withdrawn_conditions.append(hash(condition.id))
-            self._omissions.add(f"conditions marked {min(denials)}", condition.id)
-        elif _spell(condition.code):
-            patient = _id_of(condition.subject, "Patient")
-            visit = _id_of(condition.encounter or condition.context, "Encounter")
-            day = (condition.recorded_date or condition.onset_date_time)[:10]
-            self._visits.add_condition(condition.id, condition.code, patient, visit, day)
-        else:
-            self._omissions.add("conditions with no code", condition.id)
+    def _standing_conditions(self, labels: list[tuple[str, ...]]) -> Rows:
+        """A condition has a row for each visit that lists it, or else for its own."""
+        copies, rows = self._copies.pop("Condition"), self._visits.take_conditions()
+        stands = copies.newest()
+        self._omissions.add(
+            "conditions that another line updates or deletes", count=int((~stands).sum())
+        )
+        stands &= np.array(list(map(bool, labels)), bool)[rows["diagnosis"]]
+        listed = np.asarray(self._listed).reshape(-1, 4)
+        listed = listed[self._copies["Encounter"].newest()[listed[:, 0]]]
+        found, places = places_of(listed[:, 2], copies.ids * stands)
+        more = rows[places]
+        stands[places[(more["visit"] == 0) | (more["visit"] == listed[found, 1])]] = False
+        more["visit"], more["rank"] = listed[found, 1], listed[found, 3]
+        return np.concatenate([more, rows[stands]])
 
-    def _add_deletions(self, path: Path, bundle: _Bundle) -> None:
-        """An export of changes lists what was deleted as bundles of DELETE requests."""
+    def _take(self, line: str) -> fhir.Read | fhir.Other:
+        """Contained resources are decoded on the way, so that their errors name the line too."""
+        resource = fhir.decode(line)
+        if isinstance(resource, fhir.Condition):
+            self._add_condition(resource)
+        elif isinstance(resource, fhir.DocumentReference):
+            self._add_note(resource)
+        elif isinstance(resource, fhir.Encounter):
+            self._add_encounter(resource)
+        elif isinstance(resource, fhir.Patient):
+            self._patients.add(resource)
+        elif isinstance(resource, fhir.Binary):
+            self._copies["Binary"].add(resource.id, resource.meta)
+            self._binaries.append(_attached(resource))
+        return resource
+
+    def _add_note(self, note: fhir.DocumentReference) -> None:
+        patient, (visit, date) = note.subject.name("Patient"), note.occasion()
+        withdrawn = note.status in _WITHDRAWN_NOTE or note.doc_status in _WITHDRAWN_NOTE
+        waiting = _Waiting(note.id, "", "entered in error or cancelled", [], note.identifier)
+        if note.master_identifier:
+            waiting.identifiers += (note.master_identifier,)
+        if not withdrawn:
+            attachments = [each.attachment for each in note.content]
+            if note.contained:
+                inner = (note.inner(each.url) for each in attachments)
+                attachments += [_attached(each) for each in inner if isinstance(each, fhir.Binary)]
+            waiting.text, waiting.fault = _text(attachments)
+            if waiting.fault:
+                names = (fhir.Reference(each.url).name("Binary") for each in attachments)
+                waiting.binaries = list(map(value_of, filter(None, names)))
+            for relation in note.relates_to:
+                if "replaces" in codes(relation.code):
+                    self._replace(relation.target.name("DocumentReference"), waiting, patient)
+        self._notes.append(waiting)
+        self._visits.add_note(patient, value_of(visit), date)
+        self._copies["DocumentReference"].add(note.id, note.meta, withdrawn)
+        has_topic = visit and (waiting.binaries or not waiting.fault)
+        self._topics.append(hash((value_of(visit), note.type)) if has_topic else 0)
+        self._superseded.append(note.status == "superseded")
+
+    def _replace(self, name: str, successor: _Waiting, patient: str) -> None:
+        """An identifier is no id. The successor may carry it on, and does not replace itself."""
+        if name.startswith(fhir.URN):
+            self._replace(value_of(name), successor, patient)
+            name = f"|{value_of(name)}"
+        if "|" in name:
+            self._replaced_identifiers.add((name, patient))
+            own = successor.identifiers
+            successor.identifiers = tuple(each for each in own if name not in each.names)
+        elif name != successor.id:
+            self._replaced_ids.add(name)
+
+    def _add_condition(self, condition: fhir.Condition) -> None:
+        status = condition.verification_status
+        visit = value_of((condition.encounter or condition.context).name("Encounter"))
+        date = condition.recorded_date or condition.onset_date_time
+        rank, fault = _standing(condition.code, status)
+        if fault:
+            self._omissions.add(f"conditions {fault}", condition.id)
+        self._copies["Condition"].add(condition.id, condition.meta, "error" in fault)
+        patient = condition.subject.name("Patient")
+        self._visits.add_condition((condition.code, status), patient, visit, date, rank)
+
+    def _add_encounter(self, visit: fhir.Encounter) -> None:
+        copy, withdrawn = len(self._copies["Encounter"]), visit.status == "entered-in-error"
+        self._copies["Encounter"].add(visit.id, visit.meta, withdrawn)
+        for each in visit.identifier:
+            if each.value and (alias := value_of(each.names[0])) != visit.id:
+                self._visits.add_alias(visit.subject.name("Patient"), alias, visit.id)
+        for link, concept, rank in () if withdrawn else _listed_diagnoses(visit):
+            id, inner = value_of(link.name("Condition")), visit.inner(link.reference)
+            if not id:  # it is written out in this copy of the visit, and stands as long as that
+                own = inner if isinstance(inner, fhir.Condition) else fhir.Condition(code=concept)
+                id = f"#{len(self._listed)}"
+                self._add_condition(
+                    fhir.Condition(own.verification_status, own.code, visit.subject, id=id)
+                )
+            self._listed.extend((copy, hash(visit.id), hash(id), rank))
+
+    def _add_deletions(self, path: Path, bundle: fhir.Bundle) -> None:
         for entry in bundle.entry:
-            target = _Reference(entry.request.url)
+            target = fhir.Reference(entry.request.url)
             if entry.request.method != "DELETE":
                 self._omissions.add("resources inside bundles", path)
-            elif id := _id_of(target, "DocumentReference"):
-                self._withdrawn_notes.add(id)
-            elif id := _id_of(target, "Condition"):
-                self._withdrawn_conditions.append(hash(id))
-            elif id := _id_of(target, "Patient"):
-                self._deleted_patients.add(id)
+            elif name := target.name("Patient"):
+                self._patients.deleted.add(name)
+            else:
+                for kind, copies in self._copies.items():
+                    if id := target.name(kind):
+                        copies.delete(id, bundle.meta)
 
 
-def _decode(line: str) -> _Read | _Other:
+def _text(attachments: list[Attachment]) -> tuple[str, str]:
+    """The text, or else the reason why there is none."""
     try:
-        resource: _Read = _decode_read(line)
-    except msgspec.ValidationError:
-        other = msgspec.json.decode(line, type=_Other)
-        if other.resource_type in _READ_TYPES:
-            raise
-        return other
-    return resource
+        return text_of(attachments), ""
+    except NoText as reason:
+        return "", str(reason)
 
 
-def _id_of(link: _Reference, resource_type: str) -> str:
-    """The bare id, however the reference is spelt. It is empty for a resource of another type."""
-    kind, _, id = link.reference.partition("/")
-    if kind == resource_type and "/" not in id:
-        return id
-    if not link.reference:
-        return link.identifier.value
-    if link.reference.startswith("urn:"):
-        return link.reference.rpartition(":")[2]
-    found = re.search(
-        rf"(?:^|/){resource_type}(?:/([^/?]+)|\?identifier=(?:.*\|)?(.+))", link.reference
-    )
-    return found[1] or found[2] if found else ""
+def _attached(binary: fhir.Binary) -> Attachment:
+    """Scans may be far larger than the notes, so only the start of one is kept."""
+    data, is_text = binary.data or binary.content, re.search("(?i)text|html", binary.content_type)
+    return Attachment(binary.content_type, data if is_text else data[:4])
 
 
-def _occasion(note: _DocumentReference) -> tuple[str, str]:
-    """A note's visit and day."""
-    context = note.context
-    if not isinstance(context, _Context):
-        context = _Context(context, note.period)
-    links = (context.encounter,) if isinstance(context.encounter, _Reference) else context.encounter
-    day = (context.period.start or note.date)[:10]
-    for link in links:
-        if visit := _id_of(link, "Encounter"):
-            return visit, day
-    return "", day
-
-
-def _codes(concept: _Concept | str) -> list[str]:
-    return [concept] if isinstance(concept, str) else [each.code for each in concept.coding]
+def _listed_diagnoses(visit: fhir.Encounter) -> Iterator[tuple[fhir.Reference, fhir.Concept, int]]:
+    """Each use, such as admission or discharge, has its own ranks. A final one wins a tie."""
+    for diagnosis in visit.diagnosis:
+        concepts = (diagnosis.use,) if isinstance(diagnosis.use, fhir.Concept) else diagnosis.use
+        uses = {code for each in (*concepts, diagnosis.role) for code in codes(each)}
+        lateness = 0 if uses & _FINAL_USES else 2 if uses & _LESSER_USES else 1
+        rank = diagnosis.rank if 0 < diagnosis.rank < 1000 else 1000 if lateness else 1
+        if isinstance(diagnosis.condition, fhir.Reference):
+            yield diagnosis.condition, fhir.Concept(), 3 * rank + lateness
+        else:
+            yield from (
+                (each.reference, each.concept, 3 * rank + lateness) for each in diagnosis.condition
+            )
 
 
 @lru_cache(1 << 16)
-def _spell(diagnosis: _Concept) -> tuple[str, ...]:
-    """Its codes, then its names, since a catalogue may know it by either."""
-    names = [diagnosis.text, *(each.display for each in diagnosis.coding)]
-    labels = [*_codes(diagnosis), *(_SNOMED_TAG.sub("", name) for name in names)]
-    return tuple(filter(None, map(str.strip, labels)))
+def _standing(concept: fhir.Concept, status: fhir.Concept | str) -> tuple[int, str]:
+    """A condition's rank if no visit lists it, and why it is left out, if it is."""
+    if denials := _NOT_A_DIAGNOSIS.intersection(codes(status)):
+        return UNRANKED, f"marked {min(denials)}"
+    rank = UNRANKED + bool(_UNCERTAIN.intersection(codes(status)))
+    return rank, "" if _spell((concept, status)) else "with no code"
+
+
+def _spell(diagnosis: _Diagnosis) -> tuple[str, ...]:
+    """Each of its codes with its names, since a catalogue may know it by either."""
+    concept, status = diagnosis
+    if _NOT_A_DIAGNOSIS.intersection(codes(status)):
+        return ()
+    codings = [each for each in concept.coding if each.code.strip()] or concept.coding
+    spellings = [(each.system, each.code, each.display or concept.text) for each in codings]
+    spellings += [(system, code, concept.text) for system, code, _ in spellings[:1] if concept.text]
+    certain = _UNCERTAIN.isdisjoint(codes(status))
+    found = (
+        label(system, code, _SNOMED_TAG.sub("", name), certain)
+        for system, code, name in spellings or [("", "", concept.text)]
+    )
+    return tuple(filter(None, found))

@@ -1,33 +1,69 @@
-"""OMOP's NOTE and CONDITION_OCCURRENCE tables, and CONCEPT for the conditions' names."""
+"""OMOP's NOTE and CONDITION_OCCURRENCE tables, and CONCEPT for the conditions' codes and names."""
 
 import re
 from collections.abc import Iterator
 from functools import lru_cache
 from typing import IO
 
+import numpy as np
+
 from concordance.files.ids import as_id
 from concordance.files.omissions import Omissions
 from concordance.files.plain import Note, Table
 from concordance.files.rows import NULLS, CsvRows
+from concordance.files.spool import Spool
 from concordance.files.streams import error_at
-from concordance.files.visits import Visits
+from concordance.files.visits import Visits, label
 
-# OMOP has no standard concept for these, so a status keeps the source system's own words.
-_NOT_A_DIAGNOSIS = re.compile(
-    r"(?i)\b(refuted|ruled?[ _-]?out|r/o|excluded|differential|in[ _-]error|erroneous"
-    r"|deleted|cancell?ed|withdrawn|retracted)\b"
+# The concepts of the Condition Status vocabulary that bear on rank or certainty, and older ones.
+_STATUSES = {
+    "32890": "admission",
+    "32892": "suspected",  # to be diagnosed by a procedure
+    "32896": "discharge",
+    "32899": "preliminary",
+    "32901": "primary admission",
+    "32902": "primary",
+    "32903": "primary discharge",
+    "32904": "primary referral",
+    "32905": "referral",
+    "32907": "secondary admission",
+    "32908": "secondary",
+    "32909": "secondary discharge",
+    "32910": "secondary referral",
+    "4033240": "preliminary",
+    "4203942": "admission",
+    "4230359": "final",
+}
+# It has no concept for a denial, so those come in the source system's own words.
+_DENIAL = (
+    r"(refuted|ruled? ?out|r/o|excluded?|differential|in error|erroneous|deleted|cancell?ed"
+    r"|withdrawn|retracted|family history)\b"
 )
-_NO_CONCEPT = "0"
+_NOT = r"(not|cannot|can't|never|unable to|non)( yet| be| been| \w+ly)*"
+_DENIED = re.compile(rf"\b{_DENIAL}")
+_UNCERTAIN = re.compile(
+    rf"\b({_NOT} (ruled? ?out|r/o|excluded?|refuted|confirmed)|unconfirmed|provisional"
+    r"|preliminary|suspected|possible|probable|working)\b"
+)
+_NEGATED = re.compile(rf"\b{_NOT} ({_DENIAL}|\w+)")
+_MAIN = re.compile(r"\b(primary|principal|main)\b")
+_EARLY = re.compile(r"\b(admission|admitting|referral)\b")
+_FINAL = re.compile(r"\b(discharge|final)\b")
+_NO_ID = ("0", "-1")  # of a concept or a visit
 
-_Diagnosis = tuple[str, str, str]  # the source's own code, its concept, and the standard concept
+# The source's own code, its concept, the standard concept, the status's concept and words, and the
+# reason for stopping.
+_Diagnosis = tuple[str, ...]
+_Concept = tuple[str, str, str]  # vocabulary, code and name
 
 
 class OmopExport:
     """Takes an export's tables in any order, and then gives its notes."""
 
-    def __init__(self, spool: IO[bytes], omissions: Omissions) -> None:
+    def __init__(self, file: IO[bytes], omissions: Omissions) -> None:
         self._omissions = omissions
-        self._visits: Visits[_Diagnosis] = Visits(spool, omissions)
+        self._visits: Visits[_Diagnosis] = Visits(omissions)
+        self._notes = Spool(file, tuple[str, str])
         self._vocabularies: list[Table] = []
 
     def add_notes(self, table: Table) -> None:
@@ -36,30 +72,24 @@ class OmopExport:
         for line, (id, text, person, visit, date) in rows:
             if not (id := as_id(id)):
                 raise error_at(table.path, line, "the note_id is empty")
-            text = "" if text in NULLS else text
-            self._visits.add_note(id, text, as_id(person), as_id(visit), self._day(date))
+            self._notes.append((id, text))
+            self._visits.add_note(person, _known(visit), date)
 
     def add_conditions(self, table: Table) -> None:
-        """Takes in a part of CONDITION_OCCURRENCE, less rows denied or with no code."""
+        """Takes in a part of CONDITION_OCCURRENCE."""
         rows = table.select(
-            "condition_source_value",
-            "condition_source_concept_id",
-            "condition_concept_id",
             "person_id",
             "visit_occurrence_id",
             "condition_start_date",
+            "condition_source_value",
+            "condition_source_concept_id",
+            "condition_concept_id",
+            "condition_status_concept_id",
             "condition_status_source_value",
             "stop_reason",
         )
-        for line, (code, source, standard, person, visit, date, status, stop_reason) in rows:
-            if _denies(status) or _denies(stop_reason):
-                self._omissions.add("conditions ruled out or withdrawn", f"{table.path}:{line}")
-            elif any(diagnosis := _diagnosis(code, source, standard)):
-                self._visits.add_condition(
-                    "", diagnosis, as_id(person), as_id(visit), self._day(date)
-                )
-            else:
-                self._omissions.add("conditions with no code", f"{table.path}:{line}")
+        for _, cells in rows:
+            self._visits.add_condition(cells[3:], cells[0], _known(cells[1]), cells[2])
 
     def add_concepts(self, table: Table) -> None:
         """It has millions of rows, so it waits until the few that are needed are known."""
@@ -68,44 +98,56 @@ class OmopExport:
         self._vocabularies.append(table)
 
     def notes(self) -> Iterator[Note]:
-        """Yields each note with its diagnoses' codes and names. Call it after the last table."""
-        needed = {concept for _, *concepts in self._visits.diagnoses for concept in concepts}
-        meanings = {
-            id: (code.strip(), name.strip())
+        """Yields each note with its diagnoses. Call it after the last table."""
+        diagnoses, rows = self._visits.diagnoses, self._visits.take_conditions()
+        needed = {_known(concept) for each in diagnoses for concept in each[1:4]} - {""}
+        columns = "concept_id", "vocabulary_id", "concept_code", "concept_name"
+        concepts = {
+            id: (vocabulary, code, name)
             for table in self._vocabularies
-            for _, (id, code, name) in table.select("concept_id", "concept_code", "concept_name")
-            if id in needed
+            for _, (cell, vocabulary, code, name) in table.select(*columns)
+            if (id := as_id(cell)) in needed
         }
-
-        def spell(diagnosis: _Diagnosis) -> tuple[str, ...]:
-            code, source, standard = diagnosis
-            labels = (code, standard, *meanings.get(source, ()), *meanings.get(standard, ()))
-            return tuple(filter(None, labels))
-
-        return self._visits.join(spell)
-
-    def _day(self, date: str) -> str:
-        if (day := _iso_day(date)) is None:
-            self._omissions.add("dates that don't begin with the year, as a link to diagnoses")
-        return day or ""
-
-
-@lru_cache(1 << 16)
-def _diagnosis(code: str, source: str, standard: str) -> _Diagnosis:
-    source, standard = (
-        "" if concept == _NO_CONCEPT else concept for concept in map(as_id, (source, standard))
-    )
-    return "" if code.strip() in NULLS else code.strip(), source, standard
+        labels, ranks = [], []
+        counts = np.bincount(rows["diagnosis"]).tolist()
+        for (code, *ids, words, stop_reason), count in zip(diagnoses, counts, strict=True):
+            source, standard, status = map(_known, ids)
+            status = _STATUSES.get(status) or concepts.get(status, ("",))[-1]
+            denied, certain, rank = _standing(f"{status}; {words}", stop_reason)
+            labels.append(() if denied else _spell(code, source, standard, concepts, certain))
+            ranks.append(rank)
+            if not labels[-1]:
+                reason = "ruled out or withdrawn" if denied else "with no code"
+                self._omissions.add(f"conditions {reason}", code, count)
+        rows["rank"] = np.array(ranks, int)[rows["diagnosis"]]
+        rows = rows[np.array(list(map(bool, labels)), bool)[rows["diagnosis"]]]
+        joined = self._visits.join(list(map(as_id, self._visits.patients)), rows, labels)
+        del rows
+        for (id, text), (patient, found) in zip(self._notes, joined, strict=True):
+            yield id, text, patient, found
 
 
-@lru_cache(1 << 16)
-def _iso_day(date: str) -> str | None:
-    """None for a date in another form, such as 01/02/2030, which could be either of two days."""
-    if found := re.match(r"\s*(\d{4})[-/]?(\d\d)[-/]?(\d\d)", date):
-        return "-".join(found.groups())
-    return "" if date.strip() in NULLS else None
+def _known(id: str) -> str:
+    return "" if (id := as_id(id)) in _NO_ID else id
 
 
 @lru_cache(1 << 10)
-def _denies(status: str) -> bool:
-    return bool(_NOT_A_DIAGNOSIS.search(status.replace("_", " ")))
+def _standing(status: str, stop_reason: str) -> tuple[bool, bool, int]:
+    """Whether a condition is denied, whether it is certain, and its rank."""
+    status, stop_reason = (re.sub(r"[\s_-]+", " ", each.lower()) for each in (status, stop_reason))
+    certain = not _UNCERTAIN.search(status)
+    status, stop_reason = _NEGATED.sub("", status), _NEGATED.sub("", stop_reason)
+    lateness = 0 if _FINAL.search(status) else 2 if _EARLY.search(status) or not certain else 1
+    importance = 0 if _MAIN.search(status) else 2 if "secondary" in status else 1
+    return bool(_DENIED.search(f"{status}; {stop_reason}")), certain, 3 * importance + lateness
+
+
+def _spell(
+    code: str, source: str, standard: str, concepts: dict[str, _Concept], certain: bool
+) -> tuple[str, ...]:
+    """The source's own code is in its concept's vocabulary, where CONCEPT gives that."""
+    vocabulary, _, name = concepts.get(source, ("", "", ""))
+    spellings = [] if code.strip() in NULLS else [(vocabulary, code, name)]
+    spellings += [concepts[each] for each in (source, standard) if each in concepts]
+    spellings += [("OMOP", standard, "")]
+    return tuple(filter(None, (label(*each, certain) for each in spellings)))

@@ -1,14 +1,15 @@
 """Rows of a Parquet file, as text. It needs the `parquet` extra."""
 
 from collections.abc import Iterator, Sequence
-from itertools import repeat
 from pathlib import Path
 from typing import Any
+from urllib.parse import unquote
 
 from concordance.files.rows import Layout, as_name
 from concordance.files.streams import UnknownFile, UnreadableFile
 
 _BATCH_ROWS = 2048
+_NO_PARTITION = "__HIVE_DEFAULT_PARTITION__"
 
 
 class ParquetRows:
@@ -27,7 +28,12 @@ class ParquetRows:
         except (pyarrow.ArrowException, OSError) as error:
             raise UnreadableFile(f"{path}: {error}") from None
         self._spelt = {as_name(name): name for name in self._file.schema_arrow.names}
-        self.names = list(self._spelt)
+        # A partitioned table keeps some columns in its folders' names, as in `person_id=7/`.
+        pairs = (unquote(name).partition("=") for name in path.parent.parts if "=" in name)
+        self._constants = {
+            as_name(name): "" if value == _NO_PARTITION else value for name, _, value in pairs
+        }
+        self.names = list(self._constants | self._spelt)
         fitting = [layout for layout in layouts if set(layout) <= set(self.names)]
         if not fitting:
             raise UnknownFile(f"{path}: it lacks the columns {' and '.join(layouts[0])}")
@@ -44,8 +50,11 @@ class ParquetRows:
         first = 1
         try:
             for batch in batches:
-                cells = [_texts(batch[name]) if name else repeat("") for name in stored]
-                yield from enumerate(zip(*cells, strict=False), first)
+                cells = [
+                    _texts(batch[name]) if name else [self._constants.get(column, "")] * len(batch)
+                    for column, name in zip(columns, stored, strict=True)
+                ]
+                yield from enumerate(zip(*cells, strict=True), first)
                 first += len(batch)
         except (pyarrow.ArrowException, OSError) as error:
             raise UnreadableFile(f"{self.path}: {error}") from None
@@ -60,4 +69,6 @@ def _texts(column: Any) -> list[str]:
         return ["".join(f"{item}\n" for item in items or () if item) for items in lists]
     if pyarrow.types.is_floating(column.type):  # pandas stores ids so, if any are missing
         column = column.cast(pyarrow.int64())
+    elif pyarrow.types.is_decimal(column.type):  # as Oracle's numbers arrive
+        column = column.cast(pyarrow.decimal128(38))
     return list(column.cast(pyarrow.large_string()).fill_null("").to_pylist())

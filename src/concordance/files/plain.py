@@ -1,7 +1,7 @@
 """Notes in this project's own simple forms: JSON Lines, a table, or one text file each."""
 
 import re
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -16,9 +16,20 @@ from concordance.files.streams import UnreadableFile, error_at, open_text
 MAX_DOCUMENT_CHARACTERS = 1_000_000
 
 Note = tuple[str, str, str, tuple[str, ...]]  # a Document's fields
+KnownAs = Callable[[str, Iterable[str]], None]  # hears of a patient's other names
 Table = CsvRows | ParquetRows
 
 _PATIENT_LIKE = re.compile(r"(?i)\s*(mrn|subject.?id|patient.?(id|no|number)?)\s*")
+_YEAR, _MONTH, _DAY = r"(19|20)\d\d", r"(0?[1-9]|1[0-2])", r"(0?[1-9]|[12]\d|3[01])"
+_MONTH_NAME = r"(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]{0,6}"
+_DATE = re.compile(
+    rf"(?i)(\w+=|(notes?|export|date|day)[ _-]?)?"
+    rf"({_YEAR}[ ._-]{_MONTH}[ ._-]{_DAY}([t _][\d:.z-]+)?|({_DAY}[ ._-]){{2}}{_YEAR})"
+)
+_MAYBE_DATE = re.compile(
+    rf"(?i)(year=)?{_YEAR}([ ._-]?({_MONTH}{_DAY}?|q[1-4]|w\d\d|{_MONTH_NAME}))?"
+    rf"|({_DAY}[ ._-]?)?{_MONTH_NAME}([ ._-]{_DAY},?)?([ ._-]?{_YEAR})?|{_MONTH}[ ._-]{_YEAR}"
+)
 _CODE = r"[A-Za-z]*:?\d[\w.]*"
 _CODES = re.compile(rf"[\[{{]?\s*{_CODE}(\s*,\s*{_CODE})*\s*[\]}}]?")
 
@@ -87,16 +98,22 @@ def read_table(table: Table, columns: Columns) -> Iterator[Note]:
             raise error_at(table.path, line, error) from None
 
 
-def read_text_file(path: Path, folder: Path) -> Iterator[Note]:
-    """The id is the path without its suffix. A subfolder names the patient."""
+def read_text_file(path: Path, folder: Path, by_patient: bool) -> Iterator[Note]:
+    """The id is the path without its suffix. With `by_patient`, a subfolder names the patient."""
     relative = path.relative_to(folder)
     id = re.sub(r"(?i)\.txt(\.gz)?$", "", relative.as_posix())
     with open_text(path) as file:
         text = file.read(MAX_DOCUMENT_CHARACTERS + 1)
     try:
-        yield _note(id, text, relative.parts[0] if relative.parent.name else "")
+        yield _note(id, text, relative.parts[0] if by_patient and relative.parent.name else "")
     except ValueError as error:
         raise UnreadableFile(f"{path}: {error}") from None
+
+
+def is_sorted_by_date(folder: Path, files: Iterable[Path]) -> bool:
+    """One subfolder named 2030 or May could be a patient's, so such names count only if all are."""
+    names = {parts[0] for path in files if len(parts := path.relative_to(folder).parts) > 1}
+    return any(map(_DATE.fullmatch, names)) or all(map(_MAYBE_DATE.fullmatch, names))
 
 
 def _check_patient_column(names: Collection[str]) -> None:

@@ -1,29 +1,35 @@
 """Gives each note of a hospital's export the diagnoses of its own visit.
 
 An export lists notes and conditions apart, in any order, and a later line may withdraw an earlier
-one. So it is read to its end before any note is given out. The notes wait in a file with no name.
-Of a condition, memory holds only four numbers: patients, visits, days and ids are kept as hashes.
+one. So it is read to its end before any note is given out. Of a note or a condition, memory holds
+one row of numbers: a visit is kept as its hash, and a patient or diagnosis by its number.
 """
 
-from array import array
-from collections.abc import Callable, Hashable, Iterator
-from typing import IO, Generic, TypeVar
+import re
+import struct
+from collections.abc import Hashable, Iterator, Sequence
+from functools import lru_cache
+from typing import Any, Generic, TypeVar
 
-import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
 from concordance.files.omissions import Omissions
-from concordance.files.plain import MAX_DOCUMENT_CHARACTERS, Note
+from concordance.files.rows import NULLS
 
 Diagnosis = TypeVar("Diagnosis", bound=Hashable)
 Integers = NDArray[np.int64]
+Rows = NDArray[np.void]
 
+UNRANKED = 1 << 20  # a note's diagnoses come in order of rank, and then in the export's order
+MOST_DIAGNOSES = 500  # of one note
+
+_ROW = np.dtype([("visit", "q"), ("patient", "i"), ("day", "i"), ("diagnosis", "i"), ("rank", "i")])
+_pack_row = struct.Struct("qiiii").pack
 _BATCH_NOTES = 4096
-_BATCH_CHARACTERS = 1 << 22
-_NONE = 0  # in place of a hash
-
-_Waiting = tuple[str, str, str, int, int]  # id, text, patient, and the hashes of its visit and day
+_NONE = 0  # no visit, day or key; it is also the hash of an empty string
+# What databases store where a date is required but not known.
+_NO_DAYS = frozenset({10101, 17530101, 18991230, 18991231, 19000101, 19700101, 99991231})
 
 
 class Visits(Generic[Diagnosis]):
@@ -34,99 +40,154 @@ class Visits(Generic[Diagnosis]):
     a profile of diabetes would then learn the words of every sprained ankle.
     """
 
-    def __init__(self, spool: IO[bytes], omissions: Omissions) -> None:
-        self._spool = spool
+    def __init__(self, omissions: Omissions) -> None:
         self._omissions = omissions
-        self._batch: list[_Waiting] = []
-        self._batch_characters = 0
-        self._batch_bytes: list[int] = []
-        self.diagnoses: dict[Diagnosis, int] = {}  # each distinct one, numbered
-        self._numbers = array("q")
-        self._visits = array("q")
-        self._days = array("q")
-        self._ids = array("q")
+        self.patients: dict[str, int] = {}  # each distinct one, as the export spells it, numbered
+        self.diagnoses: dict[Diagnosis, int] = {}
+        self._notes, self._conditions, self._aliases = bytearray(), bytearray(), bytearray()
 
-    def add_note(self, id: str, text: str, patient: str, visit: str, day: str) -> bool:
-        """Says whether the note was taken."""
-        if len(text) > MAX_DOCUMENT_CHARACTERS:
-            self._omissions.add(f"notes over {MAX_DOCUMENT_CHARACTERS:,} characters", id)
-            return False
-        self._batch.append((id, text, patient, _key(patient, visit), _key(patient, day)))
-        self._batch_characters += len(text)
-        if len(self._batch) == _BATCH_NOTES or self._batch_characters > _BATCH_CHARACTERS:
-            self._write_batch()
-        return True
+    def add_note(self, patient: str, visit: str, date: str) -> None:
+        """Remembers whose the next note is, and from when."""
+        self._notes += self._row(patient, visit, date)
 
     def add_condition(
-        self, id: str, diagnosis: Diagnosis, patient: str, visit: str, day: str
+        self, diagnosis: Diagnosis, patient: str, visit: str, date: str, rank: int = UNRANKED
     ) -> None:
         """Remembers a diagnosis for the notes of this patient's visit or day."""
-        self._numbers.append(self.diagnoses.setdefault(diagnosis, len(self.diagnoses)))
-        self._visits.append(_key(patient, visit))
-        self._days.append(_key(patient, day))
-        self._ids.append(hash(id))
+        number = self.diagnoses.setdefault(diagnosis, len(self.diagnoses))
+        self._conditions += self._row(patient, visit, date, number, rank)
+
+    def add_alias(self, patient: str, alias: str, visit: str) -> None:
+        """Notes and conditions may name this patient's visit either way."""
+        self._aliases += self._row(patient, alias, "") + self._row(patient, visit, "")
+
+    @property
+    def notes(self) -> Rows:
+        """A row for each note, in their order."""
+        return np.frombuffer(self._notes, _ROW)
+
+    def take_conditions(self) -> Rows:
+        """Hands over a row for each condition, to be filtered and ranked for `join`."""
+        rows, self._conditions = np.frombuffer(self._conditions, _ROW), bytearray()
+        return rows
 
     def join(
-        self, spell: Callable[[Diagnosis], tuple[str, ...]], withdrawn: Integers | None = None
-    ) -> Iterator[Note]:
-        """The notes, in the order in which they came. `withdrawn` holds hashes of conditions' ids.
+        self, people: Sequence[str], conditions: Rows, labels: Sequence[tuple[str, ...]]
+    ) -> Iterator[tuple[str, tuple[str, ...]]]:
+        """Each note's patient and diagnoses.
 
-        `spell` gives the codes and names of a diagnosis.
+        `people` says who each of `patients` is, and `labels` spells each of `diagnoses`.
         """
-        self._write_batch()
-        labels = list(map(spell, self.diagnoses))
-        visits, days = np.asarray(self._visits), np.asarray(self._days)
-        gone = np.isin(self._ids, () if withdrawn is None else withdrawn)
-        self._omissions.add("conditions that another line withdraws", count=int(gone.sum()))
-        by_visit = _Lookup(visits, ~gone)
-        visitless_by_day = _Lookup(days, ~gone & (visits == _NONE))
-        others_by_day = _Lookup(days, ~gone & (visits != _NONE))
-        numbers, used = np.asarray(self._numbers), gone.copy()
-        for batch in self._read_batches():
-            note_visits, note_days = np.array([note[3:] for note in batch], np.int64).T
-            found: list[tuple[str, ...]] = [()] * len(batch)
-            for places, conditions in (
-                by_visit.find(note_visits),
-                visitless_by_day.find(note_days),
-                others_by_day.find(np.where(note_visits == _NONE, note_days, _NONE)),
-            ):
-                used[conditions] = True
-                for place, number in zip(
-                    places.tolist(), numbers[conditions].tolist(), strict=True
-                ):
-                    found[place] += labels[number]
-            for (id, text, patient, _, _), diagnoses in zip(batch, found, strict=True):
-                yield id, text, patient, tuple(dict.fromkeys(diagnoses))
-        self._omissions.add("conditions with no note of their visit", count=int((~used).sum()))
+        keys = _Keys(people, np.frombuffer(self._aliases, _ROW))
+        conditions = conditions[np.argsort(conditions["rank"], kind="stable")]
+        visits, days = keys.visits(conditions), keys.days(conditions)
+        by_visit = _Lookup(visits)
+        visitless_by_day = _Lookup(days * (visits == _NONE))
+        others_by_day = _Lookup(days * (visits != _NONE))
+        numbers, used = conditions["diagnosis"].copy().data, bytearray(len(conditions))
+        del conditions, visits, days
 
-    def _write_batch(self) -> None:
-        if self._batch:
-            self._batch_bytes.append(self._spool.write(msgspec.msgpack.encode(self._batch)))
-            self._batch, self._batch_characters = [], 0
+        @lru_cache(256)  # a long stay's notes all have the same conditions
+        def diagnoses(*spans: int) -> tuple[tuple[str, ...], bool]:
+            a, b, c, d, e, f = spans
+            rows = [*by_visit.rows[a:b], *visitless_by_day.rows[c:d], *others_by_day.rows[e:f]]
+            found: list[str] = []
+            for row in sorted(rows):
+                used[row] = True
+                found += labels[numbers[row]]
+            distinct = tuple(dict.fromkeys(found))
+            return distinct[:MOST_DIAGNOSES], len(distinct) > MOST_DIAGNOSES
 
-    def _read_batches(self) -> Iterator[list[_Waiting]]:
-        self._spool.seek(0)
-        for size in self._batch_bytes:
-            yield msgspec.msgpack.decode(self._spool.read(size), type=list[_Waiting])
+        for first in range(0, len(self.notes), _BATCH_NOTES):
+            notes = self.notes[first : first + _BATCH_NOTES]
+            visits, days = keys.visits(notes), keys.days(notes)
+            found = map(
+                diagnoses,
+                *by_visit.spans(visits),
+                *visitless_by_day.spans(days),
+                *others_by_day.spans(days * (visits == _NONE)),
+            )
+            for patient, (kept, cut) in zip(notes["patient"].tolist(), found, strict=True):
+                if cut:
+                    self._omissions.add(f"diagnoses past a note's first {MOST_DIAGNOSES}, in notes")
+                yield people[patient], kept
+        self._omissions.add("conditions with no note of their visit", count=used.count(False))
+
+    def _row(self, patient: str, visit: str, date: str, diagnosis: int = 0, rank: int = 0) -> bytes:
+        if (day := _day(date[:10])) is None:
+            self._omissions.add("dates that don't begin with the year, as a link to diagnoses")
+        number = self.patients.setdefault(patient, len(self.patients))
+        return _pack_row(hash(visit), number, day or _NONE, diagnosis, rank)
+
+
+def label(system: str, code: str, name: str, certain: bool) -> str:
+    """A diagnosis as a document holds it: `SYSTEM|code|name`, after a `?` if it is uncertain."""
+    system, code, name = system.strip(), code.strip(), name.strip()
+    if not code:
+        spelt = name.replace("|", " ")
+    elif system or name or "|" in code:
+        spelt = f"{system}|{code}|{name}".removesuffix("|")
+    else:
+        spelt = code
+    return spelt if certain or not spelt else f"?{spelt}"
+
+
+def hashes(names: Sequence[str]) -> Integers:
+    """An empty name's is 0."""
+    return np.fromiter(map(hash, names), np.int64, len(names))
+
+
+def paired(people: Integers, occasions: NDArray[Any]) -> Integers:
+    """One key for each person and occasion, or 0 where either is."""
+    keys: Integers = (people * 0x5851F42D4C957F2D + occasions) * (people != 0) * (occasions != 0)
+    return keys
+
+
+def places_of(wanted: Integers, keys: Integers) -> tuple[Integers, Integers]:
+    """The places in `wanted` of the keys that are there, and a place of each in `keys`."""
+    order = np.argsort(keys, kind="stable")
+    places = keys.searchsorted(wanted, sorter=order)
+    found = np.flatnonzero(places < len(keys))
+    found = found[keys[order[places[found]]] == wanted[found]]
+    return found, order[places[found]]
+
+
+class _Keys:
+    """Turns rows into keys that are equal for the same person's same visit, or day."""
+
+    def __init__(self, people: Sequence[str], aliases: Rows) -> None:
+        self._people = hashes(people)
+        others, own = paired(self._people[aliases["patient"]], aliases["visit"]).reshape(-1, 2).T
+        order = np.flatnonzero(~np.isin(others, own))  # a visit's own name goes before an alias
+        order = order[np.argsort(others[order])]
+        self._others, self._own = np.append(others[order], 2**63 - 1), np.append(own[order], _NONE)
+
+    def visits(self, rows: Rows) -> Integers:
+        keys = paired(self._people[rows["patient"]], rows["visit"])
+        places = self._others.searchsorted(keys)
+        return np.where(self._others[places] == keys, self._own[places], keys)
+
+    def days(self, rows: Rows) -> Integers:
+        return paired(self._people[rows["patient"]], rows["day"])
 
 
 class _Lookup:
-    """Finds the chosen conditions by a key that several may share."""
+    """Finds rows by a key that several may share."""
 
-    def __init__(self, keys: Integers, chosen: NDArray[np.bool_]) -> None:
-        conditions = np.flatnonzero(chosen & (keys != _NONE)).astype(np.uint32)
-        # A stable sort keeps the export's order, which a hash that differs in each run would not.
-        self._conditions = conditions[np.argsort(keys[conditions], kind="stable")]
-        self._keys = keys[self._conditions]
+    def __init__(self, keys: Integers) -> None:
+        rows = np.flatnonzero(keys).astype(np.uint32)
+        rows = rows[np.argsort(keys[rows])]
+        self.rows, self._keys = rows.data, keys[rows]
 
-    def find(self, wanted: Integers) -> tuple[Integers, NDArray[np.uint32]]:
-        """Every match: its place in `wanted`, and its condition."""
-        firsts = self._keys.searchsorted(wanted, "left")
-        counts = self._keys.searchsorted(wanted, "right") - firsts
-        places = np.arange(len(wanted)).repeat(counts)
-        offsets = (firsts - counts.cumsum() + counts)[places]
-        return places, self._conditions[offsets + np.arange(len(places))]
+    def spans(self, wanted: Integers) -> tuple[list[int], list[int]]:
+        """Where each key's rows start and end in `rows`. Every empty span is the same."""
+        starts, ends = self._keys.searchsorted(wanted), self._keys.searchsorted(wanted, "right")
+        return (starts * (starts < ends)).tolist(), (ends * (starts < ends)).tolist()
 
 
-def _key(patient: str, occasion: str) -> int:
-    return hash((patient, occasion)) if patient and occasion else _NONE
+@lru_cache(1 << 16)
+def _day(date: str) -> int | None:
+    """None for a date in another form, such as 01/02/2030, which could be either of two days."""
+    if found := re.match(r"\s*(\d{4})[-/]?(\d\d)[-/]?(\d\d)", date):
+        return _NONE if (day := int("".join(found.groups()))) in _NO_DAYS else day
+    return _NONE if date.strip() in NULLS or re.fullmatch(r"\d{4}(-\d\d)?", date) else None

@@ -67,7 +67,7 @@ def build(
         earlier = Exclusions() if forget_exclusions else remembered(data_dir)
         exclusions = earlier.plus(exclusions or Exclusions())
         excluding = ExclusionFilter(exclusions)
-        documents = read_documents(sources, options, omissions, directory)
+        documents = read_documents(sources, options, omissions, directory, excluding.known_as)
         write_snapshot(directory, excluding.apply(documents, omissions), progress)
         sizes = _sizes(directory)
         tell(f"Documents with coded diagnoses: {sizes[_CODED]:,}.")

@@ -97,6 +97,7 @@ class Diagnosis(NamedTuple):
     codes: tuple[Code, ...]
     words: str
     has_code: bool  # or else its one word may still be a catalogue's id
+    certain: bool
 
     @property
     def names_a_disease(self) -> bool:
@@ -107,8 +108,12 @@ class Diagnosis(NamedTuple):
 
 
 def read_diagnosis(text: str) -> Diagnosis:
-    """Reads `SYSTEM|code|display`, `SYSTEM|code`, or codes and names as people type them."""
+    """Reads `SYSTEM|code|display`, `SYSTEM|code`, or codes and names as people type them.
+
+    One that begins with `?` is provisional.
+    """
     text = text.strip()
+    certain, text = not text.startswith("?"), text.lstrip("? ")
     system, bar, rest = text.partition("|")
     if bar:
         written, _, display = map(str.strip, rest.partition("|"))
@@ -116,13 +121,14 @@ def read_diagnosis(text: str) -> Diagnosis:
         system, written, display = "", text, ""
     if _SEVERAL.fullmatch(written):
         each = re.findall(_ICD, written)
-        return Diagnosis(tuple(filter(None, (read_code(c, system) for c in each))), display, True)
+        codes = tuple(filter(None, (read_code(c, system) for c in each)))
+        return Diagnosis(codes, display, True, certain)
     if named := next(filter(None, (form.fullmatch(written) for form in _WITH_NAME)), None):
         written, display = named["code"], display or named["name"]
     code = read_code(written, system)
     has_code = code is not None and (bool(code.system) or looks_like_code(written))
     words = display or ("" if looks_like_code(written) else written)
-    return Diagnosis((code,) if code else (), words, has_code)
+    return Diagnosis((code,) if code else (), words, has_code, certain)
 
 
 def read_code(text: str, system: str = "") -> Code | None:

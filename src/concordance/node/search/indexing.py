@@ -15,7 +15,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from concordance.files.documents import Document
-from concordance.node.reading import BREAK, SENTENCE, Reader
+from concordance.files.ids import loosely
+from concordance.node.reading import BREAK, SENTENCE, Context, Reader, contexts
 from concordance.node.search import _features, layout
 from concordance.node.search.arithmetic import Integers
 from concordance.node.search.documents import DocumentWriter
@@ -99,9 +100,9 @@ class _Spool:
             np.cumsum([len(marks) for _, marks in coded]),
         )
         self._bounds.frombytes(np.column_stack([*texts, *diagnoses]).tobytes())
-        # Two patients whose hashes collide count as one, which errs on the private side.
-        names = [(each.patient or f"\0{each.id}").encode(errors="replace") for each in batch]
-        self._patients.extend(map(zlib.crc32, names))
+        # Patients with like ids, or whose hashes collide, count as one. That is the private side.
+        names = [loosely(each.patient) if each.patient else f"\0{each.id}" for each in batch]
+        self._patients.extend([zlib.crc32(name.encode(errors="replace")) for name in names])
 
     def _diagnoses(self, diagnoses: tuple[str, ...]) -> tuple[bytes, bytes]:
         """The terms and marks of a document's signs, and then of each diagnosis."""
@@ -137,7 +138,10 @@ def _read_diagnosis(reader: Reader, text: str) -> tuple[bytes, bytes, frozenset[
     terms, marks, _ = reader.read([diagnosis.words])
     keys = [key for code in diagnosis.codes for key in code.filed_under()]
     more_terms, more_marks = _standing_alone(key_terms(keys))
-    return terms.tobytes() + more_terms, marks.tobytes() + more_marks, signs_of(diagnosis)
+    marks = np.concatenate([marks, np.frombuffer(more_marks, np.uint8)])
+    if not diagnosis.certain:
+        marks[contexts(marks) == Context.PRESENT] += Context.POSSIBLE.value
+    return terms.tobytes() + more_terms, marks.tobytes(), signs_of(diagnosis)
 
 
 def _standing_alone(terms: list[int]) -> tuple[bytes, bytes]:

@@ -1,0 +1,127 @@
+"""Which of a FHIR export's references to patients are to the same person."""
+
+from array import array
+from collections import defaultdict
+from collections.abc import Collection
+from typing import IO, NamedTuple
+
+import numpy as np
+
+from concordance.files.fhir_resources import URN, Identifier, Patient, value_of
+from concordance.files.plain import KnownAs
+from concordance.files.spool import Spool
+from concordance.files.streams import UnreadableFile
+
+_MOST_DUPLICATES = 10  # an identifier that more records share is a placeholder
+
+
+class _Record(NamedTuple):
+    id: str
+    born: str
+    identifiers: tuple[Identifier, ...]
+
+    def marks(self) -> set[int]:
+        """A hash for each identifier with the date of birth."""
+        return {hash((each, self.born)) for each in self.identifiers if each.system and each.value}
+
+
+class Patients:
+    """Records are one person's if they are linked, or share an identifier and a date of birth.
+
+    Every copy of a record counts, since an identifier that it once had is still that person's.
+    """
+
+    def __init__(self, file: IO[bytes]) -> None:
+        self._records = Spool(file, _Record)
+        self._marks = array("q")
+        self._links: list[tuple[str, str]] = []  # names; the second is the one in use
+        self._successors: dict[str, str] = {}
+        self.deleted: set[str] = set()
+
+    def add(self, patient: Patient) -> None:
+        """Takes in one Patient resource."""
+        record = _Record(patient.id, patient.birth_date, patient.identifier)
+        self._records.append(record)
+        self._marks.extend(record.marks())
+        for link in patient.link:
+            if other := link.other.name("Patient"):
+                gives_way = link.type in ("replaced-by", "refer")
+                self._links.append((patient.id, other) if gives_way else (other, patient.id))
+
+    def resolve(self, names: Collection[str], known_as: KnownAs) -> tuple[list[str], list[bool]]:
+        """The id of the person whom each name means, and whether that record is deleted.
+
+        `known_as` hears of each person's other names.
+        """
+        holders = self._join_records(names)
+        records = [self._record(name, holders) for name in names]
+        people = [self._person(record) for record in records]
+        _refuse_mixture(names, people)
+        for id, _, identifiers in self._records:
+            others = [name for each in identifiers for name in each.names[:1]]
+            known_as(value_of(self._person(id)), [id, *others, *map(value_of, others)])
+        for record in self._successors:
+            known_as(value_of(self._person(record)), [value_of(record), f"Patient/{record}"])
+        deleted = {self._record(name, holders) for name in self.deleted}
+        gone = [a in deleted or b in deleted for a, b in zip(records, people, strict=True)]
+        return list(map(value_of, people)), gone
+
+    def _join_records(self, names: Collection[str]) -> dict[str, set[str]]:
+        """Returns the ids of the records that hold each identifier that anything refers to."""
+        linked = (name for link in self._links for name in link)
+        holders: dict[str, set[str]] = {
+            name: set() for name in (*names, *self.deleted, *linked) if "|" in name
+        }
+        marks, counts = np.unique(self._marks, return_counts=True)
+        shared, sharers = set(marks[counts > 1].tolist()), defaultdict(set)
+        for record in self._records if holders or shared else ():
+            id, _, identifiers = record
+            own = [name for each in identifiers for name in each.names]
+            for name in holders.keys() & {*own, *(URN + value_of(each) for each in (id, *own))}:
+                holders[name].add(id)
+            for mark in shared.intersection(record.marks()):
+                sharers[mark].add(id)
+        for name in holders:
+            if name.startswith(URN) and value_of(name) in names:
+                holders[name].add(value_of(name))
+        pairs = [link for link in self._links if "|" not in "".join(link)]
+        for ids in sorted(map(sorted, sharers.values())):
+            pairs += [(id, ids[0]) for id in ids if len(ids) <= _MOST_DUPLICATES]
+        for old, new in [*pairs, *self._links]:  # a link by identifier may need the others
+            old, new = (self._person(self._record(name, holders)) for name in (old, new))
+            if old != new:
+                self._successors[old] = new
+        return holders
+
+    def _record(self, name: str, holders: dict[str, set[str]]) -> str:
+        """A name that no record holds stands for a record of its own."""
+        if not (ids := holders.get(name)):
+            return name
+        if len(set(map(self._person, ids))) > 1:
+            raise UnreadableFile(
+                f"the FHIR export refers to a patient as {name!r}, but Patient/{min(ids)} and "
+                f"Patient/{max(ids)} both have that identifier; link their records if they are "
+                "one person, or else refer to each by id"
+            )
+        return min(ids)
+
+    def _person(self, record: str) -> str:
+        while (successor := self._successors.get(record)) is not None:
+            self._successors[record] = self._successors.get(successor, successor)  # a short cut
+            record = successor
+        return record
+
+
+def _refuse_mixture(names: Collection[str], people: list[str]) -> None:
+    """With no record behind it, a name could be another name for anyone who is named otherwise."""
+    for unknown, person in zip(names, people, strict=True):
+        if "|" in person:
+            way = unknown.rpartition("|")[:2]
+            for other in names:
+                if other and other.rpartition("|")[:2] != way:
+                    raise UnreadableFile(
+                        f"the FHIR export refers to patients both as {other!r} and as {unknown!r}, "
+                        "and no Patient resource says who the second is, so one person could count "
+                        "as several; export the Patient resources too, with their identifiers"
+                    )
+            return
