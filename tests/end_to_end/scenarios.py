@@ -36,7 +36,6 @@ def the_budget_is_answered_and_one_more_is_refused(cluster, silence):
         switch(cluster, names, "honest")
         if silence in ("dead", "paused"):
             cluster.restart(*names)
-        # A node declines questions until its own check finds that its scorer works again.
         eventually(lambda: all(sets_from(cluster, hub, 1)[0][2] == [] for hub in cluster.hubs))
 
 

@@ -29,10 +29,14 @@ def test_p5_p6_answers_show_each_status_and_explain_gives_the_same_set(make_clus
         eventually(lambda: cluster.status("hub-0").budget_in_use == 1)
         assert statuses_and_tolerance() == (["absent"], 2)
         switch(cluster, [other], "raise")
-        assert statuses_and_tolerance() == (["absent", "unfinished"], 2)
-        eventually(lambda: not client.ask(asked.question, asked.candidates).unfinished)
-        assert statuses_and_tolerance() == (["absent", "absent"], 1)  # its service is down
+        for _ in range(20):  # however long its service is down
+            assert statuses_and_tolerance() == (["absent", "unfinished"], 2)
         switch(cluster, [other], "honest")
+        assert statuses_and_tolerance() == (["absent"], 2)
+        cluster.kill(other)
+        eventually(lambda: cluster.status("hub-0").budget_in_use == 2)
+        assert statuses_and_tolerance() == (["absent", "absent"], 1)
+        cluster.restart(other)
         concordance("quarantine", away, "--profile", cluster.profile)
         eventually(lambda: client.ask(asked.question, asked.candidates).missing == [away])
         assert statuses_and_tolerance() == (["quarantined"], 1)

@@ -1,6 +1,8 @@
 """A plug-in scorer that is the built-in one, until a file named for its node scripts it."""
 
+import ctypes
 import json
+import os
 import time
 from pathlib import Path
 
@@ -11,8 +13,8 @@ BATCH_DEPENDENT = "tests.faults.scorers:BatchDependent"
 
 
 def script(cluster, name, **settings):
-    """`delay_s` and `raises`, on the questions in `only` if given; `drifted`. None changes its
-    fingerprint.
+    """`delay_s`, `blocks_s`, `raises` and `crashes`, on the questions in `only` if given;
+    `drifted`. None changes its fingerprint.
     """
     draft = cluster.processes[name].data_dir / "script.draft"
     draft.write_text(json.dumps(settings))
@@ -31,6 +33,10 @@ class Scripted:
         if "only" not in settings or question in settings["only"]:
             if settings.get("raises"):
                 raise RuntimeError(f"cannot score {question}")
+            if settings.get("crashes"):
+                os._exit(1)
+            if "blocks_s" in settings:  # holding the GIL, as a runaway regular expression does
+                ctypes.PyDLL(None).usleep(int(settings["blocks_s"] * 1e6))
             time.sleep(settings.get("delay_s", 0))
         weights = list(self._scorer.score(question, candidates))
         return weights[::-1] if settings.get("drifted") else weights

@@ -1,6 +1,7 @@
 """A hub's real links and fan-out, joined to nodes that a test plays by hand."""
 
 import asyncio
+import time
 from types import SimpleNamespace
 
 import msgspec
@@ -28,6 +29,7 @@ class PlayedNode:
     def __init__(self, links, name, support):
         self.links, self.peer, self.support = links, Identity(name, "node", 1, 0), support
         self.asked, self.stalled, self.intake, self.capacity = [], None, "taken", None
+        self.is_busy = False
 
     def send_now(self, message):
         soon = asyncio.get_running_loop().call_soon
@@ -36,12 +38,12 @@ class PlayedNode:
         elif type(message) is Probe:
             soon(self.links.received, self, [Receipt(message.number)])
         elif type(message) is Questions:
+            if time.monotonic() * 1000 > message.sent_ms + message.deadline_ms:
+                soon(self.links.received, self, [Receipt(message.receipt, "expired")])
+                return
             if message.receipt:
-                soon(
-                    self.links.received,
-                    self,
-                    [Receipt(message.receipt, self.intake, self.capacity)],
-                )
+                receipt = Receipt(message.receipt, self.intake, self.capacity, self.is_busy)
+                soon(self.links.received, self, [receipt])
             for question in msgspec.msgpack.decode(message.questions, type=list[Question]):
                 self.asked.append(question.text)
                 soon(self.reply, question)

@@ -14,7 +14,7 @@ from concordance.hub.refusal import HubRefusal
 from concordance.merge.rule import Decision
 from concordance.wire.api import AskRequest
 from concordance.wire.channel import WITH_NODE
-from concordance.wire.messages import Capacity, Probe
+from concordance.wire.messages import Capacity, Probe, Standing
 from tests.hub.benches import NAMES, make_bench, until
 
 
@@ -57,6 +57,8 @@ async def with_receipts(bench, deadline_ms=4_000):
     """Nodes whose links have been timed, in an epoch with a spare place."""
     bench.epoch = make_epoch(deadline_ms=deadline_ms, spare=1)
     nodes = [bench.connect(name, receipts=True) for name in NAMES]
+    for link in bench.links.by_name.values():
+        link.activation = SimpleNamespace(number=1)
     await bench.ask()
     await asyncio.sleep(0.11)  # until the timers are next refreshed
     return nodes
@@ -162,6 +164,71 @@ async def test_p1_a_batch_that_left_late_because_the_hub_stood_still_is_sent_aga
 
 
 @scenario
+async def test_p1_a_hub_that_stands_still_between_two_writes_sends_the_batch_again(bench):
+    nodes = await with_receipts(bench, deadline_ms=200)
+    deliver = nodes[1].send_now
+
+    def stand_still(message):
+        nodes[1].send_now = deliver
+        deliver(message)
+        time.sleep(0.25)
+
+    nodes[1].send_now = stand_still
+    answer = await bench.ask("once")
+    assert len(answer.missing) <= 1  # the spare place, if a timer ran out meanwhile
+    assert [node.asked.count("once") for node in nodes] == [1] * 4
+
+
+@scenario
+async def test_p6_an_older_node_that_declines_for_its_scorer_is_unfinished(bench):
+    *_, last = await with_receipts(bench)
+    last.support = lambda question: "failed"
+    for last.intake in ("declined", "busy"):
+        assert (await bench.ask()).unfinished == ["d"]
+
+
+@scenario
+async def test_p6_a_node_that_declines_for_another_epoch_is_absent(bench):
+    *_, last = await with_receipts(bench)
+    last.intake, last.support = "declined", lambda question: "failed"
+    bench.links.by_name["d"].activation = SimpleNamespace(number=2)
+    answer = await bench.ask()
+    assert (answer.missing, answer.unfinished) == (["d"], [])
+
+
+@scenario
+async def test_p6_a_node_that_a_question_has_blocked_is_unfinished_until_it_scores_again(bench):
+    *_, last = await with_receipts(bench, deadline_ms=2_000)
+    truth, last.support = last.support, lambda question: setattr(last, "stalled", [])
+    assert (await bench.ask("hard")).unfinished == ["d"]
+    started_s = time.monotonic()
+    for text in ("hard.", "hard?", "still hard"):
+        assert (await bench.ask(text)).unfinished == ["d"]
+    assert time.monotonic() - started_s < 3 * 2  # it is not awaited until the deadline
+    last.support = truth
+    last.resume()
+    await asyncio.sleep(0)
+    assert (await bench.ask()).missing == []
+    last.stalled = []  # this time it holds no question
+    answer = await bench.ask()
+    assert (answer.missing, answer.unfinished) == (["d"], [])
+
+
+@scenario
+async def test_p6_a_crash_on_a_question_is_put_down_to_it_if_the_node_runs_a_plugin(bench):
+    await with_receipts(bench)
+    for runs_plugin in (True, False):
+        node = bench.connect("d")
+        standing = Standing(None, True, ("fingerprint",), None, True, runs_plugin=runs_plugin)
+        bench.links.received(node, [standing])
+        assert (await bench.ask()).missing == []
+        node.support = lambda question, node=node: node.close()
+        assert (await bench.ask("hard")).unfinished == ["d"]
+        answer = await bench.ask("hard.")
+        assert (answer.missing, answer.unfinished) == (["d"], ["d"] * runs_plugin)
+
+
+@scenario
 async def test_load_on_slow_scorers_is_shed_before_any_node_sees_it(bench):
     nodes = await with_receipts(bench, deadline_ms=20_000)
     for node in nodes:
@@ -178,9 +245,14 @@ async def test_load_on_slow_scorers_is_shed_before_any_node_sees_it(bench):
 @scenario
 async def test_p2_too_many_busy_nodes_mean_overloaded_and_too_many_down_do_not(bench):
     nodes = await with_receipts(bench)
-    for intake, code in (("busy", "overloaded"), ("declined", "too_many_missing")):
+    for intake, is_busy, code in (
+        ("taken", True, "overloaded"),
+        ("busy", False, "overloaded"),
+        ("taken", False, "too_many_missing"),
+        ("declined", False, "too_many_missing"),
+    ):
         for node in nodes[:2]:
-            node.intake, node.support = intake, lambda question: "failed"
+            node.intake, node.is_busy, node.support = intake, is_busy, lambda question: "failed"
         with pytest.raises(HubRefusal) as refusal:
             await bench.ask()
         assert refusal.value.problem.code == code

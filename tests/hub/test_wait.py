@@ -20,9 +20,10 @@ class Node:
     receipt: float
     response: float
     scores: bool = True  # else its response is a failure
-    declines: bool = False  # its receipt says that it won't read the question
+    declines: bool = False  # its receipt says that it has left the epoch
     given_up: float = NEVER  # when the hub sees that it has stalled
     asked: bool = True
+    in_doubt: bool = False  # it left an earlier question unfinished
 
     @property
     def takes(self):
@@ -60,7 +61,8 @@ def play(panel, nodes, roll_call=RollCall):
     """Returns the tally and the time at which it settled."""
     unmuted = {name: node for name, node in nodes.items() if name not in panel.muted}
     asked = [name for name, node in nodes.items() if node.asked]
-    roll = roll_call(panel.spare, unmuted.keys() & asked, unmuted.keys() - asked)
+    in_doubt = {name for name, node in nodes.items() if node.in_doubt}
+    roll = roll_call(panel.spare, unmuted.keys() & asked, unmuted.keys() - asked, in_doubt)
     tally, events = Tally(panel, 1), []
     tally.ask(asked, roll)
     for name in asked:
@@ -86,8 +88,9 @@ def play(panel, nodes, roll_call=RollCall):
 def honest_group(panel, honest):
     """Chosen from the honest nodes' receipts alone, so by nothing that follows the question."""
     unmuted = {name: node for name, node in honest.items() if name not in panel.muted}
-    never = {name for name, node in unmuted.items() if not node.takes}
-    overdue = [name for name, node in unmuted.items() if node.takes and node.receipt > node.timer]
+    trusted = {name: node for name, node in unmuted.items() if not node.in_doubt}
+    never = {name for name, node in trusted.items() if not node.takes}
+    overdue = [name for name, node in trusted.items() if node.takes and node.receipt > node.timer]
     last_first = sorted(overdue, key=lambda name: -honest[name].receipt)
     return unmuted.keys() - never - set(last_first[: max(panel.spare - len(never), 0)])
 
@@ -120,6 +123,8 @@ def schedules(size, budget, spare, count):
         muted = frozenset(dice.sample(names, dice.choice([0, 0, 1, budget])))
         silence = dice.choice([0, 0.3, 0.9])
         lying = {name: any_node(dice, dice.random() < silence) for name in sorted(liars)}
+        for node in (honest | lying).values():
+            node.in_doubt = seed % 4 == 0 and dice.random() < 0.3
         yield (
             seed,
             Panel(1, names, [""] * size, budget, DEADLINE, muted, spare=spare),

@@ -115,14 +115,8 @@ def node_with(scorer):
         mark_in_use=str,
     )
     workers = Workers(ScorerConfig())
-    return HubLinks(
-        SimpleNamespace(hubs=[0, 1, 2]),
-        None,
-        versions,
-        workers.consider,
-        workers.submit,
-        workers.in_scorer,
-    )
+    consortium = SimpleNamespace(hubs=[0, 1, 2])
+    return HubLinks(consortium, None, versions, workers.consider, workers.submit)
 
 
 def in_loop(test):

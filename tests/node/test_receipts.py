@@ -21,17 +21,12 @@ class Hub:
     """The far end of one link, to a node that has pinned the epoch."""
 
     def __init__(self, score, inline=False):
-        config = ScorerConfig()
+        config = ScorerConfig(factory="a:plugin")
         self.scorer = OpenScorer(SimpleNamespace(score=score, inline=inline), None, "f", 1, config)
-        versions = SimpleNamespace(find=lambda _: self.scorer, fingerprints=(), snapshots=())
+        versions = SimpleNamespace(find=lambda _: self.scorer, fingerprints=("f",), snapshots=())
         workers = Workers(config)
         self.node = HubLinks(
-            SimpleNamespace(hubs=[0]),
-            None,
-            versions,
-            workers.consider,
-            workers.submit,
-            workers.in_scorer,
+            SimpleNamespace(hubs=[0]), None, versions, workers.consider, workers.submit
         )
         self.peer, self.version = SimpleNamespace(name="hub"), ""
         self.queued, self.heard, self.news, self.asked = [], [], asyncio.Event(), 0
@@ -98,43 +93,33 @@ def test_a_hub_that_asks_for_no_receipt_gets_none_and_a_probe_gets_one():
     asyncio.run(run())
 
 
-def test_p6_failing_on_some_questions_never_makes_a_node_decline_others_unread():
+def test_p6_a_node_whose_service_is_down_takes_each_question_and_scores_the_first_after():
     async def run():
-        hub = Hub(lambda text, _: {"why": [1, 1]}[text])
-        for text in ["why", *["unbearable"] * 20, "why"]:
-            assert hub.ask(text).intake == "taken"
+        service = {"up": [1, 1]}
+        hub = Hub(lambda *_: service["up"])
+        for is_up in [True, *[False] * 20, True]:
+            service = {"up": [1, 1]} if is_up else {}
+            assert hub.ask().intake == "taken"
             await hub.until_all_answered()
+            assert type(hub.responses()[-1]) is (Reply if is_up else Decline)
 
     asyncio.run(run())
 
 
-def test_a_scorer_whose_service_is_down_declines_unread_until_it_is_back():
+def test_a_node_that_is_leaving_says_so_before_it_declines():
     async def run():
-        service, seen = {"up": [1, 1]}, []
-        hub = Hub(lambda text, _: seen.append(text) or service["up"])
-
-        async def until(intake):
-            async with asyncio.timeout(20):
-                while True:
-                    hub.ask()
-                    await hub.until_all_answered()
-                    if [each for each in hub.heard if type(each) is Receipt][-1].intake == intake:
-                        return
-                    await asyncio.sleep(0.01)
-
-        await until("taken")
-        service.clear()
-        await until("declined")
-        assert hub.ask("unread") == Decline(hub.asked, "failed")
-        service["up"] = [1, 1]
-        await until("taken")
-        assert type(hub.responses()[-1]) is Reply
-        assert "unread" not in seen
+        hub = Hub(lambda *_: [1, 1])
+        assert hub.node.standing().fingerprints
+        hub.node.leave()
+        hub.ask()
+        standing, *rest = hub.heard
+        assert (standing.fingerprints, standing.runs_plugin) == ((), True)
+        assert rest == [Receipt(1, "declined"), Decline(1, "changed")]
 
     asyncio.run(run())
 
 
-def test_a_slow_scorer_reports_its_room_and_declines_unread_what_it_could_not_finish():
+def test_a_slow_scorer_reports_its_room_and_fails_at_once_what_it_could_not_finish():
     async def run():
         release = threading.Event()
         hub = Hub(
@@ -146,33 +131,27 @@ def test_a_slow_scorer_reports_its_room_and_declines_unread_what_it_could_not_fi
             hub.ask("held", deadline_ms=2_000)
         release.set()
         receipts = [each for each in hub.heard if type(each) is Receipt][1:]
-        taken = [each.intake for each in receipts].count("taken")
+        taken = [each.is_busy for each in receipts].count(False)
         assert 1 <= taken <= 40
         assert [each.capacity.held for each in receipts[:taken]] == list(range(taken))
         assert receipts[0].capacity.rate_per_s <= 20
-        assert {each.intake for each in receipts[taken:]} == {"busy"}
+        assert {(each.intake, each.is_busy) for each in receipts[taken:]} == {("taken", True)}
+        assert hub.responses()[1:] == [Decline(each.number, "failed") for each in receipts[taken:]]
 
     asyncio.run(run())
 
 
-@pytest.mark.parametrize("is_timed", [False, True])
-def test_p6_a_question_that_has_hung_the_scorer_never_finds_the_node_absent(is_timed):
-    """Liars can get a question refused, and the client library then asks another hub."""
+def test_p6_a_hung_scorer_takes_a_reworded_question_and_fails_it_at_once():
+    """So even a hub that takes declining for absence counts the node as unfinished."""
 
     async def run():
         release = threading.Event()
-        hub = Hub(
-            lambda text, _: (release.wait() if text == "hard" else time.sleep(0.1), [1])[1] * 2
-        )
-        if is_timed:  # it then declines as busy, well before it counts as stuck
-            hub.ask()
-            await hub.until_all_answered()
-        hub.ask("hard", deadline_ms=100)
-        await asyncio.sleep(0.01 if is_timed else 0.2)
-        for text in ("another", "hard"):
-            hub.ask(text, deadline_ms=100)
+        hub = Hub(lambda *_: [release.wait()] * 2)
+        hub.ask("hard", deadline_ms=20)
+        await asyncio.sleep(0)
+        await asyncio.sleep(0.05)
+        hub.ask("hard.", deadline_ms=20)
         release.set()
-        intakes = [each.intake for each in hub.heard if type(each) is Receipt][-2:]
-        assert intakes[0] != "taken" == intakes[1]
+        assert hub.heard == [Receipt(1), Receipt(2), Decline(2, "failed")]
 
     asyncio.run(run())

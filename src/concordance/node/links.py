@@ -2,12 +2,13 @@
 
 import logging
 import time
-from collections.abc import Callable, Set
+from collections.abc import Callable
 from dataclasses import dataclass, field
 
 import msgspec
 
 from concordance.node.catalogues import Catalogues
+from concordance.node.config import BUILT_IN_SCORER
 from concordance.node.job import Job
 from concordance.node.pin import Pin
 from concordance.node.scorer import OpenScorer
@@ -25,7 +26,6 @@ from concordance.wire.messages import (
     CataloguesWanted,
     Decline,
     DeclineReason,
-    Intake,
     NumberedTexts,
     OrdersPin,
     Preparation,
@@ -43,8 +43,8 @@ log = logging.getLogger(__name__)
 _CLOCK_WINDOW_MS = 2_000
 _BACKLOG_SHARE = 1 / 8  # of the deadline, spent on the way here
 
-# (scorer, deadline_s, left_s): whether to take a batch, decided without reading it
-Consider = Callable[[OpenScorer, float, float], tuple[Intake, Capacity | None]]
+# (scorer, deadline_s, left_s): whether a batch could be scored in time
+Consider = Callable[[OpenScorer, float, float], tuple[bool, Capacity | None]]
 
 _decode_questions = msgspec.msgpack.Decoder(list[Question]).decode
 
@@ -91,14 +91,13 @@ class HubLinks:
         versions: ScorerVersions,
         consider: Consider,
         handle: Callable[[Job], None],
-        in_scorer: Callable[[OpenScorer], Set[str]],
     ) -> None:
         self._consortium = consortium
         self._addresses = addresses
         self._versions = versions
         self._consider = consider
         self._handle = handle
-        self._in_scorer = in_scorer
+        self._is_leaving = False
         self._catalogues = Catalogues(versions.find, self._tell_standing)
         self._pin = Pin(len(consortium.hubs))
         self._links: dict[Channel, _Link] = {}
@@ -144,6 +143,11 @@ class HubLinks:
         self._catalogues.reconcile()
         self._tell_standing()
 
+    def leave(self) -> None:
+        """Offers no scorer from now on, so that hubs stop asking, and count this node as absent."""
+        self._is_leaving = True
+        self._tell_standing()
+
     def close_all(self, reason: str) -> None:
         """Closes every link. The node dials each hub again."""
         for channel in list(self._links):
@@ -151,15 +155,17 @@ class HubLinks:
 
     def standing(self) -> Standing:
         """What this node has pinned, and the scorers and catalogues that it can serve."""
-        pin, held = self._pin, (self._versions.fingerprints, self._catalogues.prepared)
-        snapshots = self._versions.snapshots
+        versions = self._versions
+        scorers = filter(None, map(versions.find, versions.fingerprints))
         return Standing(
-            pin.activation,
-            pin.confirmed,
-            *held,
+            self._pin.activation,
+            self._pin.confirmed,
+            () if self._is_leaving else versions.fingerprints,
+            self._catalogues.prepared,
             sends_receipts=True,
-            snapshots=snapshots,
+            snapshots=versions.snapshots,
             takes_numbers=True,
+            runs_plugin=any(each.config.factory != BUILT_IN_SCORER for each in scorers),
         )
 
     def _tell_standing(self) -> None:
@@ -200,17 +206,12 @@ class HubLinks:
 
     def _scorer_for(self, batch: Questions) -> OpenScorer | None:
         scorer = self._versions.find(batch.fingerprint)
-        if scorer is None:
+        if scorer is None or self._is_leaving:
             return None
         preparation = Preparation(scorer.fingerprint, batch.catalogue) if batch.catalogue else None
         if batch.epoch != CALIBRATION and abs(batch.epoch) == self._pin.number:
             self._catalogues.mark_in_use(preparation)
         return self._catalogues.scorer_for(preparation) if preparation else scorer
-
-    def _repeats_held(self, scorer: OpenScorer, batch: Questions) -> bool:
-        """A question that is holding the scorer up, asked again, must not find this node absent."""
-        held = self._in_scorer(scorer)
-        return bool(held) and any(each.text in held for each in _decode_questions(batch.questions))
 
     def _take_questions(self, channel: Channel, batch: Questions) -> None:
         """The receipt leaves first, so that neither it nor its timing depends on the questions."""
@@ -219,19 +220,17 @@ class HubLinks:
         left_s, is_live = (batch.deadline_ms - queued_ms) / 1000, batch.epoch > CALIBRATION
         scorer = self._scorer_for(batch)
         fenced = is_live and not (batch.epoch == self._pin.number and self._agrees(channel))
-        intake: Intake = "declined" if left_s > 0 else "expired"
-        capacity = None
+        receipt, has_time = Receipt(batch.receipt, "declined" if left_s > 0 else "expired"), False
         if scorer is not None and not fenced and left_s > 0:
-            intake, capacity = self._consider(scorer, batch.deadline_ms / 1000, left_s)
-            # Calibration has no use for absence, and its questions show that a scorer is back.
-            if intake != "taken" and (not is_live or self._repeats_held(scorer, batch)):
-                intake = "taken"
+            has_time, capacity = self._consider(scorer, batch.deadline_ms / 1000, left_s)
+            has_time |= not is_live  # a calibration sets its pace by how late the replies are
+            receipt = Receipt(batch.receipt, "taken", capacity, bool(capacity) and not has_time)
         if batch.receipt:
-            channel.send_now(Receipt(batch.receipt, intake, capacity))
+            channel.send_now(receipt)
         if left_s <= 0:
             return
         questions = _decode_questions(batch.questions)
-        if scorer is None or intake != "taken":
+        if scorer is None or not has_time:
             reason: DeclineReason = "other_epoch" if fenced else "failed" if scorer else "changed"
             self.declined += len(questions)
             for question in questions:

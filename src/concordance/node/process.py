@@ -13,7 +13,7 @@ from concordance.node.workers import Workers
 from concordance.wire.addresses import AddressBook
 from concordance.wire.channel import Handler
 from concordance.wire.dialling import keep_linked
-from concordance.wire.messages import Capacity, Intake
+from concordance.wire.messages import Capacity
 from concordance.wire.tls import Credentials
 
 _LOOK_AT_CERTIFICATE_S = 0.5
@@ -29,21 +29,15 @@ class Node:
         self._versions = ScorerVersions(config)
         # Former settings keep their own limits: that scorer may not be safe in more threads.
         self._workers: dict[tuple[str, int, int], Workers] = {}
-        self._draining = False
 
     def handle(self, job: Job) -> None:
         """Score one question, and reply now or later."""
-        if self._draining:
-            job.fail()
-        else:
-            self._workers_for(job.scorer).submit(job)
+        self._workers_for(job.scorer).submit(job)
 
     def consider(
         self, scorer: OpenScorer, deadline_s: float, left_s: float
-    ) -> tuple[Intake, Capacity | None]:
-        """Whether to take a batch that has not been read yet."""
-        if self._draining:
-            return "declined", None
+    ) -> tuple[bool, Capacity | None]:
+        """Whether a batch that has not been read yet could be scored in time."""
         return self._workers_for(scorer).consider(scorer, deadline_s, left_s)
 
     def wrap(self, links: HubLinks) -> Handler:
@@ -55,9 +49,7 @@ class Node:
         sys.setswitchinterval(_SWITCH_INTERVAL_S)
         config = self._config
         book = AddressBook(config.consortium, config.tls.authority, config.data_dir)
-        links = HubLinks(
-            config.consortium, book, self._versions, self.consider, self.handle, self._in_scorer
-        )
+        links = HubLinks(config.consortium, book, self._versions, self.consider, self.handle)
         with self._metrics(links):
             await self._serve(links, book, stopping)
 
@@ -81,14 +73,11 @@ class Node:
         async with asyncio.TaskGroup() as group:
             tasks = list(map(group.create_task, duties))
             await stopping.wait()
-            self._draining = True
+            links.leave()
             for workers in self._workers.values():
                 await workers.drain()
             for task in tasks:
                 task.cancel()
-
-    def _in_scorer(self, scorer: OpenScorer) -> set[str]:
-        return self._workers_for(scorer).in_scorer(scorer)
 
     def _workers_for(self, scorer: OpenScorer) -> Workers:
         config = scorer.config

@@ -22,11 +22,10 @@ from typing import NamedTuple, TypeVar
 from concordance.merge.errors import RuleError
 from concordance.node.config import ScorerConfig
 from concordance.node.job import Job
-from concordance.node.outage import Check, Outages
 from concordance.node.preparing import Preparer
 from concordance.node.scorer import BadWeights, OpenScorer
 from concordance.wire.bucket import Bucket
-from concordance.wire.messages import Capacity, Intake
+from concordance.wire.messages import Capacity
 
 log = logging.getLogger(__name__)
 
@@ -71,7 +70,6 @@ class Workers:
         self._running: dict[_Inbox, tuple[_Call, float]] = {}  # with when each call began
         self._idle: list[_Inbox] = []
         self._call_times_s: deque[float] = deque(maxlen=_CALLS_TIMED)
-        self._outages = Outages(self.submit)
         self._preparer = Preparer(self._enqueue)
         self._dispatch_is_due = False
         self._all_done = asyncio.Event()
@@ -85,12 +83,12 @@ class Workers:
 
     def consider(
         self, scorer: OpenScorer, deadline_s: float, left_s: float
-    ) -> tuple[Intake, Capacity | None]:
-        """Whether to take a batch, and how busy the scorer is. It never sees the questions."""
-        if self._outages.is_down(scorer) or self._is_stuck(deadline_s):
-            return "declined", None
+    ) -> tuple[bool, Capacity | None]:
+        """Whether a batch could be scored in time, and how busy the scorer is, unless it hangs."""
+        if self._is_stuck(deadline_s):
+            return False, None
         if scorer.inline or not self._call_times_s:
-            return "taken", None
+            return True, None
         config = self._config
         capacity = Capacity(
             len(self._queue) + sum(len(call.jobs) for call, _ in self._running.values()),
@@ -98,17 +96,11 @@ class Workers:
             math.ceil(statistics.median_high(self._call_times_s) * 1e6) or 1,
         )
         fits = capacity.held + 1 <= min(capacity.finishes_by(left_s, _QUEUEING_SHARE), _MAX_QUEUED)
-        return "taken" if fits else "busy", capacity
-
-    def in_scorer(self, scorer: OpenScorer) -> set[str]:
-        """The questions of this scorer's calls that are running now."""
-        jobs = (job for call, _ in self._running.values() for job in call.jobs)
-        return {job.question for job in jobs if job.scorer is scorer}
+        return fits, capacity
 
     def submit(self, job: Job) -> None:
         """Queues a job for the scorer, by way of the preparer if its candidates are new."""
-        if type(job) is not Check:
-            self._last_expiry_s = max(self._last_expiry_s, job.expires_s)
+        self._last_expiry_s = max(self._last_expiry_s, job.expires_s)
         if job.scorer.is_prepared(job.candidates):
             self._enqueue(job)
         else:
@@ -204,7 +196,6 @@ class Workers:
             self.scored += len(call.jobs)
             for job, reply in zip(call.jobs, outcome.replies, strict=True):
                 job.reply(reply)
-            self._outages.succeeded(call.jobs[-1])
             self._retry_budget.add(_RETRIES_PER_SUCCESS * len(call.jobs))
             return []
         self.failures += 1
@@ -213,7 +204,7 @@ class Workers:
             if call.retries and job.time_left_s() > outcome.took_s:
                 failed.append(job)
             else:
-                self._give_up(job)
+                job.fail()
         if half := len(failed) // 2:
             repeats = [_Call(failed[:half]), _Call(failed[half:])]
         else:
@@ -221,12 +212,8 @@ class Workers:
         if self._retry_budget.take(time.monotonic(), len(repeats)):
             return repeats
         for job in failed:
-            self._give_up(job)
+            job.fail()
         return []
-
-    def _give_up(self, job: Job) -> None:
-        job.fail()
-        self._outages.failed(job)
 
     def _score(self, jobs: list[Job]) -> _Outcome:
         started_s, replies = time.monotonic(), None

@@ -105,6 +105,7 @@ class Standing(Message, tag=3):
     sends_receipts: bool = False
     snapshots: Annotated[tuple[SnapshotFacts, ...], Meta(max_length=MAX_FINGERPRINTS)] = ()
     takes_numbers: bool = False  # for candidates
+    runs_plugin: bool = True  # or is too old to say. A question may then crash or block it.
 
 
 class Reply(Message, tag=4):
@@ -207,8 +208,8 @@ class Capacity(Struct, frozen=True, array_like=True, gc=False):
         return self.at_once + queueing_share * spare_s * self.rate_per_s
 
 
-# Only a batch that is taken will be read. A busy node could not have finished it in time, and an
-# expired batch was past its deadline when it came.
+# A node declines a batch for an epoch or a scorer that it lacks, and an expired one was past its
+# deadline when it came. Older nodes also decline if their scorer is down, and only they say "busy".
 Intake = Literal["taken", "declined", "busy", "expired"]
 
 
@@ -218,6 +219,7 @@ class Receipt(Message, tag=16):
     number: int
     intake: Intake = "taken"
     capacity: Capacity | None = None  # None: its scorer is too quick to queue, or yet to be timed
+    is_busy: bool = False  # it will fail the batch, since it could not finish it in time
 
 
 class Probe(Message, tag=17):

@@ -97,7 +97,8 @@ class Fanout:
         unasked = panel.seats.keys() - present.keys() - panel.muted
         quarantined = panel.seats.keys() & self._links.quarantined
         places = places_for_overdue(panel.budget, panel.spare, len(quarantined & unasked))
-        roll, now_s = RollCall(places, channels, unasked - quarantined), time.monotonic()
+        in_doubt = self._flights.unfinished_s.keys() - self._links.without_plugin
+        roll, now_s = RollCall(places, channels, unasked - quarantined, in_doubt), time.monotonic()
         for flight in batch:
             flight.sent_s = now_s
             flight.tally.ask(present, roll, quarantined)
@@ -124,10 +125,13 @@ class Fanout:
                 link.channel.allow(messages, support_bytes)
                 link.channel.send_now(Questions(panel.epoch, fingerprint, *terms, receipt))
 
-        write(present)
+        def has_left(name: str) -> bool:
+            link, fingerprint = present[name], panel.fingerprints[panel.seats[name]]
+            return link.pinned != panel.epoch or fingerprint not in link.fingerprints
+
         tallies = {flight.id: flight.tally for flight in batch}
         admitted_before = waits.room.admitted - (len(batch) if panel.epoch > 0 else 0)
-        wait = Wait(number, panel, roll, channels, tallies, write, admitted_before)
+        wait = Wait(number, panel, roll, channels, tallies, write, has_left, admitted_before)
         for flight in batch:
             flight.wait = wait
-        waits.start(wait)
+        waits.start(wait, present)

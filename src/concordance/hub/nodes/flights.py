@@ -34,6 +34,8 @@ class Flights:
     def __init__(self) -> None:
         self._by_id: dict[int, Flight] = {}
         self.waiting_bytes = 0  # of the questions that count against a limit
+        # When each node last left a question unfinished, unless it has scored a newer one since.
+        self.unfinished_s: dict[str, float] = {}
         self.waits = Waits(self._look_again)
 
     def add(self, flight: Flight) -> None:
@@ -92,4 +94,18 @@ class Flights:
     def _settle(self, flight: Flight, now_s: float) -> None:
         if not flight.result.done():
             flight.tally.freeze((now_s - flight.sent_s) * 1000)
+            self._note_unfinished(flight, now_s)
             flight.result.set_result(flight.tally)
+
+    def _note_unfinished(self, flight: Flight, now_s: float) -> None:
+        tally, panel = flight.tally, flight.tally.panel
+        for name, since_s in list(self.unfinished_s.items()):
+            if (
+                since_s < flight.sent_s
+                and name in panel.seats
+                and tally.replies[panel.seats[name]] is not None
+            ):
+                del self.unfinished_s[name]
+        for seat in tally.responses.unfinished:
+            if not tally.roll.lacks_receipt(panel.names[seat]):  # a refusal may come before that
+                self.unfinished_s[panel.names[seat]] = now_s

@@ -100,6 +100,7 @@ class NodeLinks:
         self._last_opened_s = 0.0
         self._fewest = 0  # the fewest links since the last `wait_for_returning`
         self.by_name: dict[str, Link] = {}
+        self.without_plugin: set[str] = set()  # as each last said, even if its link has closed
         self.shown: Activation | None = None  # the highest that any node has shown
         self.changes = Changes()
 
@@ -291,9 +292,11 @@ class NodeLinks:
         link.confirmed, link.fingerprints = standing.confirmed, standing.fingerprints
         link.sends_receipts, link.snapshots = standing.sends_receipts, standing.snapshots
         link.takes_numbers = standing.takes_numbers
+        name = link.channel.peer.name
+        (self.without_plugin.discard if standing.runs_plugin else self.without_plugin.add)(name)
         if link.channel.version == FIRST_VERSION:  # it pins no orders, and is taken at its word
             pin = OrdersPin(b"", EVERY_PROBE, link.pinned, link.confirmed)
-            self._pins.take(link.channel.peer.name, pin)
+            self._pins.take(name, pin)
         if standing.prepared is not None:
             link.prepared = frozenset(
                 (each.fingerprint, each.catalogue) for each in standing.prepared

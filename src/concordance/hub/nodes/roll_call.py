@@ -13,10 +13,13 @@ their timers, which liars can't influence. Then, once the roll is closed:
 
 Either way the rule's groups may leave out every liar and all of S. If S is larger than `spare`, the
 same holds for the `spare` of them whose receipts are last. That one group's set is in every answer.
+
+An earlier question may be what has silenced a node, and the next is often on the same topic. So a
+node that is *in doubt* is never marked. It is not awaited past its timer either, and is unfinished.
 """
 
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Iterable, Set
 
 
 def places_for_overdue(budget: int, spare: int, quarantined: int) -> int:
@@ -32,14 +35,22 @@ def places_for_overdue(budget: int, spare: int, quarantined: int) -> int:
 class RollCall:
     """The receipts for one batch, from the unmuted nodes that are not quarantined."""
 
-    def __init__(self, spare: int, awaited: Iterable[str], unreachable: Iterable[str]) -> None:
+    def __init__(
+        self,
+        spare: int,
+        awaited: Iterable[str],
+        unreachable: Iterable[str],
+        in_doubt: Set[str] = frozenset(),
+    ) -> None:
         self._spare = spare
+        self._in_doubt = in_doubt
         self._unmarked = set(awaited)  # with no receipt yet, and time left to send one
         self.unreceipted = self._unmarked.copy()  # those, and the overdue
         self._overdue: set[str] = set()  # marked, and may yet send a receipt
         self._returned: deque[str] = deque()  # marked, and have sent one since
-        self.absent = set(unreachable)  # every marked node; final once the roll is closed
-        self.busy: set[str] = set()  # those that declined for lack of time
+        self.absent = set(unreachable) - in_doubt  # the marked; final once the roll is closed
+        self.given_up: set[str] = set()  # in doubt, and would otherwise have been marked
+        self.busy: set[str] = set()  # those that will fail the batch for lack of time
         self.closed = not self._unmarked
 
     def lacks_receipt(self, name: str) -> bool:
@@ -50,8 +61,10 @@ class RollCall:
         """The nodes whose receipts are still possible and have not come."""
         return self.unreceipted.copy()
 
-    def take_receipt(self, name: str) -> None:
+    def take_receipt(self, name: str, *, is_busy: bool = False) -> None:
         """Counts a receipt. A late one unmarks its node only if the spare places run out."""
+        if is_busy:
+            self.busy.add(name)
         if name in self._overdue:
             self._overdue.remove(name)
             self._returned.append(name)
@@ -63,25 +76,26 @@ class RollCall:
         """The node has missed its timer, for this batch or for an earlier one."""
         if name in self._unmarked:
             self._unmarked.remove(name)
-            self._overdue.add(name)
-            self.absent.add(name)
-            self._update()
+            if name not in self._in_doubt:
+                self._overdue.add(name)
+            self._mark(name)
 
-    def mark_gone(self, name: str, *, busy: bool = False) -> None:
-        """No receipt will come: the node declined the batch unread, or its link has closed."""
+    def mark_gone(self, name: str) -> None:
+        """No receipt will come: the node has left the epoch, or its link has closed."""
         if self.lacks_receipt(name):
             self._unmarked.discard(name)
             self._overdue.discard(name)
             self.unreceipted.remove(name)
-            self.absent.add(name)
-            if busy:
-                self.busy.add(name)
-            self._update()
+            self._mark(name)
 
     def pass_deadline(self) -> None:
         """Marks every node that still has no receipt as absent for good."""
         for name in self.lacking():
             self.mark_gone(name)
+
+    def _mark(self, name: str) -> None:
+        (self.given_up if name in self._in_doubt else self.absent).add(name)
+        self._update()
 
     def _update(self) -> None:
         while self._returned and len(self.absent) > self._spare:

@@ -113,7 +113,7 @@ class Tally:
         self.replies[seat] = support
         self.replied += 1
         self._confirmed += confirmed
-        unawaited = len(self._excused) + len(roll.absent)
+        unawaited = len(self._excused) + len(roll.absent) + len(roll.given_up)
         return self.replied == panel.nearly_all or len(pending) <= unawaited
 
     def stop_waiting_for(self, name: str) -> None:
@@ -166,7 +166,7 @@ class Tally:
     @property
     def awaited(self) -> Set[str]:
         """The nodes that have not responded, and are neither absent nor excused."""
-        return self.pending - self._excused - self.roll.absent
+        return self.pending - self._excused - self.roll.absent - self.roll.given_up
 
     @property
     def settled(self) -> bool:

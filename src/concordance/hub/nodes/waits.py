@@ -33,6 +33,7 @@ class Wait:
     channels: Mapping[str, Channel]  # of the nodes that were asked for a receipt
     tallies: dict[int, Tally] = field(default_factory=dict)  # the unclosed ones, by question
     write: Callable[[Iterable[str]], None] | None = None  # sends the batch to these nodes
+    has_left: Callable[[str], bool] = lambda name: False  # for another epoch or scorer
     admitted_before: int = 0
     sent_s: float = 0.0
     timers_s: Mapping[str, float] = field(default_factory=dict)
@@ -52,8 +53,9 @@ class Waits:
         self.numbers = itertools.count(1)
         self.room = Room()
 
-    def start(self, wait: Wait) -> None:
-        """Call it once the batch has been written to every link."""
+    def start(self, wait: Wait, names: Iterable[str] = ()) -> None:
+        """Writes the batch to these nodes, and starts its timers."""
+        self._send(wait, names)
         self._by_number[wait.number] = wait
         self._timers.ask(wait.channels, wait.number)
         if wait.panel.spare:
@@ -61,7 +63,6 @@ class Waits:
             wait.timers_s = self._timers.timers_s(time.monotonic(), *terms)
             for name in self._timers.overdue:
                 wait.roll.mark_overdue(name)
-        self._start_clock(wait)
 
     def take_receipt(self, name: str, receipt: Receipt, now_s: float) -> None:
         """Times a node's receipt, and enters it in its batch's roll call."""
@@ -69,10 +70,11 @@ class Waits:
         self._timers.receive(name, receipt.number, wait.sent_s if wait else -math.inf, now_s)
         if wait is None or receipt.intake == "expired" or not wait.roll.lacks_receipt(name):
             return
-        if receipt.intake == "taken":
-            wait.roll.take_receipt(name)
+        # A scorer that hangs, is down or is busy may be so because of earlier questions.
+        if receipt.intake == "declined" and wait.has_left(name):
+            wait.roll.mark_gone(name)
         else:
-            wait.roll.mark_gone(name, busy=receipt.intake == "busy")
+            wait.roll.take_receipt(name, is_busy=receipt.is_busy or receipt.intake == "busy")
         if wait.write:
             self.room.report(name, receipt.capacity, wait.sent_s, wait.admitted_before)
         if wait.roll.closed:
@@ -98,14 +100,19 @@ class Waits:
         for question in list(wait.tallies):
             self._changed(question)
 
-    def _start_clock(self, wait: Wait) -> None:
-        """Writes leave at the end of the loop's turn, and only then does a node's time begin."""
+    def _send(self, wait: Wait, names: Iterable[str]) -> None:
+        """A node's time begins once this turn of the loop is over, and every write has left.
+
+        All that comes before counts as the hub's own delay, even a stall between two writes.
+        """
 
         def begin() -> None:
             queued_s, wait.sent_s = wait.sent_s, time.monotonic()
             self._look_at(wait, wait.sent_s + _interval_s(wait), wait.sent_s - queued_s)
 
         wait.sent_s = time.monotonic()
+        if wait.write:
+            wait.write(names)
         wait.wake = self._loop.call_soon(begin)
 
     def _look_at(self, wait: Wait, due_s: float, held_up_s: float = 0) -> None:
@@ -140,10 +147,10 @@ class Waits:
     def _restart(self, wait: Wait, unsettled: list[Tally]) -> None:
         """The hub stood still, so the batch may have left too late. No node is to pay for that."""
         silent = set().union(*(tally.pending for tally in unsettled))
-        if wait.write:
-            wait.write(n for n in silent if n not in wait.channels or wait.roll.lacks_receipt(n))
         wait.restarts += 1
-        self._start_clock(wait)
+        self._send(
+            wait, [n for n in silent if n not in wait.channels or wait.roll.lacks_receipt(n)]
+        )
 
     def _mark_overdue(self, wait: Wait, now_s: float) -> float:
         """Returns when the next of the batch's timers runs out."""

@@ -25,7 +25,7 @@ from concordance.wire.service import run_service, start_logging
 
 @dataclass(frozen=True)
 class _FailingScorer(OpenScorer):
-    """Raises on the script's questions, so the node's retries and outage checks run as usual."""
+    """Raises on the script's questions, so the node's retries run as usual."""
 
     script: Callable[[], Script] = field(kw_only=True)
 
@@ -41,14 +41,13 @@ class FailingNode(Node):
     def __init__(self, config: NodeConfig, cluster_dir: Path) -> None:
         super().__init__(config)
         self._script = ScriptFile(cluster_dir, config.name).read
-        self._failing: OpenScorer | None = None  # outage checks hold a scorer only weakly
 
     def handle(self, job: Job) -> None:
         """Scores as usual, but on a scripted question stays silent or has its scorer fail."""
         if job.question in self._script().questions:
             if text_key(job.question) % 2:
                 return
-            job.scorer = self._failing = _FailingScorer(**vars(job.scorer), script=self._script)
+            job.scorer = _FailingScorer(**vars(job.scorer), script=self._script)
         super().handle(job)
 
 
