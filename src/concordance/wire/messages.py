@@ -130,6 +130,30 @@ class Consensus(Message, tag=6):
     """Hub to hub: a step of the majority protocol."""
 
     payload: bytes
+    keeps_audit: bool = False  # only such a hub may be sent the next two messages
+
+
+class AuditHeld(Message, tag=24):
+    """Hub to hub: the blocks of audit summaries on my disk. Send any that follow them."""
+
+    counts: dict[int, int]  # by volume
+    today: int  # in days of Unix time
+    keep_days: int
+
+
+class AuditBlock(Struct, frozen=True, array_like=True, gc=False):
+    """Some answers' summaries. See hub/consensus/summary_blocks.py."""
+
+    volume: int
+    number: int
+    second: int  # of Unix time, in which the answers were given
+    data: bytes
+
+
+class AuditBlocks(Message, tag=25):
+    """Hub to hub, in reply to `AuditHeld`."""
+
+    blocks: list[AuditBlock]
 
 
 class Order(Struct, frozen=True, array_like=True):
@@ -232,4 +256,4 @@ ToNode = (
     Heartbeat | Announcement | Questions | NumberedTexts | CataloguesWanted | CataloguePiece | Probe
 )
 FromNode = Heartbeat | Standing | Reply | Decline | CataloguePull | Receipt | OrdersPin
-BetweenHubs = Heartbeat | Consensus | Orders
+BetweenHubs = Heartbeat | Consensus | Orders | AuditHeld | AuditBlocks
