@@ -54,6 +54,23 @@ def test_ask_then_explain(shared_cluster):
     assert "listed twice" in one_line(run("ask", "q", "-c", "a", "-c", "a", check=False))
 
 
+def test_named_diagnoses_and_identifiers_are_refused_in_one_line(shared_cluster, tmp_path):
+    run, file, cases = (
+        runner(shared_cluster),
+        tmp_path / "notes.jsonl",
+        labelled(shared_cluster)[:9],
+    )
+    for each in cases:
+        each.question += f" Impression: {each.answer}."
+    file.write_bytes(msgspec.json.Encoder().encode_lines(cases))
+    for command in ("calibrate", "evaluate"):
+        assert "name their own diagnosis" in one_line(run(command, file, check=False))
+    assert "9 of 9" in run("evaluate", file, "--allow-named-diagnoses").stdout
+    refused = run("ask", "Mrs Okafor, born 3 May 1961", "-c", "gout", check=False)
+    assert "a name and a birth date" in one_line(refused)
+    assert not any("Okafor" in each.log.read_text() for each in shared_cluster.processes.values())
+
+
 def test_evaluate_and_bench_agree_on_the_same_questions(shared_cluster, tmp_path):
     run, file, page = runner(shared_cluster), tmp_path / "some.jsonl", tmp_path / "report.html"
     file.write_bytes(msgspec.json.Encoder().encode_lines(labelled(shared_cluster)[:40] * 2))

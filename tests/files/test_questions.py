@@ -112,3 +112,13 @@ def test_with_a_catalogue_an_answer_is_an_id_or_a_text_and_needs_no_candidates(t
     assert read_questions(tmp_path / "a.jsonl", None).questions[0].answer == "84114007"
     with pytest.raises(UnreadableFile, match="line 2: the answer 'flu' is no id or text"):
         read_questions(saved(tmp_path, "a.csv", "question,answer\nq,flu"), catalogue=catalogue)
+
+
+def test_cases_that_identify_patients_are_refused_by_line_without_their_words(tmp_path):
+    named = "Mr Okafor (DOB 3/4/1961),a|b,a\ncough,a|MRN 4417702,a\n"
+    path = saved(tmp_path, "a.csv", HEADER + ROWS + named)
+    cause = r"line 4: the case seems to hold a name and a birth date.* 1 more, from lines 5$"
+    with pytest.raises(UnreadableFile, match=cause) as refused:
+        read_questions(path)
+    assert "Okafor" not in str(refused.value)
+    assert read_questions(path, skips_identifying=True).questions == EXPECTED

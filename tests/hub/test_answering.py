@@ -80,6 +80,17 @@ async def test_a_hub_that_had_lost_its_nodes_waits_for_the_last_but_only_once(be
 
 
 @scenario
+async def test_no_node_sees_an_identifier_in_a_question_or_its_list(bench):
+    nodes = [bench.connect(name) for name in NAMES]
+    for question, candidates in [("Cough. MRN 4417702", "xy"), ("Cough", ["x", "MRN 4417702"])]:
+        with pytest.raises(HubRefusal, match="seems to hold a record number") as refused:
+            await bench.ask(question, candidates)
+        assert "4417702" not in repr(refused.value.problem)
+    await bench.ask()
+    assert [len(node.asked) for node in nodes] == [1] * 4
+
+
+@scenario
 async def test_p4_a_question_caught_by_a_switch_is_asked_again_in_the_new_epoch(bench):
     def switches(question):
         if bench.epoch.record.number == 2:

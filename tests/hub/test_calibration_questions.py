@@ -71,3 +71,29 @@ def test_added_questions_join_the_stored_ones_and_a_repeat_takes_the_new_label()
     assert questions.repeats == 1
     with pytest.raises(HubRefusal, match="no questions are stored"):
         questions_for(request, None, 0.05)
+
+
+def test_a_case_that_identifies_a_patient_is_refused_or_if_stored_left_out():
+    named = LabelledQuestion("Mrs Okafor has a cough", "a", [*"abc"])
+    with pytest.raises(HubRefusal, match="question 161 seems to hold a name"):
+        questions_for(CalibrationRequest([*patients("man"), named]), None, 0.05)
+    with pytest.raises(HubRefusal, match="the default list seems to hold a name"):
+        questions_for(CalibrationRequest(default_candidates=["Mrs Okafor"]), None, 0.05)
+
+    clean = as_stored(questions_for(CalibrationRequest(patients("man")), None, 0.05)).cutoff
+    old = ScoredQuestion(CalibrationQuestion(named.question, tuple("abc"), 0), ())
+    plan = questions_for(CalibrationRequest(), Calibration((*clean, old), ()), 0.05)
+    assert (len(plan.cutoff), plan.notes[0][:29]) == (160, "1 stored cases were left out,")
+    with pytest.raises(HubRefusal, match="200 stored cases were left out"):
+        questions_for(CalibrationRequest(), Calibration((old,) * 200, ()), 0.05)
+
+
+def test_cases_that_name_their_diagnosis_need_the_operators_word_when_added_or_stored():
+    notes = [LabelledQuestion(f"Case {n}: gout", "gout", ["gout", *"ab"]) for n in range(20)]
+    stored = as_stored(questions_for(CalibrationRequest(patients("man")), None, 0.05))
+    with pytest.raises(HubRefusal, match="20 of 20 cases name their own diagnosis"):
+        questions_for(CalibrationRequest(notes, add=True), stored, 0.05)
+    allowed = CalibrationRequest(notes, add=True, allow_named_diagnoses=True)
+    stored = as_stored(questions_for(allowed, stored, 0.05))
+    with pytest.raises(HubRefusal, match="20 of 180 cases"):
+        questions_for(CalibrationRequest(), stored, 0.05)

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from concordance.hub.nodes.drift import DRIFTED, SILENT, DriftCheck, replay_key
 from concordance.hub.nodes.links import UNCHECKED
+from concordance.wire.numbering import Numbering
 from tests.epoch.builders import make_calibration, make_draft
 from tests.hub.benches import NAMES, make_bench, until
 
@@ -83,3 +84,19 @@ def test_a_node_that_keeps_failing_fills_no_log_and_hides_no_other(tmp_path, cap
     asyncio.run(run())
     assert caplog.text.count(f"a: {DRIFTED}") < 10
     assert caplog.text.count(f"b: {DRIFTED}") == 1
+
+
+def test_identifiers_in_a_stored_calibration_are_not_sent_again(tmp_path):
+    async def run():
+        bench, (record, calibration) = make_bench(tmp_path), make_epoch(1, "first")
+        clean = calibration.cutoff[0]
+        named = replace(clean, asked=replace(clean.asked, question="Mrs Okafor has a cough"))
+        listed = replace(clean, asked=replace(clean.asked, candidates=("Mrs Okafor", "flu")))
+        node, replays = bench.connect("a", faithful), DriftCheck(bench.links, bench.fanout)
+        running = asyncio.create_task(replays.run())
+        await replays.include(record, replace(calibration, cutoff=(clean, *[named, listed] * 20)))
+        assert len(node.asked) == 1
+        assert Numbering([listed.asked.candidates]).texts == ["flu"]
+        running.cancel()
+
+    asyncio.run(run())

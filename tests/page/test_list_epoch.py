@@ -56,6 +56,13 @@ def test_a_list_that_is_missing_or_too_long_and_an_empty_set_are_explained(page)
     expect(page.locator("#outcome")).to_contain_text("This rules nothing out")
 
 
+def test_a_question_that_identifies_the_patient_is_refused_and_kept_for_mending(page):
+    paste(page, "gout, flu")
+    ask(page, question := "Mrs Okafor, MRN 4417702, has a cough")
+    expect(page.locator("#outcome")).to_contain_text("a name and a record number, so it was not")
+    expect(page.locator("#question")).to_have_value(question)
+
+
 @pytest.mark.long
 def test_an_open_page_follows_calibrations_that_change_what_a_list_means(browser, make_cluster):
     cluster = make_cluster(hubs=1)

@@ -28,4 +28,10 @@ ProfileOption = Annotated[
     Path | None,
     typer.Option("--profile", metavar="FILE", help="Default: the file in CONCORDANCE_PROFILE."),
 ]
+NamedDiagnosesOption = Annotated[
+    bool,
+    typer.Option(
+        "--allow-named-diagnoses", help="Live questions name their diagnosis as often as these do."
+    ),
+]
 JsonOption = Annotated[bool, typer.Option("--json", help="Print one JSON object.")]

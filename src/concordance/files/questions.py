@@ -20,6 +20,7 @@ from concordance.wire.api import (
     LabelledQuestion,
 )
 from concordance.wire.catalogue import Catalogue, fold
+from concordance.wire.identifiers import identifiers_in, objection_to_identifiers
 
 _CANDIDATE_COLUMN = re.compile(r"candidates?[\W_]*((no|nr|number)?[\W_]*\d+|[\W_][a-z])?\W*")
 
@@ -45,13 +46,18 @@ class _Row(msgspec.Struct):
 
 
 def read_questions(
-    path: Path, default_candidates: Sequence[str] | None = (), catalogue: Catalogue | None = None
+    path: Path,
+    default_candidates: Sequence[str] | None = (),
+    catalogue: Catalogue | None = None,
+    *,
+    skips_identifying: bool = False,
 ) -> QuestionFile:
     """Reads JSON Lines or CSV. Each row is a patient, unless it is a copy of another.
 
     With a catalogue, an answer is one of its ids or texts, and comes back as the text. Otherwise
     it is among the row's candidates or, if there are none, the default ones. None stands for a
-    default list or a catalogue that only the hub knows.
+    default list or a catalogue that only the hub knows. A case that identifies a patient is an
+    error, unless it is to be skipped.
     """
     text = read_text(path)
     defaults = (
@@ -59,6 +65,7 @@ def read_questions(
     )
     questions: list[LabelledQuestion] = []
     groups: dict[str, str] = {}
+    identifying: dict[int, list[str]] = {}  # the kinds on each line
     for line, row in (
         json_objects(path, text, _Row) if is_json(path, text) else _csv_rows(path, text)
     ):
@@ -68,8 +75,13 @@ def read_questions(
             raise error_at(path, line, error) from None
         if question.group:  # "Rare" and "rare" are one group, spelt as it first was
             question.group = groups.setdefault(fold(question.group), question.group)
-        questions.append(question)
-    if not questions:
+        if kinds := identifiers_in(question.question, question.candidates or ()):
+            identifying[line] = kinds
+        else:
+            questions.append(question)
+    if identifying and not skips_identifying:
+        raise _identifying_error(path, identifying)
+    if not (questions or identifying):
         raise UnreadableFile(f"{path}: the file holds no questions")
     indices: dict[int, int] = {}
     cases = [(each.question, _fold(each.answer)) for each in questions]
@@ -83,6 +95,14 @@ def read_candidates(path: Path) -> list[str]:
         return list(_by_folded([condition.text for condition in read_conditions(path)]).values())
     except ValueError as error:
         raise UnreadableFile(f"{path}: {error}") from None
+
+
+def _identifying_error(path: Path, kinds_by_line: dict[int, list[str]]) -> UnreadableFile:
+    first, *others = kinds_by_line
+    cause = objection_to_identifiers("the case", kinds_by_line[first])
+    if others:
+        cause += f". So do {len(others):,} more, from lines {', '.join(map(str, others[:10]))}"
+    return error_at(path, first, cause)
 
 
 def _checked(

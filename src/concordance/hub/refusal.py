@@ -1,7 +1,10 @@
 """The hub's way of saying no."""
 
+from collections.abc import Iterable
+
 from concordance.errors import ConcordanceError
 from concordance.wire.api import STATUSES, Problem
+from concordance.wire.identifiers import identifiers_in, objection_to_identifiers
 
 # The refusals that end by themselves, and how long that usually takes.
 _RETRY_AFTER_S = {"overloaded": 1.0, "rate_limited": 1.0, "epoch_not_ready": 1.0}
@@ -30,3 +33,11 @@ class HubRefusal(ConcordanceError):
 def overloaded() -> HubRefusal:
     """The refusal of a question that no node has seen, for load."""
     return HubRefusal("overloaded", "this hub has as many questions as it can answer in time")
+
+
+def refuse_identifiers(place: str, question: str, candidates: Iterable[str]) -> None:
+    """Refuses text that no node may see. `place` names it in the refusal."""
+    if kinds := identifiers_in(question, candidates):
+        refusal = HubRefusal("invalid_request", objection_to_identifiers(place, kinds))
+        refusal.problem.identifiers = kinds
+        raise refusal

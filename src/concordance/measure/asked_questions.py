@@ -7,23 +7,29 @@ from msgspec import structs
 
 from concordance.client.blocking import Client
 from concordance.errors import ConcordanceError
+from concordance.files.giveaways import objection_to_giveaways
 from concordance.files.questions import QuestionFile, read_questions
 from concordance.wire.api import LabelledQuestion
 from concordance.wire.catalogue import Catalogue
 
 
-def read_for_epoch(client: Client, path: Path, with_lists: bool) -> QuestionFile:
+def read_for_epoch(
+    client: Client, path: Path, with_lists: bool, allow_named_diagnoses: bool = True
+) -> QuestionFile:
     """In an open epoch, answers and candidates come back as the catalogue's texts.
 
     A row's own list then filters its set, unless `with_lists` is false.
     """
     epoch = client.status().epoch
-    if not (epoch and epoch.conditions):
-        if epoch and not with_lists:
-            raise ConcordanceError("--no-lists needs an open epoch; use `calibrate --catalogue`")
-        return read_questions(path, epoch.default_candidates if epoch else ())
-    catalogue = Catalogue(client.catalogue())
-    labelled = read_questions(path, catalogue=catalogue)
+    catalogue = Catalogue(client.catalogue()) if epoch and epoch.conditions else None
+    if epoch and not (catalogue or with_lists):
+        raise ConcordanceError("--no-lists needs an open epoch; use `calibrate --catalogue`")
+    labelled = read_questions(path, epoch.default_candidates if epoch else (), catalogue)
+    cases = [(each.question, each.answer) for each in labelled.questions]
+    if not allow_named_diagnoses and (objection := objection_to_giveaways(cases, catalogue)):
+        raise ConcordanceError(f"{path}: {objection}")
+    if catalogue is None:
+        return labelled
 
     def as_asked(question: LabelledQuestion) -> LabelledQuestion:
         names = question.candidates if with_lists else None

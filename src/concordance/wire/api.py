@@ -62,6 +62,7 @@ class Problem(Struct, omit_defaults=True):
     detail: str
     epoch: int | None = None
     missing: list[str] | None = None
+    identifiers: list[str] | None = None  # the kinds that the request held, such as "a name"
 
 
 class Candidate(Struct, forbid_unknown_fields=True, omit_defaults=True):
@@ -181,6 +182,7 @@ class CalibrationRequest(Struct, forbid_unknown_fields=True, omit_defaults=True)
     spare: Annotated[int, Meta(ge=0)] | None = None  # at first, 3/8 of the budget
     # The most questions a second. None: from 500 to 2,500, by the number of questions.
     rate_per_s: Annotated[float, Meta(ge=0.1, le=100_000)] | None = None
+    allow_named_diagnoses: bool = False  # live questions name theirs as often as these do
     force: bool = False  # save even if the smallest cutoff is zero
     trial: bool = False  # report, but save nothing
     if_changed: bool = False  # do nothing unless a member or a fingerprint has changed

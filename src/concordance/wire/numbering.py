@@ -14,19 +14,22 @@ import msgspec
 
 from concordance.wire.catalogue import without_respellings
 from concordance.wire.frames import Violation
+from concordance.wire.identifiers import identifiers_in
 
 _MOST_BYTES = 128 << 10  # a node's first batch of an epoch waits behind this much
 _BYTES_BESIDE_A_TEXT = 3  # which also keeps the numbers within 16 bits
 
 
 class Numbering:
-    """The commonest candidates of these lists. None is blank, or a respelling of another."""
+    """The commonest candidates of these lists. None is blank, a respelling or an identifier."""
 
     def __init__(self, lists: Iterable[Sequence[str]]) -> None:
         commonest = [text for text, _ in Counter(chain.from_iterable(lists)).most_common()]
         sizes = accumulate(len(text.encode()) + _BYTES_BESIDE_A_TEXT for text in commonest)
         count = len(list(takewhile(lambda size: size <= _MOST_BYTES, sizes)))
-        self.texts = without_respellings(text for text in commonest[:count] if text.strip())
+        self.texts = without_respellings(
+            text for text in commonest[:count] if text.strip() and not identifiers_in(text)
+        )
         self.digest = hashlib.sha256(msgspec.msgpack.encode(self.texts)).digest()
         self._numbers = {text: struct.pack("<H", number) for number, text in enumerate(self.texts)}
 

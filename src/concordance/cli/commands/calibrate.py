@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from concordance.cli.app import JsonOption, ProfileOption, app
+from concordance.cli.app import JsonOption, NamedDiagnosesOption, ProfileOption, app
 from concordance.cli.terminal import progress, say, say_json, say_table
 from concordance.errors import ConcordanceError
 
@@ -65,6 +65,7 @@ def calibrate(
         typer.Option(metavar="FILE", help="More cases, which count only for the strata."),
     ] = None,
     rate: Annotated[float | None, typer.Option(help="The most questions a second.")] = None,
+    allow_named_diagnoses: NamedDiagnosesOption = False,
     as_json: JsonOption = False,
     profile: ProfileOption = None,
 ) -> None:
@@ -90,6 +91,7 @@ def calibrate(
         deadline_ms=deadline_ms,
         strict=strict,
         rate_per_s=rate,
+        allow_named_diagnoses=allow_named_diagnoses,
         force=force,
         trial=trial,
         if_changed=if_changed,

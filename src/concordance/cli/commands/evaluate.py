@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from concordance.cli.app import JsonOption, ProfileOption, app
+from concordance.cli.app import JsonOption, NamedDiagnosesOption, ProfileOption, app
 from concordance.cli.terminal import progress, say, say_json, say_table
 from concordance.errors import ConcordanceError
 
@@ -25,6 +25,7 @@ def evaluate(
             "--lists/--no-lists", help="In an open epoch, whether rows' lists filter sets."
         ),
     ] = True,
+    allow_named_diagnoses: NamedDiagnosesOption = False,
     as_json: JsonOption = False,
     profile: ProfileOption = None,
 ) -> None:
@@ -39,7 +40,7 @@ def evaluate(
     if report and report.resolve() == file.resolve():
         raise ConcordanceError(f"--report {report} would overwrite the questions")
     with Client.from_profile(profile) as client:
-        labelled = read_for_epoch(client, file, with_lists)
+        labelled = read_for_epoch(client, file, with_lists, allow_named_diagnoses)
     with progress("Asking") as show:
         found = asking.evaluate(client.profile, labelled.questions, show, repeats=labelled.repeats)
     if report and found.answered:  # first, since a closed pipe ends the command

@@ -27,7 +27,7 @@ from concordance.hub.nodes.fanout import Fanout
 from concordance.hub.nodes.inflight import InflightLimit
 from concordance.hub.nodes.links import NodeLinks
 from concordance.hub.nodes.tally import Asked, Served, Tally
-from concordance.hub.refusal import HubRefusal, overloaded
+from concordance.hub.refusal import HubRefusal, overloaded, refuse_identifiers
 from concordance.merge.sparse import gather
 from concordance.wire.api import Answer, AskRequest, AuditEntry, Trace
 
@@ -96,6 +96,7 @@ class Answerer:
                 if reading is None or reading.calibration != epoch.record.calibration_digest:
                     reading = self._reader_for(epoch).read(request)
                 choices = choices_in(epoch, request.candidates, is_numbered=bool(reading.numbers))
+                refuse_identifiers("the question or its list", request.question, choices.asked)
                 if attempt == 1:
                     self._take_room(epoch)
                 closed, bans = asyncio.Future[Tally](), self._links.bans

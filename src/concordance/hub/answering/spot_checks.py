@@ -25,7 +25,7 @@ class SpotChecks:
         self._interval_s = config.interval_s
         self._epochs = epochs
         self._answerer = answerer
-        self._questions = read_questions(config.questions, None).questions
+        self._questions = read_questions(config.questions, None, skips_identifying=True).questions
         self._calibration = b""
         self._pool: list[LabelledQuestion] = []
         self._alarm: CoverageAlarm | None = None

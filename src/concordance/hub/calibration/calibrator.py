@@ -158,7 +158,7 @@ class Calibrator:
             scored = Epoch(replace(outline, calibration_digest=digest), calibration)
             report = await self._conclude(plan, scored, down)
         report.repeats = questions.repeats
-        report.notes += scoring.notes
+        report.notes += questions.notes + scoring.notes
         return report
 
     def _panel(

@@ -7,10 +7,12 @@ from typing import NamedTuple
 from concordance.epoch.lengths import length_bands
 from concordance.epoch.record import Calibration, CalibrationQuestion, LengthBand, ScoredQuestion
 from concordance.files.copies import Case, also_in, originals
-from concordance.hub.refusal import HubRefusal
+from concordance.files.giveaways import objection_to_giveaways
+from concordance.hub.refusal import HubRefusal, refuse_identifiers
 from concordance.merge.rank import fewest_questions
 from concordance.wire.api import CalibrationRequest, LabelledQuestion
 from concordance.wire.catalogue import BadCatalogue, Catalogue, fold, without_respellings
+from concordance.wire.identifiers import identifiers_in
 
 
 class CalibrationPlan(NamedTuple):
@@ -22,6 +24,7 @@ class CalibrationPlan(NamedTuple):
     catalogue: Catalogue | None
     bands: tuple[LengthBand, ...]  # of the cutoff questions' lists
     repeats: int  # the copies that were left out
+    notes: list[str]
 
     @property
     def everything(self) -> list[CalibrationQuestion]:
@@ -58,10 +61,15 @@ def questions_for(
     `first` was stored when the request came. A file replaces that, and not what was added since.
     """
     default, catalogue = _default_and_catalogue(request, stored)
+    refuse_identifiers("the default list", "", default)
+    identifying: list[LabelledQuestion] = []  # which an older hub stored
     given = _without_copies(all_as_asked(request.questions or (), default, catalogue))
 
     def again(scored: Sequence[ScoredQuestion]) -> list[CalibrationQuestion]:
-        labelled = _labelled_again(scored, stored, catalogue) if stored else []
+        labelled: list[LabelledQuestion] = []
+        for each in _labelled_again(scored, stored, catalogue) if stored else ():
+            is_identifying = identifiers_in(each.question, each.candidates or ())
+            (identifying if is_identifying else labelled).append(each)
         return all_as_asked(labelled, default, catalogue, "stored question")
 
     newer, older = given, []
@@ -81,6 +89,14 @@ def questions_for(
             raise HubRefusal("invalid_request", "extra cases need a catalogue that has a stratum")
         extra = _without_copies(all_as_asked(request.extra_questions, (), catalogue, "extra case"))
     extras = _not_in(extra, questions)
+    if not request.allow_named_diagnoses:
+        for part in (given, questions, extras):
+            _refuse_giveaways(part, catalogue)
+    notes = []
+    if identifying:
+        notes.append(f"{len(identifying):,} stored cases were left out, as they identify patients")
+        if len(questions) < fewest_questions(alpha):
+            raise HubRefusal("invalid_request", f"{notes[0]}; give a file of cases that don't")
     bands = () if catalogue else _bands(questions, alpha)
     if bands and len(default) > bands[-1].longest:
         raise HubRefusal(
@@ -91,7 +107,7 @@ def questions_for(
     rows = len(request.questions or ()) + len(request.extra_questions or extra)
     rows += len(newer) + len(older) - len(given)
     repeats = rows - len(questions) - len(extras)
-    return CalibrationPlan(questions, extras, default, catalogue, bands, repeats)
+    return CalibrationPlan(questions, extras, default, catalogue, bands, repeats, notes)
 
 
 def all_as_asked(
@@ -101,11 +117,22 @@ def all_as_asked(
     noun: str = "question",
 ) -> list[CalibrationQuestion]:
     """The questions as the nodes get them. A refusal names a bad one by `noun` and its number."""
-    places = (f"{noun} {number}" for number in range(1, len(labelled) + 1))
-    return [
-        _open(each, catalogue, place) if catalogue else as_asked(each, default, place)
-        for each, place in zip(labelled, places, strict=True)
-    ]
+    questions = []
+    for number, each in enumerate(labelled, 1):
+        place = f"{noun} {number}"
+        refuse_identifiers(place, each.question, each.candidates or ())
+        asked = _open(each, catalogue, place) if catalogue else as_asked(each, default, place)
+        questions.append(asked)
+    return questions
+
+
+def _refuse_giveaways(
+    questions: Sequence[CalibrationQuestion], catalogue: Catalogue | None
+) -> None:
+    texts = catalogue.texts if catalogue else ()
+    cases = [(each.question, (texts or each.candidates)[each.answer]) for each in questions]
+    if objection := objection_to_giveaways(cases, catalogue):
+        raise HubRefusal("invalid_request", objection)
 
 
 def _cases(questions: Sequence[CalibrationQuestion]) -> list[Case]:

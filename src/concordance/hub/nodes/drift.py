@@ -23,6 +23,7 @@ from concordance.hub.nodes.tally import Panel
 from concordance.merge.sparse import gather
 from concordance.wire.bucket import Bucket
 from concordance.wire.catalogue import Catalogue
+from concordance.wire.identifiers import identifiers_in
 
 log = logging.getLogger(__name__)
 
@@ -159,9 +160,17 @@ class DriftCheck:
         return None
 
     def _probes(self, subject: _Subject, seat: int) -> list[ScoredQuestion]:
-        """A few questions that the node answered, preferring those that it found evidence for."""
+        """A few questions that the node answered, preferring those that it found evidence for.
+
+        An older calibration may hold identifiers, and those are not sent again.
+        """
         drawn = self._random.sample(subject.questions, min(_DRAWS, len(subject.questions)))
-        answered = [each for each in drawn if each.replies[seat] is not None]
+        answered = [
+            each
+            for each in drawn
+            if each.replies[seat] is not None
+            and not identifiers_in(each.asked.question, each.asked.candidates)
+        ]
         answered.sort(key=lambda each: not any(each.replies[seat] or b""))
         failed = subject.failed.get(subject.record.members[seat].name)
         return [failed, *answered[: _PROBES - 1]] if failed else answered[:_PROBES]

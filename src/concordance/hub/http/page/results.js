@@ -33,7 +33,13 @@ const paragraph = (className, ...text) => element("p", { className }, ...text);
 const caution = (...text) => paragraph("notice", ...text);
 const percent = (share) => `${Number((100 * share).toFixed(2))}%`;
 
-export const refusalText = ({ code }) => REFUSALS[code] ?? `Something went wrong. ${TRY_AGAIN}`;
+export function refusalText({ code, identifiers }) {
+  if (!identifiers) return REFUSALS[code] ?? `Something went wrong. ${TRY_AGAIN}`;
+  return (
+    `Your text seems to hold ${identifiers.join(" and ")}, so it was not sent to any hospital. ` +
+    "Take out whatever identifies the patient, and ask again."
+  );
+}
 
 function showResult(headline, ...parts) {
   byId("headline").textContent = headline;

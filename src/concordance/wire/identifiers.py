@@ -1,0 +1,116 @@
+"""Finds what plainly identifies a patient. Every hospital sees a question, so it must hold none.
+
+A name or a number counts only with a label or in an unmistakable form, since clinical text is full
+of eponyms, dates and counts. RE2 reads all the patterns in one pass, in time linear in the text.
+"""
+
+import re
+from collections.abc import Iterable
+
+import re2
+
+_GAP = r"[\s\x{a0}]{1,3}"
+_LABEL_END = r'[\s\x{a0}:=#."(：-]{0,6}(?:(?:is|was|of|on) )?'
+_NUMBER = r"[ _-]?(?:no|nr|num|number|id|#)"
+_MONTH = r"(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]{0,6}\.?"
+_DAY = r"\d\d?(?:st|nd|rd|th)?"
+_DATE = (
+    rf"(?:\d{{1,4}}[/. -]{{1,2}}\d\d?[/. -]{{1,2}}\d{{2,4}}|\d{{8}}|\d{{4}}-\d\d?-\d"
+    rf"|(?:the )?{_DAY}[ /-]?(?:of )?{_MONTH}[ ,/-]{{0,2}}\d\d|{_MONTH} {_DAY},? \d{{4}})"
+)
+_NAME = r"(?:[OD]['’]|Ma?c)?[A-ZÀ-ÞĀ-ž][a-zß-ž]+(?:-[A-ZÀ-Þ][a-zß-ž]+)?"
+_MIDDLE = rf"{_GAP}(?:(?:[A-Z]\.?|{_NAME}|de|van|von|da|al){_GAP})?"
+_AGE = r"\d{1,3}[ -]?(?:years?[ -]old|yrs?[ -]old|y/?o\b|y\.o|months?[ -]old)"
+_GIVEN_NAMES = """
+    Adam Ahmed Aisha Alan Alex Ali Alice Amanda Amy Ana Andrew Angela Ann Anna Anne Anthony Barbara
+    Ben Betty Bob Brian Carlos Carol Catherine Charles Chris Christopher Daniel David Deborah Donald
+    Dorothy Edward Elizabeth Emily Emma Eric Fatima Frank Gary George Hannah Hans Harry Helen Henry
+    Ivan Jack James Jane Jason Jean Jennifer Jessica Joe John Jose José Joseph Juan Julia Karen Kate
+    Kenneth Kevin Laura Li Linda Lisa Lucy Luis Margaret Maria María Marie Mark Martin Mary Matthew
+    Mei Michael Michelle Mohamed Mohammed Muhammad Nancy Olga Oliver Olivia Omar Patricia Paul Peter
+    Priya Rachel Raj Rebecca Richard Robert Ruth Sam Sandra Sara Sarah Sofia Sophie Stephen Steven
+    Susan Thomas Tom Wei William Yuki
+"""
+_COMMON_NAME = rf"(?:{'|'.join(_GIVEN_NAMES.split())}){_MIDDLE}{_NAME}"
+_ROADS = "Street|Road|Rd|Avenue|Ave|Lane|Drive|Boulevard|Blvd|Crescent|Terrace"
+
+_PATTERNS = {
+    "a name": (
+        rf"\b(?:Mrs?|Ms|Mx|Miss)\.?{_GAP}(?:[A-Z]\.? ?)?(?:{_NAME}|[A-Z]{{4}})",
+        rf"(?i:\b(?:patient|pt|full|first|last|family|given)(?:['’]s)?[ _]?name|\bsurname)"
+        rf"{_LABEL_END}(?:{_NAME}|[A-Z]{{3}})|(?i:\b(?:patient|pt)(?:.s)? name: ?[a-z]+ [a-z])",
+        rf'(?m:^|[.,;|{{(])\s{{0,3}}"?(?:Name|NAME|name)"? ?[:=][\s"]{{0,4}}'
+        rf"(?:{_NAME}|[A-Z]{{2,}}),? [A-ZÀ-Þ]",
+        rf"(?i:\b(?:patient|pt|man|woman|male|female|boy|girl|child),? (?:named|called)"
+        rf"|\b(?:his|her|my) name is) {_NAME}{_MIDDLE}{_NAME}",
+        rf"{_NAME}{_MIDDLE}{_NAME}(?: is|,) an? {_AGE}",
+        rf"\b{_COMMON_NAME}(?:,? \(?(?:aged? )?\d"
+        rf"|,? \(?(?:DOB|MRN|born)| (?:present|complain|report|came|attend|has |was |is an? ))",
+        rf"(?i:\b(?:patient|pt))[:,.]? {_COMMON_NAME}",
+        rf"^{_COMMON_NAME}(?:[,:]| [(-]| with | is )",
+        rf"(?i:\b(?:patient|pt)): {_NAME},? {_NAME}",
+    ),
+    "a birth date": (
+        rf"(?i)\b(?:d\.?o\.?b|date[ _]of[ _]birth|birth[ _]?da(?:te|y)|born){_LABEL_END}{_DATE}",
+    ),
+    "a record number": (
+        r"(?i)\b(?:mrn|mr ?#|nhs|medical record|(?:record|hospital|patient|pt|chart|unit|nhs|mrn"
+        rf"|account|medicare|medicaid|insurance|member|health card){_NUMBER}|acct){_LABEL_END}"
+        r"[a-z]{0,6}-?\d(?:(?:[ -]?\d){4}|[a-z\d]{5})",
+        rf"(?i)\bmrn{_LABEL_END}[a-z]{{0,6}}-?\d{{3}}",
+    ),
+    "a national id": (
+        rf"(?i)\b(?:ssn|(?:social security|national insurance|national|passport)(?:{_NUMBER})?)"
+        rf"{_LABEL_END}[a-z]{{0,2}} ?\d(?:[ -]?\d){{5}}",
+        r"(?:^|[^\w./-])\d{3}-\d\d-\d{4}\b",
+    ),
+    "a phone number": (
+        rf"(?i)\b(?:phone|tel|telephone|mobile)(?:{_NUMBER})?{_LABEL_END}"
+        r"\+?\d(?:[ ().-]{0,2}\d){6}",
+        r"(?:^|[^\w./-])(?:\(\d{3}\) ?\d{3}[ .-]|\d{3}-\d{3}-|\d{3}\.\d{3}\.)\d{4}\b",
+        r"(?:^|[\s(])\+[1-9]\d{0,2}[ -]?\(?\d{2}(?:[ ()-]{0,2}\d){7}",
+    ),
+    "an email address": (r"\w@[A-Za-z][\w-]*(?:\.[\w-]+)*\.[A-Za-z]{2}",),
+    "a street address": (
+        rf"\b\d{{1,5}}[A-Za-z]?,? (?:{_NAME} ){{1,3}}(?:{_ROADS})\b",
+        rf"(?i:\b(?:lives at|resides at|address:)) \d{{1,5}} {_NAME} [A-Z]",
+    ),
+}
+# Capitals that only look like a name. RE2 can't exclude a word, so these are put in lower case.
+_NO_NAMES = re.compile(
+    r"(?:The|This|Our|My|Index) [A-Z][a-z]+|Near Miss|Ms Contin|Miss Fisher"
+    r"|\b(?:Patient|Male|Female|Man|Woman|Pain|Illness|Complaint|History|Report|Presentation)\b"
+    r"|Unknown|UNKNOWN|Redacted|REDACTED|Withheld|Removed|XXX+"
+)
+
+
+_KINDS = list(_PATTERNS)
+_SEARCH = re2.Set.SearchSet()
+for _alternatives in _PATTERNS.values():
+    _SEARCH.Add("|".join(f"(?:{each})" for each in _alternatives))
+_SEARCH.Compile()
+
+
+def identifiers_in(question: str, candidates: Iterable[str] = ()) -> list[str]:
+    """The kinds of identifier that these hold, such as "a name", and never the words themselves."""
+    text = "\0\n".join((question, *candidates))
+    kinds = _kinds_in(text)
+    if "a name" in kinds and "a name" not in _kinds_in(_NO_NAMES.sub(_in_lower_case, text)):
+        kinds.remove("a name")
+    return kinds
+
+
+def objection_to_identifiers(place: str, kinds: Iterable[str]) -> str:
+    """Says what kinds were found in `place`, and what to do."""
+    return (
+        f"{place} seems to hold {' and '.join(kinds)}. Every hospital would see that, so take out "
+        "whatever identifies a patient"
+    )
+
+
+def _kinds_in(text: str) -> list[str]:
+    return [_KINDS[at] for at in sorted(_SEARCH.Match(text) or ())]
+
+
+def _in_lower_case(words: re.Match[str]) -> str:
+    return words[0].lower()

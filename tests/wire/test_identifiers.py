@@ -1,0 +1,61 @@
+"""What plainly identifies a patient is found, and clinical text that resembles it is not."""
+
+import pytest
+
+from concordance.wire.identifiers import identifiers_in
+
+IDENTIFYING = {
+    "a name": [
+        "Seen with Mrs. O'Brien today",
+        "Mr\u00a0Álvarez has a cough",
+        "Patient name: OKAFOR, ADA",
+        '{"name": "Ada Okafor"}',
+        "Patient: Ada Okafor",
+        "Ada N. Okafor is a 54-year-old woman",
+        "John Smith, 54, chest pain",
+        "Jane Doe with fever",
+        "This Patient, a woman called Ada Okafor, has fever",
+    ],
+    "a birth date": [
+        "DOB: 03/04/1961",
+        "d.o.b. 3.4.61",
+        "date of birth is 1961-04-03",
+        "born on the 3rd of April 1961",
+        "Birthdate April 3, 1961",
+    ],
+    "a record number": ["MRN#4417702", "mrn 4417", "Hospital no. K4417702", "NHS 943 476 5919"],
+    "a national id": ["SSN 999945397", "(999-94-5397)", "National insurance no QQ 12 34 56 C"],
+    "a phone number": ["Tel: 020 7946 0958", "(555) 810-7203", "call +44 20 7946 0958"],
+    "an email address": ["ada.okafor@example.org"],
+    "a street address": ["of 12 Mill Road", "lives at 633 Abernathy Landing"],
+}
+CLINICAL = [
+    "The Patient is a 54-year-old with MS. Moderate MR. No AS. QTc 450 ms. Normal axis.",
+    "Chest Pain, 54 year old. Caucasian Male, a 54-year-old. Patient: Elderly Man",
+    "Charles Bonnet syndrome, Marcus Gunn pupil, Austin Flint murmur, Lou Gehrig disease",
+    "On Ms Contin. MR Angiography on 03/04/2021. Drug name: Aspirin. Name: Unknown Male",
+    "Born at 36 weeks, born in 1961, birth weight 3.2 kg. Hep B. 12/03/2020",
+    "Platelets 1200000, viral load 10000000, BP 120-80, NDC 0002-8215-01, SNOMED 84114007",
+    "NM_000059.4:c.5946delT, rs80359550, OMIM 143100, +1 oedema 10 20 30 40, 5 mg@night",
+    "Rang NHS 111 on 2 days. Patient no longer smokes. Mobile with 2 sticks. Lives at home.",
+]
+
+
+@pytest.mark.parametrize(
+    ("kind", "text"), [(kind, text) for kind, texts in IDENTIFYING.items() for text in texts]
+)
+def test_each_kind_is_named(kind, text):
+    assert identifiers_in(text) == [kind]
+
+
+@pytest.mark.parametrize("text", CLINICAL)
+def test_clinical_text_passes(text):
+    assert identifiers_in(text) == []
+
+
+def test_the_whole_text_is_read_and_neighbours_in_a_list_do_not_combine():
+    assert identifiers_in("1-" * 9_990 + " MRN 4417702", ["Mr Okafor"]) == [
+        "a name",
+        "a record number",
+    ]
+    assert identifiers_in("no MRN", ["4417702", "near Miss", "Gout"]) == []
