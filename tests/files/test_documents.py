@@ -34,15 +34,15 @@ def read(folder, name, content, **options):
         ),
         ("a.csv", f"id,text,patient\n1,{QUOTED},7\n2,Gout,\n"),
         ("a.csv", f"\ufeffID; Text ;Patient\r\n1;{QUOTED};7\r\n;;\r\n\r\n2;Gout;\r\n"),
-        ("a.csv", f"Notes, March\n\nward,patient,text,id\nB,7,{QUOTED},1\nB,,Gout,2,,\n"),
+        ("a.csv", f"Notes, March\n\nward,patient,text,id\nB,7,{QUOTED},1\nB,,Gout,2\n"),
         ("a.csv", f"id,text,patient\n1,{QUOTED},7\nid,text,patient\n2,Gout,\n"),
         ("a.csv", f'id, text, patient\n1, {QUOTED}, "7"\n2, Gout,\n'),
         ("a.csv", f'id,text,patient\n1,{QUOTED},7\n\ufeff"ID","Text","Patient",\n2,Gout,NULL\n'),
-        ("a.csv", f"Notes,all\nid,text,patient\n1,{QUOTED},7\nNotes,all\nid,text,patient\n2,Gout"),
+        ("a.csv", f"Notes,all\nid,text,patient\n1,{QUOTED},7\nNotes,all\nid,text,patient\n2,Gout,"),
         ("a.csv.gz", gzip.compress(f"id,text,patient\n1,{QUOTED},7\n2,Gout,\n".encode(), mtime=0)),
         ("a.jsonl", FIRST_LINE + '\n\ufeff{"id": "2", "text": "Gout"}'),
         ("a.tsv", f"text\tid\tpatient\n{QUOTED}\t1\t7\nGout\t2\t\\N\n"),
-        ("a.tsv", f"id\ttext\tpatient\n1\t{QUOTED}\t7\n2\tGout\n"),
+        ("a.tsv", f"id\ttext\tpatient\n1\t{QUOTED}\t7\n2\tGout\t\n"),
     ],
 )
 def test_files_as_people_save_them_give_the_clean_result(tmp_path, name, content):
@@ -59,6 +59,8 @@ def test_files_as_people_save_them_give_the_clean_result(tmp_path, name, content
         ("a.csv", "id,note\n1,a", "no header row"),
         ("a.csv", "id,text,text\n1,a,b", "named twice"),
         ("a.csv", "id,text\n1,fever, cough", "line 2: 3 cells"),
+        ("a.tsv", "id\ttext\tpatient\tdiagnoses\n1\tBP:\t120/80\tp7\t", "line 2: 5 cells"),
+        ("a.csv", "id,text,patient,,\n1,Hb 9,5,p7,,", "line 2: 6 cells"),
         ("a.csv", 'id,text\n1,"open\n2,b', "line 2: unexpected end"),
         ("a.csv", "id,text\n,a", "line 2: the id is empty"),
         ("a.csv", "id,text\n1,Fièvre".encode("cp1252"), "not UTF-8"),
@@ -111,7 +113,9 @@ def test_a_comma_does_not_split_the_name_of_a_diagnosis(tmp_path):
     assert found.diagnoses == ("anaemia, aplastic",)
 
 
-@pytest.mark.parametrize("ids", [("n9", "n10", "n11"), ("0af3", "be71", "c2c2")])
+@pytest.mark.parametrize(
+    "ids", [("n9", "n10", "n11"), ("0af3", "be71", "c2c2"), ("7", "ED-1", "x y")]
+)
 @pytest.mark.parametrize("delimiter", "\t,;|")
 @pytest.mark.parametrize("header", ["id patient text", "id text patient", "text id patient"])
 def test_stray_quotes_never_merge_rows(tmp_path, delimiter, header, ids):

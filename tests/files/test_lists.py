@@ -67,6 +67,7 @@ def test_a_list_that_would_be_misread_is_refused(saved, content, cause):
         '[{"id": "I50", "text": "heart failure", "synonym": "CHF; HF"},\n'
         ' {"id": "7", "text": "Fabry", "strata": "rare"}]',
         "id,text,synonyms,stratum\nI50,heart failure,CHF|HF,\n7,Fabry,,rare\n",
+        "id,text,stratum,synonyms\nI50,heart failure,,CHF|HF\n7,Fabry,rare\n",
         "Ours\n\nText;ID;Synonym 1;Synonym 2;Stratum\nheart failure;I50;CHF;HF;NA\nFabry;7;;;rare",
         "id,text,synonyms,stratum\nI50,heart failure,\"['CHF', 'HF']\",\n7,Fabry,[],rare\n",
     ],
@@ -84,6 +85,10 @@ def test_a_plain_list_is_a_catalogue(saved):
     [
         ("id,text\n1,gout\n2,\n", "line 3: the text is empty"),
         ("id,text\n1,gout\n1,flu\n", "two conditions have the id '1'"),
+        ("id,text,synonyms\nD61,anaemia, aplastic,", "line 2: 4 cells, but the header has 3"),
+        ("id,text,synonyms\nD61,anaemia, aplastic\nM10,gout", "line 3 leaves off .* line 2 may"),
+        ('id,text,synonyms\nD61,"anaemia,\nS61,cut of 2",', "line 2: a quote joins lines 2 to 3"),
+        ('text,id,synonyms\n"anaemia,D61,\ncut of 2",S61,', "line 2: a quote joins"),
         ("gout\nGout\n", "would split their support"),
         ('{"id": "1"}', "line 1: .*`text`"),
         ('[\n{"text": "é"},\n{"text": "é"},\n\n{"id": "1"}]', "line 5: .*`text`"),

@@ -40,6 +40,40 @@ def test_stray_quotes_never_put_one_patients_words_in_anothers_note(delimiter, n
     assert all("".join(cells).count("secret") <= 1 for cells in rows)
 
 
+@given(
+    st.sampled_from([",", ";", ", ", "; "]),
+    st.sampled_from(list(permutations(["id", "patient", "text"]))),
+    st.lists(st.sampled_from(["", "cut of 2", "pain, worse; 12,000", "a,b;c"]), min_size=2),
+    st.sampled_from(["\n", "\r\n", "\n\n"]),
+)
+def test_stray_quotes_between_commas_are_refused(delimiter, names, texts, line_end):
+    texts = [f"note {text}." for text in texts]
+    texts[0], texts[-1] = '"' + texts[0], texts[-1] + '"'
+    rows = [
+        [{"id": f"ED-{9**number}", "patient": str(number), "text": text}[name] for name in names]
+        for number, text in enumerate(texts)
+    ]
+    with pytest.raises(UnreadableFile, match="line 2: a quote joins"):
+        rows_of(
+            ",;"[";" in delimiter].join(names) + "\n" + line_end.join(map(delimiter.join, rows))
+        )
+
+
+@pytest.mark.parametrize("names", permutations(["id", "patient", "text"]))
+@pytest.mark.parametrize(
+    "text",
+    [
+        "HPI:\nfever, cough, rash",
+        "Fever,\ncough, rash,\nand pain",
+        "WBC 12,000, platelets 250,000\nCK 1,200,000, rising",
+        "Seen today.\nDenies n,v,d.\nLungs clear.\nHome.",
+    ],
+)
+def test_prose_in_quotes_is_one_cell(names, text):
+    row = ",".join(f'"{text}"' if name == "text" else "7" for name in names)
+    assert rows_of(f"{','.join(names)}\n{row}\n")[0][names.index("text")] == text
+
+
 def test_a_quoted_note_with_tabs_and_lines_needs_the_operators_word():
     text = 'id\ttext\n1\t"Na\t140\nK\t4.1"\n'
     with pytest.raises(UnreadableFile, match="a quote joins lines 2 to 3"):

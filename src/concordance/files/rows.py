@@ -24,9 +24,11 @@ _HEADER_ROWS = 20
 _LONGEST_NAME = 100
 _LONGEST_CELL = 1 << 25
 _DELIMITERS = ",;\t|"
-_SELDOM_IN_TEXT = "\t|"
-_BREAK = re.compile(r"[\r\n]")
-_DIGITS = re.compile(r"\d+")
+_IN_PROSE = ",;"
+_QUOTING_ADVICE = "enclose the whole cell in quotes and double each one inside, or use JSON Lines"
+_WIDTH_ADVICE = "give each row one cell for every column, and enclose each text in double quotes"
+_QUOTED_CELL = re.compile(r'"[^"]*"')
+_THOUSANDS = re.compile(r" \d{1,3}(,\d{3})+\b")
 
 
 def json_rows(
@@ -99,8 +101,12 @@ class CsvRows:
     Titles may precede that line. Blank rows are passed over, and so are titles and headers that
     come again, as they do in files that were joined end to end.
 
+    Only a row's width shows that a delimiter or a line break in a text has moved its cells. So no
+    row may be wider than the header, even by empty cells. In `whole_rows`, none may be narrower.
+    Otherwise rows may leave off their last cells, if all the table's prose is in quotes.
+
     `quoted` says whether a double quote opens a cell that may span lines, or is ordinary text.
-    If nobody has said, it opens a cell, unless the lines that it spans could be rows themselves.
+    If nobody has said, it opens a cell, but one that could have swallowed a row is refused.
     """
 
     def __init__(
@@ -109,16 +115,20 @@ class CsvRows:
         lines: Iterator[str],
         layouts: Sequence[Layout],
         quoted: bool | None = None,
-        quoting_advice: str = "put the whole cell in quotes, and double each quote inside it",
+        quoting_advice: str = _QUOTING_ADVICE,
+        whole_rows: bool = False,
     ) -> None:
         csv.field_size_limit(max(csv.field_size_limit(), _LONGEST_CELL))
         self.path = path
         self._lines = lines
+        self._row_lines: list[str] = []
         self._quoted = quoted
         self._quoting_advice = quoting_advice
         titles, self.delimiter, self.names, self.layout = _find_header(path, lines, layouts)
         self.header_line = len(titles) + 1
-        self._fewest_cells = 1 + max(map(self.names.index, self.layout))
+        last_needed = max(map(self.names.index, self.layout))
+        self._fewest_cells = len(self.names) if whole_rows else last_needed + 1
+        self._narrow_line = self._spaced_line = 0  # the latest such rows
         self._titles = [_names_in(title, self.delimiter) for title in titles]
 
     def select(self, *columns: str) -> Iterator[tuple[int, tuple[str, ...]]]:
@@ -135,24 +145,25 @@ class CsvRows:
 
     def __iter__(self) -> Iterator[tuple[int, list[str]]]:
         """The line on which each row starts, and one cell for each name."""
-        width, fewest = len(self.names), self._fewest_cells
-        reader = self._reader()
-        line = self.header_line + 1
+        width, line = len(self.names), self.header_line + 1
         try:
-            for cells in reader:
-                following = self.header_line + reader.line_num + 1
-                if following > line + 1 and self._quoted is None and self._may_be_rows(cells):
+            for cells in self._reader():
+                spanned = len(self._row_lines)
+                if (
+                    spanned > 1
+                    and self._quoted is None
+                    and any(map(self._may_hold_rows, cells, range(width)))
+                ):
                     raise csv.Error(
-                        f"a quote joins lines {line} to {following - 1} into one row, "
+                        f"a quote joins lines {line} to {line + spanned - 1} into one row, "
                         f"though they look like separate rows; {self._quoting_advice}"
                     )
                 if (cells and cells[0].isdigit()) or self._is_data(cells):
-                    if len(cells) != width:
-                        if len(cells) < fewest or any(cells[width:]):
-                            raise csv.Error(f"{len(cells)} cells, but the header has {width}")
-                        cells = (cells + [""] * width)[:width]
+                    if len(cells) != width or self._fewest_cells < width:
+                        self._fill(cells, line)
                     yield line, cells
-                line = following
+                line += spanned
+                self._row_lines.clear()
         except csv.Error as error:
             stray_quote = re.search("expected after|unexpected end", str(error))
             advice = f"; a quote is out of place: {self._quoting_advice}" if stray_quote else ""
@@ -169,12 +180,38 @@ class CsvRows:
 
     def _reader(self) -> Any:
         return csv.reader(
-            self._lines,
+            self._remembered_lines(),
             delimiter=self.delimiter,
             quoting=csv.QUOTE_NONE if self._quoted is False else csv.QUOTE_MINIMAL,
             skipinitialspace=True,
             strict=True,
         )
+
+    def _remembered_lines(self) -> Iterator[str]:
+        for line in self._lines:
+            self._row_lines.append(line)
+            yield line
+
+    def _fill(self, cells: list[str], line: int) -> None:
+        """Adds the cells that a row leaves off, or refuses its width."""
+        width = len(self.names)
+        if not self._fewest_cells <= len(cells) <= width:
+            raise csv.Error(f"{len(cells)} cells, but the header has {width}; {_WIDTH_ADVICE}")
+        if len(cells) < width:
+            self._narrow_line = line
+        if self._is_spaced():
+            self._spaced_line = line
+        if self._narrow_line and self._spaced_line:
+            raise csv.Error(
+                f"line {self._narrow_line} leaves off cells, so a {self.delimiter!r} in line "
+                f"{self._spaced_line} may be part of a text; {_WIDTH_ADVICE}"
+            )
+        cells += [""] * (width - len(cells))
+
+    def _is_spaced(self) -> bool:
+        """Whether this row has a space after a comma or a semicolon that is not in quotes."""
+        outside_quotes = _QUOTED_CELL.sub("", "".join(self._row_lines))
+        return self.delimiter in _IN_PROSE and f"{self.delimiter} " in outside_quotes
 
     def _is_data(self, cells: list[str]) -> bool:
         if max(map(len, cells), default=0) > _LONGEST_NAME:
@@ -186,27 +223,24 @@ class CsvRows:
             raise csv.Error("a second header, with other columns; give each part its own file")
         return True
 
-    def _may_be_rows(self, cells: list[str]) -> bool:
-        """Could a row that spans lines be several rows, with a stray quote in the first and last?
+    def _may_hold_rows(self, cell: str, place: int) -> bool:
+        """Whether a cell's quotes could be two stray ones, in this column of two different rows.
 
-        A cell that has swallowed the start of another row holds a line break and a row's
-        delimiters. Text seldom holds tabs or bars, so with those that is enough, and no such cell
-        gets past. Text is so full of commas and semicolons that a file which doesn't quote them
-        fails on its other rows. There, every line must have a row's cells, with none of prose's
-        spaces, and like ids.
+        Its later lines then start with those rows' earlier cells. In the first column, its earlier
+        lines hold their later cells. With tabs or bars, one such line is enough. With commas, half
+        must be such, and a comma is prose if it is in "12,000" or has a space that the row's lack.
         """
-        if self.delimiter in _SELDOM_IN_TEXT:
-            least = max(self._fewest_cells - 1, 1)
-            return any(cell.count(self.delimiter) >= least for cell in filter(_BREAK.search, cells))
-        joined = self.delimiter.join(cells)
-        lines = list(filter(None, _BREAK.split(joined)))
-        widths = (len(cells), len(self.names))
-        if len(lines) < 2 or any(line.count(self.delimiter) + 1 not in widths for line in lines):
+        if self.delimiter not in cell:
             return False
-        key = self.names.index(self.layout[0])
-        ids = ["".join(line.split(self.delimiter)[key : key + 1]) for line in lines]
-        alike = len(set(map(len, ids))) == 1 or len({_DIGITS.sub("0", id) for id in ids}) == 1
-        return alike and self.delimiter + " " not in joined
+        lines = cell.replace("\r", "\n").split("\n")
+        lines = [line for line in (lines[1:] if place else lines[:-1]) if line]
+        rows = [line for line in lines if line.count(self.delimiter) >= max(place, 1)]
+        if not rows or self.delimiter not in _IN_PROSE:
+            return bool(rows)
+        if 2 * len(rows) >= len(lines) and not self._is_spaced():
+            parting = re.compile(rf"{self.delimiter}\S")
+            rows = [line for line in rows if parting.search(_THOUSANDS.sub("", line))]
+        return 2 * len(rows) >= len(lines)
 
 
 def _find_header(
