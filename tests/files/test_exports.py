@@ -187,7 +187,7 @@ def test_the_plainest_attachment_is_read_and_unreadable_ones_are_reported(read_f
         note("d", content=[{"attachment": {"url": "Binary/7"}}]),
         note("e", content=[attached("Fièvre", charset="latin-1")]),
     )
-    assert [each.text for each in found] == ["\nNo fever & rash\n\nGout\n", "Fièvre"]
+    assert [each.text for each in found] == ["No fever & rash\nGout", "Fièvre"]
     assert list(left_out.values()) == [1, 1, 1]
 
 

@@ -39,7 +39,12 @@ def test_the_rules_are_renumbered_when_a_reading_changes() -> None:
     reader, numbers = new_reader()
     terms, marks, _ = reader.read(sample)
     digest = hashlib.sha256(repr((list(numbers), terms.tolist(), marks.tolist())).encode())
-    assert (RULES.split()[0], digest.hexdigest()[:16]) == ("reading-1", "417c5a4526d14208")
+    assert (RULES.split()[0], digest.hexdigest()[:16]) == ("reading-2", "4822a1679da765b1")
+
+
+def test_what_a_text_denies_can_be_taken_out() -> None:
+    text = "Fever, no rash or cough\n[ ] Asthma [x] Gout. Her aunt had lupus"
+    assert new_reader()[0].affirmed(text) == "Fever, no \n [] [x] Gout. Her aunt had"
 
 
 def test_a_negation_carries_through_a_long_list_of_findings() -> None:

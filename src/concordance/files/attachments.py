@@ -3,18 +3,13 @@
 import binascii
 from email.message import Message
 from functools import lru_cache
-from html.parser import HTMLParser
 
 import msgspec
 
+from concordance.files.markup import html_text
+
 _PLAIN_TYPES = frozenset({"text/plain", "text/markdown"})
 _HTML_TYPES = frozenset({"text/html", "application/xhtml+xml"})
-_BLOCKS = frozenset(
-    {"p", "div", "br", "hr", "li", "dt", "tr", "table", "section", "pre", "blockquote"}
-    | {f"h{level}" for level in range(1, 7)}
-)
-_CELLS = frozenset({"td", "th", "dd"})
-_UNSEEN = frozenset({"script", "style", "title"})
 
 
 class Attachment(msgspec.Struct, rename="camel", frozen=True, gc=False):
@@ -40,7 +35,7 @@ def text_of(attachments: list[Attachment]) -> str:
                     text.encode()  # some character sets can spell half a character
                 except (ValueError, LookupError):
                     raise NoText("whose base64 or character set is wrong") from None
-                return text if wanted is _PLAIN_TYPES else _without_markup(text)
+                return text if wanted is _PLAIN_TYPES else html_text(text)
     if held:
         raise NoText("that are neither plain text nor HTML, such as PDF and RTF")
     if any(each.url for each in attachments):
@@ -53,40 +48,3 @@ def _media_type(content_type: str) -> tuple[str, str]:
     header = Message()
     header["Content-Type"] = " ".join(content_type.split())
     return header.get_content_type(), header.get_content_charset("utf-8")
-
-
-def _without_markup(html: str) -> str:
-    page = _Page()
-    try:
-        page.feed(html)
-        page.close()
-    except AssertionError:  # how the parser rejects a malformed declaration
-        raise NoText("whose HTML is malformed") from None
-    return "".join(page.pieces)
-
-
-class _Page(HTMLParser):
-    """Collects what a browser shows. Blocks end lines, so that a negation ends with its block."""
-
-    def __init__(self) -> None:
-        super().__init__()
-        self.pieces: list[str] = []
-        self._shown = True
-        self._preformatted = False
-
-    def handle_starttag(self, tag: str, attrs: object) -> None:
-        self._pass(tag, opening=True)
-
-    def handle_endtag(self, tag: str) -> None:
-        self._pass(tag, opening=False)
-
-    def handle_data(self, data: str) -> None:
-        if self._shown:
-            self.pieces.append(data if self._preformatted else data.replace("\n", " "))
-
-    def _pass(self, tag: str, *, opening: bool) -> None:
-        if tag in _UNSEEN:
-            self._shown = not opening
-        elif tag == "pre":
-            self._preformatted = opening
-        self.pieces.append("\n" if tag in _BLOCKS else " " if tag in _CELLS else "")

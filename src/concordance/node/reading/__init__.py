@@ -5,7 +5,8 @@ Reading has three steps, and only the first works on characters.
 1. `words` splits text into words and punctuation, and `stems` makes a term of each word. A
    `Reader` does this once for each distinct word.
 2. `cues` lists the phrases that change the meaning of their neighbours, such as "no evidence of".
-   `scopes.h` follows them through a text, and gives each term one byte of marks.
+   `scopes.h` follows them through a text, and gives each term one byte of marks. `forms.h`
+   reads the answers and boxes of forms for it.
 3. `names` finds conditions' names in those terms. It needs no more of the text than the terms and
    their marks, so an index can be written before anyone knows what will be asked.
 """

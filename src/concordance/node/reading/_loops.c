@@ -5,6 +5,8 @@
 
 #include "marks.h"
 #include "phrases.h"
+#include "text.h"
+#include "forms.h"
 #include "scopes.h"
 #include "mentions.h"
 

@@ -18,7 +18,7 @@ from concordance.node.reading.marks import Context
 
 
 class Trait(IntEnum):
-    """Bits that `scopes.h` acts on."""
+    """Bits that `scopes.h` and `forms.h` act on. `text.h` has the same."""
 
     BRIEF = 1 << 0  # its scope ends at a comma, unless the list goes on to an "or"
     NEXT_WORD = 1 << 1  # its scope is one word
@@ -35,6 +35,7 @@ class Trait(IntEnum):
     OPEN_BRACKET = 1 << 12
     CLOSE_BRACKET = 1 << 13
     JOINS = 1 << 14  # a name may span its punctuation, as in "diabetes, type 2"
+    PROMPTS = 1 << 15  # on a form, an answer may follow it
 
 
 class Cue(NamedTuple):
@@ -82,7 +83,7 @@ _NEGATIONS = {
         fails|failed to show|reveal|demonstrate, never had|has, has|have|had not {_FOUND},
         |{_BE} ruled out for, rules out, |{_BE} not found|noted|observed to have,
         |{_BE} unlikely to be|have|represent, {_NOT_DO} believe|think|feel |that |{_SUBJECT},
-        pertinent negatives, unremarkable for, nothing to suggest""",
+        pertinent negatives, unremarkable for, nothing to suggest, denies|negative_for -""",
     Cue(opens=_NEGATED, traits=Trait.BRIEF | Trait.FENCE): f"""
         {_NOT_DO}|{_NOT_BE}|never|without|w/o, rather than, instead of, as opposed to, doubt,
         clear|absence|lack of, inconsistent with, no longer,
@@ -91,7 +92,7 @@ _NEGATIONS = {
     Cue(opens=_NEGATED, behind=Context.NEGATED, traits=Trait.IF_LAST | Trait.FENCE): """
         no|nil|none|denies|denied""",
     Cue(opens=_NEGATED, behind=Context.NEGATED, traits=Trait.IF_LAST | Trait.BRIEF): f"""
-        {_EXCLUDED}|unlikely, not|less likely|suspected, ( - )""",
+        {_EXCLUDED}|unlikely, not|less likely|suspected""",
     Cue(behind=Context.NEGATED, traits=Trait.FENCE): f"""
         is|was|has_been|had_been |now|effectively {_EXCLUDED}, {_EXCLUDED} by|on|with|after,
         |{_BE} not {_FOUND}, {_NOT_BE} {_FOUND}, has|have not been {_FOUND},
@@ -190,12 +191,14 @@ _INERT = {
 _GROUPS = [_NEGATIONS, _RELATIVES, _HYPOTHESES, _HISTORIES, _POSSIBILITIES, _CLOSERS, _INERT]
 _PUNCTUATION = {
     Cue(traits=Trait.COMMA | Trait.CONTINUES): ",",
-    Cue(traits=Trait.COLON): ":",
+    Cue(traits=Trait.COLON | Trait.PROMPTS): ":",
+    Cue(traits=Trait.PROMPTS): "=",
     Cue(traits=Trait.SEMICOLON): ";",
-    Cue(traits=Trait.FULL_STOP): ".!?\0",
+    Cue(traits=Trait.FULL_STOP): ".!\0",
+    Cue(traits=Trait.FULL_STOP | Trait.PROMPTS): "?",
     Cue(traits=Trait.OPEN_BRACKET): "(",
     Cue(traits=Trait.CLOSE_BRACKET): ")",
-    Cue(closes=_DOUBTS, traits=Trait.COMMA): "-",
+    Cue(closes=_DOUBTS, traits=Trait.COMMA | Trait.PROMPTS): "-",
 }
 
 

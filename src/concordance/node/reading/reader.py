@@ -13,19 +13,26 @@ from numpy.typing import NDArray
 from concordance.node.letters import MAX_QUESTION_WORDS
 from concordance.node.reading import _loops, stems
 from concordance.node.reading.cues import cues
-from concordance.node.reading.marks import BREAK, CAPITALS, SENTENCE
+from concordance.node.reading.marks import BREAK, CAPITALS, SENTENCE, Context, contexts
 from concordance.node.reading.phrases import Step, packed
 from concordance.node.reading.spellings import needs_capitals, spellings
-from concordance.node.reading.words import Shape, chunks, is_word_and_stop, spelled_out, tokens
+from concordance.node.reading.words import (
+    NEWLINE,
+    Shape,
+    chunks,
+    is_word_and_stop,
+    spelled_out,
+    tokens,
+)
 
 # Part of every fingerprint. Change the number with any change that could alter a reading.
-RULES = f"reading-1 {stems.VERSION}"
+RULES = f"reading-2 {stems.VERSION}"
 UNKNOWN = 2**32 - 1
 
 _CACHED_TERMS = 20_000
 _LONGEST_CACHED = 40
-_TOKEN = struct.Struct("=IHH")  # `Token` in scopes.h
-_CUE = struct.Struct("=BBBBI")  # `Cue` in scopes.h
+_TOKEN = struct.Struct("=IHH")  # `Token` in text.h
+_CUE = struct.Struct("=BBBBI")  # `Cue` in text.h
 
 
 class Reading(NamedTuple):
@@ -73,6 +80,20 @@ class Reader:
             taken[chunk] = self._tokens[chunk] if short else self._tokens.pack(chunk, left)
             left -= max(1, len(taken[chunk]) // _TOKEN.size)
         return b"".join(filter(None, map(taken.get, found)))
+
+    def affirmed(self, text: str) -> str:
+        """The text without the words that it negates, or gives to a relative."""
+        found = chunks(text)
+        packed_tokens = list(map(self._tokens.__getitem__, found))
+        denied = iter(
+            (contexts(self._mark([b"".join(packed_tokens)]).marks) >= Context.FAMILY).tolist()
+        )
+        kept = []
+        for chunk, each in zip(found, packed_tokens, strict=True):
+            words = [next(denied) for *_, shape in _TOKEN.iter_unpack(each) if shape & Shape.WORD]
+            if not any(words):
+                kept.append(chunk)
+        return " ".join(kept).replace(NEWLINE, "\n")
 
     def spell(self, name: str) -> bytes:
         """The ways to write a name in known terms, for `Names`. Join those of its synonyms."""
@@ -135,7 +156,7 @@ class _PackedTokens(dict[str, bytes]):
 
 
 class _Cues(NamedTuple):
-    """The cues, as `scopes.h` takes them. `keys` numbers their words, from 1."""
+    """The cues, as `text.h` takes them. `keys` numbers their words, from 1."""
 
     keys: dict[str, int]
     phrases: "_loops.Trie"

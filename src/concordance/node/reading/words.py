@@ -12,7 +12,7 @@ MAX_WORD_LENGTH = 64
 
 
 class Shape:
-    """Bits that tell how a token was written. `scopes.h` has the same."""
+    """Bits that tell how a token was written. `text.h` has the same."""
 
     WORD = 1
     UPPER = 2  # two letters or more, all capitals
@@ -22,6 +22,9 @@ class Shape:
     NEWLINE = 32
     INITIAL_DOT = 64  # after one letter or an abbreviation, so it may not end a sentence
     EVERYDAY = 128  # it may be either an everyday word or an acronym
+    YES = 256  # a box, or a word that could be the answer on a form
+    NO = 512
+    PLAIN = 1024  # it is seldom anything but an answer, unlike "denies" or "(-)"
 
 
 class Token(NamedTuple):
@@ -37,7 +40,9 @@ _ABBREVIATIONS = {
 }
 # These make a different condition of the word after them, with or without a hyphen.
 _PREFIXES = "anti|hemi|hyper|hypo|para|peri|post|pre|pseudo|sub"
-_LETTER = rf"[^\0\x20-\x2f\x3a-\x40\x5b-\x60\x7b-\x7f{UNSPACED}]"  # or digit, after `_SPACING`
+_BOXES = "☐☑⊖⊕"
+# A letter or a digit, after `_SPACING`.
+_LETTER = rf"[^\0\x20-\x2f\x3a-\x40\x5b-\x60\x7b-\x7f{_BOXES}{UNSPACED}]"
 _TOKEN = re.compile(
     rf"""(?P<word>
             (?i:(?:{_PREFIXES})-(?=[a-z]))?
@@ -46,15 +51,31 @@ _TOKEN = re.compile(
          )
          (?:(?P<sign>[+-])(?:ve)?(?![\w+-]))?
        | (?<!\w)(?P<ve>[+-])ve(?!\w)
+       | (?P<box>[{_BOXES}])
        | (?P<unspaced>[{UNSPACED}])
+       | (?P<leader>\.{{4,}})  # from a label to its answer
        | (?P<dash>-(?!\w))
        | (?P<query>^\(?\?+(?=\w))
-       | (?P<punctuation>[\0.,;()/?!]|(?<!\d):|:(?!\w))  # not the colon of 2:1""",
+       | (?P<punctuation>[\0.,;()/?!=]|(?<!\d):|:(?!\w))  # not the colon of 2:1""",
     re.VERBOSE,
 )
 _ABBREVIATED = re.compile(rf"(?<![^\W_])(?:[a-z]|{'|'.join(_ABBREVIATIONS)})\.$", re.IGNORECASE)
 _SIGNS = {"+": "positive", "-": "negative"}
 _SPECIAL_SHAPES = dict.fromkeys(EVERYDAY_WORDS, Shape.EVERYDAY) | {"a": Shape.ARTICLE}
+_ANSWERS = {
+    answer: shape
+    for shape, answers in {
+        Shape.YES | Shape.PLAIN: "☑ yes y true",
+        Shape.NO | Shape.PLAIN: "☐ no n false",
+        Shape.YES: "⊕ present positive pos",
+        Shape.NO: "⊖ absent negative neg none nil never denies denied",
+    }.items()
+    for answer in answers.split()
+}
+_TYPED_BOX = re.compile(r"\[(_*|[-+−–xXYN✓✔√✗✘*])\]|\((_+|[-+−–xXYN✓✔√✗✘])(?:ve)?\)")
+_BOX_WITH = {"": "☐", "N": "☐", "+": "⊕"} | dict.fromkeys("-−–", "⊖")
+_SPACED_SQUARE = re.compile(r"\[ {1,4}(?:([-+xX]) )?\]")
+_SPACED_ROUND = re.compile(r"\( {1,4}(?:([-+xX]) )?\)")
 _SAME_AS = {
     "(": "[{",
     ")": "]}",
@@ -64,18 +85,24 @@ _SAME_AS = {
     ".": "。",
     ",": "、",
     ";": "•|",
+    "☐": "☐□❏⬜",
+    "☑": "☑☒✓✔✅",
     "alpha": "α",
     "beta": "β",
     "gamma": "γ",
 }
 _SPACING = Spacing(
-    {ord(kept): kept for kept in "\0.,:;()/?!+-'"}
+    {ord(kept): kept for kept in "\0.,:;()/?!+-'=⊖⊕"}
     | {ord(sign): plain for plain, signs in _SAME_AS.items() for sign in signs}
 )
 
 
 def chunks(text: str) -> list[str]:
     """The runs between spaces. Each one's tokens depend on nothing around it."""
+    if "[" in text:  # far quicker than a search
+        text = _SPACED_SQUARE.sub(r"[\1]", text)
+    if "(" in text:
+        text = _SPACED_ROUND.sub(r"[\1]", text)
     return f" {NEWLINE} ".join(text.splitlines()).split()
 
 
@@ -86,7 +113,7 @@ def tokens(chunk: str) -> Iterator[Token]:
     elif chunk.isalnum():
         yield from _words(chunk)
         return
-    chunk = chunk.translate(_SPACING)
+    chunk = _TYPED_BOX.sub(_as_box, chunk).translate(_SPACING)
     for found in _TOKEN.finditer(chunk):
         if word := found["word"] or found["unspaced"]:
             yield from _words(word)
@@ -95,6 +122,10 @@ def tokens(chunk: str) -> Iterator[Token]:
                 yield Token(found["sign"], Shape.WORD)
         elif found["ve"]:
             yield Token(_SIGNS[found["ve"]], Shape.WORD)
+        elif found["box"]:
+            yield Token(found[0], _ANSWERS[found[0]])
+        elif found["leader"]:
+            yield Token("?", 0)
         elif found["query"]:
             yield Token("query", 0)  # the cue, with no term
         elif found[0] == NEWLINE:
@@ -116,13 +147,18 @@ def spelled_out(word: str) -> str:
     return _SIGNS.get(word, word)
 
 
+def _as_box(typed: re.Match[str]) -> str:
+    """`[]`, `[x]`, `(-)` and the like, each as one character."""
+    return _BOX_WITH.get((typed[1] or typed[2] or "").strip("_"), "☑")
+
+
 def _words(written: str) -> Iterator[Token]:
     """One word, or two if the first is "non", which is a cue however it is attached."""
     written = written.removesuffix("'s").removesuffix("'S").replace("'", "").replace("-", "")
     if len(written) > 2 and written[-1] == "s" and written[:-1].isupper():
         written = written[:-1]  # UTIs
     word = written.casefold()[:MAX_WORD_LENGTH]
-    shape = Shape.WORD | _SPECIAL_SHAPES.get(word, 0)
+    shape = Shape.WORD | _SPECIAL_SHAPES.get(word, 0) | _ANSWERS.get(word, 0)
     if written != written.upper():
         shape |= Shape.LOWER
     elif len(written) > 1 and written.isupper() and written.isalpha():

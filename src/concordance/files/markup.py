@@ -1,0 +1,156 @@
+"""A note as its writer saw it, without HTML's tags or a database's backslashes."""
+
+import re
+from collections import Counter
+from html.parser import HTMLParser
+from typing import NamedTuple
+
+_HEADINGS = {"h1", "h2", "h3", "h4", "h5", "h6", "dt", "hr"}
+_LISTS = {"ul", "ol", "dl", "table"}
+_ITEMS = {"li", "dd", "tr"}
+_PARAGRAPHS = {
+    "p",
+    "div",
+    "pre",
+    "section",
+    "article",
+    "blockquote",
+    "fieldset",
+    "legend",
+    "caption",
+}
+_BLOCKS = _HEADINGS | _LISTS | _ITEMS | _PARAGRAPHS
+_CELLS = {"td", "th"}
+_UNSEEN = {"script", "style", "title", "template", "del", "s", "strike"}
+_EMPTY = {"br", "hr", "input", "img", "meta", "link", "col", "wbr"}
+_UNSEEN_STYLE = re.compile(r"(?i)line-through|display: *none|visibility: *hidden")
+_KEPT_LINES_STYLE = re.compile(r"(?i)white-space: *pre")
+_GAPS = _NOTHING, _SPACE, _CELL, _LINE, _BLANK_LINE = "", " ", " - ", "\n", "\n\n"
+
+_INLINE = {"a", "b", "i", "u", "em", "strong", "span", "font", "label"}
+_TAGS = "|".join(sorted({"html", "body", *_BLOCKS, *_CELLS, *_UNSEEN, *_INLINE}))
+_HTML = re.compile(rf"(?i)<(/({_TAGS})|br ?/?|p|li)>")
+_LAID_OUT = re.compile(rf"(?i)\A\s*<([!?]|(html|head|body|{'|'.join(sorted(_BLOCKS))})\b)|<br\b")
+_ESCAPES = dict(zip("nrtfvb\\\"'", "\n\r\t\f\v\b\\\"'", strict=True))
+_ESCAPE = re.compile(r"(?s)\\(.)")
+_SURE_ESCAPE = re.compile(r"\\[nrt](?![a-z])|(?<!\b[A-Z]:)\\n")  # not "fever\rash" or "C:\notes"
+
+
+def plain_text(note: str) -> str:
+    """For a note whose source doesn't say how it is written. Plain text comes back as it is."""
+    if "\\" in note and _is_escaped(note):
+        note = _ESCAPE.sub(lambda found: _ESCAPES[found[1]], note)
+    if "<" in note and _HTML.search(note):
+        return html_text(note if _LAID_OUT.search(note) else f"<pre>{note}")
+    return note
+
+
+def _is_escaped(note: str) -> bool:
+    """PostgreSQL's COPY, like other databases' dumps, leaves no line break or backslash bare."""
+    only_escapes = _ESCAPES.keys() >= set(_ESCAPE.findall(note))
+    return only_escapes and "\n" not in note.rstrip() and bool(_SURE_ESCAPE.search(note))
+
+
+def html_text(html: str) -> str:
+    """What a browser shows, less what is struck out, laid out as a typist would."""
+    page = _Page()
+    page.feed(html.replace("<![", "<!_["))  # a comment to browsers, but an error to the parser
+    page.close()
+    return "".join(page.pieces).lstrip()
+
+
+class _Element(NamedTuple):
+    tag: str
+    is_seen: bool
+    keeps_lines: bool
+    start: int  # in the page's pieces
+
+
+class _Page(HTMLParser):
+    """A block is a line, which ends a negation. Only a blank line ends a heading's section.
+
+    So one comes before a heading, and after a list or anything else that holds several lines.
+    Within a list it comes only after an item that has a heading of its own.
+    """
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.pieces: list[str] = []
+        self._open = [_Element("", True, False, 0)]
+        self._open_tags = Counter[str]()
+        self._gap = _NOTHING  # the widest that is due before the next text
+        self._may_wrap = False  # whether that gap is no more than a `br`
+        self._line_start = 0  # of the latest line, in the pieces
+        self._heading_start = -1  # of the latest that ends with a colon
+
+    def handle_starttag(self, tag: str, attrs: list[tuple[str, str | None]]) -> None:
+        if self._open[-1].tag == tag and tag in {"p", "option", *_ITEMS, *_CELLS}:
+            self.handle_endtag(tag)  # their end tags are optional
+        given, parent = dict(attrs), self._open[-1]
+        style = given.get("style") or ""
+        is_unseen = tag in _UNSEEN or "hidden" in given or _UNSEEN_STYLE.search(style)
+        is_seen = parent.is_seen and not (
+            is_unseen or (tag == "option" and "selected" not in given)
+        )
+        if is_seen and tag == "br":
+            self._break_line()
+        elif is_seen and tag == "input" and given.get("type") in ("checkbox", "radio"):
+            self.handle_data(" ☑ " if "checked" in given else " ☐ ")
+        elif is_seen and tag in _BLOCKS | _CELLS:
+            self._widen(_BLANK_LINE if tag in _HEADINGS else _CELL if tag in _CELLS else _LINE)
+        if tag not in _EMPTY:
+            keeps_lines = (
+                parent.keeps_lines or tag == "pre" or bool(_KEPT_LINES_STYLE.search(style))
+            )
+            self._open.append(_Element(tag, is_seen, keeps_lines, len(self.pieces)))
+            self._open_tags[tag] += 1
+
+    def handle_endtag(self, tag: str) -> None:
+        while self._open_tags[tag]:
+            ended = self._open.pop()
+            self._open_tags[ended.tag] -= 1
+            if ended.is_seen:
+                self._widen(self._gap_after(ended))
+            if ended.tag == tag:
+                return
+
+    def handle_data(self, data: str) -> None:
+        element = self._open[-1]
+        if not element.is_seen:
+            return
+        if data == "\xa0" and "\n" in self._gap and element.tag in _PARAGRAPHS:
+            self._widen(_BLANK_LINE)  # how editors write an empty line
+        keeps_lines = element.keeps_lines and not (data.isspace() and "\n" in self._gap)
+        for number, line in enumerate(re.split(r"\r\n?|\n", data) if keeps_lines else [data]):
+            if number:
+                self._break_line()
+            if line[:1].isspace():
+                self._widen(_SPACE)
+            if words := " ".join(line.split()):
+                self._write(words)
+                self._gap = _SPACE if line[-1].isspace() else _NOTHING
+
+    def _gap_after(self, ended: _Element) -> str:
+        is_long = self._line_start > ended.start
+        if self._open_tags["li"] or ended.tag in _ITEMS:
+            ends_section = is_long and self._heading_start == ended.start
+        else:
+            ends_section = ended.tag in _LISTS or (is_long and ended.tag in _PARAGRAPHS | _CELLS)
+        return _BLANK_LINE if ends_section else _LINE if ended.tag in _BLOCKS else _NOTHING
+
+    def _break_line(self) -> None:
+        self._may_wrap = "\n" not in self._gap
+        self._gap = _LINE if self._may_wrap else _BLANK_LINE
+
+    def _widen(self, gap: str) -> None:
+        self._may_wrap &= "\n" not in gap
+        self._gap = max(self._gap, gap, key=_GAPS.index)
+
+    def _write(self, words: str) -> None:
+        if self.pieces and self._gap == _LINE and not self._may_wrap and words[0].islower():
+            words = f"- {words}"  # or it would be read as the rest of a wrapped line
+        if "\n" in self._gap:
+            self._line_start = len(self.pieces)
+        self.pieces.append(self._gap + words)
+        if words.endswith(":"):
+            self._heading_start = self._line_start
