@@ -7,7 +7,8 @@ Install the `embeddings` extra, put this file on the node's PYTHONPATH, and add 
 
 Each candidate is described by its name, and by the words that are typical of the patients who had
 it. Its weight grows with the likeness of that description to the question. No note is embedded,
-since anyone who knew a note could recognise its vector in the scores.
+since anyone who knew a note could recognise its vector in the scores. The model finds "no fever"
+much like "fever", so what a question or a note denies is taken out first.
 
 Options, which go in `options = { ... }`:
 
@@ -30,8 +31,10 @@ from huggingface_hub import hf_hub_download
 from tokenizers import Tokenizer, Truncation
 
 from concordance.node.plugins import (
+    READING_RULES,
     Condition,
     PrivacyFloor,
+    affirmed,
     best_places,
     labels,
     stored_documents,
@@ -86,7 +89,8 @@ class Ranker(NamedTuple):
     sharpness: float
 
     def weights(self, question: str) -> np.ndarray:
-        return np.exp(self.sharpness * (self.vectors @ self.model.embed(question)))
+        asked = self.model.embed(affirmed(question[:MOST_CHARACTERS]))
+        return np.exp(self.sharpness * (self.vectors @ asked))
 
     def best(self, question: str, count: int) -> tuple[list[int], np.ndarray]:
         weights = self.weights(question)
@@ -101,14 +105,14 @@ class EmbeddingScorer:
         self, snapshot: Path, min_patients: int, model: str, sharpness: float, most_notes: int
     ) -> None:
         self._snapshot, self._model, self._sharpness = snapshot, open_model(model), sharpness
-        digest, count = hashlib.sha256(self._model.digest), 0
+        digest, count = hashlib.sha256(self._model.digest + READING_RULES.encode()), 0
         for note in stored_documents(snapshot):
             digest.update(repr(note).encode())
             count += 1
         self.fingerprint = digest.hexdigest()  # the node adds the options itself
         self._stride = max(1, -(-count // most_notes))
         sample = islice(stored_documents(snapshot), 0, None, self._stride)
-        self._floor = PrivacyFloor(sample, min_patients)
+        self._floor = PrivacyFloor(sample, min_patients, lambda note: words(affirmed(note.text)))
         self._vector = lru_cache(REMEMBERED_TEXTS)(lambda text: self._vectors([Condition(text)]))
 
     def score(self, question: str, candidates: Sequence[str]) -> np.ndarray:

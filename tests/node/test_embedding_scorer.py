@@ -48,6 +48,28 @@ def test_a_question_finds_notes_with_which_it_shares_no_word(tmp_path, options):
         assert dict(pairs(reply))[place] > 700
 
 
+@pytest.mark.parametrize(
+    "question",
+    [
+        "Headache. No dyspnoea, wheezing or shortness of breath.",
+        "Dyspnoea: No Wheezing: No Headache: Yes",
+        "My head hurts. My father had dyspnoea and wheezing.",
+    ],
+)
+def test_what_a_question_denies_does_not_count(tmp_path, question):
+    assert hospital(tmp_path, patients=12).scorer.score(question, list(FINDINGS)).argmax() == 1
+
+
+def test_what_the_notes_deny_does_not_describe_a_condition(tmp_path):
+    notes = [
+        Document(f"{name} {n}", f"{text}. Diagnosis: {name}.", f"{name} {n}")
+        for name, text in zip(FINDINGS, ["Rash. No dyspnoea or wheezing", "Cough"], strict=True)
+        for n in range(12)
+    ]
+    scorer = open_configured(config_with(tmp_path), snapshot_of(tmp_path, notes)).scorer
+    assert scorer.score("dyspnoea and wheezing", list(FINDINGS)).argmax() == 1
+
+
 def test_four_patients_with_many_notes_say_no_more_than_an_empty_hospital(tmp_path):
     request = [("Dyspnoea and wheezing", list(FINDINGS))]
     empty, four, five = (hospital(tmp_path, patients, notes_each=3) for patients in (0, 4, 5))

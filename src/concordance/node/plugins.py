@@ -9,14 +9,18 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Hashable, Iterable
 
 from concordance.files.documents import Document
+from concordance.node.reading import RULES as READING_RULES
+from concordance.node.reading import Reader
 from concordance.node.scorer import best_places
 from concordance.node.search.documents import labels, stored_documents
 from concordance.wire.catalogue import Condition
 
 __all__ = [
+    "READING_RULES",
     "Condition",
     "Document",
     "PrivacyFloor",
+    "affirmed",
     "best_places",
     "labels",
     "stored_documents",
@@ -26,6 +30,12 @@ __all__ = [
 # A feature that reaches the floor only by chance would point to each patient who has it.
 _LEAST_SHARE = 0.3
 _LEAST_LIFT = 5
+_READER = Reader(lambda term: 0)
+
+
+def affirmed(text: str) -> str:
+    """The text without what it negates or gives to a relative. `READING_RULES` is its version."""
+    return _READER.affirmed(text)
 
 
 def words(text: str) -> set[str]:
