@@ -14,6 +14,7 @@ import argparse
 import asyncio
 import re
 import string
+from datetime import UTC, datetime, timedelta
 
 from aiohttp import web
 
@@ -29,6 +30,7 @@ SERVICE = {
     },
 }
 WAIT_S = 1.5  # the chart is opening, and the client alone would try paused hubs for 10 s
+DAYS = 30  # an older finding is taken to belong to another illness
 
 # An Observation with any other status has no result yet, was withdrawn, or may have been.
 WITH_RESULT = {"preliminary", "final", "amended", "corrected"}
@@ -39,6 +41,8 @@ ABSENT = {"2667000", "260385009", "260415000", "373067005", "neg", "nd", "n"}
 ABSENT |= {"absent", "negative", "not detected", "no", "none", "normal"}
 # With one of these as its code, an Observation's value is the finding.
 ASSERTIONS = {"assertion", "75321-0", "75325-1", "404684003"}
+# In free text, these may be a record number, a date or a person's name.
+PERSONAL = re.compile(r"\d{3}|\d[-/.]\d+[-/.]\d|@|(?:[\w,:]|\b[DM]rs?\.|\bMs\.) [A-Z][a-z]")
 
 
 class NoFindings(Exception):
@@ -46,8 +50,9 @@ class NoFindings(Exception):
 
 
 def name_of(concept):
+    """A code's own name comes first, since `text` is whatever someone typed."""
     displays = (coding.get("display") for coding in concept.get("coding", []))
-    return concept.get("text") or next(filter(None, displays), None)
+    return next(filter(None, displays), concept.get("text"))
 
 
 def terms_of(*concepts):
@@ -55,6 +60,27 @@ def terms_of(*concepts):
     codings = [coding for concept in concepts for coding in concept.get("coding", [])]
     terms = [coding.get(field, "") for coding in codings for field in ("code", "display")]
     return {term.lower().strip() for term in terms + [each.get("text", "") for each in concepts]}
+
+
+def may_identify(name, observation):
+    """Whether a finding's name is free text that could say who the patient is."""
+    concepts = (observation["code"], observation.get("valueCodeableConcept", {}))
+    if any(each.get("display") == name for one in concepts for each in one.get("coding", [])):
+        return False
+    patient = re.findall(r"\w\w+", observation.get("subject", {}).get("display", "").lower())
+    return bool(PERSONAL.search(name) or set(patient) & set(re.findall(r"\w+", name.lower())))
+
+
+def time_of(observation, now):
+    """When it was last seen, or None. A bare year or month counts from its first day."""
+    period = observation.get("effectivePeriod", {})
+    if period and "end" not in period:
+        return now  # it goes on
+    fields = ("effectiveDateTime", "effectiveInstant", "issued")
+    if written := period.get("end") or next(filter(None, map(observation.get, fields)), None):
+        time = datetime.fromisoformat(written + "-01-01"[len(written) - 4 :])
+        return time if time.tzinfo else time.replace(tzinfo=UTC)
+    return None
 
 
 def read_finding(observation):
@@ -79,10 +105,14 @@ def read_finding(observation):
     return name, True if is_assertion or not has_more else None
 
 
-def findings_in(bundle):
-    """Whether the patient has each finding, by name. The newest comes first, and decides."""
+def findings_in(bundle, days=DAYS):
+    """Whether the patient has each recent finding, by name. The newest Observation decides.
+
+    An EHR need not sort them. Those with no date come last, in the bundle's order.
+    """
     resources = [bundle, *(entry.get("resource", {}) for entry in bundle.get("entry", []))]
-    findings = {}
+    now, dated = datetime.now(UTC), []
+    oldest = now - timedelta(days)
     for resource in resources:
         kind = resource.get("resourceType")
         if kind == "OperationOutcome":
@@ -90,15 +120,24 @@ def findings_in(bundle):
             if resource is bundle or severities & {"error", "fatal"}:
                 raise NoFindings("The EHR reported an error when it looked for them.")
         elif kind == "Observation" and resource.get("status", "final") in WITH_RESULT:
-            name, is_present = read_finding(resource)
-            findings.setdefault(name, is_present if name else None)
+            dated.append((time_of(resource, now) or oldest, resource))
+    findings = {}
+    for time, observation in sorted(dated, key=lambda each: each[0], reverse=True):
+        if time < oldest:
+            break
+        name, is_present = read_finding(observation)
+        findings.setdefault(
+            name, None if not name or may_identify(name, observation) else is_present
+        )
     return findings
 
 
-def question_for(bundle):
-    """Uses only the findings' names, because every hospital sees the question."""
-    names = ", ".join(name for name, is_present in findings_in(bundle).items() if is_present)
-    return names and f"Patient with {names}. What is the likely cause?"
+def question_for(bundle, days=DAYS):
+    """Only the findings' names: every hospital sees the question, and searches for each word.
+
+    Each is a sentence, so that the "no" of "no appetite" doesn't reach the next.
+    """
+    return ". ".join(name for name, is_present in findings_in(bundle, days).items() if is_present)
 
 
 def as_plain_markdown(text):
@@ -147,11 +186,11 @@ async def card_for(client, question, wait_s=WAIT_S):
     return card(summary, unusual, supported, precautions, note, *not_excluded)
 
 
-async def cards_for(client, bundle, wait_s=WAIT_S):
+async def cards_for(client, bundle, wait_s=WAIT_S, days=DAYS):
     try:
-        question = question_for(bundle)
-        unclear = list(findings_in(bundle).values()).count(None)
-        left_out = f"Findings left out, as not clearly present or absent: {unclear}."
+        question = question_for(bundle, days)
+        unclear = list(findings_in(bundle, days).values()).count(None)
+        left_out = f"Findings left out, as personal or not clearly present or absent: {unclear}."
         if unclear and not question:
             raise NoFindings(left_out)
     except NoFindings as cause:
@@ -162,7 +201,7 @@ async def cards_for(client, bundle, wait_s=WAIT_S):
     return [{**shown, "detail": f"{shown['detail']}\n\n{left_out}"} if unclear else shown]
 
 
-def make_app(client, origins=(), wait_s=WAIT_S):
+def make_app(client, origins=(), wait_s=WAIT_S, days=DAYS):
     async def discover(request):
         return web.json_response({"services": [SERVICE]})
 
@@ -171,7 +210,7 @@ def make_app(client, origins=(), wait_s=WAIT_S):
             prefetch = (await request.json()).get("prefetch", {})
             if "findings" not in prefetch:
                 return web.json_response({"error": "the prefetch `findings` is needed"}, status=412)
-            cards = await cards_for(client, prefetch["findings"] or {}, wait_s)
+            cards = await cards_for(client, prefetch["findings"] or {}, wait_s, days)
         except (ValueError, AttributeError, LookupError, TypeError, RecursionError):
             error = "not a CDS Hooks request with a FHIR bundle"
             return web.json_response({"error": error}, status=400)
@@ -212,6 +251,9 @@ if __name__ == "__main__":
         "--origin", action="append", default=[], help="a web origin to allow; by default, none"
     )
     parser.add_argument("--wait", type=float, default=WAIT_S, help="seconds to wait for the hubs")
+    parser.add_argument("--days", type=int, default=DAYS, help="how old a finding may be")
     given = parser.parse_args()
-    service = make_app(AsyncClient.from_profile(given.profile), given.origin, given.wait)
+    service = make_app(
+        AsyncClient.from_profile(given.profile), given.origin, given.wait, given.days
+    )
     web.run_app(service, host="127.0.0.1", port=given.port)

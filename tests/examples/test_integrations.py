@@ -9,6 +9,7 @@ import sys
 import urllib.error
 import urllib.request
 from contextlib import suppress
+from datetime import UTC, datetime, timedelta, timezone
 
 import pytest
 from aiohttp.test_utils import TestClient, TestServer
@@ -46,7 +47,7 @@ def test_the_cds_service_shows_the_set_for_a_patients_findings(make_cluster, is_
         calibrate(cluster, default_candidates=case.candidates)
     bundle = {"entry": [observation(case.question), observation("fever", present=False)]}
     question = cds_hooks.question_for(bundle)
-    assert question == f"Patient with {case.question}. What is the likely cause?"
+    assert question == case.question
     with Client.from_profile(cluster.profile) as client:
         expected = sorted(kept.text for kept in client.ask(question).answers)
 
@@ -134,13 +135,49 @@ NOT_PRESENT = [
 
 @pytest.mark.parametrize("fields", PRESENT + NOT_PRESENT, ids=str)
 def test_only_a_finding_that_the_patient_has_is_asked(fields):
-    asked = "Patient with fever. What is the likely cause?" if fields in PRESENT else ""
+    asked = "fever" if fields in PRESENT else ""
     assert cds_hooks.question_for(bundle_of(fields)) == asked
 
 
 def test_the_newest_valid_observation_of_a_finding_decides():
     assert not cds_hooks.question_for(bundle_of({"valueBoolean": False}, {}))
     assert cds_hooks.question_for(bundle_of({"valueBoolean": False, "status": "cancelled"}, {}))
+
+
+def ago(hours, zone=UTC):
+    return (datetime.now(zone) - timedelta(hours=hours)).isoformat()
+
+
+def test_dates_decide_which_is_newest_whatever_the_order_and_the_zone():
+    earlier = {"effectiveDateTime": ago(3, timezone(timedelta(hours=10))), "issued": ago(0)}
+    for later in ({"effectiveInstant": ago(1)}, {"effectivePeriod": {"start": ago(9000)}}):
+        for present in (True, False):
+            both = [earlier | {"valueBoolean": not present}, later | {"valueBoolean": present}]
+            for order in (both, both[::-1]):
+                assert cds_hooks.question_for(bundle_of(*order)) == "fever" * present
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [
+        *({"effectiveDateTime": each} for each in ("2015", "2015-03", "2015-03-01", ago(31 * 24))),
+        {"effectivePeriod": {"start": "2015", "end": "2016-01-01T10:00:00Z"}},
+        {"issued": "2015-03-01T10:00:00.123+01:00"},
+    ],
+)
+def test_an_old_finding_is_not_asked(fields):
+    assert not cds_hooks.question_for(bundle_of(fields))
+    assert cds_hooks.question_for(bundle_of(fields), days=100_000) == "fever"
+
+
+@pytest.mark.parametrize(
+    "text", ["rash, MRN 8812345", "rash, born 1/2/80", "rash on Mr. Doe", "roe has a rash"]
+)
+def test_free_text_that_may_identify_the_patient_is_not_asked(text):
+    typed = {"code": {"text": text}, "subject": {"display": "R. Roe"}}
+    assert cds_hooks.question_for(bundle_of({}, typed)) == "fever"
+    typed["code"]["coding"] = [{"display": "Positive Murphy sign"}]
+    assert cds_hooks.question_for(bundle_of({}, typed)) == "fever. Positive Murphy sign"
 
 
 def with_service(test, **settings):
