@@ -59,7 +59,7 @@ def test_stray_quotes_between_commas_are_refused(delimiter, names, texts, line_e
         )
 
 
-@pytest.mark.parametrize("names", permutations(["id", "patient", "text"]))
+@pytest.mark.parametrize("names", list(permutations(["id", "patient", "text"])))
 @pytest.mark.parametrize(
     "text",
     [
