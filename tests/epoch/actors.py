@@ -13,6 +13,7 @@ from concordance.epoch.store import DiskError, Store, calibration_name, record_n
 from concordance.hub.access import Access
 from concordance.hub.config import TokenEntry
 from concordance.hub.consensus.archive import Epoch
+from concordance.hub.consensus.backup import back_up
 from concordance.hub.consensus.orders import OrderExchange
 from concordance.hub.consensus.peers import Peers
 from concordance.hub.consensus.replication import Replication
@@ -217,6 +218,10 @@ class Hub:
         copy = self.folder.with_name(f"{self.name}-copy")
         shutil.rmtree(copy, ignore_errors=True)
         return shutil.copytree(self.folder, copy)
+
+    def back_up(self, path):
+        self.orders.write(*self.orders.unwritten())  # a real hub makes the file even with no orders
+        return back_up(self.store, path)
 
     def has(self, record):
         names = (

@@ -79,6 +79,35 @@ def test_p4_backup_and_restore(make_cluster, tmp_path):
     assert [epoch_served(cluster, hub) for hub in cluster.hubs] == [2, 2, 2]
 
 
+def test_no_backup_lacks_a_revocation_without_saying_so(make_cluster, tmp_path):
+    cluster = make_cluster()
+    calibrate(cluster, 300)
+    config, backup = cluster.config_path("hub-0"), tmp_path / "backup.zip"
+    done = concordance("hub", "backup", config, backup)
+    assert ("0 standing orders" in done.stdout, done.stderr) == (True, "")
+    with Client.from_profile(cluster.profile) as client:
+        client.revoke_token(next(each.name for each in client.tokens() if each.role == "ask"))
+
+    (cluster.processes["hub-0"].data_dir / "orders.sqlite").unlink()
+    assert "would let revoked" in concordance("hub", "backup", config, backup, check=False).stderr
+    cluster.kill(*cluster.hubs)
+    cluster.restart("hub-0", wait=False)  # with no replica to give it the orders
+    note = cluster.processes["hub-0"].data_dir / "behind"
+    eventually(note.read_text)
+    assert concordance("hub", "backup", config, backup, check=False).returncode == 1
+
+    cluster.restart("hub-1", "hub-2")
+    eventually(lambda: not note.read_text())
+    done = concordance("hub", "backup", config, backup)
+    assert ("1 standing orders" in done.stdout, done.stderr) == (True, "")
+
+    cluster.kill("hub-1", "hub-2")
+    eventually(note.read_text)
+    assert "may have been behind" in concordance("hub", "backup", config, backup).stderr
+    cluster.kill("hub-0")
+    assert "may have been behind" in concordance("hub", "restore", config, backup).stderr
+
+
 def test_p3_a_wiped_replica_recovers_20000_questions_over_its_real_links(make_cluster):
     cluster = make_cluster()
     known = [each for each in labelled(cluster, "calibration") if each.group != "rare"]

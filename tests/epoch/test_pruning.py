@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from concordance.hub.consensus.backup import back_up, restore
+from concordance.hub.consensus.backup import restore
 from concordance.hub.refusal import HubRefusal
 from tests.epoch.builders import make_calibration
 from tests.epoch.world import simulate, story
@@ -30,7 +30,7 @@ def test_no_replica_or_backup_brings_a_pruned_calibration_back(tmp_path, comebac
     async def main(world):
         a, _, c = await five_calibrations(world)
         old_disk = c.copy_disk()
-        back_up(c.store, tmp_path / "backup.zip")
+        c.back_up(tmp_path / "backup.zip")
         if comeback == "restart":
             await c.kill()
         await a.prune(keep=2)

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from concordance.epoch.codec import calibration_digest
 from concordance.hub.consensus.archive import Epoch
-from concordance.hub.consensus.backup import back_up, restore
+from concordance.hub.consensus.backup import restore
 from concordance.hub.consensus.peers import NoMajority
 from concordance.hub.refusal import HubRefusal
 from tests.epoch.builders import make_calibration
@@ -276,15 +276,15 @@ async def test_p4_restoring_an_old_backup_does_not_take_the_epoch_backwards(worl
     await world.agreed()
     await asyncio.sleep(1)
     backup = a.folder.parent / "backup.zip"
-    assert back_up(a.store, backup) == (1, [])
+    assert (made := a.back_up(backup)) == (1, 0, 0, [])
     second = await a.calibrate("second")
     await world.agreed()
     await asyncio.sleep(1)
     await a.kill()
-    assert restore(a.store, backup) == (1, 2)
+    assert restore(a.store, backup) == (made, 2)
     await b.kill()
     shutil.rmtree(b.folder)
-    assert restore(b.store, backup) == (1, 1)
+    assert restore(b.store, backup) == (made, 1)
     a.start()
     b.start()
     assert await world.agreed() == second.record
@@ -296,7 +296,7 @@ def test_p4_after_losing_every_disk_a_backup_is_served_only_if_current(tmp_path,
         a = world.hubs[0]
         await a.calibrate("first")
         await asyncio.sleep(1)
-        back_up(a.store, tmp_path / "backup.zip")
+        a.back_up(tmp_path / "backup.zip")
         if not backup_is_current:
             await a.calibrate("second")
         for hub in world.hubs:
@@ -334,7 +334,7 @@ async def test_p4_no_number_is_used_again_after_a_restore_though_nodes_forgot_it
     a = world.hubs[0]
     first = await a.calibrate("first")
     await asyncio.sleep(1)
-    back_up(a.store, backup := a.folder.parent / "backup.zip")
+    a.back_up(backup := a.folder.parent / "backup.zip")
     for disaster in range(2):
         for label in ("second", "third"):
             lost = await a.calibrate(f"{label} {disaster}")

@@ -19,6 +19,7 @@ from concordance.epoch.state import Promise, State
 from concordance.epoch.store import Damaged, DiskError, Store, calibration_name
 from concordance.errors import ConcordanceError
 from concordance.hub.consensus.backup import back_up, restore
+from concordance.hub.consensus.summary_store import SummaryStore
 from concordance.hub.orders.standing import StandingOrders
 from concordance.wire.messages import Order
 from tests.epoch.builders import make_calibration
@@ -184,13 +185,55 @@ def test_a_backup_names_damaged_history_and_refuses_a_damaged_active_epoch(store
         back_up(store, target)
     restore(store, BACKUP)
     first, second = sorted(store.folder.glob("record-*"))
+    assert back_up(store, target).gaps == []
     first.write_bytes(b"")
-    assert back_up(store, target) == (2, [first.name])
+    assert back_up(store, target).gaps == [
+        "the backup lacks these epochs, as missing or damaged: 1"
+    ]
     good = target.read_bytes()
     second.write_bytes(b"")
     with pytest.raises(Damaged, match="no sound copy of epoch 2"):
         back_up(store, target)
     assert target.read_bytes() == good
+
+
+@pytest.mark.parametrize("kind", ["record", "calibration"])
+def test_a_past_epoch_that_was_deleted_by_hand_is_named_at_backup_and_at_restore(
+    store, tmp_path, kind
+):
+    restore(store, BACKUP)
+    first = min(store.folder.glob("record-*"))
+    record = msgspec.msgpack.decode(first.read_bytes())
+    calibration = store.folder / calibration_name(record["calibration_digest"])
+    (first if kind == "record" else calibration).unlink()
+    made = back_up(store, target := tmp_path / "backup.zip")
+    assert made.gaps == ["the backup lacks these epochs, as missing or damaged: 1"]
+    assert restore(Store(tmp_path / "empty", "test"), target) == (made, 2)
+
+
+@pytest.mark.parametrize("name", ["orders.sqlite", "audit/summaries.sqlite"])
+@pytest.mark.parametrize("harm", ["deleted", "emptied", "cut", "overwritten"])
+def test_a_backup_is_refused_if_its_orders_or_summaries_are_harmed(store, tmp_path, name, harm):
+    data_dir, target = store.folder.parent, tmp_path / "backup.zip"
+    summaries = SummaryStore(data_dir / "audit", data_dir)
+    restore(store, SAMPLES / "backup-2.zip", summaries)
+    (data_dir / "behind").touch()  # as any hub leaves it
+    assert back_up(store, target, summaries) == (2, 1, 12, [])
+    good, whole = target.read_bytes(), (path := data_dir / name).read_bytes()
+    path.unlink()
+    if harm != "deleted":
+        sizes = {"emptied": 0, "cut": len(whole) // 2, "overwritten": len(whole) // 2}
+        path.write_bytes(whole[: sizes[harm]].ljust(len(whole) * (harm == "overwritten"), b"x"))
+    with pytest.raises(ConcordanceError, match=name):
+        back_up(store, target, summaries)
+    assert target.read_bytes() == good
+
+
+def test_a_restore_neither_drops_summaries_nor_hides_that_an_old_backup_has_none(store):
+    with pytest.raises(ConcordanceError, match=r"configure \[audit\]"):
+        restore(store, SAMPLES / "backup-2.zip")
+    assert not (store.folder / "state").exists()
+    assert "no audit summaries" in restore(store, BACKUP)[0].gaps[0]
 
 
 def test_a_restore_brings_back_revocations_and_undoes_no_later_order(store, tmp_path):

@@ -9,6 +9,7 @@ import pytest
 from concordance import TooManyMissing
 from concordance.client.errors import InvalidRequest
 from concordance.hub.answering.audit_files import FORMAT
+from concordance.hub.consensus.summary_store import SummaryStore
 from concordance.lab.chaos.history import Fault
 from concordance.lab.chaos.sightings import client_of
 from tests.clusters import concordance, eventually, node_status
@@ -116,6 +117,9 @@ def test_no_file_of_a_hub_or_a_node_holds_a_live_questions_text(make_rig):
 def contents(path):
     """An audit file's blocks are compressed, which would hide any text from a plain search."""
     data, header = path.read_bytes(), struct.Struct("<IQQ")
+    if path.name == "summaries.sqlite":
+        blocks = SummaryStore(path.parent, path.parent).every_block()
+        return data + b"".join(zlib.decompress(block.data) for block in blocks)
     if not data.startswith(FORMAT):
         return data
     rest, blocks = data[len(FORMAT) :], []

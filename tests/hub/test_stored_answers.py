@@ -15,13 +15,18 @@ from concordance.epoch.record import EpochRecord, digest
 from concordance.epoch.rule import EpochRule
 from concordance.epoch.store import Store, calibration_name, record_name, records_among
 from concordance.hub.answering.audit_files import find_entry
+from concordance.hub.answering.audit_upgrade import summarise_old_entries
 from concordance.hub.answering.explaining import explain
-from concordance.wire.api import Answer
+from concordance.hub.consensus.archive import Epoch
+from concordance.hub.consensus.summary_store import SummaryStore
+from concordance.hub.refusal import HubRefusal
+from concordance.wire.api import LAST_MS, Answer
 
 SAMPLES = Path(__file__).parents[1] / "samples"
+SERVED = msgspec.json.decode((SAMPLES / "audit-2" / "served.json").read_bytes(), type=list[Answer])
 
 
-def test_format_2_explains_the_answers_that_were_served(tmp_path):
+def saved_epochs(tmp_path, pruned=()):
     shutil.copytree(SAMPLES / "epochs-2", tmp_path / "epochs")
     store, stored = Store(tmp_path, "b2b0cfe92c57dd178e7a777af6be5ce0"), {}
     assert store.read_state().settled.number == 4
@@ -30,20 +35,55 @@ def test_format_2_explains_the_answers_that_were_served(tmp_path):
         calibration = decode_calibration(store.read(calibration_name(record.calibration_digest)))
         assert digest(record) == entry.digest
         assert calibration_digest(calibration) == record.calibration_digest
-        stored[entry.number] = record, calibration
-    epochs = SimpleNamespace(
-        load=lambda number: asyncio.sleep(0, stored[number]),
-        rule=lambda *epoch: asyncio.sleep(0, EpochRule(*epoch)),
-    )
+        stored[entry.number] = Epoch(record, calibration)
+
+    async def load(number):
+        if number in pruned:
+            raise HubRefusal("not_found", "pruned")
+        return stored[number]
+
+    return SimpleNamespace(load=load, rule=lambda *epoch: asyncio.sleep(0, EpochRule(*epoch)))
+
+
+def test_format_2_explains_the_answers_that_were_served(tmp_path):
+    epochs = saved_epochs(tmp_path)
 
     def told(answer):
         kept = [(each.text, each.assured_support) for each in answer.answers]
         return kept, answer.not_excluded, answer.missing, answer.muted, answer.liars_tolerated
 
-    served = (SAMPLES / "audit-2" / "served.json").read_bytes()
-    answers = msgspec.json.decode(served, type=list[Answer])
-    assert len(answers) == 12
-    for answer in answers:
+    assert len(SERVED) == 12
+    for answer in SERVED:
         explained = asyncio.run(explain(epochs, find_entry(SAMPLES / "audit-2", answer.answer_id)))
         assert explained.matches
         assert told(explained) == told(answer)
+
+
+def sets_of(answers):
+    return {answer.answer_id: [each.text for each in answer.answers] for answer in answers}
+
+
+def upgraded(tmp_path, pruned=()):
+    store = SummaryStore(shutil.copytree(SAMPLES / "audit-2", tmp_path / "audit"), tmp_path)
+    epochs = saved_epochs(tmp_path, pruned)
+    asyncio.run(summarise_old_entries(store, epochs))
+    counts = store.on_disk
+    asyncio.run(summarise_old_entries(store, epochs))
+    assert store.on_disk == counts
+    store.close()
+    return store.search(0, LAST_MS).answers
+
+
+def test_an_upgraded_hub_summarises_its_old_entries_once(tmp_path):
+    assert sets_of(upgraded(tmp_path)) == sets_of(SERVED)
+
+
+def test_an_old_entry_whose_catalogue_was_pruned_still_says_who_asked(tmp_path):
+    found, served = sets_of(upgraded(tmp_path, pruned=range(5))), sets_of(SERVED)
+    assert {key: len(each) for key, each in found.items()} == {k: len(v) for k, v in served.items()}
+    assert any("of a pruned catalogue" in text for each in found.values() for text in each)
+
+
+def test_summaries_of_format_1_open(tmp_path):
+    shutil.copy(SAMPLES / "summaries-1.sqlite", tmp_path / "summaries.sqlite")
+    assert sets_of(SummaryStore(tmp_path, tmp_path).search(0, LAST_MS).answers) == sets_of(SERVED)

@@ -8,6 +8,7 @@ import weakref
 from collections.abc import Awaitable, Callable, Iterable, Mapping
 from contextlib import suppress
 from typing import TYPE_CHECKING, Self, TypeVar
+from urllib.parse import urlencode
 
 import msgspec
 
@@ -227,6 +228,33 @@ class AsyncClient:
     async def tokens(self) -> list[api.TokenInfo]:
         """The tokens' names, roles, rates and ends, but not their text."""
         return await self._read("/v1/tokens", self._admin_token, list[api.TokenInfo])
+
+    async def audit(
+        self, *, caller: str | None = None, since_ms: int = 0, until_ms: int = api.LAST_MS
+    ) -> api.AuditPage:
+        """The oldest summaries in that time. Call again from `next_ms`, until that is None.
+
+        Every hub is asked, since one that is cut off holds summaries that the others lack.
+        """
+        query = {"since_ms": since_ms, "until_ms": until_ms} | (
+            {"caller": caller} if caller else {}
+        )
+        request = Request("GET", f"/v1/audit?{urlencode(query)}", self._admin_token)
+        outcomes = await self._every(request, api.AuditPage)
+        pages = successes(outcomes).values()
+        next_ms = min((page.next_ms for page in pages if page.next_ms), default=None)
+        once = {(each.time_ms, each.answer_id): each for page in pages for each in page.answers}
+        answers = [once[key] for key in sorted(once) if key[0] < (next_ms or until_ms)]
+        named = (each for page in pages for each in page.unread_hubs.items())
+        unread = {url: cause for url, cause in named if url not in outcomes}  # not in the profile
+        unread |= {url: str(each) for url, each in outcomes.items() if isinstance(each, Failure)}
+        return api.AuditPage(answers, next_ms, unread)
+
+    async def audit_summary(self, answer_id: str) -> api.AuditSummary | None:
+        """Who asked and what came back, which outlives the replies and the hub that answered."""
+        time_ms = api.time_of_answer(answer_id)
+        page = await self.audit(since_ms=time_ms, until_ms=time_ms + 1)
+        return next((each for each in page.answers if each.answer_id == answer_id), None)
 
     async def audit_entry(self, answer_id: str) -> api.AuditEntry:
         """From whichever hub gave the answer."""

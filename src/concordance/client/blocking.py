@@ -142,6 +142,8 @@ class Client:
     issue_token = _blocking(AsyncClient.issue_token)
     revoke_token = _blocking(AsyncClient.revoke_token)
     tokens = _blocking(AsyncClient.tokens)
+    audit = _blocking(AsyncClient.audit)
+    audit_summary = _blocking(AsyncClient.audit_summary)
     audit_entry = _blocking(AsyncClient.audit_entry)
     recompute = _blocking(AsyncClient.recompute)
     explain = _blocking(AsyncClient.explain)

@@ -4,6 +4,7 @@ Blobs are named by their SHA-256, so damage is found on reading, costs one file,
 copying that file from any other replica.
 """
 
+import errno
 import fcntl
 import hashlib
 import logging
@@ -25,6 +26,7 @@ FORMAT_VERSION = 1
 BLOB_NAME = re.compile(r"(record-\d{10,19}|calibration)-[0-9a-f]{64}")
 STATE_FILE = "state"
 _FULL_BELOW_BYTES = 1 << 20
+_ROOM_BYTES = 1 << 30  # or half of a smaller disk
 _CHECKSUM_BYTES = 32
 
 log = logging.getLogger(__name__)
@@ -88,6 +90,16 @@ def writing(path: Path) -> Iterator[IO[bytes]]:
             yield file
     except OSError as error:
         raise DiskError(f"cannot write to {path.parent}: {error.strerror}") from error
+
+
+def leave_room_for_epochs(folder: Path, data_dir: Path, share: float, size_bytes: int) -> None:
+    """Raises OSError if a write to `folder` would leave epochs under this share of their room."""
+    if folder.stat().st_dev == data_dir.stat().st_dev:
+        disk = shutil.disk_usage(folder)
+        room_bytes = min(_ROOM_BYTES, disk.total // 2) * share
+        if disk.free - size_bytes < room_bytes:
+            reason = f"the disk's last {room_bytes / 2**20:,.0f} MiB are kept for epochs"
+            raise OSError(errno.ENOSPC, reason)
 
 
 class Store:

@@ -12,10 +12,12 @@ from concordance.durable import make_folder
 from concordance.hub.access import Access
 from concordance.hub.answering.answerer import Answerer
 from concordance.hub.answering.audit import Audit
+from concordance.hub.answering.audit_upgrade import summarise_old_entries
 from concordance.hub.answering.list_lengths import ListLengths
 from concordance.hub.answering.spot_checks import SpotChecks
 from concordance.hub.calibration.calibrator import Calibrator
 from concordance.hub.config import HubConfig
+from concordance.hub.consensus.backup import keep_note
 from concordance.hub.consensus.orders import OrderExchange
 from concordance.hub.consensus.peers import Peers
 from concordance.hub.consensus.replication import Replication
@@ -70,12 +72,12 @@ class Hub:
         links = NodeLinks(config.consortium, orders, pins, flights)
         fanout = Fanout(links, flights)
         drift = DriftCheck(links, fanout)
-        peers = Peers(config.name, config.consortium)
+        peers = Peers(config.name, config.consortium, keeps_audit=config.audit is not None)
         signing_key = read_signing_key(config)
         replication = Replication(config.consortium, signing_key, config.data_dir, peers, orders)
         epochs = Epochs(replication, links, Tables(drift))
         access = Access(orders, tokens, pins, OrderExchange(orders, peers), peers, epochs)
-        audit = Audit(config.audit, secret, config.data_dir) if config.audit else None
+        audit = Audit(config.audit, secret, config.data_dir, peers) if config.audit else None
         list_lengths = ListLengths()
         muting = Muting(epochs, orders, config.automatic_muting)
         observers = list_lengths.observe, muting.observe
@@ -126,7 +128,9 @@ class Hub:
             muting.run,
             partial(follow_moves, orders, addresses),
             partial(_follow_certificates, credentials, https_certificate),
+            partial(keep_note, config.data_dir, orders, partial(_lag, self.services)),
             *(part.run for part in (audit, spot_checks) if part is not None),
+            *([partial(summarise_old_entries, audit.summaries, epochs)] if audit else []),
             # Of each pair of replicas, the one with the lower name dials.
             *(
                 partial(keep_linked, peer, addresses.hubs, credentials, peers)
@@ -140,10 +144,10 @@ class Hub:
         async with asyncio.TaskGroup() as group:
             tasks = [group.create_task(duty()) for duty in self._duties]
             await self._fronts.serve_until(stopping)
+            if self._audit is not None:
+                await self._audit.close()
             for task in tasks:
                 task.cancel()
-        if self._audit is not None:
-            await self._audit.close()
 
 
 async def run(config: HubConfig, stopping: asyncio.Event) -> None:
@@ -168,6 +172,14 @@ def _route(config: HubConfig, links: NodeLinks, peers: Peers, peer: Identity) ->
     if peer.role == "hub" and peer.name in replicas:
         return peers
     raise Violation("is neither a node nor another replica")
+
+
+def _lag(hub: Services) -> str | None:
+    """Why this replica may lack what the others hold."""
+    if not hub.peers.reach_majority:
+        return f"it could not reach {', '.join(hub.peers.away())}"
+    audit_lag = hub.audit.exchange.lag if hub.audit else None
+    return hub.epochs.problem or hub.access.problem or audit_lag
 
 
 async def _follow_certificates(credentials: Credentials, https: HttpsCertificate) -> None:

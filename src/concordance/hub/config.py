@@ -23,6 +23,7 @@ class AuditConfig(Struct, frozen=True, forbid_unknown_fields=True):
     """The `[audit]` table: where answers are recorded, and how much is kept."""
 
     folder: Path
+    keep_days: Annotated[int, Meta(gt=0, le=36_500)] = 90  # for summaries. The rest is for replies.
     file_bytes: Annotated[int, Meta(gt=0)] = 64 << 20
     files: Annotated[int, Meta(gt=0)] | None = None  # the oldest beyond this many are deleted
     # A file is deleted once the newer ones hold this much.

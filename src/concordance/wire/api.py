@@ -1,5 +1,6 @@
 """The HTTP API's bodies and limits, shared by the hub and the client."""
 
+import re
 from typing import Annotated, Any, Literal
 
 from msgspec import Meta, Struct, field
@@ -13,6 +14,7 @@ MAX_REQUEST_BYTES = 1 << 20
 MAX_CALIBRATION_QUESTIONS = 50_000
 MAX_CALIBRATION_BYTES = 256 << 20
 DEFAULT_DEADLINE_MS = 400
+LAST_MS = 1 << 48  # a Unix time after every answer's
 # In a Prefer header, it asks for a `102 Processing` each second until the reply.
 PREFER_PROCESSING = "processing"
 
@@ -373,6 +375,40 @@ class AuditEntry(Struct):
     # Indices of members with no reply. The rest of those were absent.
     unfinished: list[int] = []
     quarantined: list[int] = []
+
+
+def time_of_answer(answer_id: str) -> int:
+    """The Unix time in milliseconds that an answer's id holds, or 0 if it is no such id."""
+    parts = re.fullmatch(r".+-([0-9a-f]{1,12})-[0-9a-f]+", answer_id)
+    return int(parts[1], 16) if parts else 0
+
+
+class AuditSummary(Struct):
+    """Who asked, when, and what came back. Every replica keeps it for `audit.keep_days`."""
+
+    answer_id: str
+    time_ms: int
+    caller: str
+    epoch: int
+    question_hash: str
+    answers: list[Candidate]  # in the order served, with the catalogue's ids
+    not_excluded: list[Candidate] | None  # None: the hub that answered kept only their number
+
+
+class AuditQuery(Struct, forbid_unknown_fields=True):
+    """The query string of GET /v1/audit. Times are Unix milliseconds."""
+
+    caller: str | None = None
+    since_ms: Annotated[int, Meta(ge=0, le=LAST_MS)] = 0
+    until_ms: Annotated[int, Meta(ge=0, le=LAST_MS)] = LAST_MS  # itself left out
+
+
+class AuditPage(Struct):
+    """GET /v1/audit: the oldest summaries that fit the query, of every hub's answers."""
+
+    answers: list[AuditSummary]
+    next_ms: int | None  # the `since_ms` of the next page, even if this one is empty
+    unread_hubs: dict[str, str] = {}  # by URL: why answers that only it holds are left out
 
 
 class Dropped(Struct):

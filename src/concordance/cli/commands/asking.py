@@ -1,5 +1,6 @@
 """`concordance ask` and `concordance explain`."""
 
+from datetime import UTC, datetime
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -10,7 +11,14 @@ from concordance.cli.terminal import say, say_json, say_table
 from concordance.errors import ConcordanceError
 
 if TYPE_CHECKING:
-    from concordance.wire.api import Answer, Explanation, KeptCandidate, NotExcluded
+    from concordance.wire.api import (
+        Answer,
+        AuditEntry,
+        AuditSummary,
+        Explanation,
+        KeptCandidate,
+        NotExcluded,
+    )
 
 _SUPPORTERS_SHOWN = 6
 _DROPPED_SHOWN = 50
@@ -68,18 +76,22 @@ def explain(
     profile: ProfileOption = None,
 ) -> None:
     """Recompute a past answer from the audit record, and say why candidates were dropped."""
-    from datetime import UTC, datetime
-
     from concordance.client.blocking import Client
+    from concordance.client.errors import NotFound, Unreachable
 
     with Client.from_profile(profile) as client:
-        explanation = client.explain(answer_id)
+        try:
+            explanation = client.explain(answer_id)
+        except (NotFound, Unreachable) as failure:
+            if (summary := client.audit_summary(answer_id)) is None:
+                raise
+            _say_summary(summary, str(failure), as_json)
+            return
     entry = explanation.entry
     if as_json:
         say_json(explanation)
     else:
-        time = datetime.fromtimestamp(entry.time_ms / 1000, UTC)
-        say(f"Answer {entry.answer_id}, given to {entry.caller} at {time:%Y-%m-%d %H:%M:%S} UTC")
+        _say_who_asked(entry)
         verdict = "equals" if explanation.matches else "DIFFERS FROM"
         say(f"Epoch {entry.epoch}. The recomputed set {verdict} the recorded one.")
         _say_uncounted(explanation)
@@ -88,6 +100,25 @@ def explain(
         _say_not_excluded(explanation.not_excluded)
     if not explanation.matches:
         raise ConcordanceError(f"the recomputed set of {answer_id} differs from the recorded one")
+
+
+def _say_who_asked(answer: "AuditEntry | AuditSummary") -> None:
+    time = datetime.fromtimestamp(answer.time_ms / 1000, UTC)
+    say(f"Answer {answer.answer_id}, given to {answer.caller} at {time:%Y-%m-%d %H:%M:%S} UTC")
+
+
+def _say_summary(summary: "AuditSummary", cause: str, as_json: bool) -> None:
+    if as_json:
+        came_back = {"answers": summary.answers, "not_excluded": summary.not_excluded}
+        say_json({"entry": summary, "matches": None, **came_back, "not_recomputed": cause})
+        return
+    _say_who_asked(summary)
+    say(f"Epoch {summary.epoch}. The set can't be recomputed ({cause}).")
+    say("The recorded set is:" if summary.answers else "The recorded set is empty.")
+    for each in summary.answers:
+        say(f"  {each.text}")
+    if summary.not_excluded:
+        say(f"Not ruled out: {len(summary.not_excluded):,} conditions; --json lists them.")
 
 
 def _say_support(explanation: "Explanation", wanted: list[str]) -> None:

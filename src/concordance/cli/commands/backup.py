@@ -10,6 +10,8 @@ from concordance.cli.terminal import say, warn
 
 if TYPE_CHECKING:
     from concordance.epoch.store import Store
+    from concordance.hub.consensus.backup import Backup
+    from concordance.hub.consensus.summary_store import SummaryStore
 
 Config = Annotated[Path, typer.Argument(help="The hub's TOML configuration file.")]
 File = Annotated[Path, typer.Argument(help="The backup, a ZIP file.")]
@@ -17,13 +19,11 @@ File = Annotated[Path, typer.Argument(help="The backup, a ZIP file.")]
 
 @hub_app.command("backup")
 def back_up_hub(config: Config, file: File) -> None:
-    """Copy this replica's epochs and standing orders into one file. The hub may be running."""
+    """Copy this replica's epochs, orders and audit summaries into one file. It may be running."""
     from concordance.hub.consensus.backup import back_up
 
-    backup = back_up(_store(config), file)
-    for name in backup.damaged:
-        warn(f"warning: {name} is damaged, and was left out")
-    say(f"Backed up the epochs up to {backup.epoch} to {file}")
+    store, summaries = _stores(config)
+    _report("Backed up", back_up(store, file, summaries), f" to {file}")
 
 
 @hub_app.command("restore")
@@ -31,19 +31,27 @@ def restore_hub(config: Config, file: File) -> None:
     """Merge a backup into this stopped replica's disk. Its epoch never goes backwards."""
     from concordance.hub.consensus.backup import restore
 
-    restored = restore(_store(config), file)
-    say(
-        f"Restored the epochs up to {restored.backup_epoch}. "
-        f"This replica is at epoch {restored.epoch}, and catches up when it starts."
-    )
-    if restored.epoch == restored.backup_epoch:
+    store, summaries = _stores(config)
+    backup, epoch = restore(store, file, summaries)
+    _report("Restored", backup, ".")
+    say(f"This replica is at epoch {epoch}, and catches up when it starts.")
+    if epoch == backup.epoch:
         say("If later epochs were lost, check the tokens and quarantines, and then calibrate.")
 
 
-def _store(config: Path) -> "Store":
+def _report(verb: str, backup: "Backup", end: str) -> None:
+    for gap in backup.gaps:
+        warn(f"warning: {gap}")
+    rest = f"{backup.orders:,} standing orders and {backup.answers:,} answers' summaries"
+    say(f"{verb} the epochs up to {backup.epoch}, {rest}{end}")
+
+
+def _stores(config: Path) -> "tuple[Store, SummaryStore | None]":
     from concordance.epoch.store import Store
     from concordance.files.settings import read_settings
     from concordance.hub.config import HubConfig
+    from concordance.hub.consensus.summary_store import SummaryStore
 
     settings = read_settings(config, HubConfig)
-    return Store(settings.data_dir, settings.consortium.id)
+    summaries = SummaryStore(settings.audit.folder, settings.data_dir) if settings.audit else None
+    return Store(settings.data_dir, settings.consortium.id), summaries

@@ -193,7 +193,9 @@ class Answerer:
                     len(not_excluded),
                     list(responses.unfinished),
                     list(responses.quarantined),
-                )
+                ),
+                [index for index, _ in not_excluded],
+                epoch.calibration.catalogue,
             )
         return Answer(
             answer_id,

@@ -1,128 +1,153 @@
-"""The audit record: enough about each answer to compute it again, but never the question.
+"""The audit record, which has two parts and never holds a question's text.
 
-An answer never waits for the disk. Its entry waits in memory and is written with the next block.
-While the disk takes nothing, entries go on waiting, up to a limit. Every entry that is lost, past
+An answer's *summary* says who asked, when, and which conditions came back. Every replica keeps it
+for a number of days. Its *entry* adds the nodes' replies, from which the set can be computed again.
+That is far larger, so it stays on this hub, and ages out by size.
+
+An answer never waits for a disk. Both parts wait in memory and are written with the next block.
+While the disk takes nothing, they go on waiting, up to a limit. Every summary that is lost, past
 that limit or at a stop, is counted in the log.
 """
 
 import asyncio
 import hmac
 import logging
+from collections.abc import Sequence
 from functools import partial
+from itertools import groupby
+from operator import itemgetter
 from pathlib import Path
 
-import msgspec
-
-from concordance.hub.answering.audit_files import AuditWriter, find_entry
+from concordance.epoch.store import DiskError
+from concordance.hub.answering.audit_files import FLUSH_S, MAX_WAITING, Entries
 from concordance.hub.config import AuditConfig
-from concordance.wire.api import AuditEntry
+from concordance.hub.consensus.peers import Peers
+from concordance.hub.consensus.summary_blocks import Packer, StoredSummary, summaries_in, summary_of
+from concordance.hub.consensus.summary_exchange import SummaryExchange
+from concordance.hub.consensus.summary_store import SummaryStore
+from concordance.hub.refusal import HubRefusal
+from concordance.wire.api import AuditEntry, AuditPage
+from concordance.wire.catalogue import Catalogue
+from concordance.wire.messages import AuditBlock
 
 log = logging.getLogger(__name__)
 
-_FLUSH_S = 0.1
-_RETRY_S = 1.0
+_MAX_UNSAVED_BLOCKS = 2_000  # a few minutes' worth, on a busy hub
 _LOG_LOSSES_EVERY_S = 10.0
-_ENTRIES_PER_BLOCK = 1_000
-_MAX_UNWRITTEN = 20_000
-
-_encode = msgspec.msgpack.Encoder().encode
-
-
-class _Waiting(msgspec.Struct, gc=False):
-    """An entry is encoded at once, while its hundred parts are in the processor's cache."""
-
-    answer_id: str
-    time_ms: int
-    encoded: msgspec.Raw
+_COPY_AT_STOP_S = 1.0
 
 
 class Audit:
-    """The entries that are not yet on disk, and the count of those that never will be."""
+    """Takes each answer's record to this hub's disk, and its summary to the other replicas."""
 
-    def __init__(self, config: AuditConfig, secret: bytes, data_dir: Path) -> None:
+    def __init__(self, config: AuditConfig, secret: bytes, data_dir: Path, peers: Peers) -> None:
         """`data_dir` holds the epochs, for which the record leaves room."""
-        self._folder = config.folder
-        self._writer = AuditWriter(config, data_dir)
+        self.entries = Entries(config, data_dir)
+        self.summaries = SummaryStore(config.folder, data_dir)
+        self.exchange = SummaryExchange(self.summaries, peers, config.keep_days)
         # A keyed hash, which lets the holder of the secret recognise a question.
         self.hash_question = partial(_keyed_hash, hmac.digest(secret, b"audit", "sha256"))
-        self._unwritten: list[_Waiting] = []
-        self._added = asyncio.Event()
-        self._writing = asyncio.Lock()
-        self._problem: str | None = None
         self.lost = 0  # answers that will never be on record
+        self._peers = peers
+        self._packer = Packer()
+        self._new: list[tuple[Catalogue | None, StoredSummary]] = []
+        self._added = asyncio.Event()
+        self._saving = asyncio.Lock()
+        self._error: DiskError | None = None
         self._lost_in_log = 0
         self._first_lost = self._last_lost = ""  # of the answers that the log has yet to count
 
     @property
     def alert(self) -> str | None:
         """Why the record is behind, for as long as it is. `lost` goes on counting afterwards."""
-        is_full = len(self._unwritten) >= _MAX_UNWRITTEN
-        if (problem := self._problem or ("the disk is too slow" if is_full else None)) is None:
-            return None
-        lost = f"{self.lost:,} answers went unrecorded"
-        waiting = f"{len(self._unwritten):,} answers wait in memory, of at most {_MAX_UNWRITTEN:,}"
-        return f"{problem}; {waiting}" + (f"; {lost}" if self.lost else "")
+        error = self._error or ("the disk is too slow" if len(self._new) >= MAX_WAITING else None)
+        lost = error and self.lost and f"{self.lost:,} answers went unrecorded"
+        problems = error, lost, self.exchange.problem, self.entries.problem
+        return "; ".join(dict.fromkeys(map(str, filter(None, problems)))) or None
 
-    def add(self, entry: AuditEntry) -> None:
-        """Queues an entry without waiting. If the queue is full, it is counted as lost."""
-        if len(self._unwritten) >= _MAX_UNWRITTEN:
+    def add(
+        self, entry: AuditEntry, not_excluded: Sequence[int], catalogue: Catalogue | None
+    ) -> None:
+        """Queues an answer's record without waiting. If the queue is full, it counts as lost."""
+        self.entries.add(entry)
+        if len(self._new) >= MAX_WAITING:
             self._lose(entry.answer_id)
         else:
-            encoded = msgspec.Raw(_encode(entry))
-            self._unwritten.append(_Waiting(entry.answer_id, entry.time_ms, encoded))
+            self._new.append((catalogue, summary_of(entry, not_excluded)))
             self._added.set()
 
-    async def run(self) -> None:
-        """Writes the waiting entries in blocks, and retries after a failure, until cancelled."""
-        clock, logged_s = asyncio.get_running_loop().time, 0.0
-        while True:
-            await self._added.wait()
-            await asyncio.sleep(_FLUSH_S if self._problem is None else _RETRY_S)
-            await asyncio.shield(self.flush())
-            if self._problem is None or clock() > logged_s + _LOG_LOSSES_EVERY_S:
-                logged_s = clock()
-                self._log_losses()
-            if not self._unwritten:
-                self._added.clear()
+    async def search(self, since_ms: int, until_ms: int, caller: str | None = None) -> AuditPage:
+        """The first summaries in that time, of any hub's answers."""
+        await asyncio.shield(self._save())
+        try:
+            return await asyncio.to_thread(self.summaries.search, since_ms, until_ms, caller)
+        except DiskError as error:
+            raise HubRefusal("internal_error", str(error)) from error
 
-    async def flush(self, stopping: bool = False) -> None:
-        """Writes the entries that wait now, unless the disk refuses them."""
-        async with self._writing:
-            while entries := self._unwritten[:_ENTRIES_PER_BLOCK]:
-                times_ms = [entry.time_ms for entry in entries]
-                block = _encode([each.encoded for each in entries]), min(times_ms), max(times_ms)
-                try:
-                    await asyncio.to_thread(self._writer.append, *block, stopping)
-                except OSError as error:
-                    self._note_problem(error.strerror or str(error))
-                    return
-                self._note_problem(None)
-                del self._unwritten[: len(entries)]
-                if len(entries) < _ENTRIES_PER_BLOCK and not stopping:
-                    return
+    async def run(self) -> None:
+        """Writes and copies what waits, and retries after a failure, until cancelled."""
+        await self._save()  # which opens the file
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self.entries.run())
+            tasks.create_task(self.exchange.run())
+            tasks.create_task(self._keep_saving())
+            while True:
+                await asyncio.sleep(_LOG_LOSSES_EVERY_S)
+                self._log_losses()
 
     async def close(self) -> None:
-        """Call once no more answers are given."""
-        await self.flush(stopping=True)
+        """Call once no more answers are given, while the links to the replicas are still up."""
+        await self._save()
+        exchange, counts = self.exchange, self.summaries.counts
+        await exchange.changes.until(
+            lambda: not self._peers.linked() or exchange.are_copied(counts), _COPY_AT_STOP_S
+        )
+        await self.entries.flush(stopping=True)
         self._log_losses()
-        for entry in self._unwritten:
-            self._lose(entry.answer_id)
-        self._unwritten.clear()
+        alone = [block for block in self.summaries.unsaved if not self._is_copied(block)]
+        for summary in (*(s for b in alone for s in summaries_in(b)), *(s for _, s in self._new)):
+            self._lose(summary.answer_id)
         self._log_losses()
+        self.summaries.close()
 
-    async def find(self, answer_id: str) -> AuditEntry | None:
-        """The answer's entry, from memory or from disk, or None."""
-        for entry in self._unwritten:
-            if entry.answer_id == answer_id:
-                return msgspec.msgpack.decode(entry.encoded, type=AuditEntry)
-        return await asyncio.to_thread(find_entry, self._folder, answer_id)
+    async def _keep_saving(self) -> None:
+        while True:
+            if not self._error:
+                await self._added.wait()
+            await asyncio.sleep(FLUSH_S)
+            self._added.clear()
+            await asyncio.shield(self._save())
 
-    def _note_problem(self, problem: str | None) -> None:
-        if problem and not self._problem:
-            log.error("cannot write the audit record in %s: %s", self._folder, problem)
-        elif self._problem and not problem:
-            log.info("the audit record is being written again")
-        self._problem = problem
+    async def _save(self) -> None:
+        """Other replicas can copy a block before this disk has it, and so even if it never does."""
+        store = self.summaries
+        async with self._saving:
+            if len(store.unsaved) >= _MAX_UNSAVED_BLOCKS and self.exchange.are_copied(store.counts):
+                store.unsaved, self._packer = (), Packer()  # they are copied back later
+            if self._new and len(store.unsaved) < _MAX_UNSAVED_BLOCKS:
+                new, self._new = self._new, []
+                store.unsaved += await asyncio.to_thread(self._pack, self.exchange.today, new)
+                self.exchange.changes.notify()
+            try:
+                await asyncio.to_thread(store.add, store.unsaved)
+            except DiskError as error:
+                if not self._error:
+                    log.error("%s", error)
+                self._error = error
+            else:
+                store.unsaved, self._error = (), None
+
+    def _pack(
+        self, day: int, new: list[tuple[Catalogue | None, StoredSummary]]
+    ) -> tuple[AuditBlock, ...]:
+        return tuple(
+            block
+            for catalogue, same in groupby(new, itemgetter(0))
+            for block in self._packer.pack(day, catalogue, map(itemgetter(1), same))
+        )
+
+    def _is_copied(self, block: AuditBlock) -> bool:
+        return self.exchange.are_copied({block.volume: block.number + 1})
 
     def _lose(self, answer_id: str) -> None:
         if self.lost == self._lost_in_log:

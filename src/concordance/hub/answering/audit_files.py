@@ -1,67 +1,119 @@
-"""The audit record's files: their format, how many are kept, and the room that they leave.
+"""The files of this hub's own audit entries: their format, and how many are kept.
 
 A file is `FORMAT` and then blocks. A block is a header (length, earliest and latest time) and a
 zlib-compressed MessagePack list of entries. Each start of the hub opens a new file, so only a
 file's last block can be torn.
-
-The file `spans` says which times each finished file holds, so that a search opens only those that
-matter. It is a cache: a file that it lacks, or that has changed since, is read and noted again.
 """
 
-import errno
+import asyncio
 import logging
 import os
-import shutil
 import struct
 import zlib
 from collections.abc import Iterator
 from contextlib import suppress
+from functools import lru_cache
 from pathlib import Path
-from typing import BinaryIO, NamedTuple
+from typing import BinaryIO
 
 import msgspec
 
-from concordance.durable import make_folder, sync_path, write_durably
+from concordance.durable import make_folder, sync_path
+from concordance.epoch.store import leave_room_for_epochs
 from concordance.hub.config import AuditConfig
-from concordance.wire.api import AuditEntry
+from concordance.wire.api import AuditEntry, time_of_answer
 
 log = logging.getLogger(__name__)
 
 FORMAT = b"concordance audit 2\n"
+FLUSH_S = 0.1
+MAX_WAITING = 20_000
 _READABLE = (b"concordance audit 1\n", FORMAT)  # format 2 only adds fields, for open epochs
 _HEADER = struct.Struct("<IQQ")
-_ROOM_FOR_EPOCHS_BYTES = 1 << 30  # or half of a smaller disk
-_SPANS = "spans"
+_RETRY_S = 1.0
+_ENTRIES_PER_BLOCK = 1_000
+
+_encode = msgspec.msgpack.Encoder().encode
 
 
-class _Span(NamedTuple):
-    """The times in a file, as it was at one size and date."""
+class _Waiting(msgspec.Struct, gc=False):
+    """An entry is encoded at once, while its hundred parts are in the processor's cache."""
 
-    stamp: tuple[int, int]
-    earliest_ms: int
-    latest_ms: int
-
-    def holds(self, time_ms: int) -> bool:
-        return self.earliest_ms <= time_ms <= self.latest_ms
+    answer_id: str
+    time_ms: int
+    encoded: msgspec.Raw
 
 
-class AuditWriter:
-    """Appends blocks, starts new files and deletes old ones. Its calls block, one at a time."""
+class Entries:
+    """Queues entries, appends them in blocks, starts new files and deletes old ones."""
 
     def __init__(self, config: AuditConfig, data_dir: Path) -> None:
-        self._config = config
-        self._path: Path | None = None
         make_folder(config.folder, 0o700)
-        self._shares_disk = config.folder.stat().st_dev == data_dir.stat().st_dev
+        self._config = config
+        self._data_dir = data_dir
+        self._path: Path | None = None
+        self._waiting: list[_Waiting] = []
+        self._added = asyncio.Event()
+        self._writing = asyncio.Lock()
+        self._error: str | None = None
 
-    def append(self, encoded: bytes, earliest_ms: int, latest_ms: int, stopping: bool) -> None:
+    @property
+    def problem(self) -> str | None:
+        """Why entries wait, for as long as they do."""
+        count = len(self._waiting)
+        cause = self._error or ("the disk is too slow" if count >= MAX_WAITING else None)
+        waiting = f"the replies of {count:,} answers wait in memory, of at most {MAX_WAITING:,}"
+        return cause and f"{cause}; {waiting}"
+
+    def add(self, entry: AuditEntry) -> None:
+        """Queues an entry without waiting, or drops it if the queue is full."""
+        if len(self._waiting) < MAX_WAITING:
+            encoded = msgspec.Raw(_encode(entry))
+            self._waiting.append(_Waiting(entry.answer_id, entry.time_ms, encoded))
+            self._added.set()
+
+    async def find(self, answer_id: str) -> AuditEntry | None:
+        """The answer's entry, from memory or from disk, or None."""
+        for entry in self._waiting:
+            if entry.answer_id == answer_id:
+                return msgspec.msgpack.decode(entry.encoded, type=AuditEntry)
+        return await asyncio.to_thread(find_entry, self._config.folder, answer_id)
+
+    async def run(self) -> None:
+        """Writes the waiting entries in blocks, and retries after a failure, until cancelled."""
+        while True:
+            await self._added.wait()
+            await asyncio.sleep(_RETRY_S if self._error else FLUSH_S)
+            await asyncio.shield(self.flush())
+            if not self._waiting:
+                self._added.clear()
+
+    async def flush(self, stopping: bool = False) -> None:
+        """Writes the entries that wait now, unless the disk refuses them."""
+        async with self._writing:
+            while entries := self._waiting[:_ENTRIES_PER_BLOCK]:
+                try:
+                    await asyncio.to_thread(self._append, entries, stopping)
+                except OSError as error:
+                    if stopping or not self._error:
+                        log.error("cannot write replies in %s: %s", self._config.folder, error)
+                    self._error = error.strerror or str(error)
+                    return
+                self._error = None
+                del self._waiting[: len(entries)]
+                if len(entries) < _ENTRIES_PER_BLOCK and not stopping:
+                    return
+
+    def _append(self, entries: list[_Waiting], stopping: bool) -> None:
         """Writes the whole block durably, or raises OSError and takes back what it wrote."""
-        compressed = zlib.compress(encoded, 1)
-        block = _HEADER.pack(len(compressed), earliest_ms, latest_ms) + compressed
+        compressed = zlib.compress(_encode([entry.encoded for entry in entries]), 1)
+        times_ms = [entry.time_ms for entry in entries]
+        block = _HEADER.pack(len(compressed), min(times_ms), max(times_ms)) + compressed
         path = self._path
         if not (path and path.exists() and path.stat().st_size < self._config.file_bytes):
             path = self._path = self._start_file()
-        self._leave_room(len(block), stopping)
+        # A hub that is stopping may use half of the room, since its entries can't wait.
+        leave_room_for_epochs(path.parent, self._data_dir, 0.5 if stopping else 1, len(block))
         length = path.stat().st_size
         try:
             with path.open("ab") as file:
@@ -74,29 +126,17 @@ class AuditWriter:
             self._path = path
             raise
 
-    def _leave_room(self, block_bytes: int, stopping: bool) -> None:
-        """A hub that is stopping may use half of the room, since its entries can't wait."""
-        if self._shares_disk:
-            disk = shutil.disk_usage(self._config.folder)
-            room_bytes = min(_ROOM_FOR_EPOCHS_BYTES, disk.total // 2)
-            if disk.free - block_bytes < (room_bytes // 2 if stopping else room_bytes):
-                reason = f"the disk's last {room_bytes / 2**20:,.0f} MiB are kept for epochs"
-                raise OSError(errno.ENOSPC, reason)
-
     def _start_file(self) -> Path:
-        files = _files(self._config.folder)
+        files = files_in(self._config.folder)
         number = int(files[-1].stem) + 1 if files else 1
         if files and files[-1].stat().st_size <= len(FORMAT):
             number = int(files.pop().stem)  # a full disk must not push out old files for empty ones
         for old in self._past_retention(files):
             old.unlink()
-            log.info("deleted %s, which is past the audit record's retention", old)
+            log.info("deleted %s, whose replies are past their retention", old)
         path = self._config.folder / f"{number:08}.audit"
         path.write_bytes(FORMAT)
         sync_path(path.parent)
-        if files:
-            with suppress(OSError):
-                _note_spans(path.parent, {files[-1].name: _span_of(files[-1])})
         return path
 
     def _past_retention(self, files: list[Path]) -> list[Path]:
@@ -113,49 +153,32 @@ class AuditWriter:
 
 def find_entry(folder: Path, answer_id: str) -> AuditEntry | None:
     """An answer's id holds its time, so only the blocks around that time are opened."""
-    try:
-        time_ms = int(answer_id.split("-")[-2], 16)
-    except (IndexError, ValueError):
-        return None
-    files, spans, unnoted = _files(folder), _read_spans(folder), []
-    for path in reversed(files):
-        if (span := spans.get(path.name)) is None or span.stamp != _stamp(path):
-            unnoted.append(path)
-        elif span.holds(time_ms) and (found := _find_in(path, answer_id, time_ms)):
-            return found
+    time_ms = time_of_answer(answer_id)
     # The likeliest file is the last to start before the answer, but clocks can jump.
-    unnoted.sort(key=lambda path: (time_ms - _first_ms(path)) % (1 << 64))
-    noted: dict[str, _Span] = {}
-    found = None
-    for path in unnoted:
-        span = _span_of(path)
-        if path != files[-1]:  # which is still growing
-            noted[path.name] = span
-        if span.holds(time_ms) and (found := _find_in(path, answer_id, time_ms)):
-            break
-    if noted:
-        with suppress(OSError):
-            _note_spans(folder, noted)
-    return found
+    for path in sorted(files_in(folder), key=lambda each: (time_ms - _first_ms(each)) % (1 << 64)):
+        with suppress(FileNotFoundError):  # it has just been deleted
+            if time_ms in _span_of(path, (status := path.stat()).st_size, status.st_mtime_ns):
+                for entry in entries_in(path, time_ms):
+                    if entry.answer_id == answer_id:
+                        return entry
+    return None
 
 
-def _files(folder: Path) -> list[Path]:
+def files_in(folder: Path) -> list[Path]:
+    """The files of entries, oldest first."""
     return sorted(folder.glob("[0-9]" * 8 + ".audit"), key=lambda path: path.name)
 
 
-def _find_in(path: Path, answer_id: str, time_ms: int) -> AuditEntry | None:
+def entries_in(path: Path, around_ms: int | None = None) -> Iterator[AuditEntry]:
+    """A file's entries, or only those of the blocks that span one time."""
     for file, length, earliest_ms, latest_ms in _blocks(path):
-        if not earliest_ms <= time_ms <= latest_ms:
-            continue
-        try:
-            block = zlib.decompress(file.read(length))
-        except zlib.error:
-            log.warning("%s has a torn or damaged block", path)
-            continue
-        for entry in msgspec.msgpack.decode(block, type=list[AuditEntry]):
-            if entry.answer_id == answer_id:
-                return entry
-    return None
+        if around_ms is None or earliest_ms <= around_ms <= latest_ms:
+            try:
+                block = zlib.decompress(file.read(length))
+            except zlib.error:
+                log.warning("%s has a torn or damaged block", path)
+            else:
+                yield from msgspec.msgpack.decode(block, type=list[AuditEntry])
 
 
 def _blocks(path: Path) -> Iterator[tuple[BinaryIO, int, int, int]]:
@@ -173,29 +196,8 @@ def _first_ms(path: Path) -> int:
     return next((earliest_ms for _, _, earliest_ms, _ in _blocks(path)), 0)
 
 
-def _stamp(path: Path) -> tuple[int, int]:
-    try:
-        status = path.stat()
-    except FileNotFoundError:
-        return 0, 0
-    return status.st_size, status.st_mtime_ns
-
-
-def _span_of(path: Path) -> _Span:
-    stamp, times_ms = _stamp(path), [at_ms for block in _blocks(path) for at_ms in block[2:]]
-    return _Span(stamp, min(times_ms, default=1), max(times_ms, default=0))
-
-
-def _read_spans(folder: Path) -> dict[str, _Span]:
-    try:
-        content = zlib.decompress((folder / _SPANS).read_bytes())  # which checks it
-        return msgspec.msgpack.decode(content, type=dict[str, _Span])
-    except (OSError, zlib.error, msgspec.DecodeError):
-        return {}
-
-
-def _note_spans(folder: Path, spans: dict[str, _Span]) -> None:
-    """A failure, or a race with another thread, loses only the time to read those files again."""
-    known = _read_spans(folder) | spans
-    kept = {path.name: known[path.name] for path in _files(folder) if path.name in known}
-    write_durably(folder / _SPANS, zlib.compress(msgspec.msgpack.encode(kept), 1), private=True)
+@lru_cache(maxsize=1 << 16)
+def _span_of(path: Path, size: int, changed_ns: int) -> range:
+    """The times in a file, as it is at this size and date."""
+    times_ms = [at_ms for block in _blocks(path) for at_ms in block[2:]]
+    return range(min(times_ms, default=0), max(times_ms, default=-1) + 1)

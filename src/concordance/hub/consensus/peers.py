@@ -1,4 +1,4 @@
-"""Links between hub replicas. They carry the majority protocol and the standing orders."""
+"""Links between hub replicas. They carry the majority protocol, orders and audit summaries."""
 
 import asyncio
 import logging
@@ -7,7 +7,7 @@ from concordance.hub.refusal import HubRefusal
 from concordance.version import FIRST_VERSION
 from concordance.wire.channel import BETWEEN_HUBS, Channel
 from concordance.wire.consortium import Consortium
-from concordance.wire.messages import BetweenHubs, Consensus, Orders
+from concordance.wire.messages import AuditBlocks, AuditHeld, BetweenHubs, Consensus, Orders
 
 log = logging.getLogger(__name__)
 
@@ -19,7 +19,7 @@ class Peers:
 
     terms = BETWEEN_HUBS
 
-    def __init__(self, own_name: str, consortium: Consortium) -> None:
+    def __init__(self, own_name: str, consortium: Consortium, keeps_audit: bool = False) -> None:
         self.own_name = own_name
         self.names = sorted(hub.name for hub in consortium.hubs if hub.name != own_name)
         self.majority = len(consortium.hubs) // 2 + 1
@@ -28,6 +28,11 @@ class Peers:
         self.epoch_messages: asyncio.Queue[tuple[str, bytes | None]] = asyncio.Queue()
         # Each link with its message, or with None when it has just opened or closed.
         self.order_messages: asyncio.Queue[tuple[Channel, Orders | None]] = asyncio.Queue()
+        # Each sender with its message, or with None when it turns out to keep an audit record.
+        self.audit_messages: asyncio.Queue[tuple[str, AuditHeld | AuditBlocks | None]]
+        self.audit_messages = asyncio.Queue()
+        self.keeping_audit: set[str] = set()  # those that do, if this replica does
+        self._keeps_audit = keeps_audit
 
     def is_connected(self, peer: str) -> bool:
         """Whether the replica has a link, and has been heard on it lately."""
@@ -56,7 +61,12 @@ class Peers:
     def send(self, peer: str, payload: bytes) -> None:
         """Send at most 256 KiB of the epoch protocol. It may be lost."""
         if peer in self.channels:
-            self.channels[peer].send(Consensus(payload))
+            self.channels[peer].send(Consensus(payload, self._keeps_audit))
+
+    def send_audit(self, peer: str, message: AuditHeld | AuditBlocks) -> None:
+        """It may be lost. A replica that keeps no record, or is too old to copy one, gets none."""
+        if peer in self.keeping_audit and peer in self.channels:
+            self.channels[peer].send(message)
 
     def opened(self, channel: Channel) -> None:
         """Takes a new link in place of any older one, and has both protocols greet the peer."""
@@ -65,16 +75,23 @@ class Peers:
             self.channels[name].close("connected again")
         log.info("linked to replica %s, version %s", name, channel.version)
         self.channels[name] = channel
+        self.keeping_audit.discard(name)
         self.order_messages.put_nowait((channel, None))
         self.epoch_messages.put_nowait((name, None))
 
     def received(self, channel: Channel, batch: list[BetweenHubs]) -> None:
-        """Sorts a replica's messages into the queues for epochs and for orders."""
+        """Sorts a replica's messages into the queues for epochs, orders and the audit record."""
+        name = channel.peer.name
         for message in batch:
             if type(message) is Consensus:
-                self.epoch_messages.put_nowait((channel.peer.name, message.payload))
+                self.epoch_messages.put_nowait((name, message.payload))
+                if self._keeps_audit and message.keeps_audit and name not in self.keeping_audit:
+                    self.keeping_audit.add(name)
+                    self.audit_messages.put_nowait((name, None))
             elif type(message) is Orders:
                 self.order_messages.put_nowait((channel, message))
+            elif isinstance(message, AuditHeld | AuditBlocks):
+                self.audit_messages.put_nowait((name, message))
 
     def closed(self, channel: Channel) -> None:
         """Forgets the link, unless a newer one has replaced it."""

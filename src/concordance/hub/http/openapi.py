@@ -21,6 +21,10 @@ _PARAMETERS = {
     "answer_id": {"type": "string"},
 }
 _FORCE = {"name": "force", "in": "query", "schema": {"type": "boolean"}}
+_AUDIT_QUERY = tuple(
+    {"name": name, "in": "query", "schema": {"type": kind}}
+    for name, kind in (("caller", "string"), ("since_ms", "integer"), ("until_ms", "integer"))
+)
 _EVERY_CALL = ("unauthorized", "rate_limited", "overloaded", "bad_request", "headers_too_large")
 _NAMED = ("not_found", "invalid_request")
 _UNANSWERED = ("too_many_missing", "epoch_not_ready", "not_calibrated")
@@ -61,6 +65,9 @@ _OPERATIONS = {
         "get", "/v1/epochs/{number}/calibration", "An epoch's questions and replies", None),
     "calibration_questions": _Operation(
         "get", "/v1/epochs/{number}/questions", "The texts of an epoch's questions", list[str]),
+    "audit": _Operation(
+        "get", "/v1/audit", "Who asked, when, and what came back", api.AuditPage,
+        codes=_NAMED, query=_AUDIT_QUERY),
     "audit_entry": _Operation(
         "get", "/v1/answers/{answer_id}", "The record of an answer from this hub", api.AuditEntry),
     "recompute": _Operation(

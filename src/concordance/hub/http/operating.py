@@ -5,9 +5,12 @@ import logging
 import re
 from functools import partial
 
+import msgspec
+
 from concordance.epoch.codec import encode_calibration
 from concordance.epoch.record import Calibration, EpochRecord, encode_record
 from concordance.epoch.rule import support_for_answers
+from concordance.hub.answering.audit import Audit
 from concordance.hub.answering.explaining import explain
 from concordance.hub.config import TokenEntry
 from concordance.hub.consensus.archive import PRUNED_BEFORE
@@ -84,12 +87,22 @@ class Operating:
 
     async def audit_entry(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """GET /v1/answers/ID. Only the hub that gave the answer has it."""
-        if self._hub.audit is None:
-            raise HubRefusal("not_found", "this hub keeps no audit record; configure [audit]")
-        entry = await self._hub.audit.find(request.path_params["id"])
+        entry = await self._audit().entries.find(request.path_params["id"])
         if entry is None:
-            raise HubRefusal("not_found", "this hub's audit record has no such answer")
+            raise HubRefusal("not_found", "this hub has the replies of no such answer")
         return as_json(entry)
+
+    async def audit(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
+        """GET /v1/audit: a page of the summaries that this replica holds."""
+        try:
+            query = msgspec.convert(request.query_params, api.AuditQuery, strict=False)
+        except msgspec.ValidationError as error:
+            raise HubRefusal("invalid_request", str(error)) from None
+        hub, audit = self._hub, self._audit()
+        ahead = [hub.addresses.hubs[name] for name in hub.peers.away() + audit.exchange.unrecovered]
+        page = await audit.search(query.since_ms, query.until_ms, query.caller)
+        page.unread_hubs = {each.url: f"{hub.config.name} is behind it" for each in ahead}
+        return as_json(page)
 
     async def explain(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """POST /v1/explanations: computes an audit entry's set again, on any hub."""
@@ -193,6 +206,11 @@ class Operating:
             await self._access.read_majority()
         remark = await self._access.restrict(tokens.revoking(name))
         return _done(caller, f"the token {name} is revoked", remark)
+
+    def _audit(self) -> Audit:
+        if self._hub.audit is None:
+            raise HubRefusal("not_found", "this hub keeps no audit record; configure [audit]")
+        return self._hub.audit
 
     async def _epoch(self, request: ReceivedRequest) -> tuple[EpochRecord, Calibration]:
         number = request.path_params["number"]

@@ -23,10 +23,11 @@ def status_of(hub: Services) -> Status:
     names = {*roster, *hub.links.by_name, *(epoch.panel.names if epoch else ())}
     nodes = [_node(hub, epoch, name, name in roster) for name in sorted(names)]
     certificate = x509.load_pem_x509_certificate(hub.credentials.certificate_pem)
+    has_audit_record = not (hub.audit and hub.audit.exchange.unrecovered)
     status = Status(
         hub=hub.config.name,
         version=__version__,
-        voting=hub.epochs.voting and hub.access.voting,
+        voting=hub.epochs.voting and hub.access.voting and has_audit_record,
         epoch=epoch.summary if epoch else None,
         exact=epoch.rule.exact if epoch else None,
         table_checksum=epoch.rule.checksum if epoch else None,

@@ -97,7 +97,7 @@ def _sample(history: History) -> list[AuditEntry]:
 def _as_entry(
     answer: Answer, trace: Trace, epoch: EpochSummary, catalogue: Catalogue | None
 ) -> AuditEntry:
-    """Made from the trace, because a lost disk takes the hub's own audit record with it."""
+    """Made from the trace, because a lost disk takes the hub's record of the replies with it."""
     texts = catalogue.texts if catalogue else trace.candidates
     index_of = {text: index for index, text in enumerate(texts)}
 

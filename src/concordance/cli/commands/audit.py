@@ -1,0 +1,89 @@
+"""`concordance audit`."""
+
+from collections.abc import Iterator
+from datetime import UTC, date, datetime, timedelta
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from concordance.cli.app import JsonOption, ProfileOption, app
+from concordance.cli.terminal import say, warn
+
+if TYPE_CHECKING:
+    from concordance.client.blocking import Client
+    from concordance.wire.api import AuditSummary
+
+_CONDITIONS_SHOWN = 10
+_WHEN = "such as 2027-01-31 or 2027-01-31T14:30; in UTC, unless it has an offset"
+
+
+@app.command()
+def audit(
+    caller: Annotated[str | None, typer.Option(metavar="NAME", help="A token's name.")] = None,
+    since: Annotated[str | None, typer.Option(metavar="DATE", help=f"The start, {_WHEN}.")] = None,
+    until: Annotated[
+        str | None, typer.Option(metavar="DATE", help="The end. A whole day is included.")
+    ] = None,
+    as_json: JsonOption = False,
+    profile: ProfileOption = None,
+) -> None:
+    """List who asked and when, and which conditions came back, oldest first."""
+    import msgspec
+
+    from concordance.client.blocking import Client
+    from concordance.wire.api import LAST_MS
+
+    since_ms = _moment_ms(since, "--since", day_ends=False) if since else 0
+    until_ms = _moment_ms(until, "--until", day_ends=True) if until else LAST_MS
+    if since_ms >= until_ms:
+        raise typer.BadParameter("it must be after --since", param_hint="--until")
+    unread: dict[str, str] = {}
+    with Client.from_profile(profile) as client:
+        summaries = _summaries(client, caller, since_ms, until_ms, unread)
+        if as_json:
+            # One object, printed as it arrives, since a busy day's would not fit in memory.
+            first = next(summaries, None)
+            typer.echo(b'{"answers":[' + (msgspec.json.encode(first) if first else b""), nl=False)
+            for summary in summaries:
+                typer.echo(b"," + msgspec.json.encode(summary), nl=False)
+            typer.echo(b'],"unread_hubs":' + msgspec.json.encode(unread) + b"}")
+        else:
+            count = 0
+            for summary in summaries:
+                say(_line(summary))
+                count += 1
+            say(f"{count:,} answer{'' if count == 1 else 's'}")
+    for url, cause in unread.items():
+        warn(f"warning: any answers that only {url} holds are left out: {cause}")
+
+
+def _summaries(
+    client: "Client", caller: str | None, since_ms: int, until_ms: int, unread: dict[str, str]
+) -> "Iterator[AuditSummary]":
+    next_ms: int | None = since_ms
+    while next_ms is not None:
+        page = client.audit(caller=caller, since_ms=next_ms, until_ms=until_ms)
+        yield from page.answers
+        unread |= page.unread_hubs
+        next_ms = page.next_ms
+
+
+def _line(summary: "AuditSummary") -> str:
+    time = datetime.fromtimestamp(summary.time_ms / 1000, UTC)
+    shown = "; ".join(each.text for each in summary.answers[:_CONDITIONS_SHOWN]) or "(empty set)"
+    if (rest := len(summary.answers) - _CONDITIONS_SHOWN) > 0:
+        shown += f"; and {rest:,} more"
+    return f"{time:%Y-%m-%d %H:%M:%S} UTC  {summary.caller}  {summary.answer_id}  {shown}"
+
+
+def _moment_ms(text: str, option: str, *, day_ends: bool) -> int:
+    from concordance.wire.api import LAST_MS
+
+    try:
+        moment = datetime.fromisoformat(text)
+    except ValueError:
+        raise typer.BadParameter(f"{text!r} is not a date {_WHEN}", param_hint=option) from None
+    since_1970 = moment.replace(tzinfo=moment.tzinfo or UTC) - datetime.fromtimestamp(0, UTC)
+    if day_ends and len(text) <= len(date.max.isoformat()):
+        since_1970 += timedelta(days=1)
+    return min(max(since_1970 // timedelta(milliseconds=1), 0), LAST_MS)

@@ -1,0 +1,142 @@
+"""Answers' summaries, packed into blocks that never change, and read back from them.
+
+Blocks are numbered from 0 within a *volume*. One run of one hub writes a volume, for one day and
+one catalogue, and its name is that day followed by random bits. So no two writers ever share a
+volume, however disks are lost or rolled back, and a count says which of its blocks a replica has.
+
+A block is a zlib-compressed MessagePack list. A volume's first blocks list the catalogue's names,
+so that it can be read without any epoch. Each later one lists summaries from a single second.
+"""
+
+import secrets
+import zlib
+from collections.abc import Iterable, Iterator, Sequence
+from itertools import accumulate, groupby
+from operator import sub
+from typing import NamedTuple, cast
+
+import msgspec
+
+from concordance.wire.api import AuditEntry, AuditSummary, Candidate
+from concordance.wire.catalogue import Catalogue
+from concordance.wire.messages import AuditBlock
+
+DAY_S = 86_400
+NAMES = -1  # in place of a block's second
+_RANDOM_BITS = 40
+_BLOCK_BYTES = 256 << 10  # and one item more, which still fits a frame between hubs
+
+_encode = msgspec.msgpack.Encoder().encode
+
+
+class StoredSummary(msgspec.Struct, array_like=True, gc=False):
+    """Conditions are a list's texts, or else the steps from one place in the catalogue to the next.
+
+    Steps make a set of a thousand precautions, which are in order, compress to almost nothing.
+    """
+
+    answer_id: str
+    time_ms: int
+    caller: str
+    epoch: int
+    question_hash: bytes
+    answers: list[int | str]
+    not_excluded: list[int | str] | None
+
+    def named(self, names: Sequence[Candidate]) -> AuditSummary:
+        """The summary as the API gives it. `names` are its volume's."""
+
+        def conditions(stored: list[int | str]) -> list[Candidate]:
+            if names:
+                return [names[place] for place in accumulate(cast(list[int], stored))]
+            return [Candidate(cast(str, text)) for text in stored]
+
+        return AuditSummary(
+            self.answer_id,
+            self.time_ms,
+            self.caller,
+            self.epoch,
+            self.question_hash.hex(),
+            conditions(self.answers),
+            None if self.not_excluded is None else conditions(self.not_excluded),
+        )
+
+
+def summary_of(entry: AuditEntry, not_excluded: Sequence[int] | None) -> StoredSummary:
+    """What came back to the caller, which leaves out whatever their list hid."""
+    listed = None if entry.listed is None else set(entry.listed)
+
+    def stored(places: Sequence[int]) -> list[int | str]:
+        if entry.candidates:
+            return [entry.candidates[place] for place in places]
+        shown = places if listed is None else [place for place in places if place in listed]
+        return list(map(sub, shown, [0, *shown]))
+
+    return StoredSummary(
+        entry.answer_id,
+        entry.time_ms,
+        entry.caller,
+        entry.epoch,
+        bytes.fromhex(entry.question_hash),
+        stored(entry.kept),
+        None if not_excluded is None else stored(not_excluded),
+    )
+
+
+class _Volume(NamedTuple):
+    name: int
+    catalogue: Catalogue | None
+
+
+class Packer:
+    """Numbers new blocks, and begins a volume whenever the day or the catalogue changes."""
+
+    def __init__(self) -> None:
+        self._volume = _Volume(-1, None)
+        self._blocks = 0
+
+    def pack(
+        self, day: int, catalogue: Catalogue | None, summaries: Iterable[StoredSummary]
+    ) -> Iterator[AuditBlock]:
+        """The blocks that hold the summaries. `day` is the one from which they are kept."""
+        if (day_of(self._volume.name), self._volume.catalogue) != (day, catalogue):
+            self._volume = _Volume(day << _RANDOM_BITS | secrets.randbits(_RANDOM_BITS), catalogue)
+            self._blocks = 0
+            conditions = catalogue.conditions if catalogue else ()
+            yield from self._cut(NAMES, (Candidate(each.text, each.id) for each in conditions))
+        for second, same in groupby(summaries, lambda each: each.time_ms // 1000):
+            yield from self._cut(second, same)
+
+    def _cut(self, second: int, items: Iterable[object]) -> Iterator[AuditBlock]:
+        encoded: list[msgspec.Raw] = []
+        size_bytes = 0
+        for item in items:
+            if size_bytes >= _BLOCK_BYTES:
+                yield self._block(second, encoded)
+                encoded, size_bytes = [], 0
+            encoded.append(msgspec.Raw(_encode(item)))
+            size_bytes += len(encoded[-1])
+        if encoded:
+            yield self._block(second, encoded)
+
+    def _block(self, second: int, encoded: list[msgspec.Raw]) -> AuditBlock:
+        data = zlib.compress(_encode(encoded))
+        self._blocks += 1
+        return AuditBlock(self._volume.name, self._blocks - 1, second, data)
+
+
+def day_of(volume: int) -> int:
+    """The day of Unix time from which a volume is kept."""
+    return volume >> _RANDOM_BITS
+
+
+def summaries_in(block: AuditBlock) -> list[StoredSummary]:
+    """There are none in a block of names."""
+    if block.second == NAMES:
+        return []
+    return msgspec.msgpack.decode(zlib.decompress(block.data), type=list[StoredSummary])
+
+
+def names_in(block: AuditBlock) -> list[Candidate]:
+    """Part of a catalogue."""
+    return msgspec.msgpack.decode(zlib.decompress(block.data), type=list[Candidate])

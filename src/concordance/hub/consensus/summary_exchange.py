@@ -1,0 +1,176 @@
+"""Makes this replica hold every summary that any other holds, until it is too old to keep.
+
+Each replica keeps one request open at each other: how many blocks it has on disk, of each volume.
+The other replies as soon as it has more. Blocks never change, so a reply that is late, lost or
+repeated does no harm. That one exchange copies new answers, and refills a lost or an old disk.
+
+The request also carries the asker's date and retention, so that one wrong clock deletes nothing.
+"""
+
+import asyncio
+import logging
+import time
+from collections import deque
+from collections.abc import Callable
+
+from concordance.epoch.store import DiskError
+from concordance.hub.consensus.peers import Peers
+from concordance.hub.consensus.summary_blocks import DAY_S, day_of
+from concordance.hub.consensus.summary_store import Counts, SummaryStore
+from concordance.hub.waiting import Changes
+from concordance.wire.messages import AuditBlock, AuditBlocks, AuditHeld
+
+log = logging.getLogger(__name__)
+
+_PAGE_BYTES = 256 << 10
+_ASK_AGAIN_S = 1.0
+_LATE_S = 10  # for a block to be copied, before that raises an alert
+
+
+class SummaryExchange:
+    """Copies summaries between replicas, and deletes old ones. Notify `changes` of new blocks."""
+
+    def __init__(self, store: SummaryStore, peers: Peers, keep_days: int) -> None:
+        self.changes = Changes()
+        self._store = store
+        self._peers = peers
+        self._keep_days = keep_days
+        self._held: dict[str, AuditHeld] = {}  # each replica's last request
+        self._first_held: dict[str, Counts] = {}  # and its first, since this one started
+        self._unanswered: set[str] = set()
+        self._replies: dict[str, AuditBlocks] = {}
+        self._counts_by_second: deque[Counts] = deque([{}], maxlen=_LATE_S)
+        self._errors: dict[str, DiskError] = {}  # by what was being done
+
+    @property
+    def today(self) -> int:
+        """This replica's date, unless every other one's is later."""
+        return max(self._own_day(), min((each.today for each in self._linked()), default=0))
+
+    @property
+    def unrecovered(self) -> list[str]:
+        """The linked replicas that held summaries when this one started, which it still lacks."""
+
+        def is_owed(peer: str) -> bool:
+            if peer not in self._held:
+                return True
+            first, now = self._first_held[peer], self._held[peer].counts
+            owed = {volume: min(count, now.get(volume, 0)) for volume, count in first.items()}
+            return bool(self._beyond(owed, self._store.on_disk))
+
+        return [p for p in self._peers.linked() if p in self._peers.keeping_audit and is_owed(p)]
+
+    @property
+    def lag(self) -> str | None:
+        """Why this replica may lack summaries that others hold, in plain words."""
+        if self._errors:
+            return str(next(iter(self._errors.values())))
+        if peers := self.unrecovered:
+            return f"recovering: copying the audit record from {', '.join(peers)}"
+        return None
+
+    @property
+    def problem(self) -> str | None:
+        """The `lag`, or else that this replica has been alone in holding some summaries."""
+        is_alone = self._peers.names and not self.are_copied(self._counts_by_second[0])
+        return self.lag or ("some answers are on record at no other replica" if is_alone else None)
+
+    def are_copied(self, counts: Counts) -> bool:
+        """Whether each of these blocks was on another replica's disk when that one last asked."""
+        lacking = [self._beyond(counts, held.counts).keys() for held in self._held.values()]
+        return not set(counts).intersection(*lacking)
+
+    async def run(self) -> None:
+        """Exchanges blocks with every replica, and deletes old ones, until cancelled."""
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._receive())
+            for peer in self._peers.names:
+                tasks.create_task(self._follow(peer))
+                tasks.create_task(self._supply(peer))
+            while True:
+                await asyncio.sleep(1)
+                self._counts_by_second.append(self._store.counts)
+                await self._try("expire", self._store.expire, self._first_day())
+
+    def _own_day(self) -> int:
+        return int(time.time()) // DAY_S
+
+    def _linked(self) -> list[AuditHeld]:
+        return [self._held[peer] for peer in self._peers.linked() if peer in self._held]
+
+    def _first_day(self) -> int:
+        """Older volumes are too old for every replica in reach, and those are a majority."""
+        days = [self._own_day() - self._keep_days, *(e.today - e.keep_days for e in self._linked())]
+        return min(days) if len(days) >= self._peers.majority else 0
+
+    def _beyond(self, counts: Counts, others: Counts) -> dict[int, int]:
+        """The volumes still worth keeping in which `counts` go further, and where `others` end."""
+        first_day = self._first_day()
+        return {
+            volume: others.get(volume, 0)
+            for volume, count in counts.items()
+            if count > others.get(volume, 0) and day_of(volume) >= first_day
+        }
+
+    async def _receive(self) -> None:
+        while True:
+            peer, message = await self._peers.audit_messages.get()
+            if isinstance(message, AuditHeld):
+                self._held[peer] = message
+                self._first_held.setdefault(peer, message.counts)
+                self._unanswered.add(peer)
+            elif message is not None:
+                self._replies[peer] = message
+            else:
+                self._ask(peer)
+            self.changes.notify()
+
+    def _ask(self, peer: str) -> None:
+        held = AuditHeld(dict(self._store.on_disk), self._own_day(), self._keep_days)
+        self._peers.send_audit(peer, held)
+
+    async def _follow(self, peer: str) -> None:
+        while True:
+            if await self.changes.until(lambda: peer in self._replies, _ASK_AGAIN_S):
+                if not await self._try("copy", self._store.add, self._replies.pop(peer).blocks):
+                    await asyncio.sleep(_ASK_AGAIN_S)
+                # Every replica is told, so that no other sends the same blocks.
+                for each in self._peers.names:
+                    self._ask(each)
+                self.changes.notify()
+            else:
+                self._ask(peer)
+
+    async def _supply(self, peer: str) -> None:
+        def wanted() -> dict[int, int]:
+            is_asking = peer in self._unanswered
+            return self._beyond(self._store.counts, self._held[peer].counts) if is_asking else {}
+
+        while True:
+            await self.changes.until(wanted)
+            page: list[AuditBlock] = []
+            firsts = wanted()
+            self._unanswered.remove(peer)
+            await self._try(f"supply {peer}", self._fill, page, firsts)
+            if page:
+                self._peers.send_audit(peer, AuditBlocks(page))
+
+    def _fill(self, page: list[AuditBlock], firsts: Counts) -> None:
+        """The volumes that lack least go first, so that no backlog holds up new answers."""
+        counts, size_bytes = self._store.counts, 0
+        for volume in sorted(firsts, key=lambda each: counts.get(each, 0) - firsts[each]):
+            for block in self._store.blocks_of(volume, firsts[volume]):
+                page.append(block)
+                if (size_bytes := size_bytes + len(block.data)) >= _PAGE_BYTES:
+                    return
+
+    async def _try(self, job: str, work: Callable[..., None], *arguments: object) -> bool:
+        try:
+            await asyncio.to_thread(work, *arguments)
+        except DiskError as error:
+            if job not in self._errors:
+                log.error("%s", error)
+            self._errors[job] = error
+            return False
+        self._errors.pop(job, None)
+        return True

@@ -1,0 +1,199 @@
+"""The summaries that one replica holds, of every hub's answers, in SQLite.
+
+It holds each volume from block 0 with no gap. summary_blocks.py says what those are.
+"""
+
+import heapq
+import sqlite3
+import threading
+import zlib
+from collections import Counter
+from collections.abc import Iterable, Iterator, Mapping
+from contextlib import closing, contextmanager
+from functools import cache
+from itertools import groupby, takewhile
+from operator import attrgetter
+from pathlib import Path
+
+from msgspec.structs import astuple
+
+from concordance.durable import make_folder
+from concordance.epoch.store import DiskError, leave_room_for_epochs
+from concordance.hub.consensus.summary_blocks import NAMES, day_of, names_in, summaries_in
+from concordance.wire.api import AuditPage, AuditSummary, Candidate
+from concordance.wire.messages import AuditBlock
+
+FORMAT_VERSION = 1
+FILE = "summaries.sqlite"
+_SHARE_OF_ROOM = 0.25  # replies stop first, since they matter less
+_DELETED_AT_ONCE = 2_000  # blocks, so that new ones never wait long
+_PAGE_ITEMS = 100_000  # summaries looked at, and conditions named
+_SETTINGS = """
+    PRAGMA auto_vacuum = FULL;  -- or a record that had filled its disk could never go on
+    PRAGMA journal_mode = WAL;
+    PRAGMA journal_size_limit = 16777216;  -- which a long backup may pass for a time
+    PRAGMA synchronous = FULL;
+"""
+_SCHEMA = f"""
+    BEGIN;
+    CREATE TABLE blocks (
+        volume INTEGER NOT NULL, number INTEGER NOT NULL, second INTEGER NOT NULL,
+        data BLOB NOT NULL, UNIQUE (volume, number)
+    );
+    CREATE INDEX by_second ON blocks (second);
+    PRAGMA user_version = {FORMAT_VERSION};
+    COMMIT;
+"""
+_LAST_BEFORE = """
+    SELECT volume, number FROM blocks WHERE volume < ? ORDER BY volume DESC, number DESC LIMIT 1
+"""
+
+Counts = Mapping[int, int]  # of blocks, by volume
+
+
+class SummaryStore:
+    """Every method blocks, and raises `DiskError`. Any thread may call them.
+
+    `on_disk` and `unsaved` are replaced and never changed, so they can be read at any time.
+    """
+
+    def __init__(self, folder: Path, data_dir: Path) -> None:
+        self.path = folder / FILE
+        self.on_disk: Counts = {}  # known once the file is open
+        # This hub's own blocks that its disk has yet to take. They are read like any others.
+        self.unsaved: tuple[AuditBlock, ...] = ()
+        self._data_dir = data_dir
+        self._writer: sqlite3.Connection | None = None
+        self._lock = threading.Lock()
+
+    @property
+    def counts(self) -> Counts:
+        """What can be read here, from the disk or from memory."""
+        unsaved = {block.volume: block.number + 1 for block in self.unsaved}
+        return {**self.on_disk, **unsaved}
+
+    def add(self, blocks: Iterable[AuditBlock] = ()) -> None:
+        """Syncs those of the blocks that continue their volumes. It makes the file if need be."""
+        with self._writing() as database:
+            counts, rows = dict(self.on_disk), []
+            for block in blocks:
+                if block.number == counts.get(block.volume, 0):
+                    counts[block.volume] = block.number + 1
+                    rows.append(astuple(block))
+            if rows:
+                size_bytes = sum(len(data) for *_, data in rows)
+                leave_room_for_epochs(self.path.parent, self._data_dir, _SHARE_OF_ROOM, size_bytes)
+                with database:
+                    database.executemany("INSERT INTO blocks VALUES (?, ?, ?, ?)", rows)
+            self.on_disk = counts
+
+    def expire(self, first_day: int) -> None:
+        """Deletes the volumes from before that day, each from its end."""
+        while old := [volume for volume in self.on_disk if day_of(volume) < first_day]:
+            with self._writing() as database:
+                counts = dict(self.on_disk)
+                if left := max(counts.pop(old[0]) - _DELETED_AT_ONCE, 0):
+                    counts[old[0]] = left
+                with database:
+                    statement = "DELETE FROM blocks WHERE volume = ? AND number >= ?"
+                    database.execute(statement, (old[0], left))
+                self.on_disk = counts
+
+    def close(self) -> None:
+        """Leaves everything in the one file."""
+        with self._lock:
+            if self._writer is not None:
+                self._writer.close()
+                self._writer = None
+
+    def blocks_of(self, volume: int, first: int = 0) -> Iterator[AuditBlock]:
+        """A volume's blocks from that number on, in order."""
+        unsaved = [block for block in self.unsaved if block.volume == volume]
+        saved = self._select("volume = ? AND number >= ? ORDER BY number", volume, first)
+        # What is in memory must reach the other replicas even if the file can't be read.
+        for block in () if unsaved and unsaved[0].number <= first else saved:
+            if block.number != first:
+                raise self._damaged("a block is missing")
+            yield block
+            first += 1
+        yield from (block for block in unsaved if block.number >= first)
+
+    def every_block(self) -> Iterator[AuditBlock]:
+        """All that the file holds at one moment, though another process may be writing to it."""
+        counts: Counter[int] = Counter()
+        for block in self._select("true ORDER BY volume, number"):
+            if block.number != counts[block.volume]:
+                raise self._damaged("a block is missing")
+            counts[block.volume] += 1
+            yield block
+
+    def search(self, since_ms: int, until_ms: int, caller: str | None = None) -> AuditPage:
+        """The first summaries from `since_ms` up to, but not at, `until_ms`."""
+        first, last, by_second = since_ms // 1000, (until_ms - 1) // 1000, attrgetter("second")
+        unsaved = sorted((b for b in self.unsaved if first <= b.second <= last), key=by_second)
+        saved = self._select("second BETWEEN ? AND ? ORDER BY second", first, last)
+        found: list[AuditSummary] = []
+        names, items, last_ms = cache(self._names), 0, -1
+        for _, blocks in groupby(heapq.merge(saved, unsaved, key=by_second), by_second):
+            once = {(s.time_ms, s.answer_id): (s, b) for b in blocks for s in summaries_in(b)}
+            for (time_ms, _), (summary, block) in sorted(once.items()):
+                if not since_ms <= time_ms < until_ms:
+                    continue
+                if items >= _PAGE_ITEMS and time_ms > last_ms:
+                    return AuditPage(found, time_ms)
+                items, last_ms = items + 1, time_ms
+                if caller in (None, summary.caller):
+                    found.append(summary.named(names(block.volume)))
+                    items += len(summary.answers) + len(summary.not_excluded or ())
+        return AuditPage(found, None)
+
+    def _names(self, volume: int) -> list[Candidate]:
+        first = takewhile(lambda block: block.second == NAMES, self.blocks_of(volume))
+        return [name for block in first for name in names_in(block)]
+
+    def _select(self, condition: str, *values: int) -> Iterator[AuditBlock]:
+        try:
+            with closing(
+                sqlite3.connect(f"{self.path.resolve().as_uri()}?mode=rw", uri=True)
+            ) as db:
+                for row in db.execute(f"SELECT * FROM blocks WHERE {condition}", values):
+                    block = AuditBlock(*row)
+                    zlib.decompress(block.data)  # which checks it, so that damage never spreads
+                    yield block
+        except sqlite3.OperationalError as error:
+            raise DiskError(f"cannot read {self.path}: {error}") from error
+        except (sqlite3.DatabaseError, zlib.error, TypeError) as error:
+            raise self._damaged(error) from error
+
+    @contextmanager
+    def _writing(self) -> Iterator[sqlite3.Connection]:
+        try:
+            with self._lock:
+                self._writer = self._writer or self._open()
+                if not self.path.exists():
+                    raise DiskError(f"{self.path} is gone; restart the hub")
+                yield self._writer
+        except (sqlite3.OperationalError, OSError) as error:
+            raise DiskError(f"cannot write to {self.path}: {error}") from error
+        except sqlite3.DatabaseError as error:
+            raise self._damaged(error) from error
+
+    def _open(self) -> sqlite3.Connection:
+        make_folder(self.path.parent, 0o700)
+        database = sqlite3.connect(self.path, check_same_thread=False)
+        database.executescript(_SETTINGS)
+        if (version := database.execute("PRAGMA user_version").fetchone()[0]) == 0:
+            database.executescript(_SCHEMA)
+        elif version != FORMAT_VERSION:
+            raise DiskError(f"{self.path} has format {version}, not {FORMAT_VERSION}")
+        counts, volume = {}, 2**63 - 1
+        while last := database.execute(_LAST_BEFORE, (volume,)).fetchone():
+            volume, counts[volume] = last[0], last[1] + 1
+        self.on_disk = counts
+        return database
+
+    def _damaged(self, cause: object) -> DiskError:
+        return DiskError(
+            f"{self.path} is damaged ({cause}); stop the hub and move the file away, and the "
+            "other replicas will supply it again"
+        )

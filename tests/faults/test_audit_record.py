@@ -1,0 +1,108 @@
+"""Who asked and what came back stays readable, on real processes, whatever happens to the hubs."""
+
+import json
+import shutil
+from datetime import UTC, datetime, timedelta
+
+import pytest
+
+from concordance.files.catalogue import read_catalogue
+from concordance.lab.chaos.history import Fault
+from concordance.lab.chaos.rig import two_way
+from concordance.lab.chaos.sightings import client_of
+from tests.clusters import calibrate, concordance, eventually, labelled
+
+pytestmark = pytest.mark.long
+
+
+def ask(cluster, *hubs):
+    """Five answers from each hub, as their ids and their sets."""
+    given = {}
+    for hub in hubs:
+        with client_of(cluster, hub) as client:
+            for each in labelled(cluster)[:5]:
+                answer = client.ask(each.question, each.candidates)
+                given[answer.answer_id] = [kept.text for kept in answer.answers]
+    return given
+
+
+def sets_in(summaries):
+    return {each["answer_id"]: [kept["text"] for kept in each["answers"]] for each in summaries}
+
+
+def run(cluster, *arguments, check=True):
+    return concordance(*arguments, "--profile", cluster.profile, check=check)
+
+
+def listed(cluster, *options):
+    return sets_in(json.loads(run(cluster, "audit", "--json", *options).stdout)["answers"])
+
+
+def held_by(cluster, hub):
+    with client_of(cluster, hub) as client:
+        return {each.answer_id for each in client.audit().answers}
+
+
+def test_the_record_outlives_killed_cut_off_rolled_back_and_wiped_hubs(make_rig):
+    rig = make_rig()
+    cluster = rig.cluster
+    calibrate(cluster, 300)
+    rig.copy_disks("hub-1")
+    given = ask(cluster, *cluster.hubs)
+    eventually(lambda: held_by(cluster, "hub-2") == set(given))
+
+    with rig.during(Fault("kill", ("hub-0",))):
+        done = run(cluster, "audit", "--json")
+        assert sets_in(json.loads(done.stdout)["answers"]) == given
+        assert cluster.urls["hub-0"] in done.stderr
+        assert "The recorded set is" in run(cluster, "explain", min(given)).stdout
+    cluster.wait_ready("hub-0")
+
+    with rig.during(Fault("partition", cuts=two_way(["hub-0"], ["hub-1", "hub-2"]))):
+        given |= (alone := ask(cluster, "hub-0"))
+        assert listed(cluster) == given
+        assert not held_by(cluster, "hub-1") & set(alone)
+        with client_of(cluster, "hub-1") as client:
+            eventually(lambda: list(client.audit().unread_hubs) == [cluster.urls["hub-0"]])
+    eventually(lambda: held_by(cluster, "hub-1") == held_by(cluster, "hub-2") == set(given))
+
+    for fault, hub in ("rollback", "hub-1"), *(("wipe", hub) for hub in cluster.hubs):
+        rig.mend(rig.inject(Fault(fault, (hub,))))
+        cluster.wait_ready(hub)
+        assert held_by(cluster, hub) == set(given)
+    assert listed(cluster) == given
+
+
+def test_the_record_outlives_a_prune_and_the_loss_of_every_disk(make_cluster, tmp_path):
+    cluster = make_cluster()
+    calibrate(cluster, 300, catalogue=read_catalogue(cluster.workload / "catalogue.jsonl"))
+    given = ask(cluster, *cluster.hubs)
+    calibrate(cluster, 400, own_lists=True)
+    run(cluster, "prune", "--keep", 1)
+    some = max(given, key=lambda each: len(given[each]))
+
+    def explained():
+        return json.loads(run(cluster, "explain", some, "--json").stdout)
+
+    eventually(lambda: explained()["matches"] is None)
+    assert [each["text"] for each in explained()["answers"]] == given[some] != []
+    assert "pruned" in explained()["not_recomputed"]
+    assert "no such" in run(cluster, "explain", "hub-0-1-2", check=False).stderr
+
+    done = concordance("hub", "backup", cluster.config_path("hub-1"), tmp_path / "backup.zip")
+    assert ("15 answers' summaries" in done.stdout, done.stderr) == (True, "")
+    cluster.kill(*cluster.hubs)
+    for hub in cluster.hubs:
+        shutil.rmtree(cluster.processes[hub].data_dir)
+    concordance("hub", "restore", cluster.config_path("hub-2"), tmp_path / "backup.zip")
+    cluster.restart(*cluster.hubs)
+    assert held_by(cluster, "hub-0") == set(given)
+
+    summary = explained()["entry"]
+    day = datetime.fromtimestamp(summary["time_ms"] / 1000, UTC).date()
+    assert some in listed(cluster, "--caller", summary["caller"], "--since", day, "--until", day)
+    assert some not in listed(cluster, "--until", day - timedelta(days=1))
+    assert some not in listed(cluster, "--since", day + timedelta(days=1))
+    assert listed(cluster, "--caller", "nobody & co") == {}
+    assert run(cluster, "audit").stdout.splitlines()[-1] == "15 answers"
+    assert run(cluster, "audit", "--since", "yesterday", check=False).returncode == 2

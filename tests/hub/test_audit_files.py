@@ -1,0 +1,150 @@
+"""The files in which a hub keeps the replies behind its own answers."""
+
+import asyncio
+import random
+import shutil
+from pathlib import Path
+
+from concordance.durable import write_durably
+from concordance.hub.answering import audit_files
+from concordance.hub.answering.audit_files import Entries, find_entry
+from concordance.hub.config import AuditConfig
+from concordance.wire.api import AuditEntry
+from tests.hub.conftest import DISK_BYTES
+
+
+def answer_id(number):
+    return f"hub-0-{1000 + number:x}-00"
+
+
+def audit_in(folder, **retention):
+    return Entries(AuditConfig(folder, **retention), folder)
+
+
+def record(audit, *numbers, reply_bytes=4):
+    for number in numbers:
+        replies = [random.Random(number).randbytes(reply_bytes), None]
+        entry = AuditEntry(
+            answer_id(number),
+            1000 + number,
+            "ward",
+            3,
+            "ab",
+            "cd",
+            ["a", "b"],
+            replies,
+            [0],
+        )
+        audit.add(entry)
+    asyncio.run(audit.flush())
+
+
+def found(folder, numbers):
+    return [number for number in numbers if find_entry(folder, answer_id(number))]
+
+
+def test_files_rotate_and_only_the_oldest_go(tmp_path):
+    audit = audit_in(tmp_path, file_bytes=50, files=2)
+    for number in range(4):
+        record(audit, number)
+    assert found(tmp_path, range(4)) == [2, 3]
+
+
+def test_a_search_reads_through_no_file_twice(tmp_path, monkeypatch):
+    audit = audit_in(tmp_path, file_bytes=50)
+    for number in range(20):
+        record(audit, 2 * number)
+    read, entries_in = [], audit_files.entries_in
+    monkeypatch.setattr(audit_files, "entries_in", lambda *at: read.append(at) or entries_in(*at))
+    audit_files._span_of.cache_clear()
+    assert found(tmp_path, [6]) == [6]
+    assert audit_files._span_of.cache_info().misses == 1
+    assert found(tmp_path, [7, 9]) == []
+    assert audit_files._span_of.cache_info().misses == 20
+    assert [path.stem for path, _ in read] == ["00000004"]
+
+
+def test_every_answer_is_found_though_the_clock_jumped(tmp_path):
+    for run in [50, 3, 51], [52, 900], [10, 11], [4, 53]:
+        audit = audit_in(tmp_path)
+        for number in run:
+            assert found(tmp_path, [number]) == []
+            record(audit, number)
+    assert found(tmp_path, [*range(60), 900]) == [3, 4, 10, 11, 50, 51, 52, 53, 900]
+
+
+def test_a_torn_block_loses_nothing_before_or_after_it(tmp_path):
+    audit = audit_in(tmp_path)
+    record(audit, 0)
+    record(audit, 1)
+    [path] = tmp_path.iterdir()
+    path.write_bytes(path.read_bytes()[:-9])
+    record(audit_in(tmp_path), 2)
+    assert found(tmp_path, range(3)) == [0, 2]
+
+
+def test_entries_wait_out_a_failing_disk(tmp_path, monkeypatch):
+    def fail(descriptor):
+        raise OSError("disk full")
+
+    audit = audit_in(tmp_path)
+    with monkeypatch.context() as patch:
+        patch.setattr("os.fsync", fail)
+        record(audit, 0)
+    assert audit.problem == "disk full; the replies of 1 answers wait in memory, of at most 20,000"
+    assert asyncio.run(audit.find(answer_id(0))).caller == "ward"
+    record(audit, 1)
+    assert (audit.problem, found(tmp_path, range(2))) == (None, [0, 1])
+
+
+def test_format_1_opens():
+    entry = find_entry(Path(__file__).parents[1] / "samples" / "audit-1", answer_id(0))
+    assert (entry.caller, entry.epoch, entry.replies) == ("ward", 3, [b"\0\4\0\0", None])
+
+
+def test_retention_goes_by_size_however_often_the_hub_restarts(tmp_path):
+    for number in range(8):
+        record(audit_in(tmp_path, keep_bytes=3_000), number, reply_bytes=1_000)
+    assert found(tmp_path, range(8)) == [4, 5, 6, 7]
+    for number in range(8, 10):
+        record(audit_in(tmp_path, keep_bytes=3_000), number)
+    assert found(tmp_path, range(10)) == [5, 6, 7, 8, 9]
+
+
+def test_a_hub_with_no_stated_retention_deletes_nothing(tmp_path):
+    audit = audit_in(tmp_path, file_bytes=50)
+    for number in range(20):
+        record(audit, number)
+    assert len(found(tmp_path, range(20))) == 20
+
+
+def test_the_record_leaves_room_for_an_epoch_and_a_stop_saves_what_waits(small_disk):
+    audit = audit_in(small_disk)
+    for number in range(45):
+        record(audit, number, reply_bytes=DISK_BYTES // 64)
+    waiting = 45 - len(found(small_disk, range(45)))
+    assert waiting and f"kept for epochs; the replies of {waiting} answers wait" in audit.problem
+    write_durably(small_disk / "epoch", bytes(DISK_BYTES * 2 // 5))
+    (small_disk / "epoch").unlink()
+    asyncio.run(audit.flush(stopping=True))
+    assert len(found(small_disk, range(45))) == 45
+
+
+def test_replies_wait_for_room_up_to_a_limit(small_disk):
+    audit = audit_in(small_disk)
+    (small_disk / "other").write_bytes(bytes(shutil.disk_usage(small_disk).free))
+    record(audit, *range(20_005))
+    assert "20,000 answers wait" in audit.problem
+    (small_disk / "other").unlink()
+    asyncio.run(audit.flush())
+    assert (audit.problem, found(small_disk, [0, 19_999, 20_000])) == (None, [0, 19_999])
+
+
+def test_failed_writes_leave_nothing_behind_that_pushes_out_old_files(small_disk, monkeypatch):
+    monkeypatch.setattr("concordance.epoch.store._ROOM_BYTES", -DISK_BYTES * 9)
+    audit = audit_in(small_disk, files=2)
+    record(audit, 0, reply_bytes=DISK_BYTES * 3 // 4)
+    for number in range(1, 5):
+        record(audit, number, reply_bytes=DISK_BYTES // 2)
+    assert audit.problem.startswith("No space left on device; the replies of 4 answers wait")
+    assert found(small_disk, range(5)) == [0]

@@ -1,0 +1,367 @@
+"""Real audit records and their exchange, on a simulated clock and network, with real files."""
+
+import asyncio
+import random
+import re
+import shutil
+import sqlite3
+from contextlib import closing
+from types import SimpleNamespace
+from unittest import mock
+
+import pytest
+
+from concordance.epoch.store import DiskError
+from concordance.hub.answering.audit import Audit
+from concordance.hub.config import AuditConfig
+from concordance.hub.consensus.peers import Peers
+from concordance.hub.consensus.summary_blocks import DAY_S, Packer, summary_of
+from concordance.hub.refusal import HubRefusal
+from concordance.wire.api import LAST_MS, MAX_CANDIDATES, AuditEntry, Candidate
+from concordance.wire.catalogue import Catalogue, Condition
+from concordance.wire.frames import frames_of
+from concordance.wire.messages import MAX_HUB_FRAME_BYTES
+from tests.epoch.builders import make_consortium
+from tests.epoch.clock import SimulatedLoop
+
+NOW_S = 1_800_000_000
+CATALOGUE = Catalogue(Condition(f"condition {place:04}", f"C{place}") for place in range(1_003))
+
+
+def entry_at(time_ms, caller="ward", candidates=(), kept=(7, 2), listed=None):
+    answer_id = f"hub-{time_ms:x}-{random.getrandbits(40):010x}"
+    fields = caller, 3, "ab", random.randbytes(32).hex(), list(candidates), [], list(kept), listed
+    return AuditEntry(answer_id, time_ms, *fields)
+
+
+class Link:
+    """One direction between two hubs. It ends with the receiver's life."""
+
+    version = "test"
+
+    def __init__(self, sender, receiver):
+        self.sender, self.receiver, self.peers = sender, receiver, receiver.peers
+        self.peer = SimpleNamespace(name=receiver.name)
+
+    @property
+    def responsive(self):
+        return self.sender.is_linked and self.receiver.is_linked
+
+    def send(self, message):
+        assert len(frames_of([message], MAX_HUB_FRAME_BYTES)) <= MAX_HUB_FRAME_BYTES
+        if self.responsive:
+            far_end = SimpleNamespace(peer=SimpleNamespace(name=self.sender.name))
+            asyncio.get_running_loop().call_later(0.001, self.peers.received, far_end, [message])
+
+    def close(self, reason):
+        pass
+
+
+class Hub:
+    def __init__(self, name, folder, hubs):
+        self.name, self.folder, self.hubs = name, folder / name, hubs
+        self.keep_days, self.is_linked, self.task = 90, False, None
+
+    def start(self, keeps_audit=True):
+        self.folder.mkdir(exist_ok=True)
+        self.peers = Peers(self.name, make_consortium(len(self.hubs))[0], keeps_audit)
+        config = AuditConfig(self.folder / "audit", self.keep_days)
+        self.audit = Audit(config, b"secret", self.folder, self.peers)
+        self.task, self.is_linked = asyncio.create_task(self.audit.run()), True
+        for other in self.hubs:
+            if other is not self and other.task:
+                self.peers.opened(Link(self, other))
+                other.peers.opened(Link(other, self))
+                self.peers.send(other.name, b"gossip")
+                other.peers.send(self.name, b"gossip")
+
+    async def kill(self):
+        self.is_linked = False
+        self.task.cancel()
+        with pytest.raises(asyncio.CancelledError):
+            await self.task
+        await asyncio.sleep(0.1)
+        self.audit.summaries.close()
+
+    async def restart(self, disk=None, wipe=False):
+        await self.kill()
+        if wipe or disk:
+            shutil.rmtree(self.folder)
+        if disk:
+            shutil.copytree(disk, self.folder)
+        self.start()
+
+    def answer(self, count=1, at_s=NOW_S, **fields):
+        entries = [entry_at(at_s * 1000 + number, **fields) for number in range(count)]
+        for entry in entries:
+            self.audit.add(entry, [], None if entry.candidates else CATALOGUE)
+        return {entry.answer_id for entry in entries}
+
+    async def held(self, since_ms=0, until_ms=LAST_MS, caller=None):
+        found = []
+        while since_ms is not None:
+            page = await self.audit.search(since_ms, until_ms, caller)
+            found, since_ms = found + [each.answer_id for each in page.answers], page.next_ms
+        assert len(found) == len(set(found))
+        return set(found)
+
+    def fill_disk(self, is_full=True):
+        store = self.audit.summaries
+        vars(store).pop("add", None)
+        if is_full:
+            store.add = mock.Mock(side_effect=DiskError("the disk is full"))
+
+
+def story(count=3, seed=0):
+    def decorate(function):
+        def test(tmp_path, caplog):
+            hubs = []
+            hubs += [Hub(f"hub-{index}", tmp_path, hubs) for index in range(count)]
+
+            async def main():
+                for hub in hubs:
+                    hub.start()
+                await asyncio.sleep(0.1)
+                await function(*hubs, *[caplog] * ("caplog" in function.__code__.co_varnames))
+                for hub in hubs:
+                    if hub.is_linked:
+                        await hub.kill()
+
+            with (
+                mock.patch("time.time", return_value=NOW_S),
+                asyncio.Runner(loop_factory=lambda: SimulatedLoop(random.Random(seed))) as runner,
+            ):
+                runner.run(main())
+
+        return test
+
+    return decorate
+
+
+@story(1)
+async def test_a_summary_names_just_what_came_back(hub):
+    entries = [
+        entry_at(1_000, kept=[1_002, 0, 5]),
+        entry_at(1_001, kept=[1_002, 0, 5], listed=[5, 9, 1_002]),
+        entry_at(1_002, kept=[]),
+    ]
+    for entry in entries:
+        hub.audit.add(entry, [9, 4], CATALOGUE)
+    hub.audit.add(entry_at(1_003, candidates=["a", "b", "c"], kept=[2, 0]), [], None)
+    *opened, listed = (await hub.audit.search(0, LAST_MS)).answers
+    ids = [([c.id for c in each.answers], [c.id for c in each.not_excluded]) for each in opened]
+    assert ids == [
+        (["C1002", "C0", "C5"], ["C9", "C4"]),
+        (["C1002", "C5"], ["C9"]),
+        ([], ["C9", "C4"]),
+    ]
+    assert opened[0].answers[0] == Candidate("condition 1002", "C1002")
+    assert (opened[0].question_hash, opened[0].epoch) == (entries[0].question_hash, 3)
+    assert listed.answers == [Candidate("c"), Candidate("a")]
+
+
+def test_the_questions_hash_depends_on_the_secret(tmp_path):
+    peers = Peers("hub-0", make_consortium(1)[0])
+    first, second, third = (
+        Audit(AuditConfig(tmp_path), secret, tmp_path, peers).hash_question("why")
+        for secret in (b"one", b"two", b"one")
+    )
+    assert first == third != second
+
+
+def test_a_set_of_the_whole_catalogue_takes_little_more_room_than_a_small_one():
+    def bytes_each(kept):
+        summaries = [summary_of(entry_at(1_000 + n, kept=kept), []) for n in range(10)]
+        *_, block = Packer().pack(0, CATALOGUE, summaries)
+        return len(block.data) / 10
+
+    assert bytes_each([7, 2, *range(8, 1_003)]) < bytes_each([7, 2]) + 10 < 80
+
+
+@story(1)
+async def test_pages_hold_each_answer_of_the_caller_and_the_time_once(hub):
+    whole = {"kept": range(1_003)}
+    early = hub.answer(150, NOW_S, **whole) | hub.answer(150, NOW_S, **whole)
+    late, other = hub.answer(5, NOW_S + 1), hub.answer(5, NOW_S - 9, caller="lab")
+    assert (await hub.audit.search(0, LAST_MS)).next_ms
+    assert await hub.held() == early | late | other
+    assert await hub.held(caller="lab") == other
+    assert await hub.held(NOW_S * 1000, (NOW_S + 1) * 1000) == early
+    assert len(await hub.held(NOW_S * 1000 + 3, NOW_S * 1000 + 5)) == 4
+
+
+@story()
+async def test_every_hub_is_wiped_in_turn_as_soon_as_the_last_has_recovered(*hubs):
+    given = set()
+    for hub in hubs:
+        for second in range(3):
+            given |= hub.answer(2_000, NOW_S + 2 * second)
+    await asyncio.sleep(1)
+    for hub in hubs:
+        await hub.restart(wipe=True)
+        await asyncio.sleep(0.002)
+        assert "recovering" in hub.audit.alert
+        while hub.audit.exchange.unrecovered:
+            await asyncio.sleep(0.001)
+    assert [await hub.held() for hub in hubs] == [given] * 3
+
+
+@story()
+async def test_a_hub_that_is_killed_and_wiped_loses_only_its_last_moment(a, b, c):
+    kept = a.answer(5)
+    await asyncio.sleep(0.15)
+    a.answer(5)
+    await a.restart(wipe=True)
+    await asyncio.sleep(1)
+    assert await a.held() == await b.held() == await c.held() == kept
+
+
+@story()
+async def test_a_hub_that_stops_in_good_order_loses_nothing_with_its_disk(a, b, c):
+    given = a.answer(5)
+    await a.audit.close()
+    await a.restart(wipe=True)
+    await asyncio.sleep(1)
+    assert (await a.held(), a.audit.alert) == (given, None)
+
+
+@story()
+async def test_a_rolled_back_hub_gets_back_its_own_answers_and_overwrites_none(a, b, c):
+    given = a.answer(5)
+    await asyncio.sleep(1)
+    old_disk = shutil.copytree(a.folder, a.folder.with_name("old"))
+    given |= a.answer(5) | b.answer(5)
+    await asyncio.sleep(1)
+    b.is_linked = c.is_linked = False
+    await a.restart(old_disk)
+    given |= a.answer(5)
+    await asyncio.sleep(1)
+    await b.restart()
+    await c.restart()
+    await asyncio.sleep(2)
+    assert await a.held() == await b.held() == await c.held() == given
+
+
+@story()
+async def test_a_hub_that_is_cut_off_says_so_and_is_copied_afterwards(a, b, c):
+    a.is_linked = False
+    alone, others = a.answer(5), b.answer(5)
+    await asyncio.sleep(15)
+    assert (await a.held(), await c.held()) == (alone, others)
+    assert (a.audit.alert, b.audit.alert) == (
+        "some answers are on record at no other replica",
+        None,
+    )
+    a.is_linked = True
+    await asyncio.sleep(2)
+    assert (await a.held(), await c.held(), a.audit.alert) == (alone | others, alone | others, None)
+
+
+@story()
+async def test_a_hub_with_no_record_or_an_old_version_is_sent_nothing(a, b, c):
+    await c.kill()
+    c.start(keeps_audit=False)
+    given = a.answer(5)
+    await asyncio.sleep(15)
+    assert (await b.held(), await c.held(), a.audit.alert) == (given, set(), None)
+
+
+@story()
+async def test_the_longest_list_of_the_longest_names_fits_between_hubs(a, b, c):
+    letters = [chr(code) for code in range(0x20000, 0x2A000)]
+    texts = ["".join(random.choices(letters, k=1_000)) for _ in range(MAX_CANDIDATES)]
+    given = a.answer(2, candidates=texts, kept=range(MAX_CANDIDATES))
+    await asyncio.sleep(1)
+    assert await b.held() == given
+
+
+@story()
+async def test_a_hub_with_a_full_disk_loses_nothing_while_it_reaches_another(a, b, c):
+    a.fill_disk()
+    given = set()
+    with mock.patch("concordance.hub.answering.audit._MAX_UNSAVED_BLOCKS", 4):
+        for _ in range(12):
+            given |= a.answer(2)
+            await asyncio.sleep(0.3)
+    assert len(a.audit.summaries.unsaved) <= 4
+    assert (await b.held(), a.audit.lost, a.audit.alert) == (given, 0, "the disk is full")
+    a.fill_disk(False)
+    await asyncio.sleep(3)
+    assert (await a.held(), a.audit.alert) == (given, None)
+
+
+@story(1)
+async def test_alone_on_a_full_disk_every_answer_is_recorded_or_counted_in_the_log(hub, caplog):
+    kept = hub.answer(3)
+    await asyncio.sleep(1)
+    hub.fill_disk()
+    with mock.patch("concordance.hub.answering.audit._MAX_UNSAVED_BLOCKS", 1):
+        waiting = hub.answer(10)
+        await asyncio.sleep(1)
+        assert await hub.held() == kept | waiting
+        hub.answer(20_005)
+        assert hub.audit.alert.startswith("the disk is full; 5 answers went unrecorded")
+        await hub.audit.close()
+    assert re.findall(r"(\d+) answers went unrecorded, from", caplog.text) == ["5", "20010"]
+    await hub.restart()
+    assert await hub.held() == kept
+
+
+@story()
+async def test_summaries_go_only_when_too_old_for_every_replica(a, b, c):
+    old = a.answer(3)
+    await asyncio.sleep(1)
+    c.keep_days = 100
+    await c.restart()
+    with mock.patch("time.time", return_value=NOW_S + 100 * DAY_S):
+        new = b.answer(3, NOW_S + 100 * DAY_S)
+        await asyncio.sleep(5)
+        assert await a.held() == old | new
+    with mock.patch("time.time", return_value=NOW_S + 101 * DAY_S):
+        await asyncio.sleep(5)
+        assert await a.held() == await b.held() == await c.held() == new
+        assert a.audit.alert is None
+
+
+@pytest.mark.parametrize("years", [-20, 20])
+def test_one_wrong_clock_deletes_nothing(tmp_path, caplog, years):
+    @story()
+    async def check(a, b, c):
+        given = a.answer(3)
+        await asyncio.sleep(1)
+        a.audit.exchange._own_day = lambda: NOW_S // DAY_S + 365 * years
+        given |= a.answer(3, NOW_S + 365 * years * DAY_S)
+        await asyncio.sleep(5)
+        a.is_linked = False
+        await asyncio.sleep(5)
+        assert await a.held() == await b.held() == await c.held() == given
+
+    check(tmp_path, caplog)
+
+
+@story()
+async def test_a_damaged_block_is_neither_hidden_nor_copied(a, b, c):
+    given = a.answer(3)
+    await asyncio.sleep(1)
+    with closing(sqlite3.connect(a.audit.summaries.path)) as database, database:
+        database.execute("UPDATE blocks SET data = substr(data, 1, 40) WHERE number = 1")
+    with pytest.raises(HubRefusal, match="is damaged"):
+        await a.held()
+    b.is_linked = False
+    await c.restart(wipe=True)
+    await asyncio.sleep(2)
+    assert "is damaged" in a.audit.alert
+    await b.restart()
+    await asyncio.sleep(2)
+    assert await c.held() == given
+
+
+@story()
+async def test_a_hub_starts_on_a_ruined_file_and_the_others_keep_its_answers(a, b, c):
+    await a.kill()
+    a.audit.summaries.path.write_bytes(b"x" * 8192)
+    a.start()
+    given = a.answer(3)
+    await asyncio.sleep(1)
+    assert "move the file away" in a.audit.alert
+    assert await b.held() == given
