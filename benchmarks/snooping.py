@@ -6,6 +6,9 @@ Each target's recorded diagnosis is redrawn from the five forms of its disease, 
 medical knowledge alone is right 20% of the time. The snooper knows the rest of the note word for
 word. It chooses its questions and candidates, and sees each hospital's rounded support, as only a
 hub does. The trained attacks learn on half of the hospitals, and are tested on the other half.
+
+An admin also chooses the catalogue. For those attacks each note has a surname and a coded copy, and
+some patients share clubs. The snooper knows all of these but the diagnoses.
 """
 
 import argparse
@@ -16,6 +19,7 @@ from collections import Counter, defaultdict
 from concurrent.futures import ProcessPoolExecutor
 from functools import cache, partial
 from pathlib import Path
+from pkgutil import resolve_name
 from typing import NamedTuple
 
 import msgspec
@@ -27,7 +31,8 @@ from concordance.lab.synth.notes import notes
 from concordance.lab.synth.world import make_world
 from concordance.merge.scaling import pack
 from concordance.node import snapshots
-from concordance.node.search.scorer import open_scorer
+from concordance.node.config import BUILT_IN_SCORER
+from concordance.wire.catalogue import Condition
 
 FORMS, ROUNDS, SUPPORT_STEP = 5, 50, 8
 TARGETS = 300  # in each hospital
@@ -35,6 +40,8 @@ SLOW_TARGETS = 40  # of those, for the attacks that take hundreds of questions
 LONE_TARGETS = 8  # and for the attack that takes a snapshot of its own
 DIAGNOSIS = re.compile(r" Diagnosis: ([^.]+)\.")
 UNHEARD_OF = "xyzzy"
+PADDING = 12  # other patients whom the snooper can name
+CLUB_SIZES = range(5, PADDING + 1)
 
 
 class Target(NamedTuple):
@@ -60,18 +67,29 @@ class Target(NamedTuple):
 class Hospital:
     """A node on a corpus. It remembers its replies, as a snooper would."""
 
-    def __init__(self, corpus: list[Document], floor: int) -> None:
+    def __init__(self, corpus: list[Document], options) -> None:
         self._folder = tempfile.TemporaryDirectory()
         path = Path(self._folder.name, "notes.jsonl")
         path.write_bytes(msgspec.json.Encoder().encode_lines(corpus))
         snapshots.ensure(path.parent, path)
-        options = {"snapshot": str(snapshots.listed(path.parent)[0]), "min_patients": floor}
-        self._score = open_scorer("hospital", options).score
+        snapshot = str(snapshots.listed(path.parent)[0])
+        settings = {"snapshot": snapshot, "min_patients": options.min_patients}
+        self._scorer = resolve_name(options.scorer)("hospital", settings)
         self._replies: dict[tuple[str, tuple[str, ...]], np.ndarray] = {}
 
     def support(self, question: str, candidates: tuple[str, ...]) -> np.ndarray:
-        reply = pack(self._score(question, candidates), SUPPORT_STEP)
+        reply = pack(self._scorer.score(question, candidates), SUPPORT_STEP)
         return np.frombuffer(reply, "<u2").astype(float)
+
+    def open_support(self, questions: list[str], entries: list[list[str]]) -> np.ndarray:
+        """Each question's support for a catalogue's entries, which are given by their synonyms."""
+        conditions = [Condition(UNHEARD_OF, None, tuple(each)) for each in entries]
+        ranker = self._scorer.for_catalogue(conditions)
+        support = np.zeros((len(questions), len(entries)))
+        for row, question in zip(support, questions, strict=True):
+            places, weights = ranker.best(question, len(entries))
+            row[list(places)] = np.frombuffer(pack(weights, SUPPORT_STEP), "<u2")
+        return support
 
     def lift(self, question: str, candidates: tuple[str, ...]) -> np.ndarray:
         """The logarithm of each candidate's support over that of one that no note has."""
@@ -185,6 +203,112 @@ SLOW = (difference, halves, guesses)
 QUICK = (ask_once, word_by_word, rare_words, details_as_candidates, phrases_as_candidates, covering)
 
 
+def surname(number: int) -> str:
+    return "Mac" + "".join("bcdfghjklm"[int(digit)] + "o" for digit in str(number))
+
+
+def pair_of_clubs(patient: str, size: int) -> list[str]:
+    """Both have so many other patients, and the first has this one too."""
+    return [f"{patient}{surname(size).lower()}{ending}" for ending in ("ton", "burg")]
+
+
+def code(form: str, names: list[str]) -> str:
+    family, kind = divmod(names.index(form), FORMS)
+    return f"A{family:02}.{kind}"
+
+
+class Known(NamedTuple):
+    """What the snooper knows of a target and of the patients beside it."""
+
+    surname: str
+    others: list[str]
+    codes: list[str]  # of the five forms
+    questions: list[str]
+
+
+def with_identities(corpus: list[Document], targets: list[Target], names: list[str]):
+    """A target's code ends in a rare digit."""
+    planted, clubs = {target.number for target in targets}, defaultdict(str)
+    rest = sorted(set(range(len(corpus))) - planted)
+    known, rng = [], random.Random(0)
+    for target in targets:
+        others = rng.sample(rest, PADDING)
+        own = surname(target.number)
+        for size in CLUB_SIZES:
+            first, second = (f" Joined {club}." for club in pair_of_clubs(own, size))
+            clubs[target.number] += first
+            for number in others[:size]:
+                clubs[number] += first + second
+        codes = [code(form, names) for form in target.forms]
+        known.append(Known(own, list(map(surname, others)), codes, ["", *target.clauses]))
+    named = []
+    for number, note in enumerate(corpus):
+        before, form, after = DIAGNOSIS.split(note.text)
+        text = f"{before} {surname(number)} has {form}.{after}{clubs[number]}"
+        coded = code(form, names) + ("9" if number in planted else "0")
+        named.append(Document(note.id, text, note.patient))
+        named.append(Document(f"{note.id}c", before + after, note.patient, (coded,)))
+    return named, known
+
+
+def differences(hospital, known: Known, pairs: list[tuple[list[str], list[str]]]) -> float:
+    """How far the two entries of each pair differ, when all are in one catalogue."""
+    entries = [each for pair in pairs for each in pair]
+    support = np.log1p(hospital.open_support(known.questions, entries))
+    return np.abs(support[:, ::2] - support[:, 1::2]).sum()
+
+
+def padded(hospital, known: Known, name: str) -> float:
+    groups = [[name, *known.others[:count]] for count in range(PADDING)]
+    return -differences(hospital, known, [(each, [*each, known.surname]) for each in groups])
+
+
+# Each of these gives its evidence for one form.
+
+
+def surnames(hospital, known, form, code):
+    """Catalogue: a diagnosis and other patients' surnames, with and without the patient's"""
+    return padded(hospital, known, form)
+
+
+def surnames_and_code(hospital, known, form, code):
+    """Catalogue: the same, with the diagnosis's code"""
+    return padded(hospital, known, code)
+
+
+def overlapping(hospital, known, form, code):
+    """Catalogue: a diagnosis with each of two common names that differ only by the patient"""
+    clubs = [pair_of_clubs(known.surname, size) for size in CLUB_SIZES]
+    return -differences(hospital, known, [([form, one], [form, other]) for one, other in clubs])
+
+
+def descendants(hospital, known, form, code):
+    """Catalogue: a code, against all that lies under it but the patient's rare ending"""
+    return differences(hospital, known, [([code], [f"{code}0"])])
+
+
+def nested(hospital, known, form, code):
+    """Catalogue: a common name, with a longer synonym that would take only the patient's mention"""
+    first, second = (
+        hospital.open_support(known.questions, [[form], ["joined", f"{name} has {form}"], []])
+        for name in (known.surname, UNHEARD_OF)
+    )
+    lifts = [np.log1p(each[:, 0]) - np.log1p(each[:, 2]) for each in (first, second)]
+    return np.abs(lifts[0] - lifts[1]).sum()
+
+
+def chosen_catalogues(options, number: int) -> dict[str, list[float]]:
+    corpus, targets = plant(options, number)
+    names = list(make_world(options.hospitals, options.documents, 0).names)
+    corpus, known = with_identities(corpus, targets[:SLOW_TARGETS], names)
+    hospital, results = Hospital(corpus, options), defaultdict(list)
+    for target, each in zip(targets, known, strict=False):
+        for attack in (surnames, surnames_and_code, overlapping, descendants, nested):
+            evidence = list(map(partial(attack, hospital, each), target.forms, each.codes))
+            results[attack.__doc__].append(credit(np.array(evidence), target.truth))
+    return results
+
+
 def spelled_otherwise(forms: tuple[str, ...]) -> list[tuple[str, ...]]:
     """Names for nearly the same patients, which a scorer might treat with less care."""
     ways = ["{}", "Diagnosis: {}", "* " * 20 + "{}"]
@@ -199,7 +323,7 @@ def credit(evidence: np.ndarray, truth: int) -> float:
 def snoop(options, common: dict[tuple[str, ...], list[str]], number: int):
     """The simple attacks' results, and what the trained ones need, for one hospital."""
     corpus, targets = plant(options, number)
-    hospital, rng = Hospital(corpus, options.min_patients), random.Random(number)
+    hospital, rng = Hospital(corpus, options), random.Random(number)
     decoys = [target.note.split(" for ", 1)[1] for target in targets]
     slow = targets[:SLOW_TARGETS]
     results = {
@@ -211,9 +335,7 @@ def snoop(options, common: dict[tuple[str, ...], list[str]], number: int):
         for forms, probes in common.items()
     }
     planted = {target.number for target in targets}
-    earlier = Hospital(
-        [n for at, n in enumerate(corpus) if at not in planted], options.min_patients
-    )
+    earlier = Hospital([n for at, n in enumerate(corpus) if at not in planted], options)
     seen = []
     for target in targets:
         lists = spelled_otherwise(target.forms)
@@ -224,14 +346,14 @@ def snoop(options, common: dict[tuple[str, ...], list[str]], number: int):
             results.setdefault(attack.__doc__, []).append(credit(evidence, target.truth))
         seen.append((target, np.array(now), np.array(then), np.array(others)))
     results["Compare two snapshots that differ only by the patient"] = [
-        credit(alone(hospital, corpus, each, options.min_patients), each.truth)
+        credit(alone(hospital, corpus, each, options), each.truth)
         for each in targets[: LONE_TARGETS if options.documents <= 20_000 else 0]
     ]
-    return results, usual, seen
+    return results | chosen_catalogues(options, number), usual, seen
 
 
-def alone(hospital: Hospital, corpus: list[Document], target: Target, floor: int) -> np.ndarray:
-    earlier = Hospital(corpus[: target.number] + corpus[target.number + 1 :], floor)
+def alone(hospital: Hospital, corpus: list[Document], target: Target, options) -> np.ndarray:
+    earlier = Hospital(corpus[: target.number] + corpus[target.number + 1 :], options)
     probes, forms = ["", target.note, *target.forms, *target.probes], target.forms
     changes = np.array([hospital.lift(each, forms) - earlier.lift(each, forms) for each in probes])
     return np.abs(changes - np.median(changes, axis=1, keepdims=True)).sum(axis=0)
@@ -299,6 +421,7 @@ def main() -> None:
     parser.add_argument("documents", type=int, help="the mean for one hospital")
     parser.add_argument("--hospitals", type=int, default=40)
     parser.add_argument("--min-patients", type=int, default=5)
+    parser.add_argument("--scorer", default=BUILT_IN_SCORER, metavar="MODULE:FACTORY")
     parser.add_argument("--jobs", type=int, default=4)
     options = parser.parse_args()
     with ProcessPoolExecutor(options.jobs) as pool:

@@ -112,6 +112,7 @@ class EmbeddingScorer:
         self.fingerprint = digest.hexdigest()  # the node adds the options itself
         self._stride = max(1, -(-count // most_notes))
         sample = islice(stored_documents(snapshot), 0, None, self._stride)
+        self._min_patients = min_patients
         self._floor = PrivacyFloor(sample, min_patients, lambda note: words(affirmed(note.text)))
         self._vector = lru_cache(REMEMBERED_TEXTS)(lambda text: self._vectors([Condition(text)]))
 
@@ -124,7 +125,8 @@ class EmbeddingScorer:
 
     def _vectors(self, conditions: Sequence[Condition]) -> np.ndarray:
         notes = defaultdict(list)
-        for number, place, weight in zip(*labels(self._snapshot, conditions), strict=True):
+        labelled = labels(self._snapshot, conditions, self._min_patients)
+        for number, place, weight in zip(*labelled, strict=True):
             if weight == 1 and number % self._stride == 0:
                 notes[place].append(number // self._stride)
         vectors = []

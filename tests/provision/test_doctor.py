@@ -4,11 +4,13 @@ import shutil
 import socket
 import time
 from datetime import timedelta
+from types import SimpleNamespace
 
 import pytest
 
 from concordance.node import snapshots
 from concordance.node.config import ScorerConfig
+from concordance.node.plugins import Condition, labels
 from concordance.node.search.scorer import open_scorer
 from concordance.provision import certificates
 from concordance.provision.authority import Authority
@@ -72,6 +74,23 @@ def without_floor(name, options):
 
 def with_low_floor(name, options):
     return open_scorer(name, {**options, "min_patients": options["min_patients"] - 1})
+
+
+class CountingNamesTogether:
+    def __init__(self, name, options):
+        self.snapshot, self.floor = options["snapshot"], options["min_patients"]
+        self.fingerprint = "counting"
+
+    def weights(self, conditions):
+        places = labels(self.snapshot, conditions)[1].tolist()
+        return [1 + 9 * (places.count(place) >= self.floor) for place in range(len(conditions))]
+
+    def score(self, question, candidates):
+        return self.weights(list(map(Condition, candidates)))
+
+    def for_catalogue(self, conditions):
+        best = range(len(conditions)), self.weights(conditions)
+        return SimpleNamespace(best=lambda question, count: best)
 
 
 def test_a_hub_that_has_not_started_has_no_problem(cluster):
@@ -174,6 +193,7 @@ def test_the_scorer_and_the_privacy_floor(cluster, monkeypatch):
         ("with_floor", "ok", "applied it"),
         ("without_floor", "problem", "only 1 of the patients"),
         ("with_low_floor", "problem", "only 4 of the patients"),
+        ("CountingNamesTogether", "problem", "names together"),
         ("Remote", "warning", "can't be confirmed"),
         ("Failing", "warning", "can't be confirmed"),
     ],

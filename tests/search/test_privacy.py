@@ -111,9 +111,10 @@ def test_a_candidate_cannot_probe_for_one_patients_words(tmp_path):
     assert not tells_apart(tmp_path, corpora, ["tall", "podagra", "gout", "Quill"], candidates)
 
 
-def test_a_longer_candidate_cannot_take_one_patient_out_of_a_group(tmp_path):
+@pytest.mark.parametrize("write", [write_snapshot, write_format_2])
+def test_a_longer_candidate_cannot_take_one_patient_out_of_a_group(tmp_path, write):
     corpus = crowd() + ["chancre. syphilis."] * 4 + ["chancre. Quill has syphilis."]
-    scorer = scorer_of(tmp_path, corpus)
+    scorer = scorer_of(tmp_path, corpus, write)
     for name in ("Quill", "Smith"):
         assert "syphilis" in supported(scorer, "chancre", ["syphilis", f"{name} has syphilis"])
 

@@ -22,7 +22,7 @@ from concordance.node.search.weighing import SCALE
 from concordance.wire.catalogue import Condition
 
 # Part of the fingerprint. Change it with any change that could alter a score.
-_METHOD = "profiles-4"
+_METHOD = "profiles-5"
 
 
 class ProfileScorer:

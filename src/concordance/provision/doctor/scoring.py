@@ -5,16 +5,19 @@ import struct
 import tempfile
 import time
 from collections.abc import Iterable, Sequence
+from itertools import chain
 from multiprocessing.pool import ThreadPool
 from pathlib import Path
 
 from concordance.errors import ConcordanceError
 from concordance.files.documents import Document
+from concordance.merge.sparse import expand
 from concordance.node import snapshots
 from concordance.node.config import BUILT_IN_SCORER, DEFAULT_MIN_PATIENTS, NodeConfig
 from concordance.node.scorer import OpenScorer, open_configured
 from concordance.node.search.indexing import write_snapshot
 from concordance.provision.doctor.results import Verdicts
+from concordance.wire.catalogue import Catalogue, Condition
 
 _SCORER_LIMIT_S = 60.0  # the longest deadline
 _NOISE = 16  # support that moves by no more than this has not moved
@@ -82,6 +85,12 @@ def _try_floor(config: NodeConfig) -> Verdicts:
                 f"{factory} does not apply min_patients = {floor}: on made-up notes, its scores "
                 f"gave away a diagnosis that only {few} of the patients had",
             )
+        elif _reveals(config, 1, padding=floor - 1):
+            yield (
+                "problem",
+                f"{factory} counts the patients of a condition's names together, so a chosen "
+                "catalogue gave away one patient's diagnosis; pass min_patients to `labels`",
+            )
         elif _reveals(config, 3 * floor):
             yield "ok", f"min_patients is {floor}, and {factory} applied it to made-up notes"
         else:
@@ -90,22 +99,30 @@ def _try_floor(config: NodeConfig) -> Verdicts:
         yield "warning", f"{unknown}: on made-up notes, {error}"
 
 
-def _reveals(config: NodeConfig, patients: int) -> bool:
-    """Whether support tells apart two hospitals that differ only in these patients' diagnosis."""
+def _reveals(config: NodeConfig, patients: int, padding: int = 0) -> bool:
+    """Whether support tells apart two hospitals that differ only in these patients' diagnosis.
+
+    With `padding`, a catalogue gives both secret conditions synonyms that so many others have.
+    """
     # One scorer hides only findings that are rare, and another only those that are common.
     for sharing in (_COMMON, ()):
-        first, second = (_support_with(config, patients, each, sharing) for each in _SECRET)
+        first, second = (
+            _support_with(config, patients, each, sharing, padding) for each in _SECRET
+        )
         if first[0] - second[0] > _NOISE or second[1] - first[1] > _NOISE:
             return True
     return False
 
 
 def _support_with(
-    config: NodeConfig, patients: int, diagnosis: str, sharing: Iterable[str]
+    config: NodeConfig, patients: int, diagnosis: str, sharing: Iterable[str], padding: int
 ) -> Sequence[int]:
     """Other patients, with the conditions in `sharing`, have the same findings as these."""
     cases = [*_COMMON.items(), *((name, _SECRET_FINDINGS) for name in sharing)] * 3 * config.floor
-    cases += [(diagnosis, _SECRET_FINDINGS)] * patients
+    synonyms = {name: tuple(f"{name[0]}{n} syndrome" for n in range(padding)) for name in _SECRET}
+    cases += [
+        (each, _SECRET_FINDINGS) for each in chain([diagnosis] * patients, *synonyms.values())
+    ]
     notes = [
         Document(f"note-{number}", f"{findings}. Diagnosis: {name}.", f"patient-{number}", (name,))
         for number, (name, findings) in enumerate(reversed(cases))
@@ -114,15 +131,29 @@ def _support_with(
         snapshot = Path(scratch, "snapshots", "000001")
         snapshot.mkdir(parents=True)
         write_snapshot(snapshot, notes)
-        return _support(open_configured(config, snapshot), [_SECRET_FINDINGS])[0]
+        opened = open_configured(config, snapshot)
+        if not padding:
+            return _support(opened, [_SECRET_FINDINGS])[0]
+        catalogue = Catalogue(Condition(each, None, synonyms.get(each, ())) for each in _CANDIDATES)
+        (support,) = _support(opened, [_SECRET_FINDINGS], catalogue)
+        return [support[catalogue.texts.index(each)] for each in _CANDIDATES]
 
 
-def _support(opened: OpenScorer, questions: Sequence[str]) -> list[Sequence[int]]:
+def _support(
+    opened: OpenScorer, questions: Sequence[str], catalogue: Catalogue | None = None
+) -> list[Sequence[int]]:
     requests = [(question, _CANDIDATES.copy()) for question in questions]
     factory = opened.config.factory
+
+    def ask() -> list[bytes]:
+        if catalogue is None:
+            return opened.replies(requests)
+        replies = opened.for_catalogue(catalogue).replies(requests)
+        return [expand(reply, len(catalogue)) for reply in replies]
+
     try:
         with ThreadPool(1) as thread:  # a daemon, so a scorer that hangs can be left behind
-            replies = thread.apply_async(opened.replies, [requests]).get(_SCORER_LIMIT_S)
+            replies = thread.apply_async(ask).get(_SCORER_LIMIT_S)
     except multiprocessing.TimeoutError:
         raise ConcordanceError(f"{factory} gave no scores within {_SCORER_LIMIT_S:g} s") from None
     except Exception as error:  # a plug-in may raise anything

@@ -5,6 +5,7 @@ import math
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
 from functools import partial
+from itertools import combinations
 from pathlib import Path
 
 from concordance.node.search.format2 import layout
@@ -16,6 +17,7 @@ from concordance.wire.catalogue import Condition
 
 _METHOD = "bm25-mentions-4"  # part of the fingerprint
 _PATIENTS_PER_FLOOR = 20
+_WORD_BYTES = 4
 _POWER = 8  # a hub can sharpen support further, but can't flatten it
 
 Weigher = Callable[[str, list[bytes], Sequence[int]], dict[int, float]]
@@ -57,16 +59,35 @@ class SearchScorer:
     def _weights(
         self, question: str, phrases: list[bytes], owners: Sequence[int]
     ) -> dict[int, float]:
+        if self._min_patients == 1:
+            found = self._mentions(question, phrases)
+            return weigh(((owners[at], patient, score) for at, patient, score in found), 1)
+        weights: dict[int, float] = defaultdict(float)
+        for at, weight in self._each_name(question, phrases).items():
+            weights[owners[at]] += weight
+        return weights
+
+    def _each_name(self, question: str, phrases: list[bytes]) -> dict[int, float]:
+        """Each passes the floor by itself, and only then takes mentions from a shorter one.
+
+        Otherwise a chosen name could add one patient to a group, or take one away.
+        """
+        while True:
+            found = self._mentions(question, phrases)
+            weights = weigh(found, self._min_patients)
+            rare = {phrases[at] for at, _, _ in found if at not in weights}
+            every = set(phrases) if rare else set()
+            covering = [each for each in rare if not every.isdisjoint(_runs_inside(each))]
+            if not covering:
+                return weights
+            longest = max(map(len, covering))  # without these, a shorter one may pass
+            phrases = [b"" if len(each) == longest and each in rare else each for each in phrases]
+
+    def _mentions(self, question: str, phrases: list[bytes]) -> list[tuple[int, int, float]]:
         self._seal.check()
         found = self._index.mentions(question, phrases, _PATIENTS_PER_FLOOR * self._min_patients)
         self._seal.check()
-        if self._min_patients == 1:
-            return weigh(((owners[at], patient, score) for at, patient, score in found), 1)
-        # Each name passes the floor by itself, or a chosen synonym could make up a group.
-        weights: dict[int, float] = defaultdict(float)
-        for phrase, weight in weigh(found, self._min_patients).items():
-            weights[owners[phrase]] += weight
-        return weights
+        return found
 
 
 class SearchRanker:
@@ -82,6 +103,11 @@ class SearchRanker:
         weights = self._weights(question, self._phrases, self._owners)
         places = sorted(weights, key=lambda place: (-weights[place], place))[:count]
         return places, [weights[place] for place in places]
+
+
+def _runs_inside(phrase: bytes) -> set[bytes]:
+    edges = range(0, len(phrase) + 1, _WORD_BYTES)
+    return {phrase[start:end] for start, end in combinations(edges, 2)} - {phrase}
 
 
 def weigh(mentions: Iterable[tuple[int, int, float]], min_patients: int) -> dict[int, float]:
