@@ -42,7 +42,7 @@ def test_each_way_of_saving_gives_the_same_candidates(saved, content):
         ("I35.0,aortic stenosis\nM10,gout\n", "line 1: .*several columns.*header"),
         ("I35.0, aortic stenosis\nM10, gout\n", "line 1: .*several columns"),
         ("flu\ncroup\nI35.0;aortic stenosis\n", "line 3: .*several columns"),
-        ("code,description\n1,flu\n2,gout\n", "line 1: .*several columns"),
+        ("number,illness\n1,flu\n2,gout\n", "line 1: .*several columns"),
         ("flu\tJ11\n", "line 1: .*several columns"),
         ("flu, gout, croup\n", "line 1: .*several columns"),
         ("flu\ngout\n".encode("utf-16-le"), "line 1: a NUL .*UTF-16"),

@@ -3,6 +3,7 @@
 import pytest
 
 from concordance.files.documents import Document
+from concordance.node.matching import describe_matches
 from concordance.node.plugins import labels
 from concordance.node.search.scorer import open_scorer
 from concordance.wire.catalogue import Catalogue, Condition
@@ -55,6 +56,7 @@ def entry(code):
         ("I10 Essential hypertension", ["I10"], []),
         ("heart failure (I50.9)", ["I50"], []),
         ("I50.9 E11.9", ["I50", "E11"], []),
+        ("4280, 250.00", ["428.0", "250"], []),
         ("T12 fracture", [], ["T12"]),
         ("card_arrival", ["card_arrival"], []),
         ("0", ["0"], []),
@@ -119,3 +121,16 @@ def test_a_case_belongs_to_the_nearest_entry_above_its_code():
         "71",
     ]
     assert not any(map(id_of, ["H17", "712", "ICPC|H16", "H16.0 H16.2", "keratitis", "", "|"]))
+
+
+def test_a_hospital_is_told_which_codes_do_not_match():
+    recorded = [("I50.9", "gout")] * 10 + [(f"{NINE}|4280|Heart failure", "I50")] * 5
+    recorded += [("Z00.0",)] * 4 + [("A81.81",), ()]
+    documents = [Document(str(n), "", str(n), each) for n, each in enumerate(recorded)]
+    catalogue = Catalogue([Condition("heart failure", "I50")])
+    shares = (
+        "60.0% of 25 codes match the catalogue, and 75.0% of 20 coded notes have one that does."
+    )
+    listed = f"{shares} The commonest that don't: ICD9|4280 (5)"
+    assert describe_matches(documents, catalogue) == f"{listed}, Z00.0 (4), A81.81 (1)."
+    assert describe_matches(documents, catalogue, floor=5) == f"{listed}."

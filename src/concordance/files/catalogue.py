@@ -1,98 +1,189 @@
-"""Reads a catalogue of conditions, or a list of candidates: JSON Lines, CSV or a plain list."""
+"""Reads a catalogue of conditions or a list of candidates, in its own forms or a published one."""
 
 import io
 import re
-from collections.abc import Iterator
+from collections import Counter
+from collections.abc import Iterable, Iterator, Sequence
+from itertools import product
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
+from concordance.files.code_lists import Entry, fhir_entries, fixed_column_entries, is_fhir
 from concordance.files.lists import list_items
-from concordance.files.rows import NULLS, CsvRows, is_json, json_objects, split_cell
+from concordance.files.rows import NULLS, CsvRows, as_name, is_json, json_objects, split_cell
 from concordance.files.streams import UnknownFile, UnreadableFile, error_at, read_text
-from concordance.wire.catalogue import BadCatalogue, Catalogue, Condition, fold
+from concordance.wire.catalogue import MAX_CONDITIONS, BadCatalogue, Catalogue, Condition, fold
+from concordance.wire.codes import ICD_9, ICD_10, Code, is_system, read_code, system_named
 
-_LAYOUTS = [("id", "text"), ("text", "synonyms"), ("text", "stratum"), ("text", "strata")]
+
+def _spelled(*names: str) -> list[str]:
+    return list(dict.fromkeys(name.replace(" ", gap) for name in names for gap in (" ", "_", "")))
+
+
+# The names of columns and of JSON's keys. Of two that a file has, the first is read.
+_TEXTS = _spelled(
+    "text", "name", "concept name", "display", "title", "term", "long description", "description"
+)
+_CODES = _spelled("code", "concept code", "diagnosis code", "icd code", "icd10 code", "icd10")
+_SYSTEMS = _spelled("code system", "vocabulary id")
+_LAYOUTS = [
+    *product(["id", *_CODES], _TEXTS),
+    *product(_TEXTS, ["synonyms", "stratum", "strata"]),
+]
 _SYNONYM_COLUMN = re.compile(r"synonyms?[\W_]*\d*")
+_EXPONENT = re.compile(r"(?i)\d([.,]\d+)?e\+\d+")
+_ICD_CODE = re.compile(r"[A-Z\d]\d\w[\w.]*")
+_TITLE = re.compile(
+    r"(?i)#.*|.*:|.*\b(catalog(ue)?|export(ed)?|list of|(condition|diagnos[ie]|code)s? list)\b.*"
+)
 
 
-class _Row(msgspec.Struct):
-    text: str
-    id: str | int | None = None
-    synonyms: list[str] | str | None = None
-    stratum: str | None = None
-    synonym: list[str] | str | None = None  # these two are the same fields, misnamed
-    strata: str | None = None
-
-
-def read_catalogue(path: Path) -> list[Condition]:
+def read_catalogue(path: Path, level: int | None = None, system: str = "") -> list[Condition]:
     """The conditions in the file's order, checked as a hub checks them."""
-    conditions = read_conditions(path)
+    conditions = read_conditions(path, level, system)
     try:
         Catalogue(conditions)
     except BadCatalogue as error:
-        raise UnreadableFile(f"{path}: {error}") from None
+        too_many = len(conditions) > MAX_CONDITIONS
+        advice = "; choose a --level or a --system with `concordance catalogue`" * too_many
+        raise UnreadableFile(f"{path}: {error}{advice}") from None
     return conditions
 
 
-def read_conditions(path: Path) -> list[Condition]:
-    """Each row is checked, but not the whole."""
-    conditions = []
+def read_conditions(path: Path, level: int | None = None, system: str = "") -> list[Condition]:
+    """Each row is checked, but not the whole.
+
+    `system` is that of the rows which name none, and leaves out those that name another. `level`
+    keeps the longest codes that have at most so many characters.
+    """
+    rows = []
     strata: dict[str, str] = {}
-    for line, row in _rows(path, read_text(path)):
-        try:
-            conditions.append(_condition(row, strata))
-        except ValueError as error:
-            raise error_at(path, line, error) from None
-    return conditions
+    for line, entry in _entries(path, read_text(path)):
+        own = _optional(entry.system) or system
+        code = read_code(_optional(entry.id) or "", own)
+        if system_named(system or own) == system_named(own) and not _is_chapter(code):
+            try:
+                rows.append((_condition(entry, code, own, strata), code, entry.is_published))
+            except ValueError as error:
+                raise error_at(path, line, error) from None
+    if level is not None:
+        chosen = _at_level(path, [code for _, code, _ in rows], level)
+        rows = [row for row in rows if row[1] in chosen]
+    texts = Counter(fold(each.text) for each, _, is_published in rows if is_published)
+    return [
+        replace(each, text=f"{each.text} ({each.id})") if texts[fold(each.text)] > 1 else each
+        for each, _, _ in rows
+    ]
 
 
-def _rows(path: Path, text: str) -> Iterator[tuple[int, _Row]]:
+def _entries(path: Path, text: str) -> Iterable[tuple[int, Entry]]:
+    if is_fhir(text):
+        return [(1, entry) for entry in fhir_entries(path, text)]
     if is_json(path, text):
-        return json_objects(path, text, _Row)
+        objects = json_objects(path, text, dict[str, object])
+        return _named_entries(path, ((line, list(each.items())) for line, each in objects))
     try:
-        return _csv_rows(CsvRows(path, io.StringIO(text), _LAYOUTS))
+        table = CsvRows(path, io.StringIO(text), _LAYOUTS)
     except UnknownFile:
-        advice = ", or add a header row that names the columns id and text"
-        return ((number, _Row(item)) for number, item in list_items(path, text, advice))
+        return fixed_column_entries(path, text) or _listed(path, text)
+    table.check_distinct(*table.layout, "id", "stratum")
+    if "concept_code" in table.names and table.delimiter == "\t":  # as OMOP publishes it
+        table.treat_quotes_as_text()
+    rows = ((line, list(zip(table.names, cells, strict=True))) for line, cells in table)
+    return _named_entries(path, rows)
 
 
-def _csv_rows(table: CsvRows) -> Iterator[tuple[int, _Row]]:
-    table.check_distinct("id", "text", "stratum")
-    for line, cells in table:
-        named = dict(zip(table.names, cells, strict=True))
-        try:
-            synonyms = [
-                synonym
-                for name, cell in zip(table.names, cells, strict=True)
-                if _SYNONYM_COLUMN.fullmatch(name)
-                for synonym in split_cell(cell)
-            ]
-        except ValueError as error:
-            raise error_at(table.path, line, error) from None
-        yield (
-            line,
-            _Row(
-                named["text"], named.get("id"), synonyms, named.get("stratum", named.get("strata"))
-            ),
-        )
+def _named_entries(
+    path: Path, rows: Iterable[tuple[int, Sequence[tuple[str, object]]]]
+) -> Iterator[tuple[int, Entry]]:
+    """OMOP's CONCEPT also has concepts that are no conditions, or no longer valid."""
+    for line, cells in rows:
+        named = dict(cells)
+        is_valid = not _optional(named.get("invalid_reason"))
+        if is_valid and named.get("domain_id", "Condition") == "Condition":
+            try:
+                yield line, _entry(named, [c for n, c in cells if _SYNONYM_COLUMN.fullmatch(n)])
+            except ValueError as error:
+                raise error_at(path, line, error) from None
 
 
-def _condition(row: _Row, strata: dict[str, str]) -> Condition:
-    """`strata` spells each stratum as it first was, so that "Rare" and "rare" are one."""
-    if not row.text.strip():
-        raise ValueError("the text is empty")
-    given = row.synonyms or row.synonym or []
-    synonyms = split_cell(given) if isinstance(given, str) else given
-    stratum = _optional(row.stratum or row.strata)
+def _entry(named: dict[str, object], synonym_cells: list[object]) -> Entry:
+    """A row that has both an id and a code is known by the one, and found by the other too."""
+
+    def first(names: list[str]) -> object:
+        return next(filter(_optional, map(named.get, names)), None)
+
+    synonyms: list[str] = []
+    for cell in filter(None, synonym_cells):
+        synonyms += split_cell(cell) if isinstance(cell, str) else msgspec.convert(cell, list[str])
+    id, system = first(["id", *_CODES]), first(_SYSTEMS)
+    if not system and is_system(str(named.get("system"))):  # and not "cardiovascular"
+        system = named["system"]
+    if (code := first(_CODES)) not in (None, id):
+        synonyms.append(f"{system}|{code}" if system else str(code))
+        system = None
+    if concept := first(["concept_id"]):
+        synonyms.append(f"OMOP|{concept}")
+    if (column := next((name for name in _TEXTS if name in named), None)) is None:
+        raise ValueError("there is no `text`")
     fields = {
-        "text": row.text.strip(),
-        "id": _optional(row.id),
-        "synonyms": list(dict.fromkeys(filter(None, map(_optional, synonyms)))),
+        "text": named[column],
+        "id": id,
+        "synonyms": synonyms,
+        "stratum": first(["stratum", "strata"]),
+        "system": system,
+        "is_published": id is not None and column != "text",
+    }
+    return msgspec.convert(fields, Entry)
+
+
+def _listed(path: Path, text: str) -> list[tuple[int, Entry]]:
+    items = list_items(path, text, ", or add a header row that names the columns id and text")
+    if len(items) > 2 and not re.match(r'(?i)[\s"]*text[\s",;]*\n', text):
+        (first, title), (second, header), (third, _) = items[:3]
+        is_set_off = first == 1 and second > 2 and third == second + 1
+        if is_set_off or _TITLE.fullmatch(title) or as_name(header) in _TEXTS:
+            cause = 'seems to be a title; delete it, or else put the header "text" above it'
+            raise error_at(path, first, f"{title[:80]!r} {cause}")
+    return [(number, Entry(item)) for number, item in items]
+
+
+def _is_chapter(code: Code | None) -> bool:
+    """Such as IX or I30-I52, to which no recorded code would be matched."""
+    return bool(code and code.system in (ICD_10, ICD_9) and not _ICD_CODE.fullmatch(code.value))
+
+
+def _at_level(path: Path, codes: list[Code | None], level: int) -> set[Code | None]:
+    """A shorter code stays if nothing at the level lies under it, as nothing does under I10."""
+    short = {code.lineage()[0]: code for code in codes if code and code.length <= level}
+    for code in codes:
+        if code is None or short.keys().isdisjoint(code.lineage()):
+            which = f"the code {code.value}" if code else "a row with no code"
+            raise UnreadableFile(f"{path}: no row of {level} characters or fewer is above {which}")
+    parents = {each for code in short.values() for each in code.lineage()[1:]}
+    return {code for own, code in short.items() if own not in parents}
+
+
+def _condition(entry: Entry, code: Code | None, system: str, strata: dict[str, str]) -> Condition:
+    """`strata` spells each stratum as it first was, so that "Rare" and "rare" are one."""
+    if not entry.text.strip():
+        raise ValueError("the text is empty")
+    id, synonyms = _optional(entry.id), list(filter(None, map(_optional, entry.synonyms)))
+    if id and _EXPONENT.fullmatch(id):
+        raise ValueError(f"a spreadsheet has rounded the id {id}; save that column as text")
+    if code and system and code.system != Code("", code.value).likely_system:
+        synonyms.append(f"{system}|{id}")
+    stratum = _optional(entry.stratum)
+    fields = {
+        "text": entry.text.strip(),
+        "id": id,
+        "synonyms": list(dict.fromkeys(synonyms)),
         "stratum": stratum and strata.setdefault(fold(stratum), stratum),
     }
     return msgspec.convert(fields, Condition)
 
 
-def _optional(cell: str | int | None) -> str | None:
+def _optional(cell: object) -> str | None:
     return None if cell is None or str(cell).strip() in NULLS else str(cell).strip()

@@ -8,6 +8,7 @@ is dialled again is therefore ready at once.
 import asyncio
 import hashlib
 import logging
+import zlib
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
@@ -17,7 +18,10 @@ from typing import NamedTuple
 import msgspec
 
 from concordance.errors import ConcordanceError
+from concordance.node.config import DEFAULT_MIN_PATIENTS
+from concordance.node.matching import describe_matches
 from concordance.node.scorer import OpenScorer
+from concordance.node.search.documents import first_documents
 from concordance.node.workers import in_thread
 from concordance.wire.catalogue import MAX_CATALOGUE_BYTES, Catalogue
 from concordance.wire.channel import Channel
@@ -32,6 +36,7 @@ from concordance.wire.messages import (
 log = logging.getLogger(__name__)
 
 _PIECE_TIMEOUT_S = 10.0
+_SAMPLED_DOCUMENTS = 10_000
 # After a failure to fetch or to prepare. The wait doubles.
 _FIRST_RETRY_S = 1.0
 _LONGEST_RETRY_S = 300.0
@@ -121,7 +126,15 @@ class Catalogues:
             else:
                 log.info("ready for a catalogue of %d conditions", len(catalogue))
                 self._changed()
-                return
+                return await in_thread(partial(_log_matches, scorer, catalogue))
+
+
+def _log_matches(scorer: OpenScorer, catalogue: Catalogue) -> None:
+    if scorer.snapshot:
+        with suppress(OSError, EOFError, ValueError, zlib.error):  # old formats keep no documents
+            sample = first_documents(scorer.snapshot, _SAMPLED_DOCUMENTS)
+            matches = describe_matches(sample, catalogue, DEFAULT_MIN_PATIENTS)
+            log.info("in up to %d of the first notes: %s", _SAMPLED_DOCUMENTS, matches)
 
 
 class _Downloads:

@@ -6,6 +6,7 @@ bare value where the record names no system. Snapshots store keys, so their spel
 """
 
 import re
+from functools import lru_cache
 from typing import NamedTuple
 
 ICD_10, ICD_9, READ = "ICD10", "ICD9", "READ"
@@ -31,16 +32,17 @@ _LONGEST = 64
 _CATEGORY_LENGTH = 3
 _ICD_10 = re.compile(r"[A-Z]\d[0-9A-Z]\.?[0-9A-Z]{0,4}")
 _ICD_9 = re.compile(r"(\d{3}|V\d\d|E\d{3})(\.?\d{1,2})?")
-_READ = re.compile(r"(\w\.{4}|\w{2}\.{3}|\w{3}\.{2}|\w{4}\.)(\d\d)?")
+_READ = re.compile(r"(?=.*\d)(\w\.{4}|\w{2}\.{3}|\w{3}\.{2}|\w{4}\.)(\d\d)?")
 # It has no words to read, as I50.9 and OMIM:154700 have none, and COVID-19 has.
 _WORDLESS = re.compile(r"(\S*:)?[A-Za-z]{0,2}\d[\w.]*|\S*\d{3}\S*")
 # The dagger and asterisk of a pair of codes, and the signs for "any ending".
-_SIGNS = re.compile(r"(?i)(?<=\d)(\.[-x*]+|[-.])?[*+†!]*$")
+_SIGNS = re.compile(r"(?i)((?<=\d)|(?<=\d[a-z]))(\.[-x*]+|[-.])?[*+†!]*$")
 _ICD = r"(?:(?:ICD[\w-]*:)?(?:[A-Z]\d[0-9A-Z](?:\.?[0-9A-Z]{1,4}|\.-)?|E?\d{3}\.\d\d?))[*+†!]?"
-_SEVERAL = re.compile(rf"{_ICD}(?:(?:[ ,/]+|(?<=[+†])){_ICD})+")
+_CODE = rf"(?:{_ICD}|\d{{3,}})"
+_SEVERAL = re.compile(rf"{_CODE}(?:(?:[ ,/]+|(?<=[+†])){_CODE})+")
 # With no dash or colon, "B12 deficiency" and "T12 fracture" are names.
 _WITH_NAME = (
-    re.compile(rf"(?P<code>{_ICD}|\d{{3,}})(?: +[-–—] +|: +|\t)(?P<name>.+)"),
+    re.compile(rf"(?P<code>{_CODE})(?: +[-–—] +|: +|\t)(?P<name>.+)"),
     re.compile(rf"(?!B12 )(?P<code>{_ICD}) +(?P<name>[A-Z][a-z].+)"),
     re.compile(rf"(?=\w+\.)(?P<code>{_ICD}) +(?P<name>.+)"),
     re.compile(rf"(?P<name>.+) [(\[](?!B12.$)(?P<code>{_ICD})[)\]]"),
@@ -68,6 +70,11 @@ class Code(NamedTuple):
             return ICD_10
         return ICD_9 if "." in self.value and _ICD_9.fullmatch(self.value) else ""
 
+    @property
+    def length(self) -> int:
+        """Its characters, but for dots."""
+        return len(self.value.replace(".", ""))
+
     def filed_under(self) -> list[str]:
         """The keys of a recorded code, nearest first: those of I50.21, of I50.2 and of I50."""
         own = _lineage(self.system, self.value)
@@ -83,9 +90,9 @@ class Code(NamedTuple):
         # A bare E849 may be ICD-10's E84.9, and a bare ICD-9 code is filed under its system too.
         return keys if self.system == ICD_9 else [*keys, bare]
 
-    def ancestors(self) -> list["Code"]:
-        """The codes that this one belongs to, nearest first."""
-        return [Code(self.system, value) for value in _lineage(self.system, self.value)[1:]]
+    def lineage(self) -> list["Code"]:
+        """This code and then those that it belongs to, each spelled as in its key."""
+        return [Code(self.system, value) for value in _lineage(self.system, self.value)]
 
     def _keys(self, system: str) -> list[str]:
         return [f"{system}|{value}" for value in _lineage(self.system, self.value)]
@@ -120,13 +127,13 @@ def read_diagnosis(text: str) -> Diagnosis:
     else:
         system, written, display = "", text, ""
     if _SEVERAL.fullmatch(written):
-        each = re.findall(_ICD, written)
+        each = re.findall(_CODE, written)
         codes = tuple(filter(None, (read_code(c, system) for c in each)))
         return Diagnosis(codes, display, True, certain)
     if named := next(filter(None, (form.fullmatch(written) for form in _WITH_NAME)), None):
         written, display = named["code"], display or named["name"]
     code = read_code(written, system)
-    has_code = code is not None and (bool(code.system) or looks_like_code(written))
+    has_code = code is not None and bool(code.system or looks_like_code(written))
     words = display or ("" if looks_like_code(written) else written)
     return Diagnosis((code,) if code else (), words, has_code, certain)
 
@@ -148,9 +155,10 @@ def read_code(text: str, system: str = "") -> Code | None:
 def looks_like_code(text: str) -> bool:
     """Whether it is a code and no name."""
     code = read_code(text)
-    return code is not None and _WORDLESS.fullmatch(code.value) is not None
+    return code is not None and bool(code.system or _WORDLESS.fullmatch(code.value))
 
 
+@lru_cache(maxsize=256)
 def system_named(spelling: str) -> str:
     """The name that all the spellings of a system share."""
     spelling = spelling.strip()
@@ -158,6 +166,11 @@ def system_named(spelling: str) -> str:
         return spelling.upper()
     known = (name for name, spellings in _SYSTEMS.items() if spellings.fullmatch(spelling))
     return next(known, spelling.upper())
+
+
+def is_system(spelling: str) -> bool:
+    """Whether it is a well-known system's name, or an address."""
+    return system_named(spelling) in _SYSTEMS or ":" in spelling
 
 
 def kind_of(key: str) -> str:

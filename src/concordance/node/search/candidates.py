@@ -119,7 +119,7 @@ class CandidateReader:
 
 
 def _ancestors(code: Code) -> set[int]:
-    return set(key_terms(key for each in code.ancestors() for key in each.sought()))
+    return set(key_terms(key for each in code.lineage()[1:] for key in each.sought()))
 
 
 def _packed_runs(phrases: list[tuple[int, ...]]) -> bytes:

@@ -8,6 +8,7 @@ import hashlib
 import json
 import zlib
 from collections.abc import Iterator, Sequence
+from itertools import islice
 from pathlib import Path
 from typing import IO
 
@@ -63,6 +64,11 @@ def stored_documents(snapshot: Path) -> Iterator[Document]:
     if digest != manifest.documents_digest:
         raise unusable(snapshot, f"{DOCUMENTS} is damaged")
     return _documents_in(snapshot / DOCUMENTS)
+
+
+def first_documents(snapshot: Path, count: int) -> Iterator[Document]:
+    """It does not read the whole file to check it, so use these only for advice."""
+    return islice(_documents_in(snapshot / DOCUMENTS), count)
 
 
 def labels(

@@ -1,0 +1,142 @@
+"""Published lists of codes load as catalogues, at the level that is chosen."""
+
+import json
+import subprocess
+import sys
+
+import pytest
+
+from concordance.files.catalogue import read_catalogue
+from concordance.files.streams import UnreadableFile
+from concordance.wire.catalogue import Catalogue, Condition
+
+CM = "http://hl7.org/fhir/sid/icd-10-cm"
+NAMES = {
+    "H16": "Keratitis",
+    "H16.0": "Corneal ulcer",
+    "H16.001": "Unspecified corneal ulcer, right eye",
+    "I10": "Essential (primary) hypertension",
+}
+CONCEPTS = [{"code": code, "display": name} for code, name in NAMES.items()]
+CONCEPT_HEADER = (
+    "concept_id\tconcept_name\tdomain_id\tvocabulary_id\tconcept_code\tinvalid_reason\n"
+)
+
+
+def lines(form, header=""):
+    rows = enumerate(NAMES.items(), 1)
+    return header + "".join(
+        form.format(n=n, code=code, bare=code.replace(".", ""), name=name) + "\r\n"
+        for n, (code, name) in rows
+    )
+
+
+def resource(kind, **fields):
+    return json.dumps({"resourceType": kind, **fields}, indent=1)
+
+
+NESTED = [CONCEPTS[0] | {"concept": [CONCEPTS[1] | {"concept": [CONCEPTS[2]]}]}, CONCEPTS[3]]
+RETIRED = {
+    "code": "H17",
+    "display": "Old",
+    "property": [{"code": "inactive", "valueBoolean": True}],
+}
+FORMS = {
+    "table": lines('{code},"{name}"', "ICD-10-CM, 2027\n\nCode,Description\n"),
+    "wide table": lines("{bare};x;{name}", "CODE;SHORT DESCRIPTION;LONG DESCRIPTION\n"),
+    "json": lines('{{"code": "{code}", "display": "{name}"}}'),
+    "order file": lines("{n:05} {bare:7} 1 {name:60.9} {name}"),
+    "codes file": lines("{bare:7} {name}"),
+    "concept": lines("4{n}\t{name}\tCondition\tICD10CM\t{code}\t", CONCEPT_HEADER)
+    + '7\t"Aspirin\tDrug\tRxNorm\t1191\t\n8\tOld\tCondition\tICD10CM\tH17\tD\n',
+    "code system": resource(
+        "CodeSystem",
+        url=CM,
+        concept=[{"code": "H15-H22", "display": "A block", "concept": NESTED}, RETIRED],
+    ),
+    "value set": resource(
+        "ValueSet",
+        compose={
+            "include": [{"system": CM, "concept": [*CONCEPTS, {"code": "H17"}]}],
+            "exclude": [{"system": CM, "concept": [{"code": "H17"}]}],
+        },
+    ),
+    "expansion": resource(
+        "ValueSet", expansion={"contains": [{"contains": [c | {"system": CM} for c in CONCEPTS]}]}
+    ),
+}
+
+
+@pytest.fixture
+def saved(tmp_path):
+    def save(content):
+        (tmp_path / "list").write_bytes(content.encode())
+        return tmp_path / "list"
+
+    return save
+
+
+@pytest.mark.parametrize("form", FORMS)
+@pytest.mark.parametrize(
+    ("level", "codes"), [(None, list(NAMES)), (3, ["H16", "I10"]), (4, ["H16.0", "I10"])]
+)
+def test_each_published_form_gives_its_codes_at_a_level(saved, form, level, codes):
+    conditions = read_catalogue(saved(FORMS[form]), level)
+    assert [each.text for each in conditions] == [NAMES[code] for code in codes]
+    assert [each.id.replace(".", "") for each in conditions] == [c.replace(".", "") for c in codes]
+    catalogue = Catalogue(conditions)
+    assert catalogue.texts[catalogue.place_of("H16.001")] == NAMES[codes[-2]]
+
+
+@pytest.mark.parametrize(
+    ("content", "expected"),
+    [
+        ("code,text,synonyms\nI50,heart failure,CHF\n", ("I50", ("CHF",))),
+        ("id,text,system\nI50,heart failure,cardiovascular\n", ("I50", ())),
+        ("id,code,name\n7,I50,heart failure\n", ("7", ("I50",))),
+        ("id,text,system\nK77,heart failure,ICPC-2\n", ("K77", ("ICPC-2|K77",))),
+        ('{"id": 428, "text": "heart failure", "system": "ICD9CM"}', ("428", ("ICD9CM|428",))),
+        ('{"id": "I50", "text": "heart failure", "system": "ICD10"}', ("I50", ())),
+        (
+            CONCEPT_HEADER + "316139\theart failure\tCondition\tSNOMED\t84114007\t\n",
+            ("84114007", ("OMOP|316139", "SNOMED|84114007")),
+        ),
+    ],
+)
+def test_a_row_keeps_its_code_and_its_system(saved, content, expected):
+    assert read_catalogue(saved(content)) == [Condition("heart failure", *expected)]
+
+
+def test_a_published_lists_repeated_names_are_told_apart(saved):
+    conditions = read_catalogue(saved("code,description\nA01.8,Other\nB01.8,Other\nM10,Gout\n"))
+    assert [each.text for each in conditions] == ["Other (A01.8)", "Other (B01.8)", "Gout"]
+
+
+@pytest.mark.parametrize(
+    ("content", "level", "cause"),
+    [
+        ("id,text\n1.09024E+15,gout\n", None, "line 2: a spreadsheet has rounded"),
+        ("Our catalogue, March\nflu\ngout\n", None, "line 1: .*title"),
+        ("St Mary's\n\nflu\ngout\n", None, "line 1: .*title"),
+        ("St Mary's\ntext\nflu\ngout\n", None, "line 1: .*title"),
+        (FORMS["order file"] + "00005 I11\n", None, "line 5: .*columns"),
+        ("code,description\nH16.001,Ulcer\n", 3, "no row of 3 characters .* H16.001"),
+        (resource("ValueSet", compose={"include": [{"system": CM}]}), None, "its expansion"),
+        (resource("ValueSet", expansion={"total": 9, "contains": CONCEPTS}), None, "4 of 9"),
+        (resource("CodeSystem", concept=[{"code": "H16"}]), None, "no display"),
+        (resource("Patient"), None, "neither"),
+        (FORMS["value set"][:-9], None, "truncated"),
+    ],
+    ids=lambda value: str(value)[:20],
+)
+def test_a_list_that_would_be_misread_is_refused(saved, content, level, cause):
+    with pytest.raises(UnreadableFile, match=cause):
+        read_catalogue(saved(content), level)
+
+
+def test_the_command_writes_one_system_at_one_level(saved, tmp_path):
+    source = saved(FORMS["concept"] + "9\tKeratitis\tCondition\tICD9CM\t370\t\n")
+    options = ["--level", "3", "--system", "icd-9", "--out", tmp_path / "out.jsonl"]
+    subprocess.run([sys.executable, "-m", "concordance", "catalogue", source, *options], check=True)
+    expected = Condition("Keratitis", "370", ("OMOP|9", "ICD9CM|370"))
+    assert read_catalogue(tmp_path / "out.jsonl") == [expected]
