@@ -33,8 +33,6 @@ _FINAL_USES = frozenset({"DD", "final", "post-op"})
 _LESSER_USES = frozenset({"AD", "CM", "pre-op", "working"})
 _SNOMED_TAG = re.compile(r" \((disorder|finding|situation|event|morphologic abnormality)\)$")
 
-_Diagnosis = tuple[fhir.Concept, fhir.Concept | str]  # its code and its verification status
-
 
 class _Waiting(msgspec.Struct, array_like=True, gc=False):
     """One copy of a note."""
@@ -60,7 +58,7 @@ class FhirExport:
         self, new_file: Callable[[], IO[bytes]], omissions: Omissions, known_as: KnownAs
     ) -> None:
         self._omissions, self._known_as = omissions, known_as
-        self._visits: Visits[_Diagnosis] = Visits(omissions)
+        self._visits: Visits[tuple[str, ...]] = Visits(omissions)
         self._patients = Patients(new_file())
         self._notes, self._binaries = Spool(new_file(), _Waiting), Spool(new_file(), Attachment)
         self._copies = {
@@ -76,10 +74,10 @@ class FhirExport:
     def add_file(self, path: Path, lines: Iterable[str]) -> None:
         """Takes in one file's resources, and counts what it skips."""
         for count, (_, _, resource) in enumerate(json_rows(path, lines, self._take)):
+            if resource is None:
+                continue
             if isinstance(resource, fhir.Bundle):
                 self._add_deletions(path, resource)
-            elif not isinstance(resource, fhir.Other):
-                continue
             elif resource.resource_type == "OperationOutcome":
                 self._omissions.add("the FHIR server's reports of errors in the export", path)
             elif not count and resource.resource_type in re.findall("[A-Za-z]+", path.name):
@@ -97,7 +95,7 @@ class FhirExport:
         binaries = self._copies["Binary"]
         newest = np.flatnonzero(binaries.newest())
         places = dict(zip(binaries.ids[newest].tolist(), newest.tolist(), strict=True))
-        labels = list(map(_spell, self._visits.diagnoses))
+        labels = list(self._visits.diagnoses)
         joined = self._visits.join(people, self._standing_conditions(labels), labels)
         for note, standing, (patient, diagnoses) in zip(
             self._notes, stands.data, joined, strict=True
@@ -145,8 +143,8 @@ class FhirExport:
         more["visit"], more["rank"] = listed[found, 1], listed[found, 3]
         return np.concatenate([more, rows[stands]])
 
-    def _take(self, line: str) -> fhir.Read | fhir.Other:
-        """Contained resources are decoded on the way, so that their errors name the line too."""
+    def _take(self, line: str) -> fhir.Bundle | fhir.Other | None:
+        """Returns what is left for the caller. Parts that are decoded late may fail here too."""
         resource = fhir.decode(line)
         if isinstance(resource, fhir.Condition):
             self._add_condition(resource)
@@ -159,7 +157,9 @@ class FhirExport:
         elif isinstance(resource, fhir.Binary):
             self._copies["Binary"].add(resource.id, resource.meta)
             self._binaries.append(_attached(resource))
-        return resource
+        else:
+            return resource
+        return None
 
     def _add_note(self, note: fhir.DocumentReference) -> None:
         patient, (visit, date) = note.subject.name("Patient"), note.occasion()
@@ -180,10 +180,10 @@ class FhirExport:
                 if "replaces" in codes(relation.code):
                     self._replace(relation.target.name("DocumentReference"), waiting, patient)
         self._notes.append(waiting)
-        self._visits.add_note(patient, value_of(visit), date)
+        self._visits.add_note(patient, visit, date)
         self._copies["DocumentReference"].add(note.id, note.meta, withdrawn)
         has_topic = visit and (waiting.binaries or not waiting.fault)
-        self._topics.append(hash((value_of(visit), note.type)) if has_topic else 0)
+        self._topics.append(hash((visit, note.type)) if has_topic else 0)
         self._superseded.append(note.status == "superseded")
 
     def _replace(self, name: str, successor: _Waiting, patient: str) -> None:
@@ -199,15 +199,14 @@ class FhirExport:
             self._replaced_ids.add(name)
 
     def _add_condition(self, condition: fhir.Condition) -> None:
-        status = condition.verification_status
         visit = value_of((condition.encounter or condition.context).name("Encounter"))
         date = condition.recorded_date or condition.onset_date_time
-        rank, fault = _standing(condition.code, status)
+        labels, rank, fault = _spell(bytes(condition.code), bytes(condition.verification_status))
         if fault:
             self._omissions.add(f"conditions {fault}", condition.id)
         self._copies["Condition"].add(condition.id, condition.meta, "error" in fault)
         patient = condition.subject.name("Patient")
-        self._visits.add_condition((condition.code, status), patient, visit, date, rank)
+        self._visits.add_condition(labels, patient, visit, date, rank)
 
     def _add_encounter(self, visit: fhir.Encounter) -> None:
         copy, withdrawn = len(self._copies["Encounter"]), visit.status == "entered-in-error"
@@ -252,7 +251,7 @@ def _attached(binary: fhir.Binary) -> Attachment:
     return Attachment(binary.content_type, data if is_text else data[:4])
 
 
-def _listed_diagnoses(visit: fhir.Encounter) -> Iterator[tuple[fhir.Reference, fhir.Concept, int]]:
+def _listed_diagnoses(visit: fhir.Encounter) -> Iterator[tuple[fhir.Reference, msgspec.Raw, int]]:
     """Each use, such as admission or discharge, has its own ranks. A final one wins a tie."""
     for diagnosis in visit.diagnosis:
         concepts = (diagnosis.use,) if isinstance(diagnosis.use, fhir.Concept) else diagnosis.use
@@ -260,7 +259,7 @@ def _listed_diagnoses(visit: fhir.Encounter) -> Iterator[tuple[fhir.Reference, f
         lateness = 0 if uses & _FINAL_USES else 2 if uses & _LESSER_USES else 1
         rank = diagnosis.rank if 0 < diagnosis.rank < 1000 else 1000 if lateness else 1
         if isinstance(diagnosis.condition, fhir.Reference):
-            yield diagnosis.condition, fhir.Concept(), 3 * rank + lateness
+            yield diagnosis.condition, fhir.Condition().code, 3 * rank + lateness
         else:
             yield from (
                 (each.reference, each.concept, 3 * rank + lateness) for each in diagnosis.condition
@@ -268,25 +267,19 @@ def _listed_diagnoses(visit: fhir.Encounter) -> Iterator[tuple[fhir.Reference, f
 
 
 @lru_cache(1 << 16)
-def _standing(concept: fhir.Concept, status: fhir.Concept | str) -> tuple[int, str]:
-    """A condition's rank if no visit lists it, and why it is left out, if it is."""
-    if denials := _NOT_A_DIAGNOSIS.intersection(codes(status)):
-        return UNRANKED, f"marked {min(denials)}"
-    rank = UNRANKED + bool(_UNCERTAIN.intersection(codes(status)))
-    return rank, "" if _spell((concept, status)) else "with no code"
-
-
-def _spell(diagnosis: _Diagnosis) -> tuple[str, ...]:
-    """Each of its codes with its names, since a catalogue may know it by either."""
-    concept, status = diagnosis
-    if _NOT_A_DIAGNOSIS.intersection(codes(status)):
-        return ()
+def _spell(code_json: bytes, status_json: bytes) -> tuple[tuple[str, ...], int, str]:
+    """A condition's codes with their names, its rank if no visit lists it, and why it has none."""
+    concept = msgspec.json.decode(code_json, type=fhir.Concept)
+    status = codes(msgspec.json.decode(status_json, type=fhir.Concept | str))
+    if denials := _NOT_A_DIAGNOSIS.intersection(status):
+        return (), UNRANKED, f"marked {min(denials)}"
     codings = [each for each in concept.coding if each.code.strip()] or concept.coding
     spellings = [(each.system, each.code, each.display or concept.text) for each in codings]
-    spellings += [(system, code, concept.text) for system, code, _ in spellings[:1] if concept.text]
-    certain = _UNCERTAIN.isdisjoint(codes(status))
-    found = (
-        label(system, code, _SNOMED_TAG.sub("", name), certain)
-        for system, code, name in spellings or [("", "", concept.text)]
+    if concept.text:
+        spellings.append((*spellings[0][:2], concept.text) if spellings else ("", "", concept.text))
+    certain = _UNCERTAIN.isdisjoint(status)
+    spelt = (
+        label(system, code, _SNOMED_TAG.sub("", name), certain) for system, code, name in spellings
     )
-    return tuple(filter(None, found))
+    labels = tuple(filter(None, spelt))
+    return labels, UNRANKED + (not certain), "" if labels else "with no code"

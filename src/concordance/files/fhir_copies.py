@@ -33,9 +33,10 @@ class Copies:
 
     def add(self, id: str, meta: Meta, withdrawn: bool = False) -> None:
         """A copy with no id always stands."""
-        version = meta.version_id
+        version = str(meta.version_id)
         number = int(version) if version.isdecimal() and len(version) < 10 else _UNKNOWN
-        self._copies += _pack_row(hash(id), _time(meta.last_updated), number, withdrawn)
+        time = _time(meta.last_updated) if meta.last_updated else _UNKNOWN
+        self._copies += _pack_row(hash(id), time, number, withdrawn)
 
     def delete(self, id: str, meta: Meta) -> None:
         """`meta` is that of the list of deletions."""
@@ -59,6 +60,6 @@ class Copies:
 
 def _time(instant: str) -> float:
     try:
-        return datetime.fromisoformat(instant).timestamp() if instant else _UNKNOWN
+        return datetime.fromisoformat(instant).timestamp()
     except ValueError:
         return _UNKNOWN

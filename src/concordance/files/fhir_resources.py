@@ -14,6 +14,7 @@ import msgspec
 from concordance.files.attachments import Attachment
 
 URN = "urn|"
+_EMPTY = msgspec.Raw(b"{}")
 
 
 class _Element(msgspec.Struct, rename="camel", frozen=True, gc=False):
@@ -76,7 +77,7 @@ class Reference(_Element, frozen=True):
 class Meta(_Element, frozen=True):
     """Which version of a resource this copy is."""
 
-    version_id: str = ""
+    version_id: str | int = ""
     last_updated: str = ""
 
 
@@ -104,7 +105,7 @@ class _Link(_Element, frozen=True):
 
 
 class _CodeableReference(_Element, frozen=True):
-    concept: Concept = Concept()
+    concept: msgspec.Raw = _EMPTY
     reference: Reference = Reference()
 
 
@@ -152,14 +153,14 @@ class DocumentReference(_Resource, frozen=True, kw_only=True):
     content: tuple[_Content, ...] = ()
 
     def occasion(self) -> tuple[str, str]:
-        """The name of its visit, and its date."""
+        """Its visit, without any system, and its date."""
         context = self.context
         if not isinstance(context, _Context):
             context = _Context(context, self.period)
         links, date = context.encounter, context.period.start or self.date
         for link in (links,) if isinstance(links, Reference) else links:
             if visit := link.name("Encounter"):
-                return visit, date
+                return value_of(visit), date
         return "", date
 
 
@@ -172,10 +173,10 @@ class Binary(_Resource, frozen=True):
 
 
 class Condition(_Resource, frozen=True):
-    """A diagnosis."""
+    """A diagnosis. Its two concepts recur, so they are left as JSON, to be decoded once each."""
 
-    verification_status: Concept | str = ""
-    code: Concept = Concept()
+    verification_status: msgspec.Raw = _EMPTY
+    code: msgspec.Raw = _EMPTY
     subject: Reference = Reference()
     encounter: Reference | None = None
     context: Reference = Reference()

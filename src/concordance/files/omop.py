@@ -127,8 +127,9 @@ class OmopExport:
             yield id, text, patient, found
 
 
-def _known(id: str) -> str:
-    return "" if (id := as_id(id)) in _NO_ID else id
+def _known(cell: str) -> str:
+    id = cell if cell.isdigit() else as_id(cell)
+    return "" if id in _NO_ID else id
 
 
 @lru_cache(1 << 10)

@@ -14,6 +14,7 @@ STANDARD_INPUT = Path("standard input")
 MAX_FILE_BYTES = 1 << 30  # of a file that is read whole
 MAX_LINE_CHARACTERS = 1 << 27  # a line of FHIR may hold a scanned document
 BYTE_ORDER_MARK = "\ufeff"
+JSON_LINES_SUFFIXES = (".jsonl", ".ndjson")
 
 _NOT_UTF8 = "not UTF-8 text; save it as UTF-8"
 
@@ -52,11 +53,15 @@ def reading(path: Path) -> Iterator[None]:
 
 @contextmanager
 def open_text(path: Path) -> Iterator[io.TextIOWrapper]:
-    """A stream of UTF-8 text, gzipped or not, with its line endings as they are."""
+    """A stream of UTF-8 text, gzipped or not, with its line endings as they are.
+
+    In JSON Lines they mean nothing, and the lines are read twice as fast if they are translated.
+    """
+    newline = None if format_suffix(path) in JSON_LINES_SUFFIXES else ""
     with _open_bytes(path) as file:
         if b"\0" in file.peek(4)[:4]:  # UTF-16 with no mark is also valid UTF-8
             raise UnreadableFile(f"{path}: {_NOT_UTF8}")
-        with io.TextIOWrapper(file, "utf-8-sig", newline="") as text:
+        with io.TextIOWrapper(file, "utf-8-sig", newline=newline) as text:
             yield text
 
 

@@ -83,20 +83,22 @@ class Visits(Generic[Diagnosis]):
         visits, days = keys.visits(conditions), keys.days(conditions)
         by_visit = _Lookup(visits)
         visitless_by_day = _Lookup(days * (visits == _NONE))
-        others_by_day = _Lookup(days * (visits != _NONE))
+        others_by_day = _Lookup(days * (visits != _NONE) * (_NONE in self.notes["visit"]))
         numbers, used = conditions["diagnosis"].copy().data, bytearray(len(conditions))
         del conditions, visits, days
 
         @lru_cache(256)  # a long stay's notes all have the same conditions
-        def diagnoses(*spans: int) -> tuple[tuple[str, ...], bool]:
-            a, b, c, d, e, f = spans
-            rows = [*by_visit.rows[a:b], *visitless_by_day.rows[c:d], *others_by_day.rows[e:f]]
+        def diagnoses(a: int, b: int, c: int, d: int, e: int, f: int) -> tuple[str, ...]:
+            """Each pair of arguments is a span of one lookup."""
+            rows = by_visit.rows[a:b].tolist()
+            if d or f:
+                rows += [*visitless_by_day.rows[c:d], *others_by_day.rows[e:f]]
+            rows.sort()
             found: list[str] = []
-            for row in sorted(rows):
+            for row in rows:
                 used[row] = True
                 found += labels[numbers[row]]
-            distinct = tuple(dict.fromkeys(found))
-            return distinct[:MOST_DIAGNOSES], len(distinct) > MOST_DIAGNOSES
+            return tuple(dict.fromkeys(found))
 
         for first in range(0, len(self.notes), _BATCH_NOTES):
             notes = self.notes[first : first + _BATCH_NOTES]
@@ -107,10 +109,10 @@ class Visits(Generic[Diagnosis]):
                 *visitless_by_day.spans(days),
                 *others_by_day.spans(days * (visits == _NONE)),
             )
-            for patient, (kept, cut) in zip(notes["patient"].tolist(), found, strict=True):
-                if cut:
+            for patient, own in zip(notes["patient"].tolist(), found, strict=True):
+                if len(own) > MOST_DIAGNOSES:
                     self._omissions.add(f"diagnoses past a note's first {MOST_DIAGNOSES}, in notes")
-                yield people[patient], kept
+                yield people[patient], own[:MOST_DIAGNOSES]
         self._omissions.add("conditions with no note of their visit", count=used.count(False))
 
     def _row(self, patient: str, visit: str, date: str, diagnosis: int = 0, rank: int = 0) -> bytes:
