@@ -84,15 +84,20 @@ class ExclusionFilter:
         self._near: dict[str, str] = {}  # by listed id, its spelling in the sources
         self._near_other_names: dict[str, str] = {}
         self.unmatched = set(self._listed)
+        self.records: set[str] = set()  # of excluded patients; a later export may not link them
 
-    def known_as(self, patient: str, names: Iterable[str]) -> None:
+    def known_as(self, patient: str, names: list[str]) -> None:
         """Hears of a patient's other names, such as a record number, before their documents."""
         for name in names if self._patients else ():
             if name in self._listed and name in self._patients:
                 self._patients.setdefault(patient, name)
                 self._as_patient.add(name)
+                if name != patient:
+                    self.records.add(f"Patient/{patient}")
             elif listed := self._loose_patients.get(loosely(name)):
                 self._near_other_names[listed] = name
+        if patient in self._patients:
+            self.records.update(name for name in names if name.startswith("Patient/"))
 
     def apply(self, documents: Iterable[Document], omissions: Omissions) -> Iterator[Document]:
         """Yields the documents that are not excluded, and refuses doubtful ids at the end."""

@@ -204,7 +204,7 @@ class FhirExport:
         labels, rank, fault = _spell(bytes(condition.code), bytes(condition.verification_status))
         if fault:
             self._omissions.add(f"conditions {fault}", condition.id)
-        self._copies["Condition"].add(condition.id, condition.meta, "error" in fault)
+        self._copies["Condition"].add(condition.id, condition.meta, "entered-in-error" in fault)
         patient = condition.subject.name("Patient")
         self._visits.add_condition(labels, patient, visit, date, rank)
 

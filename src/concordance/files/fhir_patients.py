@@ -60,8 +60,11 @@ class Patients:
         for id, _, identifiers in self._records:
             others = [name for each in identifiers for name in each.names[:1]]
             known_as(value_of(self._person(id)), [id, *others, *map(value_of, others)])
+        joined: dict[str, list[str]] = defaultdict(list)
         for record in self._successors:
-            known_as(value_of(self._person(record)), [value_of(record), f"Patient/{record}"])
+            joined[self._person(record)] += [value_of(record), f"Patient/{value_of(record)}"]
+        for person, others in joined.items():
+            known_as(value_of(person), others)
         deleted = {self._record(name, holders) for name in self.deleted}
         gone = [a in deleted or b in deleted for a, b in zip(records, people, strict=True)]
         return list(map(value_of, people)), gone

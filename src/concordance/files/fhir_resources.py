@@ -193,9 +193,10 @@ class Encounter(_Resource, frozen=True):
     diagnosis: tuple[_Diagnosis, ...] = ()
 
 
-class Patient(_Resource, frozen=True):
+class Patient(_Resource, frozen=True, kw_only=True):
     """One record of a person, who may have several."""
 
+    id: str
     identifier: tuple[Identifier, ...] = ()
     birth_date: str = ""
     link: tuple[_Link, ...] = ()

@@ -16,7 +16,7 @@ from concordance.files.streams import UnreadableFile, error_at, open_text
 MAX_DOCUMENT_CHARACTERS = 1_000_000
 
 Note = tuple[str, str, str, tuple[str, ...]]  # a Document's fields
-KnownAs = Callable[[str, Iterable[str]], None]  # hears of a patient's other names
+KnownAs = Callable[[str, list[str]], None]  # hears of a patient's other names
 Table = CsvRows | ParquetRows
 
 _PATIENT_LIKE = re.compile(r"(?i)\s*(mrn|subject.?id|patient.?(id|no|number)?)\s*")

@@ -75,6 +75,7 @@ def build(
             if not sizes["documents"] and omissions.counts:
                 raise Collapse("no document is left to index; --allow-shrink accepts that")
             _check_sizes(data_dir, sizes)
+        exclusions = exclusions.plus(Exclusions(patients=frozenset(excluding.records)))
         remember(data_dir, exclusions)
     if exclusions.ids:
         tell(f"The node remembers {len(exclusions.ids):,} ids to exclude from every later index.")
