@@ -19,8 +19,9 @@ from concordance.files.omissions import Omissions
 from concordance.files.parquet import ParquetRows
 from concordance.files.plain import MAX_DOCUMENT_CHARACTERS as MAX_DOCUMENT_CHARACTERS
 from concordance.files.plain import Columns, KnownAs, Note, Table
-from concordance.files.rows import JSON_LINES_SUFFIXES, NULLS, CsvRows
+from concordance.files.rows import NULLS, CsvRows
 from concordance.files.streams import (
+    JSON_LINES_SUFFIXES,
     STANDARD_INPUT,
     UnknownFile,
     UnreadableFile,

@@ -10,15 +10,19 @@ from typing import Any, TypeVar
 
 import msgspec
 
-from concordance.files.streams import BYTE_ORDER_MARK, UnknownFile, error_at, format_suffix
+from concordance.files.streams import (
+    BYTE_ORDER_MARK,
+    JSON_LINES_SUFFIXES,
+    UnknownFile,
+    error_at,
+    format_suffix,
+)
 
 Row = TypeVar("Row")
 Layout = tuple[str, ...]  # the columns that a kind of table must have; the first names a row
 
 # How R, pandas and databases write a missing value.
 NULLS = frozenset({"", "NULL", "null", "\\N", "NA", "N/A", "n/a", "#N/A", "NaN", "nan", "None"})
-
-JSON_LINES_SUFFIXES = (".jsonl", ".ndjson")
 
 _HEADER_ROWS = 20
 _LONGEST_NAME = 100
