@@ -60,6 +60,8 @@ def test_files_as_people_save_them_give_the_clean_result(tmp_path, name, content
         ("a.csv", "id,text,text\n1,a,b", "named twice"),
         ("a.csv", "id,text\n1,fever, cough", "line 2: 3 cells"),
         ("a.tsv", "id\ttext\tpatient\tdiagnoses\n1\tBP:\t120/80\tp7\t", "line 2: 5 cells"),
+        ("a.tsv", "id\ttext\tpatient\tward\n1\tBP:\t120/80\tp7\n2\tWell\tp8", "line 3: 3 cells"),
+        ("a.csv", "id,text,patient\n1,Fever\nand cough,p7", "line 2: 2 cells"),
         ("a.csv", "id,text,patient,,\n1,Hb 9,5,p7,,", "line 2: 6 cells"),
         ("a.csv", 'id,text\n1,"open\n2,b', "line 2: unexpected end"),
         ("a.csv", "id,text\n,a", "line 2: the id is empty"),

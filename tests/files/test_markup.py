@@ -1,7 +1,10 @@
 """Notes in HTML, or as a database dumps them. They and their labels are model-written."""
 
+import csv
+
 import pytest
 
+from concordance.files.documents import read_documents
 from concordance.files.markup import plain_text
 from tests.reading.notes import weights
 
@@ -37,6 +40,7 @@ FAMILY = "<h3>Family history:</h3>"
         "<table><tr><td>☐</td><td>Asthma</td></tr><tr><td>☒</td><td>Gout</td></tr></table>",
         '<input type="checkbox">Asthma<br><input type="checkbox" checked>Gout',
         "<p>Dx: <select><option>Asthma<option selected>Gout</select></p>",
+        "<p>No asthma</p><p><a href='x Gout",
         "<pre>No asthma\nGout</pre>",
         "No <b>asthma</b>\nGout",
         r"Gout.\nNo asthma.",
@@ -62,3 +66,11 @@ def test_a_note_is_read_as_its_writer_saw_it(note):
 )
 def test_plain_text_is_left_as_it_is(note):
     assert plain_text(note) == note
+
+
+@pytest.mark.parametrize("header", [["id", "text"], ["note_id", "note_text"]])
+def test_a_tables_notes_lose_their_markup(tmp_path, header):
+    rows = [header, [1, "<p>No fever</p><p>Gout</p>"], [2, r"No fever\nGout"], [3, "<p> </p>"]]
+    with (tmp_path / "a.tsv").open("w", newline="") as file:
+        csv.writer(file, delimiter="\t").writerows(rows)
+    assert [each.text for each in read_documents([tmp_path])] == ["No fever\nGout"] * 2

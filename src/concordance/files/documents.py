@@ -15,6 +15,7 @@ import msgspec
 
 from concordance.files import plain
 from concordance.files.ids import is_rounded
+from concordance.files.markup import plain_text
 from concordance.files.omissions import Omissions
 from concordance.files.parquet import ParquetRows
 from concordance.files.plain import MAX_DOCUMENT_CHARACTERS as MAX_DOCUMENT_CHARACTERS
@@ -79,8 +80,8 @@ def read_documents(
     listed = [(source, source_files(source, omissions)) for source in sources]
     with ExitStack() as spools:
         for origin, notes in _Reader(options, omissions, scratch, spools, known_as).read(listed):
-            for note in notes:
-                id, text, patient, _ = note
+            for id, written, patient, diagnoses in notes:
+                text = plain_text(written)
                 if text.strip() in NULLS:
                     omissions.add("notes with no text", id)
                 elif len(text) > MAX_DOCUMENT_CHARACTERS:
@@ -91,7 +92,7 @@ def read_documents(
                         "rounded; export the notes again, with that column formatted as text"
                     )
                 elif patient or options.without_patient == "keep":
-                    yield Document(*note)
+                    yield Document(id, text, patient, diagnoses)
                 elif options.without_patient == "skip":
                     omissions.add("notes with no patient", id)
                 else:
@@ -249,7 +250,9 @@ class _Reader:
         if not is_known:
             raise unknown
         try:
-            return CsvRows(path, lines, layouts, self._options.quoted, _QUOTING_ADVICE)
+            return CsvRows(
+                path, lines, layouts, self._options.quoted, _QUOTING_ADVICE, whole_rows=True
+            )
         except UnknownFile as error:
             raise UnknownFile(f"{error}; --id-column and --text-column name others") from None
 

@@ -2,6 +2,7 @@
 
 import re
 from collections import Counter
+from html import unescape
 from html.parser import HTMLParser
 from typing import NamedTuple
 
@@ -55,7 +56,7 @@ def html_text(html: str) -> str:
     """What a browser shows, less what is struck out, laid out as a typist would."""
     page = _Page()
     page.feed(html.replace("<![", "<!_["))  # a comment to browsers, but an error to the parser
-    page.close()
+    page.handle_data(unescape(page.rawdata))  # `close` takes quadratic time on unfinished tags
     return "".join(page.pieces).lstrip()
 
 

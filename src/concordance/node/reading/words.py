@@ -74,7 +74,7 @@ _ANSWERS = {
 }
 _TYPED_BOX = re.compile(r"\[(_*|[-+−–xXYN✓✔√✗✘*])\]|\((_+|[-+−–xXYN✓✔√✗✘])(?:ve)?\)")
 _BOX_WITH = {"": "☐", "N": "☐", "+": "⊕"} | dict.fromkeys("-−–", "⊖")
-_SPACED_SQUARE = re.compile(r"\[ {1,4}(?:([-+xX]) )?\]")
+_SPACED_SQUARE = re.compile(r"\[[ \xa0]{1,4}(?:([-+xX]) )?\]")
 _SPACED_ROUND = re.compile(r"\( {1,4}(?:([-+xX]) )?\)")
 _SAME_AS = {
     "(": "[{",
