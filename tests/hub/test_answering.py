@@ -1,6 +1,7 @@
 """When a hub waits, asks again or sheds load, so as not to spend the budget by its own doing."""
 
 import asyncio
+import itertools
 import math
 import time
 from types import SimpleNamespace
@@ -42,8 +43,10 @@ def scenario(test):
             bench.answering = Answerer(
                 "hub", epochs, bench.links, bench.fanout, None, bench.observers
             )
-            bench.ask = lambda text="why", candidates=("x", "y"): asyncio.ensure_future(
-                bench.answering.answer(AskRequest(text, list(candidates)), "ward")
+            bench.ask = lambda text="why", candidates=("x", "y"), token="ward": (
+                asyncio.ensure_future(
+                    bench.answering.answer(AskRequest(text, list(candidates)), token)
+                )
             )
             async with asyncio.timeout(60):
                 await test(bench)
@@ -267,6 +270,52 @@ async def test_p2_too_many_busy_nodes_mean_overloaded_and_too_many_down_do_not(b
         with pytest.raises(HubRefusal) as refusal:
             await bench.ask()
         assert refusal.value.problem.code == code
+
+
+async def admitted(answers):
+    """How many were answered. Any others must have been refused for load."""
+    outcomes = await asyncio.gather(*answers, return_exceptions=True)
+    codes = [each.problem.code for each in outcomes if isinstance(each, Exception)]
+    assert set(codes) <= {"overloaded"}
+    return len(outcomes) - len(codes)
+
+
+@scenario
+async def test_a_token_that_fills_the_nodes_with_costly_questions_keeps_out_no_other(bench):
+    nodes = [bench.connect(name) for name in NAMES]
+    bench.epoch, numbers = make_epoch(deadline_ms=2_000), itertools.count()
+    for costly in (
+        lambda token: bench.ask("\u75c5" * 20_000, token=token),
+        lambda token: bench.ask("\u75c5" * 2_000, token=token),
+        lambda token: bench.ask("why", [f"new {next(numbers)}" for _ in range(50)], token),
+    ):
+        nodes[0].asked.clear()
+        greedy = [costly("greedy") for _ in range(200)]
+        others = [costly("clinic"), *(bench.ask() for _ in range(100))]
+        assert await admitted(others) == 101
+        assert 5 < await admitted(greedy) == len(nodes[0].asked) - 101 < 50
+
+
+@scenario
+async def test_candidates_cost_nothing_more_once_they_have_been_answered(bench):
+    for name in NAMES:
+        bench.connect(name)
+    bench.epoch, listed = make_epoch(deadline_ms=2_000), [f"new {n}" for n in range(50)]
+    assert await admitted([bench.ask("why", listed) for _ in range(100)]) < 20
+    assert await admitted([bench.ask("why", listed) for _ in range(100)]) == 100
+
+
+@scenario
+async def test_tokens_share_slow_scorers_and_many_tokens_cannot_swamp_them(bench):
+    nodes = await with_receipts(bench, deadline_ms=20_000)
+    for node in nodes:
+        node.capacity = Capacity(0, 8, 2_000_000)  # room for 36
+    for tokens, least, most in ((["clinic"], 17, 18), (list(map(str, range(100))), 1, 37)):
+        await bench.ask()
+        greedy = [bench.ask(token="greedy") for _ in range(100)]
+        others = [bench.ask(token=token) for token in tokens * 20]
+        assert least <= await admitted(others) <= most
+        assert await admitted(greedy) <= 37
 
 
 @scenario

@@ -14,7 +14,11 @@ def room_with(capacities):
 
 
 def admitted(room, now_s):
-    return sum(room.admit(now_s, PANEL) for _ in range(1_000))
+    room.refresh(now_s, PANEL)
+    before = room.admitted
+    while not room.is_full(now_s) and room.admitted < before + 1_000:
+        room.take(now_s)
+    return room.admitted - before
 
 
 def test_a_burst_is_admitted_only_as_far_as_slow_scorers_can_finish_it_in_good_time():

@@ -9,6 +9,7 @@ from collections.abc import Callable, Sequence
 from functools import partial
 
 from concordance.epoch.rule import Responses
+from concordance.hub.answering.admission import Admission
 from concordance.hub.answering.audit import Audit
 from concordance.hub.answering.candidates import (
     Choices,
@@ -24,7 +25,6 @@ from concordance.hub.answering.spare_time import SpareTime
 from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.epochs.prepared import PreparedEpoch
 from concordance.hub.nodes.fanout import Fanout
-from concordance.hub.nodes.inflight import InflightLimit
 from concordance.hub.nodes.links import NodeLinks
 from concordance.hub.nodes.tally import Asked, Served, Tally
 from concordance.hub.refusal import HubRefusal, overloaded, refuse_identifiers
@@ -54,7 +54,7 @@ class Answerer:
         self._links = links
         self._fanout = fanout
         self._audit = audit
-        self._limit = InflightLimit(smallest=8, first=1_024, largest=4_096, queueing_share=0.3)
+        self.admission = Admission(fanout)
         self._in_progress = 0
         self._spare_time = SpareTime(time.monotonic(), time.process_time())
         self._suggestions = Suggestions()
@@ -69,16 +69,6 @@ class Answerer:
         active = self._epochs.active
         return self._reader_for(active) if active else None
 
-    def admit(self) -> None:
-        """Shed load before spending anything on it, and never after a node has seen the question.
-
-        A later refusal for load would let liars choose, by timing, which questions are answered.
-        """
-        no_room = not self._limit.empty and self._fanout.room.is_full(time.monotonic())
-        is_full = self._limit.full or self._in_progress >= _MAX_IN_PROGRESS
-        if no_room or is_full or self._fanout.congested:
-            raise overloaded()
-
     async def answer(
         self, request: AskRequest, caller: str, reading: ReadRequest | None = None
     ) -> Answer:
@@ -89,6 +79,8 @@ class Answerer:
         """
         if request.question.isspace():
             raise HubRefusal("invalid_request", "the question is blank")
+        if self._in_progress >= _MAX_IN_PROGRESS:
+            raise overloaded()
         self._in_progress += 1
         try:
             for attempt in range(1, _MAX_ATTEMPTS + 1):
@@ -97,17 +89,21 @@ class Answerer:
                     reading = self._reader_for(epoch).read(request)
                 choices = choices_in(epoch, request.candidates, is_numbered=bool(reading.numbers))
                 refuse_identifiers("the question or its list", request.question, choices.asked)
-                if attempt == 1:
-                    self._take_room(epoch)
+                unnumbered = [] if reading.numbers else choices.asked
+                stay = self.admission.enter(
+                    caller, epoch.panel, request.question, unnumbered, again=attempt > 1
+                )
                 closed, bans = asyncio.Future[Tally](), self._links.bans
                 tally = await self._fanout.ask(
                     epoch.panel,
                     request.question,
                     choices.asked,
-                    self._limit,
+                    stay,
                     closed.set_result,
                     reading.numbers,
                 )
+                if tally.answerable:
+                    self.admission.note_answered(unnumbered)
                 await self._links.wait_for_orders()  # the replies may have shown newer ones
                 if bans == self._links.bans and not self._was_caught_by_switch(epoch, tally):
                     asked = Asked(caller, request.question, choices.asked)
@@ -127,12 +123,6 @@ class Answerer:
                 calibration, epoch.panel.numbering, epoch.vocabulary, hashing
             )
         return self._reader
-
-    def _take_room(self, epoch: PreparedEpoch) -> None:
-        self.admit()
-        # With nothing out, one question goes anyway: its receipts bring fresh figures.
-        if not self._fanout.room.admit(time.monotonic(), epoch.panel, anyway=self._limit.empty):
-            raise overloaded()
 
     async def _epoch(self, at_least: int) -> PreparedEpoch:
         epoch = self._epochs.current(at_least) or await self._epochs.wait_for(at_least)

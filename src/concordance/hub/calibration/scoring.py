@@ -69,7 +69,7 @@ class Scoring:
                 due_s += _WAIT_FOR_LATE_S
             asked, count = questions[index], partial(self._count, time.monotonic(), gap_s)
             results[index] = self._fanout.ask(
-                self._panel, asked.question, list(asked.candidates), self._limit, count
+                self._panel, asked.question, list(asked.candidates), self._limit.enter(), count
             )
         scored = [
             ScoredQuestion(asked, tuple((await results.pop(index)).replies))

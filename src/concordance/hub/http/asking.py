@@ -26,7 +26,7 @@ class Asking:
         """POST /v1/answers. An overloaded hub refuses before it reads the body."""
         started_s = time.monotonic()
         answerer, reading = self._hub.answerer, request.caller.reading
-        answerer.admit()
+        answerer.admission.check(caller.name)
         asked = reader.request_in(reading) if reading and (reader := answerer.reader) else None
         asked = asked or await read_body(request, AskRequest)
         if asked.trace:

@@ -12,7 +12,7 @@ import msgspec
 
 from concordance.hub.nodes.batching import Batching
 from concordance.hub.nodes.flights import Flight, Flights
-from concordance.hub.nodes.inflight import InflightLimit
+from concordance.hub.nodes.inflight import Stay
 from concordance.hub.nodes.links import NodeLinks
 from concordance.hub.nodes.roll_call import RollCall, places_for_overdue
 from concordance.hub.nodes.tally import Panel, Tally
@@ -52,7 +52,7 @@ class Fanout:
         panel: Panel,
         question: str,
         candidates: list[str],
-        limit: InflightLimit | None = None,
+        stay: Stay | None = None,
         on_closed: Callable[[Tally], None] | None = None,
         numbers: bytes | None = None,
     ) -> asyncio.Future[Tally]:
@@ -66,7 +66,7 @@ class Fanout:
             numbers = panel.numbering.pack(candidates)
         numbered = msgspec.Raw(_encode(Question(number, question, numbers))) if numbers else None
         tally, result = Tally(panel, len(candidates)), self._loop.create_future()
-        flight = Flight(number, encoded, numbered, tally, result, limit, on_closed)
+        flight = Flight(number, encoded, numbered, tally, result, stay, on_closed)
         self._flights.add(flight)
         wait_s = self._batching.wait_s(time.monotonic(), len(panel.names))
         if not self._send_is_due:

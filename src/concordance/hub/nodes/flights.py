@@ -7,7 +7,7 @@ from dataclasses import dataclass
 
 import msgspec
 
-from concordance.hub.nodes.inflight import InflightLimit
+from concordance.hub.nodes.inflight import Stay
 from concordance.hub.nodes.tally import Tally
 from concordance.hub.nodes.waits import Wait, Waits
 from concordance.wire.messages import Decline, FromNode, Receipt, Reply
@@ -22,7 +22,7 @@ class Flight:
     numbered: msgspec.Raw | None  # the same, if the panel has numbers for all its candidates
     tally: Tally
     result: asyncio.Future[Tally]
-    limit: InflightLimit | None  # until the question is nearly done
+    stay: Stay | None  # until the question is nearly done
     on_closed: Callable[[Tally], None] | None
     sent_s: float = 0.0
     wait: Wait | None = None  # once it is sent
@@ -39,10 +39,9 @@ class Flights:
         self.waits = Waits(self._look_again)
 
     def add(self, flight: Flight) -> None:
-        """Starts to follow a question, which takes a place in its limit."""
+        """Starts to follow a question."""
         self._by_id[flight.id] = flight
-        if flight.limit is not None:
-            flight.limit.enter()
+        if flight.stay is not None:
             self.waiting_bytes += len(flight.encoded)
 
     def take_replies(self, name: str, batch: list[FromNode]) -> None:
@@ -70,23 +69,32 @@ class Flights:
         del self._by_id[flight.id]
         if flight.wait is not None:
             self.waits.drop(flight.wait, flight.id)
-        if flight.limit is not None:
-            flight.limit.abandon()
-            self.waiting_bytes -= len(flight.encoded)
-        self._settle(flight, time.monotonic())
+        self._end_stay(flight, now_s := time.monotonic())
+        self._settle(flight, now_s)
         if flight.on_closed is not None:
             flight.on_closed(flight.tally)
 
     def _advance(self, flight: Flight, now_s: float) -> None:
         tally = flight.tally
-        if flight.limit is not None and tally.is_nearly_done:
-            flight.limit.leave(flight.sent_s, now_s, tally.panel.deadline_ms / 1000)
-            flight.limit = None
-            self.waiting_bytes -= len(flight.encoded)
+        if tally.is_nearly_done:
+            self._end_stay(flight, now_s)
         if not tally.pending or tally.expired:
             self.close(flight)
         elif not flight.result.done() and tally.settled:
             self._settle(flight, now_s)
+
+    def _end_stay(self, flight: Flight, now_s: float) -> None:
+        if (stay := flight.stay) is None:
+            return
+        flight.stay, tally = None, flight.tally
+        self.waiting_bytes -= len(flight.encoded)
+        times_s = flight.sent_s, now_s, tally.panel.deadline_ms / 1000
+        if tally.is_nearly_done:
+            stay.limit.leave(stay, *times_s)
+        elif tally.expired:
+            stay.limit.expire(stay, *times_s)
+        else:
+            stay.limit.abandon(stay)
 
     def _look_again(self, question: int) -> None:
         self._advance(self._by_id[question], time.monotonic())

@@ -1,21 +1,34 @@
-"""Limits how many questions may be out at once, so that load never makes honest nodes late.
+"""Limits how much may be out with the nodes at once, so that load never makes honest nodes late.
 
 The signal is the time that a question takes to get nearly all its replies, above the least such
 time seen lately. The least time stands for distance and scoring, and the rest for queueing, in
 the hub or in the nodes. As many bad nodes as the epoch tolerates cannot raise it.
+
+The limit is in *places*. An ordinary question takes one, and a costly question takes more.
 """
 
 import math
+from collections.abc import Callable
+from dataclasses import dataclass
 
 from concordance.hub.waiting import Changes
 
 _MEMORY_S = 10.0
 _SHRINK = 0.7
-_SLOW_STREAK = 16  # fewer slow questions in a row may be chance
+_SLOW_STREAK = 16  # places. Fewer slow questions in a row may be chance.
+
+
+@dataclass(slots=True)
+class Stay:
+    """One question's places. End it once, with the limit's `leave`, `expire` or `abandon`."""
+
+    limit: "InflightLimit"
+    places: int
+    on_ended: Callable[[], None] | None
 
 
 class InflightLimit:
-    """A count of the questions that are out, and a limit that shrinks when they queue."""
+    """A count of the places that are taken, and a limit that shrinks when questions queue."""
 
     def __init__(self, *, smallest: int, first: int, largest: int, queueing_share: float) -> None:
         """`queueing_share` is the part of the deadline that queueing may take."""
@@ -27,43 +40,48 @@ class InflightLimit:
         self._least_s = self._earlier_least_s = math.inf
         self._forget_at_s = 0.0
         self._shrunk_s = -math.inf
-        self._slow_streak = 0
-        self._slow_since_s = 0.0
+        # The places and the start of each run of slow questions. There is one for each order of
+        # size, since cheap questions can be prompt while costly ones queue.
+        self._streaks: dict[int, tuple[int, float]] = {}
         self.room = Changes()  # notified when a question leaves a full limit
 
     @property
     def full(self) -> bool:
-        """Whether as many questions are out as the limit allows."""
+        """Whether as many places are taken as the limit allows."""
         return self._inside >= self._limit
 
-    @property
-    def empty(self) -> bool:
-        """Whether no question is out."""
-        return not self._inside
+    def enter(self, places: int = 1, on_ended: Callable[[], None] | None = None) -> Stay:
+        """Takes places, even past the limit."""
+        self._inside += places
+        return Stay(self, places, on_ended)
 
-    def enter(self) -> None:
-        """Takes a place, even past the limit. Follow it with `leave` or `abandon`."""
-        self._inside += 1
+    def abandon(self, stay: Stay) -> None:
+        """Leave early, without a quorum. That shows missing nodes, and says nothing about load."""
+        self._release(stay, self.full)
 
-    def abandon(self) -> None:
-        """Leave without a quorum. That shows missing nodes, and says nothing about load."""
-        self._release(self.full)
-
-    def leave(self, entered_s: float, now_s: float, deadline_s: float) -> None:
-        """Frees a place. A prompt question raises the limit, and a standing queue lowers it."""
+    def expire(self, stay: Stay, entered_s: float, now_s: float, deadline_s: float) -> None:
+        """Leave at the deadline. Behind a long enough queue, that is how every question ends."""
         was_full = self.full
-        allowed_s = self._queueing_share * deadline_s
-        if self._queueing_s(now_s - entered_s, now_s) <= allowed_s:
-            self._slow_streak = 0
-            # Slowly near the limit. Far below it the load has gone, and bursts need room.
-            step = 0.05 if 2 * self._inside >= self._limit else 1.0
-            self._limit = min(self._largest, self._limit + step)
-        elif self._is_standing_queue(entered_s, allowed_s):
-            self._shrink(now_s)
-        self._release(was_full)
+        if self._is_standing_queue(stay.places, entered_s, self._queueing_share * deadline_s):
+            self._shrink(stay.places, now_s)
+        self._release(stay, was_full)
 
-    def _release(self, was_full: bool) -> None:
-        self._inside -= 1
+    def leave(self, stay: Stay, entered_s: float, now_s: float, deadline_s: float) -> None:
+        """Leave with replies. A prompt question raises the limit, and a queue lowers it."""
+        if self._queueing_s(now_s - entered_s, now_s) > self._queueing_share * deadline_s:
+            self.expire(stay, entered_s, now_s, deadline_s)
+            return
+        was_full = self.full
+        self._streaks.pop(stay.places.bit_length(), None)
+        # Slowly near the limit. Far below it the load has gone, and bursts need room.
+        step = 0.05 if 2 * self._inside >= self._limit else 1.0
+        self._limit = min(self._largest, self._limit + step * stay.places)
+        self._release(stay, was_full)
+
+    def _release(self, stay: Stay, was_full: bool) -> None:
+        self._inside -= stay.places
+        if stay.on_ended:
+            stay.on_ended()
         if was_full:
             self.room.notify()
 
@@ -75,19 +93,21 @@ class InflightLimit:
         self._least_s = min(self._least_s, took_s)
         return took_s - min(self._least_s, self._earlier_least_s)
 
-    def _is_standing_queue(self, entered_s: float, allowed_s: float) -> bool:
+    def _is_standing_queue(self, places: int, entered_s: float, allowed_s: float) -> bool:
         """One stall delays the questions of one moment. A queue also delays those after them."""
-        if self._slow_streak == 0:
-            self._slow_since_s = entered_s
-        self._slow_streak += 1
+        earlier, since_s = self._streaks.get(places.bit_length(), (0, entered_s))
+        self._streaks[places.bit_length()] = earlier + places, since_s
         return (
-            self._slow_streak >= _SLOW_STREAK
-            and entered_s - self._slow_since_s >= allowed_s / 4
+            earlier + places >= _SLOW_STREAK
+            and entered_s - since_s >= allowed_s / 4
             and entered_s >= self._shrunk_s  # earlier questions can't show the last cut's effect
         )
 
-    def _shrink(self, now_s: float) -> None:
-        if self._limit <= self._smallest:  # slow with no queue, so the nodes are further away now
+    def _shrink(self, places: int, now_s: float) -> None:
+        """Far below one question's places, a limit would hold back only cheaper questions."""
+        smallest = max(self._smallest, places / 2)
+        if self._limit <= smallest:  # slow with no queue, so the nodes are further away now
             self._least_s = self._earlier_least_s = math.inf
-        self._limit = max(self._smallest, _SHRINK * min(self._limit, self._inside))
+        else:
+            self._limit = max(smallest, _SHRINK * min(self._limit, self._inside))
         self._shrunk_s = now_s

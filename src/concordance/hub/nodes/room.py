@@ -55,13 +55,20 @@ class Room:
         """Whether one more question would be too many. With too few reports, it never is."""
         return self._bucket is not None and self._bucket.wait_s(now_s) > 0
 
-    def admit(self, now_s: float, panel: Panel, *, anyway: bool = False) -> bool:
-        """Take the room for one question, if there is any or it goes `anyway`."""
+    def speaks_for(self, panel: Panel) -> bool:
+        """Whether nearly all the nodes report. The built-in scorer doesn't."""
+        return len(self._reports) >= panel.nearly_all
+
+    def refresh(self, now_s: float, panel: Panel) -> None:
+        """Takes in the reports that have come since the last call."""
         if self._is_stale:
             self._bucket, self._is_stale = self._estimate(now_s, panel), False
-        fits = self._bucket is None or self._bucket.take(now_s) or anyway
-        self.admitted += fits
-        return fits
+
+    def take(self, now_s: float) -> None:
+        """Counts one more question, whether or not there was room for it."""
+        self.admitted += 1
+        if self._bucket:
+            self._bucket.take(now_s)
 
     def _estimate(self, now_s: float, panel: Panel) -> Bucket | None:
         """The tolerated nodes are left out of each figure, so liars can't shut the door."""
