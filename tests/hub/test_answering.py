@@ -4,6 +4,7 @@ import asyncio
 import itertools
 import math
 import time
+from functools import partial
 from types import SimpleNamespace
 
 import pytest
@@ -130,6 +131,20 @@ async def test_p6_a_node_that_stalls_after_its_receipt_is_probed_and_called_unfi
     assert (await bench.ask()).unfinished == ["d"]
     assert time.monotonic() - started_s < 8
     assert [type(message) for message in last.stalled] == [Probe]
+
+
+@scenario
+async def test_a_node_that_is_a_little_slower_on_a_batch_that_slows_them_all_is_awaited(bench):
+    """Its next receipt is overdue after 0.2 s. The others reply after 0.4 s, and it after 0.55."""
+    *others, last = await with_receipts(bench, deadline_ms=8_000)
+    later = asyncio.get_running_loop().call_later
+    for node in (*others, last):
+        node.reply = partial(later, 0.55 if node is last else 0.4, node.reply)
+    answer = bench.ask("burst")
+    await until(lambda: "burst" in last.asked)
+    last.stalled, following = [], bench.ask()
+    assert (await answer).missing == []
+    await following
 
 
 @scenario

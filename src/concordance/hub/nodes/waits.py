@@ -21,6 +21,7 @@ from concordance.wire.messages import Probe, Receipt
 _LAST_READ_S = 0.001
 _STALL_SHARE = 0.25  # of the deadline: a timer this late shows that the hub itself stood still
 _MOST_RESTARTS = 2
+_MOST_GRACE_SHARE = 1 / 16  # of the deadline
 
 
 @dataclass(slots=True, eq=False)
@@ -38,6 +39,7 @@ class Wait:
     sent_s: float = 0.0
     timers_s: Mapping[str, float] = field(default_factory=dict)
     restarts: int = 0
+    grace_ends_s: float = math.inf  # until then, no node that took the batch is given up on
     wake: asyncio.Handle | None = None
 
 
@@ -179,6 +181,9 @@ class Waits:
     def _stop_waiting_for_stalled(self, wait: Wait, unsettled: list[Tally], now_s: float) -> None:
         """A stall shows as a missed later receipt, so a probe asks for one if none is owed."""
         nearly_done = [tally for tally in unsettled if tally.is_nearly_done]
+        if nearly_done:  # a batch that was slow everywhere may keep the last nodes a little longer
+            most_s = _MOST_GRACE_SHARE * wait.panel.deadline_ms / 1000
+            wait.grace_ends_s = min(wait.grace_ends_s, now_s + min(now_s - wait.sent_s, most_s))
         probed = {}
         for name in set().union(*(tally.awaited for tally in nearly_done)) & wait.channels.keys():
             channel = wait.channels[name]
@@ -198,7 +203,8 @@ class Waits:
     def _has_stalled(self, name: str, wait: Wait, now_s: float) -> bool:
         """A lost packet holds up later receipts too, and giving up on it would swell the set."""
         resent_s = wait.sent_s + wait.timers_s.get(name, 0) + self._timers.resend_s(name)
-        return self._timers.overdue.get(name, 0) > wait.number and now_s >= resent_s
+        is_overdue = self._timers.overdue.get(name, 0) > wait.number
+        return is_overdue and now_s >= max(resent_s, wait.grace_ends_s)
 
 
 def _interval_s(wait: Wait) -> float:
