@@ -6,6 +6,7 @@ from types import SimpleNamespace
 
 import msgspec
 
+from concordance.hub.nodes.doubts import Doubts
 from concordance.hub.nodes.fanout import Fanout
 from concordance.hub.nodes.flights import Flights
 from concordance.hub.nodes.links import NodeLinks
@@ -71,7 +72,7 @@ class PlayedNode:
 
 def make_bench(folder):
     consortium, keys = make_consortium(1)
-    flights = Flights()
+    flights = Flights(Doubts(lambda names: None))
     orders = StandingOrders(folder)
     pins = OrderPins(orders, b"secret")
     pins.allow_asking()

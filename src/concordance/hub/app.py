@@ -4,6 +4,7 @@ import asyncio
 import gc
 import logging
 import sys
+import time
 from collections.abc import Callable, Coroutine
 from functools import partial
 from typing import Any
@@ -31,6 +32,7 @@ from concordance.hub.http.tls import CERTIFICATE_POLL_S, HttpsCertificate
 from concordance.hub.keys import read_secret, read_signing_key
 from concordance.hub.listening import LinkListener
 from concordance.hub.muting.driver import Muting
+from concordance.hub.nodes.doubts import Doubts
 from concordance.hub.nodes.drift import DriftCheck
 from concordance.hub.nodes.fanout import Fanout
 from concordance.hub.nodes.flights import Flights
@@ -68,11 +70,13 @@ class Hub:
         orders = StandingOrders(config.data_dir)
         tokens = Tokens(config.tokens, orders)
         pins = OrderPins(orders, secret)
-        flights = Flights()
+        peers = Peers(config.name, config.consortium, keeps_audit=config.audit is not None)
+        doubts = Doubts(peers.tell_silenced)
+        peers.on_silenced = lambda names: doubts.add(names, time.monotonic())
+        flights = Flights(doubts)
         links = NodeLinks(config.consortium, orders, pins, flights)
         fanout = Fanout(links, flights)
         drift = DriftCheck(links, fanout)
-        peers = Peers(config.name, config.consortium, keeps_audit=config.audit is not None)
         signing_key = read_signing_key(config)
         replication = Replication(config.consortium, signing_key, config.data_dir, peers, orders)
         epochs = Epochs(replication, links, Tables(drift))

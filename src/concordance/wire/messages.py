@@ -35,8 +35,11 @@ class Message(Struct, array_like=True, gc=False):
     """The base of all that follows the hello. Each kind is an array that starts with its tag."""
 
 
-class Heartbeat(Message, tag=0):
+class Heartbeat(Message, tag=0, omit_defaults=True):
     """Sent by the side that accepted the link, and echoed by the side that dialled."""
+
+    # From hub to hub: nodes that have just fallen silent over a question. Older hubs skip it.
+    silenced: tuple[str, ...] = ()
 
 
 class Announcement(Message, tag=1):

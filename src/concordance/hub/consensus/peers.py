@@ -2,12 +2,20 @@
 
 import asyncio
 import logging
+from collections.abc import Callable, Iterable
 
 from concordance.hub.refusal import HubRefusal
 from concordance.version import FIRST_VERSION
 from concordance.wire.channel import BETWEEN_HUBS, Channel
 from concordance.wire.consortium import Consortium
-from concordance.wire.messages import AuditBlocks, AuditHeld, BetweenHubs, Consensus, Orders
+from concordance.wire.messages import (
+    AuditBlocks,
+    AuditHeld,
+    BetweenHubs,
+    Consensus,
+    Heartbeat,
+    Orders,
+)
 
 log = logging.getLogger(__name__)
 
@@ -33,6 +41,7 @@ class Peers:
         self.audit_messages = asyncio.Queue()
         self.keeping_audit: set[str] = set()  # those that do, if this replica does
         self._keeps_audit = keeps_audit
+        self.on_silenced: Callable[[Iterable[str]], None] = lambda names: None
 
     def is_connected(self, peer: str) -> bool:
         """Whether the replica has a link, and has been heard on it lately."""
@@ -68,6 +77,11 @@ class Peers:
         if peer in self.keeping_audit and peer in self.channels:
             self.channels[peer].send(message)
 
+    def tell_silenced(self, names: Iterable[str]) -> None:
+        """Passes these nodes to each linked replica's `on_silenced`."""
+        for channel in self.channels.values():
+            channel.send(Heartbeat(tuple(names)))
+
     def opened(self, channel: Channel) -> None:
         """Takes a new link in place of any older one, and has both protocols greet the peer."""
         name = channel.peer.name
@@ -92,6 +106,8 @@ class Peers:
                 self.order_messages.put_nowait((channel, message))
             elif isinstance(message, AuditHeld | AuditBlocks):
                 self.audit_messages.put_nowait((name, message))
+            elif type(message) is Heartbeat:
+                self.on_silenced(message.silenced)
 
     def closed(self, channel: Channel) -> None:
         """Forgets the link, unless a newer one has replaced it."""

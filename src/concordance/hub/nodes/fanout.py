@@ -97,7 +97,7 @@ class Fanout:
         unasked = panel.seats.keys() - present.keys() - panel.muted
         quarantined = panel.seats.keys() & self._links.quarantined
         places = places_for_overdue(panel.budget, panel.spare, len(quarantined & unasked))
-        in_doubt = self._flights.unfinished_s.keys() - self._links.without_plugin
+        in_doubt = self._flights.doubts.since_s.keys() - self._links.without_plugin
         roll, now_s = RollCall(places, channels, unasked - quarantined, in_doubt), time.monotonic()
         for flight in batch:
             flight.sent_s = now_s

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 
 import msgspec
 
+from concordance.hub.nodes.doubts import Doubts
 from concordance.hub.nodes.inflight import Stay
 from concordance.hub.nodes.tally import Tally
 from concordance.hub.nodes.waits import Wait, Waits
@@ -31,11 +32,10 @@ class Flight:
 class Flights:
     """Feeds the nodes' replies to the tallies, and closes each at its deadline at the latest."""
 
-    def __init__(self) -> None:
+    def __init__(self, doubts: Doubts) -> None:
         self._by_id: dict[int, Flight] = {}
         self.waiting_bytes = 0  # of the questions that count against a limit
-        # When each node last left a question unfinished, unless it has scored a newer one since.
-        self.unfinished_s: dict[str, float] = {}
+        self.doubts = doubts
         self.waits = Waits(self._look_again)
 
     def add(self, flight: Flight) -> None:
@@ -102,18 +102,5 @@ class Flights:
     def _settle(self, flight: Flight, now_s: float) -> None:
         if not flight.result.done():
             flight.tally.freeze((now_s - flight.sent_s) * 1000)
-            self._note_unfinished(flight, now_s)
+            self.doubts.observe(flight.tally, flight.sent_s, now_s)
             flight.result.set_result(flight.tally)
-
-    def _note_unfinished(self, flight: Flight, now_s: float) -> None:
-        tally, panel = flight.tally, flight.tally.panel
-        for name, since_s in list(self.unfinished_s.items()):
-            if (
-                since_s < flight.sent_s
-                and name in panel.seats
-                and tally.replies[panel.seats[name]] is not None
-            ):
-                del self.unfinished_s[name]
-        for seat in tally.responses.unfinished:
-            if not tally.roll.lacks_receipt(panel.names[seat]):  # a refusal may come before that
-                self.unfinished_s[panel.names[seat]] = now_s

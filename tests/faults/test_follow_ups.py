@@ -1,0 +1,32 @@
+"""P6 assumes that absence does not follow earlier questions, whichever hub they went to."""
+
+from concordance.lab.chaos.sightings import client_of
+from concordance.node.config import ScorerConfig
+from tests.clusters import PATIENT_DEADLINE_MS, eventually
+from tests.faults.scorers import FACTORY, script
+from tests.faults.trials import new_epoch
+
+TROUBLES = {
+    "delay_s": 1.5 * PATIENT_DEADLINE_MS / 1000,
+    "blocks_s": PATIENT_DEADLINE_MS / 1000,
+    "crashes": True,
+}
+
+
+def test_p6_a_node_that_a_question_has_stopped_is_unfinished_when_it_is_reworded(make_rig):
+    rig = make_rig(scorer=FACTORY, start=False)
+    cluster, asked = rig.cluster, rig.history.questions[0]
+    name = cluster.nodes[0]
+    cluster.configure(name, scorer=ScorerConfig(FACTORY, concurrency=1))
+    cluster.up()
+    new_epoch(rig)
+    with client_of(cluster, "hub-0") as first, client_of(cluster, "hub-1") as second:
+
+        def follow_ups():
+            return [each.ask(asked.question + ".", asked.candidates) for each in (first, second)]
+
+        for trouble, value in TROUBLES.items():
+            eventually(lambda: not any(each.missing for each in follow_ups()))
+            script(cluster, name, only=[asked.question], **{trouble: value})
+            answers = [first.ask(asked.question, asked.candidates), *follow_ups()]
+            assert [name in each.unfinished for each in answers] == [True] * 3, trouble
