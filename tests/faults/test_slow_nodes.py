@@ -8,15 +8,27 @@ import pytest
 from msgspec.structs import replace
 
 from concordance.lab.chaos.history import Fault
+from concordance.lab.chaos.silence import short_of_sound_nodes
 from concordance.lab.scoring import score_workload
 from tests.clusters import PATIENT_DEADLINE_MS
 from tests.faults.scorers import FACTORY, script
-from tests.faults.trials import LIBRARY, coverage, load, more_calls, new_epoch
+from tests.faults.trials import (
+    LIBRARY,
+    calm_sets,
+    coverage,
+    growth,
+    load,
+    more_calls,
+    new_epoch,
+    spent_no_budget,
+    surprises,
+)
 
 pytestmark = pytest.mark.long
 
 OVERRUN_S = 1.1 * PATIENT_DEADLINE_MS / 1000
 CALIBRATION, HELDOUT = 2500, 3000
+RARE = 0.05
 
 
 def scripted_rig(make_rig, liars, concurrency):
@@ -45,13 +57,15 @@ def best_informed(cluster, honest, count):
 def test_p1_six_fast_liars_do_not_displace_fourteen_slower_honest_nodes(make_rig, spare):
     rig, honest = scripted_rig(make_rig, liars=6, concurrency=64)
     new_epoch(rig, count=CALIBRATION, spare=spare)
+    calm = calm_sets(rig)
     for name in honest[:14]:  # only now, so that the cutoffs make no allowance for them
         script(rig.cluster, name, delay_s=0.06)
     with load(rig, 150, LIBRARY):
         calls = more_calls(rig, HELDOUT)
     assert {call.code for call in calls} == {"answered"}
-    assert {call.answer.liars_tolerated for call in calls} == {8}
-    assert spare or not any(call.answer.missing for call in calls)
+    spent_no_budget(rig, spare)
+    assert surprises(calls) <= RARE
+    assert growth(calls, calm) <= 1.05
     assert coverage(rig, calls) >= 0.95
 
 
@@ -64,6 +78,12 @@ def test_p1_five_liars_and_the_three_best_informed_nodes_late_on_each_question(m
     new_epoch(rig, count=CALIBRATION)
     with load(rig, 150, LIBRARY):
         calls = more_calls(rig, HELDOUT)
+    for name in honest:
+        script(rig.cluster, name)
+    assert (
+        surprises(calls, lambda call: late[rig.history.questions[call.question].question]) <= RARE
+    )
+    assert growth(calls, calm_sets(rig), precautions=False) <= 1.05
     for call in calls:
         absent = {*call.answer.missing, *call.answer.muted}
         assert late[rig.history.questions[call.question].question] <= absent
@@ -73,6 +93,7 @@ def test_p1_five_liars_and_the_three_best_informed_nodes_late_on_each_question(m
 def test_p1_p2_questions_that_half_the_scorers_overrun_on_are_refused(make_rig):
     rig, honest = scripted_rig(make_rig, liars=8, concurrency=1024)
     new_epoch(rig, count=CALIBRATION)
+    calm = calm_sets(rig)
     heavy = dict.fromkeys(each.question for each in rig.history.questions[::5])
     for name in honest[::2]:
         script(rig.cluster, name, delay_s=OVERRUN_S, only=heavy)
@@ -80,12 +101,15 @@ def test_p1_p2_questions_that_half_the_scorers_overrun_on_are_refused(make_rig):
         calls = more_calls(rig, HELDOUT)
     assert {call.code for call in calls if call.question % 5 == 0} == {"too_many_missing"}
     assert {call.code for call in calls if call.question % 5} == {"answered"}
+    assert surprises(calls) <= RARE
+    assert growth(calls, calm) <= 1.05
     assert coverage(rig, calls) >= 0.95
 
 
 def test_p1_p2_load_that_half_the_scorers_cannot_keep_up_with_is_refused(make_rig):
     rig, honest = scripted_rig(make_rig, liars=0, concurrency=1)
     new_epoch(rig, count=CALIBRATION)
+    calm = calm_sets(rig)
     for name in honest[::2]:
         script(rig.cluster, name, delay_s=0.0125)  # at most 80 questions a second
     with load(rig, 150, LIBRARY):
@@ -93,13 +117,15 @@ def test_p1_p2_load_that_half_the_scorers_cannot_keep_up_with_is_refused(make_ri
     refused = [call.code for call in calls if not call.answer]
     assert len(refused) > HELDOUT / 5
     assert set(refused) <= {"too_many_missing", "overloaded"}
+    assert surprises(calls, lambda call: set(call.answer.missing) & set(honest[::2])) <= RARE
+    assert growth(calls, calm, precautions=False) <= 1.05
     assert coverage(rig, calls) >= 0.95
 
 
 def test_p6_eight_liars_and_three_honest_nodes_stalled_and_then_dead(make_rig):
     rig, honest = scripted_rig(make_rig, liars=8, concurrency=1)
     new_epoch(rig, count=CALIBRATION)
-    draw = random.Random(0)
+    calm, draw = calm_sets(rig), random.Random(0)
     with load(rig, 150, LIBRARY):
         while len(rig.history.calls) < HELDOUT:
             with rig.during(Fault("pause", tuple(draw.sample(honest, 3)))):
@@ -107,7 +133,10 @@ def test_p6_eight_liars_and_three_honest_nodes_stalled_and_then_dead(make_rig):
         stalled = list(rig.history.calls)
         with rig.during(Fault("kill", tuple(honest[:3]))):
             dead = more_calls(rig, HELDOUT)
+    assert len(short_of_sound_nodes(rig.history)) <= RARE * len(rig.history.calls)
+    assert all(set(honest[:3]) <= set(call.answer.missing) for call in dead)
     for calls in (stalled, dead):
+        assert growth(calls, calm, precautions=False) <= 1.15
         assert {call.code for call in calls} == {"answered"}
         assert sum(bool(call.answer.missing) for call in calls) > 0.9 * len(calls)
         assert coverage(rig, calls) >= 0.95
@@ -117,13 +146,17 @@ def test_p6_eight_liars_and_three_honest_nodes_stalled_and_then_dead(make_rig):
 def test_p1_the_best_informed_nodes_begin_to_fail_after_calibration(make_rig, liars, failing):
     rig, honest = scripted_rig(make_rig, liars=liars, concurrency=1)
     new_epoch(rig, count=CALIBRATION)
-    best = best_informed(rig.cluster, honest, failing)
+    calm, best = calm_sets(rig), best_informed(rig.cluster, honest, failing)
     for name in honest:
         only = [each.question for each in rig.history.questions if name in best[each.question]]
         script(rig.cluster, name, raises=True, only=dict.fromkeys(only))
     with load(rig, 150, LIBRARY):
         calls = more_calls(rig, HELDOUT)
     assert {call.code for call in calls} == {"answered"}
+    assert (
+        surprises(calls, lambda call: best[rig.history.questions[call.question].question]) <= RARE
+    )
+    assert growth(calls, calm, precautions=False) <= 1.05
     assert coverage(rig, calls) >= 0.95
 
 

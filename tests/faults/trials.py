@@ -1,6 +1,8 @@
 """What the fault tests share: recorded load, calibrations, and the checker's verdict."""
 
 from contextlib import contextmanager
+from functools import partial
+from statistics import fmean
 
 import pytest
 
@@ -72,6 +74,38 @@ def spent_no_budget(rig, spare):
     }
     assert [answer.unfinished for answer in answers if answer.unfinished] == []
     assert spare != 0 or [answer.missing for answer in answers if answer.missing] == []
+
+
+def calm_sets(rig):
+    """Each question's set when every node replies. Call it before any fault."""
+
+    def with_every_node(asked):
+        answer = client.ask(asked.question, asked.candidates)
+        return None if answer.missing else answer
+
+    with client_of(rig.cluster, "hub-0") as client:
+        answers = [eventually(partial(with_every_node, each)) for each in rig.history.questions]
+    return [[each.text for each in answer.answers] for answer in answers]
+
+
+def growth(calls, calm, *, precautions=True):
+    """The sets' mean size over their calm one. A set that lacks no node must be the calm set."""
+    answered = [(call.answer, calm[call.question]) for call in calls if call.answer]
+    assert all(each.missing or [k.text for k in each.answers] == was for each, was in answered)
+    size = sum(precautions or not k.precaution for each, _ in answered for k in each.answers)
+    return size / sum(len(was) for _, was in answered)
+
+
+def surprises(calls, failing=lambda call: set()):
+    """The share of answers in which the missing nodes are not just the failing ones, unfinished.
+
+    With spare places, a busy machine brings a few about: a node only has to miss a short timer.
+    """
+    return fmean(
+        not set(each.missing) == set(each.unfinished) == failing(call) - set(each.muted)
+        for call in calls
+        if (each := call.answer)
+    )
 
 
 def recovers(rig):
