@@ -7,6 +7,7 @@ from concordance.node.matching import describe_matches
 from concordance.node.plugins import labels
 from concordance.node.search.scorer import open_scorer
 from concordance.wire.catalogue import Catalogue, Condition
+from tests.clusters import concordance
 from tests.search.corpora import snapshot_of
 
 CM, NINE = "http://hl7.org/fhir/sid/icd-10-cm", "http://hl7.org/fhir/sid/icd-9-cm"
@@ -134,3 +135,15 @@ def test_a_hospital_is_told_which_codes_do_not_match():
     listed = f"{shares} The commonest that don't: ICD9|4280 (5)"
     assert describe_matches(documents, catalogue) == f"{listed}, Z00.0 (4), A81.81 (1)."
     assert describe_matches(documents, catalogue, floor=5) == f"{listed}."
+
+
+def test_the_command_compares_a_hospitals_export_with_a_catalogue(tmp_path, make_cluster):
+    config = make_cluster(start=False).config_path("hospital-00")
+    (tmp_path / "notes.csv").write_text(
+        "id,text,patient,diagnoses\n1,a,p,I50.9 E11.9\n2,b,q,4280\n"
+    )
+    (tmp_path / "codes.csv").write_text("code,description\nI50.-,Heart failure\n428.0,CHF\n")
+    concordance("node", "index", config, tmp_path / "notes.csv", "--allow-shrink")
+    report = concordance("node", "codes", config, tmp_path / "codes.csv").stdout
+    assert report.startswith("66.7% of 3 codes")
+    assert report.endswith("don't: E11.9 (1).\n")

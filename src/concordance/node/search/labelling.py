@@ -72,10 +72,12 @@ def in_scope(index: Index, segments: Integers, scope: Scope) -> NDArray[np.bool_
     if not index.has_codes:
         return np.ones(len(segments), np.bool_)
     diagnoses = segments | 1
+    distinct, rows = np.unique(diagnoses, return_inverse=True)
     signs = Names([spelled([term_of(_NO_WORDS)]), *scope])
-    found = signs.find(index.terms, index.marks, index.ends, np.unique(diagnoses))
-    no_words, hiding_text, hiding_diagnoses = (
-        np.isin(diagnoses, found.notes[found.names == name]) for name in range(3)
-    )
+    found = signs.find(index.terms, index.marks, index.ends, distinct)
+    has_sign = np.zeros((3, len(distinct)), np.bool_)
+    has_sign[found.names, distinct.searchsorted(found.notes)] = True
+    no_words, hiding_text, hiding_diagnoses = has_sign[:, rows]
     text_counts = (index.lengths(diagnoses) == 0) | (no_words & ~hiding_text)
-    return np.where(segments == diagnoses, ~hiding_diagnoses, text_counts)
+    counts: NDArray[np.bool_] = np.where(segments == diagnoses, ~hiding_diagnoses, text_counts)
+    return counts
