@@ -93,6 +93,9 @@ def test_each_published_form_gives_its_codes_at_a_level(saved, form, level, code
     [
         ("code,text,synonyms\nI50,heart failure,CHF\n", ("I50", ("CHF",))),
         ("id,text,system\nI50,heart failure,cardiovascular\n", ("I50", ())),
+        ("ICD-9,text,synonyms\n428,heart failure,\n", ("428", ("icd 9|428",))),
+        ("ICD10,SNOMED code,name\nI50,84114007,heart failure\n", ("I50", ("snomed|84114007",))),
+        ("id,text,code_system\nI50-I51,heart failure,ICD10\n", ("I50-I51", ("ICD10|I50-I51",))),
         ("id,code,name\n7,I50,heart failure\n", ("7", ("I50",))),
         ("id,text,system\nK77,heart failure,ICPC-2\n", ("K77", ("ICPC-2|K77",))),
         ('{"id": 428, "text": "heart failure", "system": "ICD9CM"}', ("428", ("ICD9CM|428",))),

@@ -19,14 +19,19 @@ from concordance.wire.codes import ICD_9, ICD_10, Code, is_system, read_code, sy
 
 
 def _spelled(*names: str) -> list[str]:
-    return list(dict.fromkeys(name.replace(" ", gap) for name in names for gap in (" ", "_", "")))
+    return list(dict.fromkeys(name.replace(" ", gap) for name in names for gap in (*" _-", "")))
 
 
 # The names of columns and of JSON's keys. Of two that a file has, the first is read.
 _TEXTS = _spelled(
     "text", "name", "concept name", "display", "title", "term", "long description", "description"
 )
-_CODES = _spelled("code", "concept code", "diagnosis code", "icd code", "icd10 code", "icd10")
+_NAMED_CODES = {
+    column: system
+    for system in ("icd 10", "icd10", "icd 10 cm", "icd 9", "icd9", "icd 9 cm", "snomed", "icpc")
+    for column in _spelled(system, f"{system} code")
+}
+_CODES = [*_spelled("code", "concept code", "diagnosis code", "icd", "icd code"), *_NAMED_CODES]
 _SYSTEMS = _spelled("code system", "vocabulary id")
 _LAYOUTS = [
     *product(["id", *_CODES], _TEXTS),
@@ -63,7 +68,8 @@ def read_conditions(path: Path, level: int | None = None, system: str = "") -> l
     for line, entry in _entries(path, read_text(path)):
         own = _optional(entry.system) or system
         code = read_code(_optional(entry.id) or "", own)
-        if system_named(system or own) == system_named(own) and not _is_chapter(code):
+        is_left_out = entry.is_published and _is_chapter(code)
+        if system_named(system or own) == system_named(own) and not is_left_out:
             try:
                 rows.append((_condition(entry, code, own, strata), code, entry.is_published))
             except ValueError as error:
@@ -110,7 +116,7 @@ def _named_entries(
 
 
 def _entry(named: dict[str, object], synonym_cells: list[object]) -> Entry:
-    """A row that has both an id and a code is known by the one, and found by the other too."""
+    """A row that has codes beside its id gets them as synonyms."""
 
     def first(names: list[str]) -> object:
         return next(filter(_optional, map(named.get, names)), None)
@@ -121,9 +127,13 @@ def _entry(named: dict[str, object], synonym_cells: list[object]) -> Entry:
     id, system = first(["id", *_CODES]), first(_SYSTEMS)
     if not system and is_system(str(named.get("system"))):  # and not "cardiovascular"
         system = named["system"]
-    if (code := first(_CODES)) not in (None, id):
-        synonyms.append(f"{system}|{code}" if system else str(code))
-        system = None
+    codes = {
+        str(named[column]): _NAMED_CODES.get(column, system)
+        for column in _CODES
+        if _optional(named.get(column))
+    }
+    system = codes.pop(str(id), None) if codes else system
+    synonyms += [f"{its}|{code}" if its else code for code, its in codes.items()]
     if concept := first(["concept_id"]):
         synonyms.append(f"OMOP|{concept}")
     if (column := next((name for name in _TEXTS if name in named), None)) is None:

@@ -134,7 +134,7 @@ def _log_matches(scorer: OpenScorer, catalogue: Catalogue) -> None:
         with suppress(OSError, EOFError, ValueError, zlib.error):  # old formats keep no documents
             sample = first_documents(scorer.snapshot, _SAMPLED_DOCUMENTS)
             matches = describe_matches(sample, catalogue, DEFAULT_MIN_PATIENTS)
-            log.info("in up to %d of the first notes: %s", _SAMPLED_DOCUMENTS, matches)
+            log.info("checked up to %d notes. %s", _SAMPLED_DOCUMENTS, matches)
 
 
 class _Downloads:
