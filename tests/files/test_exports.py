@@ -266,7 +266,7 @@ def test_an_omop_date_that_could_be_either_of_two_days_links_nothing(tmp_path):
 
 
 def test_a_large_export_keeps_its_order_and_its_labels(read_fhir):
-    numbers = range(5000)  # more than one batch
+    numbers = range(1000)
     conditions = (condition("", visit=f"v{n}", code={"text": f"d{n}"}) for n in numbers)
     found, _ = read_fhir(*(note(str(n), visit=f"v{n}") for n in numbers), *conditions)
     assert [(each.id, each.diagnoses) for each in found] == [(str(n), (f"d{n}",)) for n in numbers]

@@ -24,7 +24,16 @@ from concordance.files.omissions import Omissions
 from concordance.files.plain import KnownAs, Note
 from concordance.files.rows import json_rows
 from concordance.files.spool import Spool
-from concordance.files.visits import UNRANKED, Rows, Visits, hashes, label, paired, places_of
+from concordance.files.visits import (
+    DROPPED,
+    UNRANKED,
+    Rows,
+    Visits,
+    hashes,
+    label,
+    paired,
+    places_of,
+)
 
 _WITHDRAWN_NOTE = frozenset({"entered-in-error", "cancelled", "deprecated"})
 _NOT_A_DIAGNOSIS = frozenset({"entered-in-error", "refuted", "differential"})
@@ -67,7 +76,7 @@ class FhirExport:
         self._topics = array("q")  # for each note, a hash of its visit and type
         self._superseded = array("b")
         self._replaced_ids: set[str] = set()
-        self._replaced_identifiers: set[tuple[str, str]] = set()  # each with its patient
+        self._replaced_identifiers: list[tuple[str, int]] = []  # each with its successor's place
         # Four for each of a visit's diagnoses: the Encounter's copy, the two ids' hashes, the rank.
         self._listed = array("q")
 
@@ -88,15 +97,14 @@ class FhirExport:
 
     def notes(self) -> Iterator[Note]:
         """Yields each note that still stands, with its diagnoses. Call it after the last file."""
-        numbers = self._visits.patients
-        people, deleted = self._patients.resolve(numbers, self._known_as)
-        replaced = {(name, people[numbers[each]]) for name, each in self._replaced_identifiers}
+        people, deleted = self._patients.resolve(self._visits.take_patients(), self._known_as)
+        patients = self._visits.notes["patient"]
+        replaced = {(name, people[patients[note]]) for name, note in self._replaced_identifiers}
         stands = self._standing_notes(people, deleted)
         binaries = self._copies["Binary"]
         newest = np.flatnonzero(binaries.newest())
         places = dict(zip(binaries.ids[newest].tolist(), newest.tolist(), strict=True))
-        labels = list(self._visits.diagnoses)
-        joined = self._visits.join(people, self._standing_conditions(labels), labels)
+        joined = self._visits.join(people, self._ranked_conditions(), list(self._visits.diagnoses))
         for note, standing, (patient, diagnoses) in zip(
             self._notes, stands.data, joined, strict=True
         ):
@@ -127,21 +135,21 @@ class FhirExport:
         )
         return stands
 
-    def _standing_conditions(self, labels: list[tuple[str, ...]]) -> Rows:
+    def _ranked_conditions(self) -> Rows:
         """A condition has a row for each visit that lists it, or else for its own."""
         copies, rows = self._copies.pop("Condition"), self._visits.take_conditions()
         stands = copies.newest()
         self._omissions.add(
             "conditions that another line updates or deletes", count=int((~stands).sum())
         )
-        stands &= np.array(list(map(bool, labels)), bool)[rows["diagnosis"]]
         listed = np.asarray(self._listed).reshape(-1, 4)
         listed = listed[self._copies["Encounter"].newest()[listed[:, 0]]]
         found, places = places_of(listed[:, 2], copies.ids * stands)
         more = rows[places]
         stands[places[(more["visit"] == 0) | (more["visit"] == listed[found, 1])]] = False
         more["visit"], more["rank"] = listed[found, 1], listed[found, 3]
-        return np.concatenate([more, rows[stands]])
+        rows["rank"][~stands] = DROPPED
+        return np.concatenate([more, rows]) if len(more) else rows
 
     def _take(self, line: str) -> fhir.Bundle | fhir.Other | None:
         """Returns what is left for the caller. Parts that are decoded late may fail here too."""
@@ -178,7 +186,7 @@ class FhirExport:
                 waiting.binaries = list(map(value_of, filter(None, names)))
             for relation in note.relates_to:
                 if "replaces" in codes(relation.code):
-                    self._replace(relation.target.name("DocumentReference"), waiting, patient)
+                    self._replace(relation.target.name("DocumentReference"), waiting)
         self._notes.append(waiting)
         self._visits.add_note(patient, visit, date)
         self._copies["DocumentReference"].add(note.id, note.meta, withdrawn)
@@ -186,13 +194,13 @@ class FhirExport:
         self._topics.append(hash((visit, note.type)) if has_topic else 0)
         self._superseded.append(note.status == "superseded")
 
-    def _replace(self, name: str, successor: _Waiting, patient: str) -> None:
+    def _replace(self, name: str, successor: _Waiting) -> None:
         """An identifier is no id. The successor may carry it on, and does not replace itself."""
         if name.startswith(fhir.URN):
-            self._replace(value_of(name), successor, patient)
+            self._replace(value_of(name), successor)
             name = f"|{value_of(name)}"
         if "|" in name:
-            self._replaced_identifiers.add((name, patient))
+            self._replaced_identifiers.append((name, len(self._topics)))
             own = successor.identifiers
             successor.identifiers = tuple(each for each in own if name not in each.names)
         elif name != successor.id:

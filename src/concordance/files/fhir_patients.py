@@ -84,9 +84,9 @@ class Patients:
                 holders[name].add(id)
             for mark in shared.intersection(record.marks()):
                 sharers[mark].add(id)
-        for name in holders:
-            if name.startswith(URN) and value_of(name) in names:
-                holders[name].add(value_of(name))
+        for id in names if holders else ():  # an id may be known only from a reference
+            if URN + id in holders:
+                holders[URN + id].add(id)
         pairs = [link for link in self._links if "|" not in "".join(link)]
         for ids in sorted(map(sorted, sharers.values())):
             pairs += [(id, ids[0]) for id in ids if len(ids) <= _MOST_DUPLICATES]

@@ -120,8 +120,7 @@ class OmopExport:
                 reason = "ruled out or withdrawn" if denied else "with no code"
                 self._omissions.add(f"conditions {reason}", code, count)
         rows["rank"] = np.array(ranks, int)[rows["diagnosis"]]
-        rows = rows[np.array(list(map(bool, labels)), bool)[rows["diagnosis"]]]
-        joined = self._visits.join(list(map(as_id, self._visits.patients)), rows, labels)
+        joined = self._visits.join(list(map(as_id, self._visits.take_patients())), rows, labels)
         del rows
         for (id, text), (patient, found) in zip(self._notes, joined, strict=True):
             yield id, text, patient, found

@@ -22,11 +22,11 @@ Integers = NDArray[np.int64]
 Rows = NDArray[np.void]
 
 UNRANKED = 1 << 20  # a note's diagnoses come in order of rank, and then in the export's order
+DROPPED = -1  # in place of a rank
 MOST_DIAGNOSES = 500  # of one note
 
 _ROW = np.dtype([("visit", "q"), ("patient", "i"), ("day", "i"), ("diagnosis", "i"), ("rank", "i")])
 _pack_row = struct.Struct("qiiii").pack
-_BATCH_NOTES = 4096
 _NONE = 0  # no visit, day or key; it is also the hash of an empty string
 # What databases store where a date is required but not known.
 _NO_DAYS = frozenset({10101, 17530101, 18991230, 18991231, 19000101, 19700101, 99991231})
@@ -42,7 +42,7 @@ class Visits(Generic[Diagnosis]):
 
     def __init__(self, omissions: Omissions) -> None:
         self._omissions = omissions
-        self.patients: dict[str, int] = {}  # each distinct one, as the export spells it, numbered
+        self._patients: dict[str, int] = {}  # each distinct one, as the export spells it, numbered
         self.diagnoses: dict[Diagnosis, int] = {}
         self._notes, self._conditions, self._aliases = bytearray(), bytearray(), bytearray()
 
@@ -66,8 +66,13 @@ class Visits(Generic[Diagnosis]):
         """A row for each note, in their order."""
         return np.frombuffer(self._notes, _ROW)
 
+    def take_patients(self) -> list[str]:
+        """Hands over the patients' spellings, in the order of their numbers."""
+        spellings, self._patients = list(self._patients), {}
+        return spellings
+
     def take_conditions(self) -> Rows:
-        """Hands over a row for each condition, to be filtered and ranked for `join`."""
+        """Hands over a row for each condition, to be dropped or ranked for `join`."""
         rows, self._conditions = np.frombuffer(self._conditions, _ROW), bytearray()
         return rows
 
@@ -76,16 +81,18 @@ class Visits(Generic[Diagnosis]):
     ) -> Iterator[tuple[str, tuple[str, ...]]]:
         """Each note's patient and diagnoses.
 
-        `people` says who each of `patients` is, and `labels` spells each of `diagnoses`.
+        `people` says who each of the patients is, and `labels` spells each of `diagnoses`.
         """
-        keys = _Keys(people, np.frombuffer(self._aliases, _ROW))
-        conditions = conditions[np.argsort(conditions["rank"], kind="stable")]
-        visits, days = keys.visits(conditions), keys.days(conditions)
+        persons = hashes(people)
+        order = np.argsort(conditions["rank"], kind="stable").astype(np.uint32)
+        spelt = np.array(list(map(bool, labels)), bool)
+        order = order[((conditions["rank"] != DROPPED) & spelt[conditions["diagnosis"]])[order]]
+        visits, days = (keys[order] for keys in self._keys(conditions, persons))
+        numbers, used = conditions["diagnosis"][order].data, bytearray(len(order))
+        del conditions, order
         by_visit = _Lookup(visits)
         visitless_by_day = _Lookup(days * (visits == _NONE))
         others_by_day = _Lookup(days * (visits != _NONE) * (_NONE in self.notes["visit"]))
-        numbers, used = conditions["diagnosis"].copy().data, bytearray(len(conditions))
-        del conditions, visits, days
 
         @lru_cache(256)  # a long stay's notes all have the same conditions
         def diagnoses(a: int, b: int, c: int, d: int, e: int, f: int) -> tuple[str, ...]:
@@ -100,25 +107,34 @@ class Visits(Generic[Diagnosis]):
                 found += labels[numbers[row]]
             return tuple(dict.fromkeys(found))
 
-        for first in range(0, len(self.notes), _BATCH_NOTES):
-            notes = self.notes[first : first + _BATCH_NOTES]
-            visits, days = keys.visits(notes), keys.days(notes)
-            found = map(
-                diagnoses,
-                *by_visit.spans(visits),
-                *visitless_by_day.spans(days),
-                *others_by_day.spans(days * (visits == _NONE)),
-            )
-            for patient, own in zip(notes["patient"].tolist(), found, strict=True):
-                if len(own) > MOST_DIAGNOSES:
-                    self._omissions.add(f"diagnoses past a note's first {MOST_DIAGNOSES}, in notes")
-                yield people[patient], own[:MOST_DIAGNOSES]
+        visits, days = self._keys(self.notes, persons)
+        found = map(
+            diagnoses,
+            *by_visit.spans(visits),
+            *visitless_by_day.spans(days),
+            *others_by_day.spans(days * (visits == _NONE)),
+        )
+        del visits, days
+        for patient, own in zip(self.notes["patient"].data, found, strict=True):
+            if len(own) > MOST_DIAGNOSES:
+                self._omissions.add(f"diagnoses past a note's first {MOST_DIAGNOSES}, in notes")
+            yield people[patient], own[:MOST_DIAGNOSES]
         self._omissions.add("conditions with no note of their visit", count=used.count(False))
+
+    def _keys(self, rows: Rows, persons: Integers) -> tuple[Integers, Integers]:
+        """Keys that are equal for the same person's same visit, and for their same day."""
+        aliases = np.frombuffer(self._aliases, _ROW)
+        others, own = paired(persons[aliases["patient"]], aliases["visit"]).reshape(-1, 2).T
+        visits = paired(persons[rows["patient"]], rows["visit"])
+        found, places = places_of(visits, others)
+        is_alias = ~np.isin(visits[found], own)  # and not the name of another of their visits
+        visits[found[is_alias]] = own[places[is_alias]]
+        return visits, paired(persons[rows["patient"]], rows["day"])
 
     def _row(self, patient: str, visit: str, date: str, diagnosis: int = 0, rank: int = 0) -> bytes:
         if (day := _day(date[:10])) is None:
             self._omissions.add("dates that don't begin with the year, as a link to diagnoses")
-        number = self.patients.setdefault(patient, len(self.patients))
+        number = self._patients.setdefault(patient, len(self._patients))
         return _pack_row(hash(visit), number, day or _NONE, diagnosis, rank)
 
 
@@ -147,30 +163,9 @@ def paired(people: Integers, occasions: NDArray[Any]) -> Integers:
 
 def places_of(wanted: Integers, keys: Integers) -> tuple[Integers, Integers]:
     """The places in `wanted` of the keys that are there, and a place of each in `keys`."""
-    order = np.argsort(keys, kind="stable")
-    places = keys.searchsorted(wanted, sorter=order)
-    found = np.flatnonzero(places < len(keys))
-    found = found[keys[order[places[found]]] == wanted[found]]
-    return found, order[places[found]]
-
-
-class _Keys:
-    """Turns rows into keys that are equal for the same person's same visit, or day."""
-
-    def __init__(self, people: Sequence[str], aliases: Rows) -> None:
-        self._people = hashes(people)
-        others, own = paired(self._people[aliases["patient"]], aliases["visit"]).reshape(-1, 2).T
-        order = np.flatnonzero(~np.isin(others, own))  # a visit's own name goes before an alias
-        order = order[np.argsort(others[order])]
-        self._others, self._own = np.append(others[order], 2**63 - 1), np.append(own[order], _NONE)
-
-    def visits(self, rows: Rows) -> Integers:
-        keys = paired(self._people[rows["patient"]], rows["visit"])
-        places = self._others.searchsorted(keys)
-        return np.where(self._others[places] == keys, self._own[places], keys)
-
-    def days(self, rows: Rows) -> Integers:
-        return paired(self._people[rows["patient"]], rows["day"])
+    found = np.flatnonzero(np.isin(wanted, keys) if len(wanted) else [])
+    order = np.argsort(keys if len(found) else [], kind="stable")
+    return found, order[keys[order].searchsorted(wanted[found])]
 
 
 class _Lookup:
@@ -181,10 +176,13 @@ class _Lookup:
         rows = rows[np.argsort(keys[rows])]
         self.rows, self._keys = rows.data, keys[rows]
 
-    def spans(self, wanted: Integers) -> tuple[list[int], list[int]]:
+    def spans(self, wanted: Integers) -> list[memoryview]:
         """Where each key's rows start and end in `rows`. Every empty span is the same."""
-        starts, ends = self._keys.searchsorted(wanted), self._keys.searchsorted(wanted, "right")
-        return (starts * (starts < ends)).tolist(), (ends * (starts < ends)).tolist()
+        order = np.argsort(wanted)  # searches in order stay in the processor's cache
+        spans = np.empty((2, len(wanted)), np.uint32)
+        spans[0, order] = self._keys.searchsorted(wanted[order])
+        spans[1, order] = self._keys.searchsorted(wanted[order], "right")
+        return [each.data for each in spans * (spans[0] < spans[1])]
 
 
 @lru_cache(1 << 16)

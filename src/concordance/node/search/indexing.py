@@ -109,7 +109,7 @@ class _Spool:
         if not diagnoses:
             return b"", b""
         terms, marks, signs = zip(*map(self._diagnosis, diagnoses), strict=True)
-        first_terms, first_marks = _standing_alone(sign_terms(frozenset().union(*signs)))
+        first_terms, first_marks = _signs(frozenset().union(*signs))
         return first_terms + b"".join(terms), first_marks + b"".join(marks)
 
     def _append(self, terms: bytes, marks: bytes, ends: Integers) -> tuple[Integers, Integers]:
@@ -142,6 +142,11 @@ def _read_diagnosis(reader: Reader, text: str) -> tuple[bytes, bytes, frozenset[
     if not diagnosis.certain:
         marks[contexts(marks) == Context.PRESENT] += Context.POSSIBLE.value
     return terms.tobytes() + more_terms, marks.tobytes(), signs_of(diagnosis)
+
+
+@lru_cache(1024)
+def _signs(signs: frozenset[str]) -> tuple[bytes, bytes]:
+    return _standing_alone(sign_terms(signs))
 
 
 def _standing_alone(terms: list[int]) -> tuple[bytes, bytes]:
