@@ -41,3 +41,39 @@ covers the long lists under 90% of the time, and the band's floors at least 95%.
 
 Epochs of format 1 have no bands. They refuse the lengths that they hardly had, but get floors only at
 the next calibration, since `explain` must reproduce their past answers.
+
+## The proof covered a mixture
+
+An independent check calibrated on 2,499 lists of 40 and one of 50. That made one band from 40 to 50, so
+lists of 50 were answered from the cutoffs of lists of 40. I had fixed the fault between bands and kept it
+inside each, thinking that a factor of 1.25 was too small to matter. With no liars the rule's slack hides it.
+Liars that support the answer at calibration and not afterwards take that slack away.
+
+A band's cutoffs now come from lists at least as long as its *longest*. That is the fourth option above, but
+for each band and not for all, and it accepts the first option's cost: the top lengths are refused if under
+135 lists reach them. A new band starts where lists are a fifth shorter, or half as many again reach them. The
+record needs no new field, since a band whose shortest equals its longest already means this.
+
+The figures are from `experiments/cases/coverage.py` on `synth`, with 2,500 cases and 8 such liars.
+
+| Calibration's lists | Asked | Mixture: covered, size | Each length: covered, size |
+|---|---|---|---|
+| One of 50, the rest 40 | 50 | 93.3%, 2.0 | Refused |
+| 200 of 50, the rest 40 | 50 | 93.4%, 2.0 | 99.5%, 4.1 |
+| Half of 50, half of 40 | 50 | 94.6%, 2.2 | 96.2%, 2.5 |
+| Evenly from 30 to 50 | The same | 97.3%, 2.4 | 98.3%, 2.7, and the lists of 50 refused |
+
+On the general hospital, with 3,000 notes each, the first three were covered 87.9%, 89.7% and 94.4%. They are
+now refused, 98.8% and 96.9%. The last row's sets grew from 24 to 30. So the second row shows that asking
+only for 135 lists of the longest length, and keeping the mixture, would not have been enough.
+
+### Stored epochs
+
+Their sets can't change, since replicas of both versions must agree and `explain` must match. So they refuse.
+My first version answered a length only if the lists at least that long earned the same rank by themselves.
+But 2,500 questions earn rank 93 and 2,499 earn 92, so a single short list made an epoch refuse nearly every
+question. Discounting k questions multiplies the risk by at most 0.95 to the power of -k, so up to 13 are now
+allowed, for at most twice the risk.
+
+It is still harsh where lengths are spread. The epoch of the last row refuses every list over 32 until it is
+calibrated again, although its questions were covered 97.3% of the time over all lengths.

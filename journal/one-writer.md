@@ -36,3 +36,11 @@ leaves. The reader's loop body is the ordering.
 
 The table cache was two dictionaries and a rule for forgetting. It is now a dictionary of weak
 references, and one strong reference to the last table built.
+
+## A slow calibration undid a quick one
+
+`propose` calls a change again on the newest epoch, but a calibration had taken its questions and settings from
+the epoch that was newest when it began. So it undid an `--add` or `--strict` that another hub acknowledged
+meanwhile. Refusing whenever the epoch had changed would fail on every muting, and a list of the fields to compare
+would miss the next new setting. So it plans again from the epoch that it is about to follow, and starts again if
+the plan differs. A file replaces the cases that were stored when it came, and keeps those added since.

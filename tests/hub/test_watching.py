@@ -1,10 +1,14 @@
 """The alerts that watch what P1 assumes, on real clusters."""
 
+from types import SimpleNamespace
+
 import msgspec
 
 from concordance import Client
+from concordance.epoch.record import Calibration, CalibrationQuestion, ScoredQuestion
+from concordance.hub.answering.spot_checks import SpotChecks
 from concordance.hub.config import SpotCheckConfig
-from concordance.wire.api import CalibrationRequest
+from concordance.wire.api import CalibrationRequest, LabelledQuestion
 from tests.clusters import calibrate, eventually, labelled
 
 
@@ -52,3 +56,19 @@ def test_spot_checks_may_rely_on_the_default_list(make_cluster, tmp_path):
     eventually(lambda: "spot_checks_unusable" in alerts(cluster))
     calibrate(cluster, 201, default_candidates=known.candidates)
     eventually(lambda: "spot_checks_unusable" not in alerts(cluster))
+
+
+def test_spot_checks_keep_patients_who_read_alike_and_skip_identifiers(tmp_path):
+    def cases(name):
+        own = [f"{name} {number} has had a cough since Monday" for number in range(5)]
+        return own + ["chest pain"] * 3
+
+    path, texts = tmp_path / "checks.jsonl", [*cases("man"), "Mrs Okafor has a cough"]
+    rows = [LabelledQuestion(text, "gout", ["gout"]) for text in texts]
+    path.write_bytes(msgspec.json.Encoder().encode_lines(rows))
+    checks = SpotChecks(SpotCheckConfig(path), None, None)
+    for name, pool in ("woman", 8), ("man", 0):
+        used = [ScoredQuestion(CalibrationQuestion(text, ("gout",), 0), ()) for text in cases(name)]
+        record = SimpleNamespace(calibration_digest=name, alpha=0.05)
+        checks._follow(SimpleNamespace(record=record, calibration=Calibration(tuple(used), ())))
+        assert len(checks._pool) == pool

@@ -102,8 +102,9 @@ def identifiers_in(question: str, candidates: Iterable[str] = ()) -> list[str]:
 
 def objection_to_identifiers(place: str, kinds: Iterable[str]) -> str:
     """Says what kinds were found in `place`, and what to do."""
+    listed = " and ".join(", ".join(kinds).rsplit(", ", 1))
     return (
-        f"{place} seems to hold {' and '.join(kinds)}. Every hospital would see that, so take out "
+        f"{place} seems to hold {listed}. Every hospital would see that, so take out "
         "whatever identifies a patient"
     )
 
