@@ -28,6 +28,7 @@ _CHARACTER_S = 1e-6
 _FURTHER_BYTE_S = 3e-6  # of a character in UTF-8. In Chinese, each character is a word.
 _LONGEST_READING_S = 25e-3
 _NEW_CANDIDATE_S = 1e-3
+_PLUG_IN_DISCOUNT = 32  # its costs are unknown, and it may score many questions at once
 
 
 class Shares:
@@ -104,8 +105,6 @@ class Admission:
     def _places_for(self, panel: Panel, question: str, unnumbered: Sequence[str]) -> int:
         size = len(question.encode())
         for_bytes = (size + len("".join(unnumbered).encode())) // _BYTES_IN_A_PLACE
-        if self._fanout.room.speaks_for(panel):
-            return 1 + for_bytes
         new = sum(
             text not in self._familiar and not (panel.numbering and panel.numbering.pack([text]))
             for text in unnumbered
@@ -113,4 +112,6 @@ class Admission:
         reading_s = len(question) * _CHARACTER_S + (size - len(question)) * _FURTHER_BYTE_S
         work_s = min(reading_s, _LONGEST_READING_S) + new * _NEW_CANDIDATE_S - _ORDINARY_S
         place_s = _QUEUEING_SHARE * panel.deadline_ms / 1000 / _MOST_PLACES
+        if self._fanout.room.speaks_for(panel):
+            work_s /= _PLUG_IN_DISCOUNT
         return 1 + min(max(int(work_s / place_s), for_bytes), _MOST_PLACES)

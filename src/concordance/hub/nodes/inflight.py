@@ -104,10 +104,11 @@ class InflightLimit:
         )
 
     def _shrink(self, places: int, now_s: float) -> None:
-        """Far below one question's places, a limit would hold back only cheaper questions."""
+        # Far below one question's places, a limit would hold back only cheaper questions.
         smallest = max(self._smallest, places / 2)
-        if self._limit <= smallest:  # slow with no queue, so the nodes are further away now
-            self._least_s = self._earlier_least_s = math.inf
-        else:
+        if self._limit > smallest:
             self._limit = max(smallest, _SHRINK * min(self._limit, self._inside))
-        self._shrunk_s = now_s
+            self._shrunk_s = now_s
+        elif self._limit <= self._smallest:  # slow with no queue, so the nodes are further away now
+            self._least_s = self._earlier_least_s = math.inf
+            self._shrunk_s = now_s
