@@ -8,7 +8,7 @@ Install the `embeddings` extra, put this file on the node's PYTHONPATH, and add 
 Each candidate is described by its name, and by the words that are typical of the patients who had
 it. Its weight grows with the likeness of that description to the question. No note is embedded,
 since anyone who knew a note could recognise its vector in the scores. The model finds "no fever"
-much like "fever", so what a question or a note denies is taken out first.
+much like "fever", so what a question denies is compared only with what those patients' notes deny.
 
 Options, which go in `options = { ... }`:
 
@@ -33,10 +33,11 @@ from tokenizers import Tokenizer, Truncation
 from concordance.node.plugins import (
     READING_RULES,
     Condition,
+    Document,
     PrivacyFloor,
-    affirmed,
     best_places,
     labels,
+    split_denied,
     stored_documents,
     words,
 )
@@ -46,6 +47,7 @@ DEFAULTS = {"model": "Xenova/all-MiniLM-L6-v2", "sharpness": 15, "most_notes": 1
 MOST_TOKENS = 256  # the model reads no further into a text
 MOST_CHARACTERS = 16 * MOST_TOKENS
 REMEMBERED_TEXTS = 30_000
+DENIED = "no "  # before a word that a note denies
 
 
 class Model:
@@ -68,6 +70,10 @@ class Model:
         """A vector of length 1."""
         return self._remembered(text[:MOST_CHARACTERS])
 
+    def embed_both(self, said: str, denied: str) -> np.ndarray:
+        """The two vectors end to end. The second is zero if nothing is denied."""
+        return np.concatenate([self.embed(said), bool(denied) * self.embed(denied)])
+
     def _compute(self, text: str) -> np.ndarray:
         tokens = self._tokenizer.encode(
             text, padding=None, truncation=Truncation(max_length=MOST_TOKENS)
@@ -81,6 +87,11 @@ class Model:
 open_model = cache(Model)  # one for all the snapshots
 
 
+def features(note: Document) -> set[str]:
+    said, denied = split_denied(note.text)
+    return words(said) | {DENIED + word for word in words(denied)}
+
+
 class Ranker(NamedTuple):
     """Some conditions, each as the vector of its description."""
 
@@ -89,7 +100,7 @@ class Ranker(NamedTuple):
     sharpness: float
 
     def weights(self, question: str) -> np.ndarray:
-        asked = self.model.embed(affirmed(question[:MOST_CHARACTERS]))
+        asked = self.model.embed_both(*split_denied(question[:MOST_CHARACTERS]))
         return np.exp(self.sharpness * (self.vectors @ asked))
 
     def best(self, question: str, count: int) -> tuple[list[int], np.ndarray]:
@@ -113,7 +124,7 @@ class EmbeddingScorer:
         self._stride = max(1, -(-count // most_notes))
         sample = islice(stored_documents(snapshot), 0, None, self._stride)
         self._min_patients = min_patients
-        self._floor = PrivacyFloor(sample, min_patients, lambda note: words(affirmed(note.text)))
+        self._floor = PrivacyFloor(sample, min_patients, features)
         self._vector = lru_cache(REMEMBERED_TEXTS)(lambda text: self._vectors([Condition(text)]))
 
     def score(self, question: str, candidates: Sequence[str]) -> np.ndarray:
@@ -133,7 +144,11 @@ class EmbeddingScorer:
         for place, condition in enumerate(conditions):
             named = words(condition.text)
             typical = [word for word in self._floor.typical(notes[place]) if word not in named]
-            vectors.append(self._model.embed(" ".join([condition.text, *typical])))
+            said = [word for word in typical if not word.startswith(DENIED)]
+            denied = [word.removeprefix(DENIED) for word in typical if word.startswith(DENIED)]
+            vectors.append(
+                self._model.embed_both(" ".join([condition.text, *said]), " ".join(denied))
+            )
         return np.array(vectors)
 
 

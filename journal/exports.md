@@ -88,10 +88,29 @@ the last line both look like rows. Rows merged again when a note held a tab or a
 left off their last cells, and with bars for tabs. So for tabs and bars the rule no longer looks at
 lines: a cell that has swallowed another row must hold a line break and that row's delimiters, and any
 such cell stops the run. The price is that a properly quoted TSV whose notes have both needs `--quotes`.
-For commas and semicolons that would stop nearly every file, so every line must look like a row, with
-like ids and no space after a comma. That is still a heuristic. A file whose unquoted text holds commas
-can get past it, but only if none of its other rows does, as those have too many cells. `--no-quotes`
-is exact.
+For commas and semicolons that would stop nearly every file. The third rule there asked that every line
+look like a row, with like ids and no space after a comma, and `ED-9` above `ED-11` got past it.
+
+The fourth asks whether the cell's later lines start with the cells that come before its column, and
+takes a comma for prose if a space follows it. `experiments/exports/stray_quotes.py` makes tables of the
+NegEx kit's sentences, in five layouts. These are its counts with commas:
+
+| Rule | Stray pairs missed, of 10,000 | Well-quoted notes refused, of 10,000 |
+|---|---|---|
+| Every line is a row, with like ids | 9,604 | 0 |
+| Any line starts a row | 0 | 1,253, on notes of 10 sentences |
+| **Half of the lines start rows** | 0 | 15, on notes of 2 to 20 sentences |
+
+The refused notes hold the kit's report headers, with "161,JAlB6" in them, so a large export of such
+notes needs `--quotes`. I nearly let a file with many well-quoted cells prove its writer honest. That would
+spare the option, but two exports joined end to end would then mix patients in silence. `--no-quotes` is exact.
+
+**A row's width.** Empty surplus cells were dropped, so a tab in a note made its second half the patient
+whenever the last column was empty. Short rows hide the same shift: a row that lost one cell and gained one
+looks whole. So a table of notes must have whole rows. I tried that for every table, and it refused
+catalogues typed by hand and question files with a column for each candidate. Those may have short rows, unless
+they also have a comma and a space outside quotes. A full row whose text took an empty cell's place, in a file
+with no other sign, can't be found by any rule.
 
 **Lists.** Diagnoses hold commas, even with no space after them (`47,XXY`), so one comma proves
 nothing. A list is refused if most lines look like columns, or any starts with a code and a delimiter.

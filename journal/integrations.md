@@ -17,8 +17,12 @@ also find the hub later, but it does not read /etc/hosts, so I left it out untri
 The first version asked about every Observation that was not `valueBoolean: false`. But FHIR's own
 example of vomiting has the coded value "Absent", and a status can withdraw a result. A list of ways to
 say no would always miss one, so a finding is now asked only if it is recognisably present. What is
-neither is counted on the card. Absent findings could be worded as "no fever", but that would change
-the wording that users have calibrated on.
+neither is counted on the card.
+
+It trusted the EHR to sort by date, and took a fever of ten years ago for today's. It now reads the dates,
+and stops at 30 days, which is a guess. The limit runs from today and not from the newest finding, or an old
+chart would always look current. Its wording, "What is the likely cause?", gave support to conditions with
+"cause" in their names. Any other frame has words too, so the question is now only the findings.
 
 The specification asks for a 412 when a prefetch key is missing. From version 2.0 a client may send an
 OperationOutcome in its place. That gets a card, since a clinician never sees a status code. The

@@ -64,3 +64,19 @@ moved by more than the hub's tolerance on this share of questions, in each of fi
 Such a node passed calibration, and then failed the check for drift. A calibration now asks a tenth of
 its questions again, alone and in eights, and a node that differs counts as down. The example embeds
 one text at a time.
+
+## Negation
+
+The model finds "no fever" much like "fever", so a denied finding counted for a condition. Mean sizes from
+`benchmarks/set_sizes.py`, with lists of 50 / with no list, one run each:
+
+| What is denied | Phenopackets | Banking77 | CLINC150 |
+|---|---|---|---|
+| Embedded with the rest | 16.6 / 72 | 10.1 / 14.1 | 3.8 / 11.4 |
+| Dropped | 23.5 / 102 | 12.8 / refused | 4.2 / 14.2 |
+| A second vector, at half weight | 13.0 / 51 | 12.4 / 19.2 | 4.2 / 14.2 |
+| **A second vector** | 12.4 / 50 | 12.3 / 19.4 | 4.2 / 14.1 |
+
+I expected dropping to help, and it was the worst. A clinician records the absence of what the suspected disease often
+has, so denials say much, but only when compared with other denials. The two sets that are not clinical lose, since
+"card not working" denies nothing. The example is for hospitals, so it follows the clinical set.

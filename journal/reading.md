@@ -122,3 +122,47 @@ a token's rate limit still matters. I bounded distinct words and not length, so 
 A later change showed that the fault is of a wider kind. When the scorer moved to profiles, 50 long candidates of
 unseen words cost 24 ms again, since each name was read word by word, twice. Fifty new names made of words that the
 notes have cost 115 ms, on 1.5 million notes. The benchmark has that case now. Run it after any change to the scorer.
+
+## Forms
+
+`Asthma: No Gout: Yes` was read backwards, since "no" acts on the next word if there is one. The hard part is that
+`Lungs: no wheeze Smoker: yes` has the same tokens. An answer is therefore a word with a prompt before it, and after
+it punctuation or another label. A label is a run of words up to a prompt, with an answer after it or a capital at
+its start only. A box may come before its label or after it, and the line's last box tells which.
+
+More cues could not do this, as a cue sees only its own words. A regular expression over each note costs several
+times the whole reading (see "Speed"). So answers are bits of a token's shape, and `forms.h` runs only at a token that
+has one. Only `[ ]` spans two chunks, and it is joined beforehand. That search is most of the added cost.
+
+| CPU microseconds a note, least of 40 alternating runs, twice, on a busy machine | Before | After |
+|---|---|---|
+| Synthetic notes | 7.1, 6.4 | 7.3, 6.5 |
+| Ten sentences of the NegEx kit, which has many brackets | 22.8, 21.4 | 23.8, 23.4 |
+
+The kit's F1 stayed at 0.995 and 0.981. Of 33,744 texts from the kit, a FHIR sample and three public sets, two were
+read differently: the "(x)" of "set timer for (x) minutes" is now a box.
+
+## Markup
+
+HTML gave a blank line between any two blocks, and a blank line ends a section, so "Family history" covered one item.
+With no blank lines it would cover the rest of the note. Now one comes before a heading, and after any element that
+holds several lines. Sibling paragraphs under a heading stay in its section: the page doesn't say where that ends, and a
+relative's disease taken for the patient's is the worse mistake. Escapes are undone before HTML is parsed, since a `\n`
+between two items would otherwise be a line of text. So both happen when a note is indexed, and not in the reader.
+
+Python's parser takes quadratic time to close a page with unfinished tags: 87 s for 90 KB. What is left unparsed is
+now taken as text.
+
+## Notes that the rules had not seen
+
+`experiments/reading/unseen_layouts.py` has 67 model-written notes, written after the rules and meant to strain them.
+
+| Read rightly | Old rules | First run | After mending what it showed |
+|---|---|---|---|
+| Forms, of 30 | 8 | 18 | 21 |
+| Prose that resembles forms, of 10 | 10 | 10 | 10 |
+| HTML, of 18 | 5 | 11 | 14 |
+| Escapes, of 9 | 0 | 7 | 8 |
+
+Only the first run is a fair test. The rest are ambiguous (`Epilepsy: 0`, `-epilepsy`, `○`, which is also a bullet), or need
+more than a line's tokens: a style sheet, a table's columns, or choices that come before their label.

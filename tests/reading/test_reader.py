@@ -44,7 +44,10 @@ def test_the_rules_are_renumbered_when_a_reading_changes() -> None:
 
 def test_what_a_text_denies_can_be_taken_out() -> None:
     text = "Fever, no rash or cough\n[ ] Asthma [x] Gout. Her aunt had lupus"
-    assert new_reader()[0].affirmed(text) == "Fever, no \n [] [x] Gout. Her aunt had"
+    assert new_reader()[0].split_denied(text) == (
+        "Fever, no \n [] [x] Gout. Her aunt had",
+        "rash or cough Asthma lupus",
+    )
 
 
 def test_a_negation_carries_through_a_long_list_of_findings() -> None:

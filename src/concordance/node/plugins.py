@@ -20,9 +20,9 @@ __all__ = [
     "Condition",
     "Document",
     "PrivacyFloor",
-    "affirmed",
     "best_places",
     "labels",
+    "split_denied",
     "stored_documents",
     "words",
 ]
@@ -33,9 +33,12 @@ _LEAST_LIFT = 5
 _READER = Reader(lambda term: 0)
 
 
-def affirmed(text: str) -> str:
-    """The text without what it negates or gives to a relative. `READING_RULES` is its version."""
-    return _READER.affirmed(text)
+def split_denied(text: str) -> tuple[str, str]:
+    """The text without the words that it negates or gives to a relative, and those words.
+
+    `READING_RULES` changes whenever a result could.
+    """
+    return _READER.split_denied(text)
 
 
 def words(text: str) -> set[str]:

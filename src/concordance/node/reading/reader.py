@@ -81,19 +81,17 @@ class Reader:
             left -= max(1, len(taken[chunk]) // _TOKEN.size)
         return b"".join(filter(None, map(taken.get, found)))
 
-    def affirmed(self, text: str) -> str:
-        """The text without the words that it negates, or gives to a relative."""
+    def split_denied(self, text: str) -> tuple[str, str]:
+        """The text without the words that it negates or gives to a relative, and those words."""
         found = chunks(text)
         packed_tokens = list(map(self._tokens.__getitem__, found))
-        denied = iter(
-            (contexts(self._mark([b"".join(packed_tokens)]).marks) >= Context.FAMILY).tolist()
-        )
-        kept = []
+        marks = self._mark([b"".join(packed_tokens)]).marks
+        denied = iter((contexts(marks) >= Context.FAMILY).tolist())
+        parts: tuple[list[str], list[str]] = [], []
         for chunk, each in zip(found, packed_tokens, strict=True):
             words = [next(denied) for *_, shape in _TOKEN.iter_unpack(each) if shape & Shape.WORD]
-            if not any(words):
-                kept.append(chunk)
-        return " ".join(kept).replace(NEWLINE, "\n")
+            parts[any(words)].append(chunk)
+        return " ".join(parts[0]).replace(NEWLINE, "\n"), " ".join(parts[1])
 
     def spell(self, name: str) -> bytes:
         """The ways to write a name in known terms, for `Names`. Join those of its synonyms."""
