@@ -100,6 +100,15 @@ Granian's workers would have given us those processes, but not the link from the
 5. **A caller that closed its own end got no reply**, as the event loop closes a connection at its
    end of file. 0.1.0 answered such health probes, because it happened to write first.
 6. **No hub started on conda-forge's Python**, whose `socket` has no `TCP_NOTSENT_LOWAT`.
+7. **Replies were not bounded.** Each was copied whole into its connection, and charged as 1 MiB at most, so that an
+   operator's backup would pass. With `benchmarks/sharing.py unread`, 200 requests for an 11 MB catalogue took a hub from
+   187 to 2,336 MB. Charging in full would have cut off the 24th clinician to load the page with one token. So a reply is now
+   written 64 KiB at a time from the one copy, and is charged only if that copy is its own. The same run goes from 152 to 163 MB.
+   Through fronts the catalogue is still copied for each request, and the hub's peak was 711 MB.
+8. **llhttp checks the grammar, and not the rest of RFC 9112.** It passed requests with no Host or two, other versions,
+   and chunks in HTTP/1.0. Two faults were ours: the caller's end of file was taken to mean that the present request was the last,
+   and a line end after a body started the next request's deadline. An unknown coding gets 400, where the RFC prefers 501,
+   since callers take a 5xx as a reason to try another hub.
 
 ## What is still missed
 

@@ -106,3 +106,17 @@ After every disk and every node's memory is lost, only clients know the highest 
 client's `min_epoch` raise the next number would let any token use up the numbers. Skipping a fixed
 million fails when one backup is restored twice. So a restore skips to the Unix time. The numbers are
 ugly, but they need nobody's memory.
+
+## When a hub may say 401
+
+In a partition, a hub that still had the nodes refused a new token as false. The nodes can vouch that a hub holds every
+*acknowledged* order, but a token that was saved on the other side is not one. So only a majority of hubs can show
+that a token is unknown.
+
+A round for each false token would let anyone make the replicas talk, so those of 20 ms share one. Using a round that
+had already begun would be free, but would miss a token that was saved just after it. A hub remembers the hashes that it has
+seen revoked, so a lone hub still says 401 to those.
+
+The remark that an order may not be in force was words at the end of a message, and four commands lost it. It is now a field,
+and one function turns it into an exit status. I first made `quarantine` fail with a remark too. That broke its promise to work with no
+majority, so it stays the exception.
