@@ -1,5 +1,8 @@
 # The audit record on a full disk
 
+This is about the entries, with the nodes' replies. [audit-summaries.md](audit-summaries.md) says how the small part
+later got its days, despite the wall clock.
+
 ## The problem
 
 At 0.1.0 the record had no limit by default, and it shared a disk with the epochs. Three things went
@@ -37,5 +40,5 @@ or at half of a smaller disk, and the alert is raised while epochs can still be 
 A stop may use half of that room. The 20,000 waiting entries are about 23 MB, so they are saved, and
 a hub that keeps restarting still can't use the room up.
 
-These were choices of design, and were not measured against each other. `tests/hub/test_audit.py`
+These were choices of design, and were not measured against each other. `tests/hub/test_audit_files.py`
 fills a mounted 2 MiB file system where it may mount one, and an imitation of one for any user.

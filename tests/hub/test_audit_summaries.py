@@ -323,6 +323,21 @@ async def test_summaries_go_only_when_too_old_for_every_replica(a, b, c):
         assert a.audit.alert is None
 
 
+@story(1)
+async def test_a_long_day_is_deleted_in_steps_and_its_space_is_given_back(hub):
+    for second in range(4_100):
+        hub.answer(1, NOW_S + second)
+    await asyncio.sleep(1)
+    store, counts = hub.audit.summaries, []
+    with mock.patch("time.time", return_value=NOW_S + 91 * DAY_S):
+        while store.on_disk:
+            counts.append(sum(store.on_disk.values()))
+            await asyncio.sleep(0.2)
+    store.close()
+    assert list(dict.fromkeys(counts)) == [4_101, 2_101, 101]
+    assert store.path.stat().st_size < 30_000
+
+
 @pytest.mark.parametrize("years", [-20, 20])
 def test_one_wrong_clock_deletes_nothing(tmp_path, caplog, years):
     @story()

@@ -119,15 +119,14 @@ class Audit:
             await asyncio.shield(self._save())
 
     async def _save(self) -> None:
-        """Other replicas can copy a block before this disk has it, and so even if it never does."""
+        """Packs the new summaries, unless too many blocks wait, and writes the blocks."""
         store = self.summaries
         async with self._saving:
             if len(store.unsaved) >= _MAX_UNSAVED_BLOCKS and self.exchange.are_copied(store.counts):
                 store.unsaved, self._packer = (), Packer()  # they are copied back later
             if self._new and len(store.unsaved) < _MAX_UNSAVED_BLOCKS:
                 new, self._new = self._new, []
-                store.unsaved += await asyncio.to_thread(self._pack, self.exchange.today, new)
-                self.exchange.changes.notify()
+                self.exchange.offer(await asyncio.to_thread(self._pack, self.exchange.today, new))
             try:
                 await asyncio.to_thread(store.add, store.unsaved)
             except DiskError as error:

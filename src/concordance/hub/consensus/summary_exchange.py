@@ -3,6 +3,7 @@
 Each replica keeps one request open at each other: how many blocks it has on disk, of each volume.
 The other replies as soon as it has more. Blocks never change, so a reply that is late, lost or
 repeated does no harm. That one exchange copies new answers, and refills a lost or an old disk.
+Another hub's blocks are passed on only after a second, by when their writer has usually sent them.
 
 The request also carries the asker's date and retention, so that one wrong clock deletes nothing.
 """
@@ -28,7 +29,7 @@ _LATE_S = 10  # for a block to be copied, before that raises an alert
 
 
 class SummaryExchange:
-    """Copies summaries between replicas, and deletes old ones. Notify `changes` of new blocks."""
+    """Copies summaries between replicas, and deletes old ones."""
 
     def __init__(self, store: SummaryStore, peers: Peers, keep_days: int) -> None:
         self.changes = Changes()
@@ -39,13 +40,14 @@ class SummaryExchange:
         self._first_held: dict[str, Counts] = {}  # and its first, since this one started
         self._unanswered: set[str] = set()
         self._replies: dict[str, AuditBlocks] = {}
-        self._counts_by_second: deque[Counts] = deque([{}], maxlen=_LATE_S)
+        self._own: dict[int, int] = {}  # the counts of the volumes that this run has written
+        self._counts_by_second: deque[Counts] = deque([{}, {}], maxlen=_LATE_S)
         self._errors: dict[str, DiskError] = {}  # by what was being done
 
     @property
     def today(self) -> int:
-        """This replica's date, unless every other one's is later."""
-        return max(self._own_day(), min((each.today for each in self._linked()), default=0))
+        """This replica's date, unless every other one has told of a later."""
+        return max(self._own_day(), min((each.today for each in self._held.values()), default=0))
 
     @property
     def unrecovered(self) -> list[str]:
@@ -75,6 +77,12 @@ class SummaryExchange:
         is_alone = self._peers.names and not self.are_copied(self._counts_by_second[0])
         return self.lag or ("some answers are on record at no other replica" if is_alone else None)
 
+    def offer(self, blocks: tuple[AuditBlock, ...]) -> None:
+        """Takes this hub's new blocks, which others may copy before this disk has them."""
+        self._store.unsaved += blocks
+        self._own |= {block.volume: block.number + 1 for block in blocks}
+        self.changes.notify()
+
     def are_copied(self, counts: Counts) -> bool:
         """Whether each of these blocks was on another replica's disk when that one last asked."""
         lacking = [self._beyond(counts, held.counts).keys() for held in self._held.values()]
@@ -90,17 +98,16 @@ class SummaryExchange:
             while True:
                 await asyncio.sleep(1)
                 self._counts_by_second.append(self._store.counts)
+                self.changes.notify()
                 await self._try("expire", self._store.expire, self._first_day())
 
     def _own_day(self) -> int:
         return int(time.time()) // DAY_S
 
-    def _linked(self) -> list[AuditHeld]:
-        return [self._held[peer] for peer in self._peers.linked() if peer in self._held]
-
     def _first_day(self) -> int:
         """Older volumes are too old for every replica in reach, and those are a majority."""
-        days = [self._own_day() - self._keep_days, *(e.today - e.keep_days for e in self._linked())]
+        others = [self._held[peer] for peer in self._peers.linked() if peer in self._held]
+        days = [self._own_day() - self._keep_days, *(e.today - e.keep_days for e in others)]
         return min(days) if len(days) >= self._peers.majority else 0
 
     def _beyond(self, counts: Counts, others: Counts) -> dict[int, int]:
@@ -122,6 +129,7 @@ class SummaryExchange:
             elif message is not None:
                 self._replies[peer] = message
             else:
+                self._counts_by_second += [self._store.counts] * 2  # a new link gets all at once
                 self._ask(peer)
             self.changes.notify()
 
@@ -143,8 +151,10 @@ class SummaryExchange:
 
     async def _supply(self, peer: str) -> None:
         def wanted() -> dict[int, int]:
-            is_asking = peer in self._unanswered
-            return self._beyond(self._store.counts, self._held[peer].counts) if is_asking else {}
+            if peer not in self._unanswered:
+                return {}
+            offered = {**self._counts_by_second[-2], **self._own}
+            return self._beyond(offered, self._held[peer].counts)
 
         while True:
             await self.changes.until(wanted)

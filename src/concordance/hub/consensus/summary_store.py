@@ -26,7 +26,7 @@ from concordance.wire.messages import AuditBlock
 FORMAT_VERSION = 1
 FILE = "summaries.sqlite"
 _SHARE_OF_ROOM = 0.25  # replies stop first, since they matter less
-_DELETED_AT_ONCE = 2_000  # blocks, so that new ones never wait long
+_DELETED_AT_ONCE = 2_000  # blocks: a minute of a busy day's, and new ones never wait long
 _PAGE_ITEMS = 100_000  # summaries looked at, and conditions named
 _SETTINGS = """
     PRAGMA auto_vacuum = FULL;  -- or a record that had filled its disk could never go on
@@ -88,8 +88,8 @@ class SummaryStore:
             self.on_disk = counts
 
     def expire(self, first_day: int) -> None:
-        """Deletes the volumes from before that day, each from its end."""
-        while old := [volume for volume in self.on_disk if day_of(volume) < first_day]:
+        """Deletes some blocks, from the end of a volume that is from before that day."""
+        if old := [volume for volume in self.on_disk if day_of(volume) < first_day]:
             with self._writing() as database:
                 counts = dict(self.on_disk)
                 if left := max(counts.pop(old[0]) - _DELETED_AT_ONCE, 0):
