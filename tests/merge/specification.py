@@ -18,9 +18,11 @@ def keep(calibration, support, budget, rank, missing=(), strict=False):
     return kept
 
 
-def keep_with_spare(calibration, support, budget, rank, spare, absent, unfinished, quarantined):
-    calibration, support = np.array(calibration, int), np.array(support, int)
-    support[list(unfinished)] = 1024
+def keep_with_spare(
+    calibration, support, budget, rank, spare, absent, unfinished, quarantined, cap=1024
+):
+    calibration, support = (np.minimum(np.array(e, int), cap) for e in (calibration, support))
+    support[list(unfinished)] = cap
     counted = [node for node in range(len(support)) if node not in [*absent, *quarantined]]
     kept = np.zeros(support.shape[1], bool)
     for size in range(len(support) - budget - min(spare, len(absent)), len(counted) + 1):

@@ -11,9 +11,10 @@ import msgspec
 
 from concordance.wire.catalogue import Catalogue
 
-FORMAT_VERSION = 2
-READABLE_FORMATS = (1, 2)
-_FIELDS_IN_FORMAT_1 = 14
+FORMAT_VERSION = 3
+CALIBRATION_FORMAT_VERSION = 2
+_FIELDS_BY_FORMAT = {1: 14, 2: 18, 3: 21}
+READABLE_FORMATS = tuple(_FIELDS_BY_FORMAT)
 
 
 class Member(msgspec.Struct, frozen=True):
@@ -48,7 +49,7 @@ class Calibration(msgspec.Struct, frozen=True):
     default_candidates: tuple[str, ...] = ()
     catalogue: Catalogue | None = None  # with one, the epoch is open
     extra: tuple[ScoredQuestion, ...] = ()  # further cases for the floors of the catalogue's strata
-    format_version: int = FORMAT_VERSION  # of its stored bytes, which its digest names
+    format_version: int = CALIBRATION_FORMAT_VERSION  # of the bytes that its digest names
 
     def choices(self, asked: CalibrationQuestion) -> int:
         """How many candidates the question has."""
@@ -100,7 +101,7 @@ class EpochRecord(msgspec.Struct, frozen=True, kw_only=True):
     alpha: float
     rank: int
     deadline_ms: int
-    power: int
+    power: int = 1  # over 1 only in formats 1 and 2
     strict: bool
     muted: tuple[Mute, ...]
     released: tuple[Mute, ...] = ()
@@ -110,13 +111,16 @@ class EpochRecord(msgspec.Struct, frozen=True, kw_only=True):
     spare: int = 0  # places for absent nodes, beyond the budget
     usual_size: float = 0.0  # of the calibration's own sets. Only an alert reads it.
     promised_size: float = 0.0  # what hubs expected of this muting. Only their policy reads it.
+    # From format 3.
+    cap: float = 1.0  # as a share of a node's unit
+    cap_is_fixed: bool = False  # by the operator, and not chosen from the scores
+    risk_parts: int = 1  # a chosen cap has only one of so many parts of the risk
 
 
 def encode_record(record: EpochRecord) -> bytes:
     """The bytes that are stored, and that the digest names."""
     fields = list(msgspec.structs.asdict(record).items())
-    known = _FIELDS_IN_FORMAT_1 if record.format_version == 1 else len(fields)
-    return msgspec.msgpack.encode(dict(fields[:known]))
+    return msgspec.msgpack.encode(dict(fields[: _FIELDS_BY_FORMAT[record.format_version]]))
 
 
 def digest(record: EpochRecord) -> bytes:

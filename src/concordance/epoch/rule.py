@@ -1,19 +1,26 @@
 """The rule that an epoch's record describes: its table, and floors for strata and long lists."""
 
 from collections.abc import Iterable, Sequence
+from functools import cached_property
 from operator import itemgetter
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from concordance.epoch.labelled_sample import LabelledSample
 from concordance.epoch.lengths import questions_for_rank
 from concordance.epoch.record import Calibration, CalibrationQuestion, EpochRecord, ScoredQuestion
+from concordance.epoch.size_bound import mean_votes_near_cutoff, worst_cases
 from concordance.merge.cutoffs import DEFAULT_THREADS
 from concordance.merge.rank import fewest_questions, paid_rank
 from concordance.merge.rule import Decision, Margin, Rule, answer_support, sparse_answer_support
 from concordance.merge.scaling import UNIT
 from concordance.merge.sparse import gather
+from concordance.merge.votes import NO_CAP
+
+_QUESTIONS_FOR_THE_BOUND = 2000
 
 Replies = Sequence[bytes | None]  # by member: dense over a list, or sparse over a catalogue
 Kept = list[tuple[int, int]]  # each candidate's index and assured support, best first
@@ -33,7 +40,7 @@ def questions_for_table(record: EpochRecord, calibration: Calibration) -> int:
 
 
 def rank_in(record: EpochRecord, questions: int, muted: int | None = None) -> int:
-    """The rank that pays for the record's power and muting, or 0 if the questions are too few.
+    """The rank that pays for the record's cap and muting, or 0 if the questions are too few.
 
     Nodes that were down at calibration cost nothing, since no score or liar chose them.
     """
@@ -41,7 +48,7 @@ def rank_in(record: EpochRecord, questions: int, muted: int | None = None) -> in
         return 0
     muted = sum(mute.cause != "down" for mute in record.muted) if muted is None else muted
     sizes = {"nodes": len(record.members), "budget": record.budget, "muted": muted}
-    return paid_rank(questions, record.alpha, power=record.power, **sizes)
+    return paid_rank(questions, record.alpha, power=record.power, parts=record.risk_parts, **sizes)
 
 
 def support_for_answers(questions: Sequence[ScoredQuestion], power: int) -> NDArray[np.uint16]:
@@ -76,14 +83,15 @@ class EpochRule:
     def __init__(
         self, record: EpochRecord, calibration: Calibration, threads: int = DEFAULT_THREADS
     ) -> None:
-        self._record = record
+        self._record, self._calibration = record, calibration
         self._threads = threads
         self._catalogue = calibration.catalogue
         muted = {mute.name for mute in record.muted}
         self._muted = [seat for seat, member in enumerate(record.members) if member.name in muted]
         cutoff = calibration.cutoff
         support = support_for_answers(cutoff + calibration.extra, record.power)
-        self._table = self._rule(support[:, : len(cutoff)], record.rank, table=True)
+        self._answer_support = support[:, : len(cutoff)]
+        self._table = self._rule(record, self._answer_support, record.rank, table=True)
         self.smallest_cutoff = self._table.smallest_cutoff
         self.smallest_with_spare = self._table.smallest_with_spare
         self.exact = self._table.exact
@@ -92,7 +100,9 @@ class EpochRule:
         def floors_from(shortest: int) -> Rule:
             """Too few lists to pay for the muting can rule nothing out, like cutoffs of zero."""
             own = support[:, [len(each.asked.candidates) >= shortest for each in cutoff]]
-            return self._floors(own) or self._rule(np.zeros_like(own), 1, table=False)
+            return self._floors(record, own) or self._rule(
+                record, np.zeros_like(own), 1, table=False
+            )
 
         self._band_floors = [
             (band.longest, floors_from(band.shortest) if band.own_floors else None)
@@ -100,10 +110,41 @@ class EpochRule:
         ]
         answers = [each.asked.answer for each in cutoff + calibration.extra]
         strata = self._catalogue.strata if self._catalogue else {}
+        # Few hospitals know a rare condition, and a cap would keep them from making up for that.
+        uncapped = replace(record, cap=NO_CAP, risk_parts=1)
         self._stratum_floors = {
-            stratum: (frozenset(places), self._floors(support[:, np.isin(answers, places)]))
+            stratum: (
+                frozenset(places),
+                self._floors(uncapped, support[:, np.isin(answers, places)]),
+            )
             for stratum, places in strata.items()
         }
+
+    @cached_property
+    def size_bound(self) -> float:
+        """The labelled questions' mean set size if the worst liars found vote for everything."""
+        record = self._record
+        sample = LabelledSample(self._calibration, record.power, _QUESTIONS_FOR_THE_BOUND)
+        nodes = [seat for seat in range(len(record.members)) if seat not in self._muted]
+        tables = self._answer_support[nodes], sample.support[nodes]
+        held, lifted = mean_votes_near_cutoff(*tables, record.cap, record.rank)
+        by_length = {
+            length: self._floors_for_length(length) for length in np.unique(sample.lengths)
+        }
+
+        def size(liars: list[int], absent: list[int]) -> float:
+            kept = np.zeros(len(sample.weights), np.bool_)
+            kept[self._table.kept_against(sample.support, liars, absent)] = True
+            for length, floors in by_length.items():
+                if floors:
+                    own = np.flatnonzero(sample.lengths == length)
+                    kept[own[floors.kept_against(sample.support[:, own], liars, absent)]] = True
+            return float(sample.weights[kept].sum())
+
+        cases = worst_cases(
+            held, lifted, nodes, record.budget, 0 if record.strict else record.spare
+        )
+        return round(max(size(*each) for each in cases), 2)
 
     def can_exclude(self, stratum: str) -> bool:
         """Whether any condition of the stratum can ever be ruled out."""
@@ -180,17 +221,19 @@ class EpochRule:
     def _floors_for_length(self, candidates: int) -> Rule | None:
         return next((floors for most, floors in self._band_floors if candidates <= most), None)
 
-    def _floors(self, support: NDArray[np.uint16]) -> Rule | None:
+    def _floors(self, record: EpochRecord, support: NDArray[np.uint16]) -> Rule | None:
         """Certified floors from these questions alone, or None if they are too few."""
-        rank = rank_in(self._record, support.shape[1])
-        return self._rule(support, rank, table=False) if rank else None
+        rank = rank_in(record, support.shape[1])
+        return self._rule(record, support, rank, table=False) if rank else None
 
-    def _rule(self, support: NDArray[np.uint16], cutoff_rank: int, *, table: bool) -> Rule:
-        record = self._record
+    def _rule(
+        self, record: EpochRecord, support: NDArray[np.uint16], cutoff_rank: int, *, table: bool
+    ) -> Rule:
         return Rule(
             support,
             budget=record.budget,
             rank=cutoff_rank,
+            cap=record.cap,
             power=record.power,
             muted=self._muted,
             strict=record.strict,

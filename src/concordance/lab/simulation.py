@@ -23,6 +23,7 @@ from concordance.hub.muting.tuning import tuned
 from concordance.lab.liars.band import Band, Replies
 from concordance.measure.support_table import Integers, SupportTable
 from concordance.merge.limits import default_spare
+from concordance.merge.votes import NO_CAP
 
 ALPHA = 0.05
 DEADLINE_MS = 400
@@ -59,8 +60,8 @@ class Timeline:
 class SimulatedConsortium:
     """A calibration, made as a hub makes it, and the rules of the epochs derived from it."""
 
-    def __init__(self, labelled: SupportTable, budget: int) -> None:
-        """`labelled` holds the liars' replies."""
+    def __init__(self, labelled: SupportTable, budget: int, cap: float | None = NO_CAP) -> None:
+        """`labelled` holds the liars' replies. With a `cap` of None, one is chosen."""
         # Open questions take the form that a hub's policy reads, with what was named as a list.
         records = tuple(map(as_listed, labelled.as_records()))
         self.calibration = Calibration(records, ())
@@ -73,11 +74,12 @@ class SimulatedConsortium:
             alpha=ALPHA,
             rank=0,
             deadline_ms=DEADLINE_MS,
-            power=1,
             strict=False,
             muted=(),
             calibration_digest=b"",
             spare=default_spare(budget),
+            cap=cap or NO_CAP,
+            cap_is_fixed=cap is not None,
         )
         self.first = replace(tuned(outline, self.calibration, (), None, 0)[0], number=1)
         self.basis = Basis.of(self.first, self.calibration)

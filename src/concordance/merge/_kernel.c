@@ -78,11 +78,13 @@ static PyObject *open_tree(PyObject *capsule, PyObject *args) {
     const char *slopes;
     Py_ssize_t slopes_size;
     int exact;
-    if (!PyArg_ParseTuple(args, "iiiy#pw*y*i", &tree->nodes, &tree->budget, &tree->base, &slopes,
-                          &slopes_size, &exact, &owned->cutoffs, &owned->hard_support,
-                          &owned->hard.rank))
+    if (!PyArg_ParseTuple(args, "iiiiy#pw*y*i", &tree->nodes, &tree->budget, &tree->cap,
+                          &tree->base, &slopes, &slopes_size, &exact, &owned->cutoffs,
+                          &owned->hard_support, &owned->hard.rank))
         return NULL;
     if (!is_size(tree->nodes, tree->budget)) return refuse("the size is out of range");
+    if (tree->cap < 1 || tree->cap > UNIT) return refuse("the cap is out of range");
+    tree->scale = UNIT / tree->cap;
     owned->hard.support = owned->hard_support.buf;
     owned->hard.count = owned->hard_support.len / sizeof(uint16_t) / tree->nodes;
     if (owned->hard.count > MAX_HARD) return refuse("there are too many hard questions");
@@ -226,8 +228,9 @@ static bool read_replies(const Tree *tree, PyObject *replies, int power, Questio
         PyObject *reply = PyTuple_GET_ITEM(replies, i);
         uint16_t *support = question->support + i * question->stride, most = 0;
         question->left_out_count += reply == Py_None;
-        question->credited_count += reply == Py_Ellipsis;
-        question->stand_in[i] = reply == Py_None ? -FORCED : reply == Py_Ellipsis ? UNIT : 0;
+        int32_t credit = reply == Py_Ellipsis ? tree->cap * tree->scale : 0;
+        question->credit += credit;
+        question->stand_in[i] = reply == Py_None ? -FORCED : credit;
         if (question->stand_in[i]) continue;
         if (!PyBytes_Check(reply) || (size_t)PyBytes_GET_SIZE(reply) != size)
             return refuse("a reply doesn't have one value for each candidate");

@@ -15,6 +15,7 @@ def measure(nodes: int, budget: int, /) -> tuple[int, int] | None:
 def tree(
     nodes: int,
     budget: int,
+    cap: int,
     base: int,
     slopes: bytes,
     exact: bool,
@@ -27,6 +28,7 @@ def tree(
 
     Both are less `base`. `slopes` is int32 (slope, node), and the first slope is zero. A table
     needs exactly four. Floors need `hard`, the (nodes, questions) on which witnesses are sought.
+    All are in votes, as merge/votes.py makes them. Replies are not: the kernel caps those itself.
     """
 
 def questions(tree: Tree, support: NDArray[np.uint16], rank: int, /) -> Questions:
@@ -67,7 +69,7 @@ def decide(
 ) -> tuple[list[tuple[int, int]], bool]:
     """Returns (index, assured support) of the kept candidates, and whether that is proved exact.
 
-    A node whose reply is None is left out of every group, and one with `...` gets a full unit for
+    A node whose reply is None is left out of every group, and one with `...` gets a whole vote for
     every candidate. Groups leave out at most `depth` nodes. Assured support does without the
     `suspects` strongest supporters. With `everything`, all candidates are listed, undecided.
     """
@@ -80,4 +82,4 @@ def shortfalls(
     depth: int,
     /,
 ) -> list[tuple[int, int]]:
-    """Returns each candidate's total support, and the least more with which `decide` keeps it."""
+    """Returns each candidate's total in votes, and the least more with which `decide` keeps it."""

@@ -14,6 +14,7 @@ from concordance.merge.certify import WORK, certify_floor
 from concordance.merge.errors import RuleError
 from concordance.merge.limits import table_entries
 from concordance.merge.slopes import cutoff, fit_slopes, sample_drops
+from concordance.merge.votes import NO_CAP, cap_in_support, scale_of, votes
 from concordance.merge.workers import BuildThreads, side_by_side, usable_cores
 
 # A hub builds while it serves, and more threads than this hold its answers up.
@@ -27,9 +28,9 @@ SPARE_FLOORS = ((0, 10), (30, 10), (60, 45), (100, 45))  # slopes tell how littl
 MOST_HARD_QUESTIONS = 4096
 MOST_SPARE_ENTRIES = 50_000_000  # 110 MB and 2 core-seconds, which is what floors would take
 
-# In place of a missing node's reply: it stays in the groups, with a full unit for every candidate.
+# In place of a missing node's reply: it stays in the groups, with a whole vote for every candidate.
 # None leaves the node out of every group.
-FULL_UNIT: Final = ...
+WHOLE_VOTE: Final = ...
 Row = bytes | EllipsisType | None
 
 
@@ -37,8 +38,8 @@ class Cutoffs:
     """The exact table where it fits and `table` allows, and otherwise certified floors.
 
     `saved` is the `values` of an earlier build from the same arguments. `floors` gives the slope
-    of each floor, and the effort spent on it. Cutoffs never change once built, so any number of
-    threads may call `decide`.
+    of each floor, and the effort spent on it. Support is capped here, at calibration and live.
+    Cutoffs never change once built, so any number of threads may call `decide`.
     """
 
     def __init__(
@@ -50,11 +51,13 @@ class Cutoffs:
         table: bool = True,
         saved: NDArray[np.integer] | None = None,
         floors: Sequence[tuple[int, int]] = PLAIN_FLOORS,
+        cap: float = NO_CAP,
     ) -> None:
         nodes, questions = support.shape
         if not 1 <= rank <= questions:
             raise RuleError(f"the rank must be from 1 to the {questions} questions, not {rank}")
         self.budget = budget
+        support, self._scale = votes(support, cap), scale_of(cap)
         entries = table_entries(nodes, budget) if table else None
         self.exact = entries is not None
         drops = sample_drops(support, budget, rank)
@@ -75,12 +78,13 @@ class Cutoffs:
         else:
             self.values = np.empty(entries, np.int16)
         hard = np.empty((nodes, 0), np.uint16) if self.exact else _hardest(support, budget, rank)
+        sizes = nodes, budget, cap_in_support(cap)
         self._tree = _kernel.tree(
-            nodes, budget, base, planes.tobytes(), self.exact, self.values, hard, rank
+            *sizes, base, planes.tobytes(), self.exact, self.values, hard, rank
         )
         if self.exact and saved is None:
             _fill(_kernel.questions(self._tree, support, rank), len(self.values), workers)
-        self.smallest = _kernel.summarise(self._tree)
+        self.smallest = math.ceil(_kernel.summarise(self._tree) / self._scale)
         digest = hashlib.sha256(repr((budget, rank, self._order)).encode())
         digest.update(support.data)
         digest.update(self.values.data)
@@ -108,13 +112,20 @@ class Cutoffs:
     def shortfalls(
         self, replies: Sequence[Row], candidates: int, *, depth: int, power: int
     ) -> list[tuple[int, int]]:
-        """Returns each candidate's total support, and how much more would have it kept."""
+        """Returns each candidate's capped support, and how much more would have it kept."""
         ordered = tuple([replies[node] for node in self._order])
-        return _kernel.shortfalls(self._tree, ordered, candidates, power, depth)
+        found = _kernel.shortfalls(self._tree, ordered, candidates, power, depth)
+        return [(total // self._scale, math.ceil(more / self._scale)) for total, more in found]
 
 
 def cutoffs_by_spare_used(
-    support: NDArray[np.uint16], budget: int, spare: int, rank: int, threads: int, table: bool
+    support: NDArray[np.uint16],
+    budget: int,
+    spare: int,
+    rank: int,
+    threads: int,
+    table: bool,
+    cap: float = NO_CAP,
 ) -> list[Cutoffs]:
     """The cutoffs to use when groups may leave out 0, 1, ... `spare` more nodes than the budget.
 
@@ -124,11 +135,11 @@ def cutoffs_by_spare_used(
 
     def build(places: int) -> Cutoffs:
         if not places:
-            return Cutoffs(support, budget, rank, workers, table)
+            return Cutoffs(support, budget, rank, workers, table, cap=cap)
         entries = table_entries(len(support), budget + places)
         fits = table and entries is not None and entries <= MOST_SPARE_ENTRIES
         floors = [(slope, work if places == spare else work // 2) for slope, work in SPARE_FLOORS]
-        return Cutoffs(support, budget + places, rank, workers, fits, floors=floors)
+        return Cutoffs(support, budget + places, rank, workers, fits, floors=floors, cap=cap)
 
     depths = sorted({math.ceil(spare * third / 3) for third in range(4)})
     with BuildThreads(threads) as workers:

@@ -9,7 +9,7 @@ from typing import Self
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from concordance.merge.cutoffs import DEFAULT_THREADS, FULL_UNIT, Cutoffs, Row
+from concordance.merge.cutoffs import DEFAULT_THREADS, WHOLE_VOTE, Cutoffs, Row
 from concordance.merge.errors import RuleError
 from concordance.merge.inputs import as_integer, as_matrix, as_nodes, as_support
 from concordance.merge.limits import check_missing, check_size
@@ -79,8 +79,8 @@ class Merger:
         with full support for every candidate, and still use up the budget.
         """
         replies, candidates = self._replies(support, missing)
-        rows: list[Row] = [FULL_UNIT if strict and reply is None else reply for reply in replies]
-        depth = self.budget - rows.count(FULL_UNIT)
+        rows: list[Row] = [WHOLE_VOTE if strict and reply is None else reply for reply in replies]
+        depth = self.budget - rows.count(WHOLE_VOTE)
         pairs, _ = self._cutoffs.decide(rows, candidates, depth=depth, suspects=0)
         kept = np.zeros(candidates, np.bool_)
         kept[[index for index, _ in pairs]] = True

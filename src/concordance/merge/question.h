@@ -11,8 +11,9 @@ typedef struct {
     size_t candidates, stride; /* the stride is rounded up to whole vectors */
     int depth;                 /* how many nodes a group may leave out, missing ones included */
     int suspects;              /* how many supporters assured support does without */
-    int left_out_count, credited_count;
-    int32_t stand_in[MAX_NODES]; /* for a missing node's support: -FORCED, or UNIT if credited */
+    int left_out_count;
+    int32_t credit;              /* the votes that stand in for unfinished nodes */
+    int32_t stand_in[MAX_NODES]; /* for a missing node's support: -FORCED, or a whole vote */
     uint16_t *support; /* [node][candidate], zero for a missing node */
     int32_t *totals, *assured;
     bool *kept, exact;
@@ -34,15 +35,15 @@ static void sharpen(uint16_t *support, size_t candidates, int power) {
     }
 }
 
-/* Totals WIDTH candidates' support, with and without their strongest supporters. */
+/* Totals WIDTH candidates' votes, and their whole support without the strongest supporters. */
 INLINE void add_up_lanes(const Tree *tree, Question *question, size_t first) {
     int suspects = question->suspects;
-    int16_t strongest[suspects + 1][WIDTH], passed[WIDTH];
+    int16_t strongest[suspects + 1][WIDTH], passed[WIDTH], cap = tree->cap, scale = tree->scale;
     int32_t totals[WIDTH] = {0}, assured[WIDTH] = {0};
     memset(strongest, 0, sizeof strongest);
     for (int i = 0; i < tree->nodes; i++) {
         memcpy(passed, question->support + i * question->stride + first, sizeof passed);
-        for (int l = 0; l < WIDTH; l++) totals[l] += passed[l];
+        for (int l = 0; l < WIDTH; l++) totals[l] += (int16_t)(MIN(passed[l], cap) * scale);
         for (int place = 0; place < suspects; place++) {
             for (int l = 0; l < WIDTH; l++) {
                 int16_t held = strongest[place][l], weaker = MIN(held, passed[l]);
@@ -66,13 +67,15 @@ INLINE bool reaches_a_cutoff(Search *search, const Question *question, size_t y,
     const Tree *tree = search->tree;
     if (total >= tree->base) return true; /* no group's cutoff is higher */
     if (total < tree->base + tree->minima[0][0]) return false;
-    for (int i = 0; i < tree->nodes; i++)
-        search->cost[i] = question->support[i * question->stride + y] + question->stand_in[i];
+    for (int i = 0; i < tree->nodes; i++) {
+        int32_t support = question->support[i * question->stride + y];
+        search->cost[i] = MIN(support, tree->cap) * tree->scale + question->stand_in[i];
+    }
     return search_tree(search, total - question->left_out_count * FORCED - tree->base);
 }
 
 INLINE int32_t total_of(const Question *question, size_t y) {
-    return question->totals[y] + question->credited_count * UNIT;
+    return question->totals[y] + question->credit;
 }
 
 /* With a table the answer is exact. With floors it is exact if every kept candidate has a witness. */

@@ -4,8 +4,8 @@ The textbook rank, floor(alpha * (n + 1)), covers 1 - alpha only on average over
 Liars can push coverage down to exactly the honest group's, so this rank is lower: all but one
 calibration in a thousand cover at least 1 - alpha.
 
-That is a claim about one group of honest nodes and one power. Whoever mutes nodes or chooses the
-power picks among many, and liars can steer the pick. `paid_rank` makes the claim hold for all of
+That is a claim about one group of honest nodes and one cap. Whoever mutes nodes or chooses the
+cap picks among many, and liars can steer the pick. `paid_rank` makes the claim hold for all of
 them at once, so the pick may depend on anything.
 """
 
@@ -36,9 +36,19 @@ def rank(questions: int, alpha: float = 0.05) -> int:
 
 @lru_cache(maxsize=256)
 def paid_rank(
-    questions: int, alpha: float, *, nodes: int, budget: int, muted: int, power: int
+    questions: int,
+    alpha: float,
+    *,
+    nodes: int,
+    budget: int,
+    muted: int,
+    power: int = 1,
+    parts: int = 1,
 ) -> int:
-    """The rank with `muted` nodes muted at this power. It is 0 if the questions are too few.
+    """The rank with `muted` nodes muted. It is 0 if the questions are too few.
+
+    The risk is divided into `parts`, of which this cap has one. What follows divides that one.
+    Only stored epochs have a power over 1.
 
     Fix any `nodes - budget` honest nodes. If k of them are muted, coverage rests on the others,
     which are one of C(nodes - budget, k) groups. With none muted and at power 1, the rank is
@@ -53,8 +63,8 @@ def paid_rank(
         raise RuleError(f"at most {budget} nodes may be muted, not {muted}")
     kept_back = _LEAST_LEFT if rank(questions, alpha) >= _RANK_THAT_CAN_SPARE_ONE else 0
     with decimal.localcontext(_ARITHMETIC):
-        free, used = _rank_at(RISK - kept_back, questions, alpha)
-        ranks, left = [free], (RISK - used) * _SHARE_OF_POWER[power]
+        free, used = _rank_at((RISK - kept_back) / parts, questions, alpha)
+        ranks, left = [free], (RISK / parts - used) * _SHARE_OF_POWER[power]
         for count in range(power == 1, muted + 1):
             # Attacks end with every place taken, so that case gets half.
             share = left / 2 if count == budget else left / (2 * budget)
@@ -74,13 +84,13 @@ def _rank_at(risk: Decimal, questions: int, alpha: float) -> tuple[int, Decimal]
         return misses, fewer
 
 
-def fewest_questions(alpha: float = 0.05) -> int:
-    """Returns the fewest calibration questions for which the rank is at least 1."""
+def fewest_questions(alpha: float = 0.05, parts: int = 1) -> int:
+    """Returns the fewest calibration questions for a rank of 1, with one part of the risk."""
     check_alpha(alpha)
     with decimal.localcontext(_ARITHMETIC):
-        hit = 1 - Decimal(str(alpha))
-        below = int(RISK.ln() / hit.ln())
-        return below if hit**below <= RISK else below + 1
+        hit, risk = 1 - Decimal(str(alpha)), RISK / parts
+        below = int(risk.ln() / hit.ln())
+        return below if hit**below <= risk else below + 1
 
 
 def check_alpha(alpha: float) -> None:

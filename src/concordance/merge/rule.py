@@ -1,4 +1,4 @@
-"""The rule as an epoch applies it: to raw replies, with muting, sharpening and spare places."""
+"""The rule as an epoch applies it: to raw replies, with a cap, muting and spare places."""
 
 import hashlib
 from collections.abc import Collection, Sequence
@@ -9,12 +9,13 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from concordance.merge.cutoffs import DEFAULT_THREADS, FULL_UNIT, Row, cutoffs_by_spare_used
+from concordance.merge.cutoffs import DEFAULT_THREADS, WHOLE_VOTE, Row, cutoffs_by_spare_used
 from concordance.merge.errors import RuleError
 from concordance.merge.inputs import as_nodes, as_support
 from concordance.merge.limits import check_missing, check_size, check_spare
 from concordance.merge.sharpening import check_power, sharpen
 from concordance.merge.sparse import PAIR_BYTES
+from concordance.merge.votes import NO_CAP
 
 _QUESTIONS_AT_ONCE = 64  # so that no call holds the GIL for long
 
@@ -55,13 +56,13 @@ class Decision(NamedTuple):
     """A set, and what is known about it."""
 
     kept: list[tuple[int, int]]  # (candidate index, assured support), best first, ties by index
-    precautions: frozenset[int]  # the candidates kept only because missing nodes got a full unit
+    precautions: frozenset[int]  # the candidates kept only because missing nodes got a whole vote
     exact: bool  # whether it is proved to be the rule's own set, and not a superset
     liars_tolerated: int  # among the nodes that were not left out
 
 
 class Margin(NamedTuple):
-    """How near a candidate came to the set, in sharpened support."""
+    """How near a candidate came to the set, in capped support."""
 
     support: int  # from all the nodes that count
     shortfall: int  # what the group nearest to its cutoff lacked. 0: it is kept.
@@ -75,10 +76,10 @@ class Rule:
 
     - *absent*: left out of every group. For each of the first `spare`, groups may leave out one
       more node.
-    - *unfinished*: stays in the groups, with a full unit for every candidate.
+    - *unfinished*: stays in the groups, with a whole vote for every candidate.
     - *quarantined*: left out of every group. It is a known liar, so it gets no spare place.
 
-    `strict` gives every missing node a full unit, so it needs no assumption about absence.
+    `strict` gives every missing node a whole vote, so it needs no assumption about absence.
     `table=False` uses certified floors even where a table fits.
     """
 
@@ -88,6 +89,7 @@ class Rule:
         *,
         budget: int,
         rank: int,
+        cap: float = NO_CAP,
         power: int = 1,
         muted: Collection[int] = (),
         strict: bool = False,
@@ -108,7 +110,9 @@ class Rule:
         self._budget, self._spare, self._power, self._strict = budget, spare, power, strict
         support = support[self._unmuted]
         places = 0 if strict else spare
-        self._by_spare_used = cutoffs_by_spare_used(support, budget, places, rank, threads, table)
+        self._by_spare_used = cutoffs_by_spare_used(
+            support, budget, places, rank, threads, table, cap
+        )
         plain, *deeper = self._by_spare_used
         self.smallest_cutoff = plain.smallest
         self.smallest_with_spare = self._by_spare_used[-1].smallest
@@ -164,17 +168,30 @@ class Rule:
         found = cutoffs.shortfalls(rows, candidates, depth=depth, power=self._power)
         return list(map(Margin._make, found))
 
+    def kept_against(
+        self, support: NDArray[np.uint16], liars: Collection[int], absent: Collection[int]
+    ) -> list[int]:
+        """The candidates that are kept if the `liars` give each a whole vote.
+
+        `support` is sharpened, as (members, candidates). The `absent` take spare places.
+        """
+        replies = [None if node in absent else row.tobytes() for node, row in enumerate(support)]
+        credited, spare_used, tolerated = self._treat(list(absent), (), ())
+        rows, depth = self._with_credit(replies, [*liars, *credited], tolerated)
+        cutoffs = self._by_spare_used[spare_used]
+        return [at for at, _ in cutoffs.decide(rows, support.shape[1], depth=depth, suspects=0)[0]]
+
     def _with_credit(
         self, replies: Sequence[bytes | None], credited: list[int], tolerated: int
     ) -> tuple[list[Row], int]:
-        """The unmuted nodes' rows with full units put in, and how many a group may leave out."""
-        rows: list[Row] = [FULL_UNIT if n in credited else replies[n] for n in self._unmuted]
+        """The unmuted nodes' rows with whole votes put in, and how many a group may leave out."""
+        rows: list[Row] = [WHOLE_VOTE if n in credited else replies[n] for n in self._unmuted]
         return rows, tolerated + rows.count(None)
 
     def _treat(
         self, missing: list[int], unfinished: Collection[int], quarantined: Collection[int]
     ) -> tuple[list[int], int, int]:
-        """Returns the nodes that get a full unit, the spare places used and the liars tolerated."""
+        """The nodes that get a whole vote, the spare places used and the liars tolerated."""
         if not self._spare:
             return missing if self._strict else [], 0, self._budget - len(missing)
         silent = [node for node in missing if node not in quarantined]

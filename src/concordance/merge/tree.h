@@ -45,6 +45,7 @@ typedef int32_t Minima[SLOPES];
 
 typedef struct {
     int nodes, budget;
+    int cap, scale;                   /* a vote is MIN(support, cap) * scale, so at most UNIT */
     int32_t base;                     /* the cutoff of all the nodes */
     ByBudget entries[MAX_NODES + 1];  /* the size of subtree (m, k) in the table */
     ByBudget subtrees[MAX_NODES + 1]; /* how many subtrees it holds, with itself */

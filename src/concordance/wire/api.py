@@ -181,6 +181,9 @@ class CalibrationRequest(Struct, forbid_unknown_fields=True, omit_defaults=True)
     budget: Annotated[int, Meta(ge=0)] | None = None
     deadline_ms: DeadlineMs | None = None
     strict: bool | None = None
+    # The most of a node's unit that counts for one candidate; 1 is no cap. None: it is chosen,
+    # but one that was given for the stored questions stays while they do.
+    cap: Annotated[float, Meta(ge=1 / 1024, le=1)] | None = None
     spare: Annotated[int, Meta(ge=0)] | None = None  # at first, 3/8 of the budget
     # The most questions a second. None: from 500 to 2,500, by the number of questions.
     rate_per_s: Annotated[float, Meta(ge=0.1, le=100_000)] | None = None
@@ -218,10 +221,12 @@ class CalibrationReport(Struct, kw_only=True):
     rank: int = 0
     budget: int = 0
     spare: int = 0
+    cap: float = 1.0  # as a share of a node's unit
     power: int = 1
     exact: bool = True
     smallest_cutoff: int = 0
     expected_set_size: float | None = None
+    size_bound: float | None = None  # the mean size if the worst liars found vote for everything
     outlook: list[Outlook] = []  # of a trial: for these questions, and for twice as many
     nodes: list[NodeCalibration] = []
     notes: list[str] = []
@@ -247,13 +252,15 @@ class EpochSummary(Struct, kw_only=True):
     conditions: int = 0  # in the catalogue, which GET /v1/catalogue gives. 0: not an open epoch.
     catalogue_digest: str | None = None
     spare: int = 0  # places for absent nodes, beyond the budget. 0: the plain rule.
+    cap: float = 1.0  # the most of a node's unit that counts for one candidate
+    size_bound: float | None = None  # as in a CalibrationReport. Only a hub's status has it.
 
 
 class EpochDetail(Struct):
     """GET /v1/epochs/{number}: all that is needed to recompute a set from a trace."""
 
     summary: EpochSummary
-    support: list[list[int]]  # sharpened support for the answer: members by cutoff questions
+    support: list[list[int]]  # for the answer, before any cap: members by cutoff questions
 
 
 class NodeStatus(Struct, kw_only=True):

@@ -7,7 +7,6 @@ from msgspec.structs import replace
 from concordance.epoch.record import Calibration, Member
 from concordance.hub.muting.terms import LONGEST_TERM_S, Mutes, has_served
 from concordance.hub.muting.tuning import expected_sizes, tuned
-from concordance.lab.liars.band import Band
 from concordance.measure.support_table import SupportTable
 from concordance.merge.rank import rank
 from tests.hub.muting.stage import heldout, honest_consortium, labelled, names
@@ -16,14 +15,15 @@ from tests.lab.made_up_scores import BUDGET, LIARS
 MEMBERS = honest_consortium().names
 
 
-def chosen(scored, budget=BUDGET, down=(), mutes=None, members=MEMBERS):
+def chosen(scored, budget=BUDGET, down=(), mutes=None, members=MEMBERS, is_fixed=True):
     first = honest_consortium().first
     outline = replace(first, budget=budget, members=tuple(Member(name, "") for name in members))
+    outline = replace(outline, cap_is_fixed=is_fixed)
     previous = mutes and replace(first, muted=mutes.muted)
     return tuned(outline, Calibration(scored.as_records(), ()), down, previous, 1000)
 
 
-def test_with_no_attack_the_rule_is_the_bare_one_on_all_the_questions():
+def test_with_no_cap_and_no_attack_the_rule_is_the_bare_one_on_all_the_questions():
     first = honest_consortium().first
     assert (first.muted, first.power, first.rank) == ((), 1, rank(len(labelled())))
 
@@ -40,20 +40,6 @@ def test_questions_that_are_too_few_to_pay_for_muting_get_a_note():
     assert "only 0 of 3" in notes[0]
 
 
-def test_p1_flat_scores_are_sharpened_at_a_rank_that_pays_for_it():
-    weights = (labelled().support + 1.0) ** 0.15 * labelled().is_listed[:, None]
-    flat = (1024 * weights / weights.sum(axis=2, keepdims=True)).astype(np.uint16)
-    flat[:, LIARS] = Band("flood", LIARS, labelled()).calibrate(labelled()).support[:, LIARS]
-    draft, _ = chosen(SupportTable(labelled().questions, flat))
-    assert draft.power > 1
-    assert draft.rank < rank(len(labelled()))
-
-
-@pytest.mark.parametrize("lie", ["flood:zero", "flood:same", "back:veil", "solo:same"])
-def test_liars_do_not_choose_the_power(lie):
-    assert chosen(Band(lie, LIARS, labelled()).calibrate(labelled()))[0].power == 1
-
-
 def test_the_outlook_for_twice_the_questions_is_near_what_they_give():
     whole = honest_consortium()
     half = labelled().take(range(1000))
@@ -64,21 +50,14 @@ def test_the_outlook_for_twice_the_questions_is_near_what_they_give():
     assert attacked == pytest.approx(whole.mean_size(heldout(), frozenset(LIARS)), rel=0.15)
 
 
-def test_support_is_not_sharpened_if_that_would_round_weak_answers_down_to_nothing():
-    scored = labelled()
-    support = np.zeros_like(scored.support)
-    rows, answers = np.arange(len(scored)), scored.answers
-    support[rows, :, answers] = np.where(rows % 10, 990, 25)[:, None]
-    support[rows, :, (answers + 1) % scored.lengths] = np.where(rows % 10, 25, 990)[:, None]
-    assert chosen(SupportTable(scored.questions, support))[0].power == 1
-
-
 @pytest.mark.parametrize(("nodes", "budget"), [(1, 0), (4, 0), (4, 1), (221, 44)])
 def test_any_size_of_consortium_gets_a_choice(nodes, budget):
     scored = labelled().take(range(600))
     support = np.tile(scored.support, (1, 17, 1))[:, :nodes]
     members = [f"site-{node}" for node in range(nodes)]
-    assert chosen(SupportTable(scored.questions, support), budget, members=members)[0].muted == ()
+    draft, _ = chosen(SupportTable(scored.questions, support), budget, (), None, members, False)
+    assert draft.muted == ()
+    assert draft.rank > 0
 
 
 def test_a_calibration_keeps_operators_mutings_and_strikes_but_ends_terms():

@@ -142,7 +142,7 @@ def _say_support(explanation: "Explanation", wanted: list[str]) -> None:
     if not explanation.entry.candidates:
         say("No node gave any support to the catalogue's other conditions.")
     say()
-    say("A dropped candidate has the sum of the counted nodes' support, after sharpening. It is")
+    say("A dropped candidate has the sum of the counted nodes' support, after any cap. It is")
     say("short by what the group of nodes that came nearest lacked, to reach that group's cutoff.")
 
 

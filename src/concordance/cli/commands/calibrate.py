@@ -49,6 +49,15 @@ def calibrate(
             help="Absent nodes that cost no budget. At first 3/8 of it; 0: the plain rule."
         ),
     ] = None,
+    cap: Annotated[
+        float | None,
+        typer.Option(
+            metavar="SHARE",
+            min=1 / 1024,
+            max=1,
+            help="The most of a node's unit that one candidate gets; 1: no cap. Default: chosen.",
+        ),
+    ] = None,
     deadline_ms: Annotated[int | None, typer.Option(help="How long a hub waits for nodes.")] = None,
     candidates: Annotated[
         Path | None, typer.Option(metavar="FILE", help="A default list, one on each line.")
@@ -88,6 +97,7 @@ def calibrate(
         own_lists=own_lists,
         budget=budget,
         spare=spare,
+        cap=cap,
         deadline_ms=deadline_ms,
         strict=strict,
         rate_per_s=rate,
@@ -145,10 +155,11 @@ def _say_report(report: "CalibrationReport") -> None:
     say_table(
         [
             ("Questions", f"{report.questions:,}"),
-            ("Rule", f"budget {report.budget}, rank {report.rank}, power {report.power}"),
+            ("Rule", f"budget {report.budget}, rank {report.rank}, cap {report.cap:g}"),
             ("Spare places", f"{report.spare}, for absent nodes"),
             ("Smallest cutoff", f"{report.smallest_cutoff:,}"),
             ("Expected set size", "unknown" if size is None else f"{size:.1f}"),
+            ("Under the worst attack", f"at most {report.size_bound or 0:.1f} on average"),
         ]
     )
     if report.outlook:

@@ -71,6 +71,9 @@ def _say_epoch(view: "Status") -> None:
     say(f"Budget in use: {view.budget_in_use} of {epoch.budget}{over}")
     if epoch.spare and not epoch.strict:
         say(f"With up to {epoch.spare} nodes absent, sets still hold against {epoch.budget} liars")
+    if epoch.size_bound is not None:
+        bound = f"{epoch.size_bound:.1f} candidates on average"
+        say(f"With a cap of {epoch.cap:g}, the worst liars found can swell sets to {bound}")
     say(f"Automatic muting is {'on' if view.automatic_muting else 'off'}")
 
 

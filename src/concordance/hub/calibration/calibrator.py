@@ -38,6 +38,7 @@ from concordance.merge.limits import (
     table_entries,
 )
 from concordance.merge.rank import rank
+from concordance.merge.votes import NO_CAP
 from concordance.wire.api import CalibrationReport, CalibrationRequest, Progress
 
 log = logging.getLogger(__name__)
@@ -142,6 +143,7 @@ class Calibrator:
             and not self._epochs.may_have_followed(previous)
             and outline.strict == previous.strict
             and request.spare in (None, previous.spare)
+            and request.cap in (None, previous.cap)
             and questions.are_those_of(stored)
             and not differs_from(panel, previous)
         ):
@@ -183,7 +185,7 @@ class Calibrator:
         panel: Panel,
     ) -> EpochRecord:
         """All of the record that is fixed before any score is seen."""
-        alpha, bands = self._config.alpha, questions.bands
+        alpha, bands, cap = self._config.alpha, questions.bands, _fixed_cap(request, previous)
         return EpochRecord(
             number=0,
             parent=0,
@@ -192,16 +194,17 @@ class Calibrator:
             alpha=alpha,
             rank=rank(questions_for_rank(bands) if bands else len(questions.cutoff), alpha),
             deadline_ms=panel.deadline_ms,
-            power=1,
             strict=bool(previous and previous.strict) if request.strict is None else request.strict,
             muted=(),
             calibration_digest=b"",
             bands=bands,
             spare=_spare(request, previous, panel.budget),
+            cap=cap or NO_CAP,
+            cap_is_fixed=cap is not None,
         )
 
     async def _conclude(self, plan: _Plan, scored: Epoch, down: list[int]) -> CalibrationReport:
-        """Choose the power and the muted nodes, save but for a trial, and report."""
+        """Choose the cap and the muted nodes, save but for a trial, and report."""
         request, calibration, drafts = plan.request, scored.calibration, []
 
         async def change(newest: Epoch | None) -> Epoch:
@@ -253,6 +256,14 @@ def _can_be_saved_unbuilt(draft: EpochRecord, calibration: Calibration) -> bool:
         and table_entries(unmuted, draft.budget) is not None
         and not may_have_zero_cutoff(draft, calibration)
     )
+
+
+def _fixed_cap(request: CalibrationRequest, previous: EpochRecord | None) -> float | None:
+    """A cap that the operator gave stays until the questions are replaced."""
+    keeps_questions = request.questions is None or request.add
+    if request.cap is None and keeps_questions and previous and previous.cap_is_fixed:
+        return previous.cap
+    return request.cap
 
 
 def _spare(request: CalibrationRequest, previous: EpochRecord | None, budget: int) -> int:

@@ -8,6 +8,7 @@ from concordance.epoch.lengths import length_bands
 from concordance.epoch.record import Calibration, CalibrationQuestion, LengthBand, ScoredQuestion
 from concordance.files.copies import Case, also_in, originals
 from concordance.files.giveaways import objection_to_giveaways
+from concordance.hub.muting.caps import fewest_to_choose
 from concordance.hub.refusal import HubRefusal, refuse_identifiers
 from concordance.merge.rank import fewest_questions
 from concordance.wire.api import CalibrationRequest, LabelledQuestion
@@ -166,7 +167,7 @@ def _added(first: Calibration, stored: Calibration) -> list[ScoredQuestion]:
 
 
 def _bands(questions: Sequence[CalibrationQuestion], alpha: float) -> tuple[LengthBand, ...]:
-    return length_bands((len(each.candidates) for each in questions), fewest_questions(alpha))
+    return length_bands((len(each.candidates) for each in questions), fewest_to_choose(alpha))
 
 
 def _default_and_catalogue(

@@ -8,6 +8,7 @@ from statistics import fmean
 from concordance.epoch.record import Calibration, EpochRecord, ScoredQuestion
 from concordance.epoch.rule import EpochRule, questions_for_table, support_for_answers
 from concordance.hub.calibration.scoring import answered_shares
+from concordance.hub.muting.caps import Forecast, fewest_to_choose
 from concordance.hub.muting.tuning import expected_sizes, most_muted
 from concordance.merge.errors import OverBudget
 from concordance.merge.rank import fewest_questions
@@ -29,10 +30,11 @@ def report_on(draft: EpochRecord, calibration: Calibration, rule: EpochRule) -> 
         rank=draft.rank,
         budget=draft.budget,
         spare=draft.spare,
-        power=draft.power,
+        cap=draft.cap,
         exact=rule.exact,
         smallest_cutoff=rule.smallest_cutoff,
         expected_set_size=mean_size(calibration, rule),
+        size_bound=rule.size_bound,
         nodes=[
             NodeCalibration(
                 member.name,
@@ -63,8 +65,7 @@ def mean_size(calibration: Calibration, rule: EpochRule) -> float | None:
 
 def estimated_size(draft: EpochRecord, calibration: Calibration) -> float:
     """About `mean_size` of an exact rule, before its table is built."""
-    most = most_muted(draft, questions_for_table(draft, calibration))
-    return round(expected_sizes(draft, calibration, most)[0], 2)
+    return round(Forecast(draft, calibration).size(draft), 2)
 
 
 def outlook_of(
@@ -102,7 +103,7 @@ def _notes_on_lengths(draft: EpochRecord, calibration: Calibration) -> Iterator[
     if longer := sum(len(each.asked.candidates) > longest for each in scored):
         yield (
             f"lists of more than {longest} candidates will be refused: {longer} of these questions "
-            f"have one, and a length needs {fewest_questions(draft.alpha)} at least as long"
+            f"have one, and a length needs {fewest_to_choose(draft.alpha)} at least as long"
         )
 
 

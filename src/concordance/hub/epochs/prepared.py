@@ -4,6 +4,8 @@ from collections.abc import Sequence
 from functools import cached_property
 from statistics import fmean
 
+from msgspec.structs import replace
+
 from concordance.epoch.lengths import longest_vouched_for
 from concordance.epoch.record import Calibration, EpochRecord, digest
 from concordance.epoch.rule import EpochRule
@@ -31,7 +33,7 @@ class PreparedEpoch:
         self._conditions = calibration.catalogue.conditions if calibration.catalogue else ()
         self.rule = rule
         self.vocabulary = vocabulary  # only an epoch that serves needs one
-        self.summary = summarise(record, calibration)
+        self.summary = replace(summarise(record, calibration), size_bound=rule.size_bound)
         self.mean_list_length = fmean(len(each.asked.candidates) for each in calibration.cutoff)
         self.panel = Panel(
             record.number,
@@ -86,6 +88,7 @@ def summarise(record: EpochRecord, calibration: Calibration) -> EpochSummary:
         alpha=record.alpha,
         rank=record.rank,
         deadline_ms=record.deadline_ms,
+        cap=record.cap,
         power=record.power,
         strict=record.strict,
         spare=record.spare,

@@ -6,7 +6,9 @@ import time
 from collections.abc import Iterable
 from weakref import WeakValueDictionary
 
-from concordance.epoch.record import Calibration, EpochRecord
+from msgspec.structs import replace
+
+from concordance.epoch.record import Calibration, EpochRecord, Mute
 from concordance.epoch.rule import EpochRule
 from concordance.hub.epochs.prepared import PreparedEpoch
 from concordance.hub.epochs.vocabulary import Vocabulary
@@ -21,7 +23,7 @@ class Tables:
 
     def __init__(self, drift: DriftCheck) -> None:
         self._drift = drift
-        self._rules: WeakValueDictionary[tuple[object, ...], EpochRule] = WeakValueDictionary()
+        self._rules: WeakValueDictionary[EpochRecord, EpochRule] = WeakValueDictionary()
         self._vocabularies: WeakValueDictionary[bytes, Vocabulary] = WeakValueDictionary()
         self._last_built: EpochRule | None = None  # a calibration's, which its epoch will soon want
         self._building = asyncio.Lock()
@@ -32,7 +34,7 @@ class Tables:
         async with self._building:
             if (rule := self._rules.get(key)) is None:
                 self._last_built, started_s = None, time.monotonic()
-                rule = await asyncio.to_thread(EpochRule, record, calibration)
+                rule = await asyncio.to_thread(_built, record, calibration)
                 self._rules[key] = self._last_built = rule
                 log.info("built a cutoff table in %.1f s", time.monotonic() - started_s)
             return rule
@@ -60,15 +62,14 @@ class Tables:
         self._drift.keep_only(records)
 
 
-def _rule_key(record: EpochRecord) -> tuple[object, ...]:
-    muted = frozenset(mute.name for mute in record.muted)
-    return (
-        record.calibration_digest,
-        record.budget,
-        record.rank,
-        record.power,
-        record.strict,
-        record.spare,
-        record.bands,
-        muted,
-    )
+def _built(record: EpochRecord, calibration: Calibration) -> EpochRule:
+    rule = EpochRule(record, calibration)
+    _ = rule.size_bound  # which takes too long for the event loop
+    return rule
+
+
+def _rule_key(record: EpochRecord) -> EpochRecord:
+    """The record without what is known not to bear on a set. So any new field counts."""
+    muted = sorted((Mute(each.name, each.cause, "", 0, None) for each in record.muted), key=repr)
+    history = {"number": 0, "parent": 0, "earlier": (), "released": ()}
+    return replace(record, muted=tuple(muted), usual_size=0, promised_size=0, **history)

@@ -170,6 +170,7 @@ def _lineage(record: EpochRecord) -> object:
     return (
         record.calibration_digest,
         record.members,
+        record.cap,
         record.power,
         record.budget,
         record.deadline_ms,

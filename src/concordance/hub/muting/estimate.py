@@ -19,7 +19,7 @@ class Estimate:
     """The rule with some nodes muted, and with groups that leave out `depth` of the others."""
 
     def __init__(self, answers: NDArray[np.uint16], muted: Nodes, depth: int, rank: int) -> None:
-        """`answers` is each member's support for the calibration's answers."""
+        """`answers` is each member's votes for the calibration's answers."""
         self._depth, self._rank = depth, rank
         self._heard = np.delete(np.arange(len(answers)), list(muted))
         support = answers[self._heard].astype(np.float32)
@@ -35,6 +35,16 @@ class Estimate:
             normal = centred.T @ centred + np.eye(len(support))
             self._worth = np.linalg.solve(normal, centred.T @ cutoffs)
         self._lowest = groups[np.argsort(cutoffs)[: _GROUPS // 8]]
+        self._offset = float(np.mean(cutoffs - groups @ self._worth))
+
+    def keeps(self, votes: NDArray[np.uint16]) -> NDArray[np.bool_]:
+        """Which candidates are kept, from (candidates, members). It is quick and has no margin."""
+        lowest, heard = self._cutoffs(self._lowest), votes[:, self._heard].astype(np.float32)
+        kept: NDArray[np.bool_] = heard.sum(axis=1) >= lowest[0]
+        # A candidate's own best group is taken to have its cutoff on the fitted plane.
+        own = np.sort(heard[kept] - self._worth)[:, self._depth :].sum(axis=1) >= self._offset
+        kept[kept] = own | (heard[kept] @ self._lowest.T >= lowest).any(axis=1)
+        return kept
 
     def sizes(self, sample: Sample) -> Floats:
         """The estimated size of each sampled question's set, which is at least 1."""

@@ -12,10 +12,11 @@ from typing import Generic, NamedTuple, TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
-from concordance.epoch.record import Calibration
+from concordance.epoch.record import Calibration, EpochRecord
 from concordance.epoch.rule import EpochRule, Responses
 from concordance.merge.sharpening import sharpen
 from concordance.merge.sparse import gather
+from concordance.merge.votes import votes
 
 Item = TypeVar("Item")
 Floats = NDArray[np.floating]
@@ -51,7 +52,7 @@ class ReadObservation(NamedTuple):
 
     seen: Observation
     topic: Topic
-    support: NDArray[np.uint16]  # sharpened, as (candidates, nodes). Silence is zero.
+    support: NDArray[np.uint16]  # in votes, as (candidates, nodes). Silence is zero.
     is_served: NDArray[np.bool_]  # by candidate
 
 
@@ -95,20 +96,23 @@ class Topics:
         self._shares = {topic: count / len(asked) for topic, count in counts.items() if count > 1}
         self._shares[None] = 1 - sum(self._shares.values())
 
-    def read(self, seen: Observation, power: int) -> ReadObservation:
+    def read(self, seen: Observation, record: EpochRecord) -> ReadObservation:
         """Finds a question's topic, and keeps the support for its most favoured candidates."""
         names: Sequence[Topic] = seen.candidates
         replies = seen.responses.replies
         if not names:
             names, replies = gather(replies, [0])  # so that there is always a candidate
         joined = b"".join([reply or bytes(2 * len(names)) for reply in replies])
-        support = sharpen(np.frombuffer(joined, "<u2").reshape(len(replies), -1), power).T
+        support = sharpen(np.frombuffer(joined, "<u2").reshape(len(replies), -1), record.power).T
         favour = np.sqrt(support).sum(axis=1)  # roots, so that a few nodes count for little
         best = np.argsort(-favour)[: min(WINDOW, np.count_nonzero(favour))]
         topic = names[int(favour.argmax())]
         is_served = np.isin(best if seen.candidates else np.array(names)[best], seen.served)
         return ReadObservation(
-            seen, topic if topic in self._shares else None, support[best], is_served
+            seen,
+            topic if topic in self._shares else None,
+            votes(support[best], record.cap),
+            is_served,
         )
 
     def most(self, topic: Topic, total: float) -> float:

@@ -18,6 +18,7 @@ from concordance.hub.muting.estimate import Estimate, Nodes, ranked
 from concordance.hub.muting.evidence import Floats, Observation, Sample, Topics, Window
 from concordance.hub.muting.stalling import Holdups
 from concordance.hub.muting.terms import Cause, Mutes, has_served
+from concordance.merge.votes import votes
 from concordance.wire.bucket import Bucket
 
 REVIEW_EVERY_S = 1.0
@@ -43,7 +44,7 @@ class Basis(NamedTuple):
     @staticmethod
     def of(record: EpochRecord, calibration: Calibration) -> "Basis":
         """What the policy needs of this epoch's calibration."""
-        answers = support_for_answers(calibration.cutoff, record.power)
+        answers = votes(support_for_answers(calibration.cutoff, record.power), record.cap)
         return Basis(answers, questions_for_table(record, calibration), Topics(calibration))
 
 
@@ -100,7 +101,7 @@ class Policy:
         """Takes the active epoch and its questions that were sampled since the last review."""
         self._keep_up(record, now_s)
         if batch:
-            readings = [self._basis.topics.read(each, record.power) for each in batch]
+            readings = [self._basis.topics.read(each, record) for each in batch]
             self._window.add(readings)
             self._holdups.add(batch)
             # A finding stands until it can be acted on, or liars would flood between epochs.

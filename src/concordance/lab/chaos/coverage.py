@@ -11,8 +11,8 @@ import numpy as np
 from concordance.lab.chaos.history import WITHHOLDING, Call, History
 from concordance.lab.chaos.silence import Silences
 from concordance.merge.binomial import binomial_at_most
-from concordance.merge.scaling import UNIT
 from concordance.merge.sharpening import sharpen
+from concordance.merge.votes import cap_in_support
 from concordance.wire.api import Answer, EpochDetail, EpochSummary, Trace
 
 PROMISED = 0.95
@@ -92,14 +92,15 @@ def honest_sets_dropped(history: History, with_spare: bool = False) -> Iterator[
         if not _is_judged(summary, liars | quarantined, missing, with_spare):
             continue
         honest = sorted(unmuted - liars - missing)
-        # They might have given any candidate all of their support.
+        # They might have given any candidate a whole vote.
         unknown = missing - quarantined if summary.strict else set(answer.unfinished)
         unknown = unknown - liars if summary.spare else set()
         seats = tuple(sorted(map(summary.members.index, [*honest, *unknown])))
+        cap = cap_in_support(summary.cap)
         if (key := (answer.epoch, seats)) not in cutoffs:
-            totals = np.array(epoch.support)[list(seats)].sum(axis=0)
+            totals = np.minimum(epoch.support, cap)[list(seats)].sum(axis=0)
             cutoffs[key] = int(np.sort(totals)[summary.rank - 1])
-        needed = cutoffs[key] - UNIT * len(unknown)
+        needed = cutoffs[key] - cap * len(unknown)
         if needed <= 0 and len(answer.answers) < summary.conditions:
             yield f"{answer.answer_id} lacks conditions, and the honest nodes would keep them all"
         elif answer.trace.candidates and (
@@ -112,7 +113,8 @@ def _dropped(
     answer: Answer, trace: Trace, epoch: EpochDetail, honest: list[str], cutoff: int
 ) -> list[str]:
     support = np.array([trace.support[name] for name in honest], np.uint16)
-    totals = sharpen(support, epoch.summary.power).sum(axis=0, dtype=int)
+    capped = sharpen(support, epoch.summary.power).clip(max=cap_in_support(epoch.summary.cap))
+    totals = capped.sum(axis=0, dtype=int)
     served = {kept.text for kept in answer.answers}
     pairs = zip(trace.candidates, totals.tolist(), strict=True)
     return [text for text, total in pairs if total >= cutoff and text not in served]

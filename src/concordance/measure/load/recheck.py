@@ -59,6 +59,7 @@ def _rule(detail: EpochDetail, *, any_missing: bool) -> Rule:
         np.array(detail.support, np.uint16),
         budget=epoch.budget,
         rank=epoch.rank,
+        cap=epoch.cap,
         muted=[epoch.members.index(name) for name in epoch.muted],
         strict=epoch.strict,
         spare=epoch.spare if any_missing else 0,  # which changes no other set, and takes long

@@ -1,0 +1,116 @@
+"""The choice of cap, its price in the rank, and the bound on sizes that it gives."""
+
+import asyncio
+import math
+from fractions import Fraction
+from functools import cache
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from concordance.epoch.record import Calibration, CalibrationQuestion, Member, Mute, ScoredQuestion
+from concordance.epoch.rule import EpochRule, Responses, rank_in
+from concordance.hub.epochs.tables import Tables
+from concordance.hub.muting.caps import CAPS, fewest_to_choose
+from concordance.hub.muting.tuning import tuned
+from concordance.merge.scaling import pack
+from tests.hub.made_up_epochs import CATALOGUE, open_question, record_for
+
+NODES, BUDGET, CHOICES, LIARS = 20, 4, 60, [2, 7, 11, 16]
+
+
+@cache
+def scored(count=2000, seed=0):
+    """Hospitals that mostly agree on each candidate's chance, which the answer is drawn from."""
+    dice, questions = np.random.default_rng(seed), []
+    for number in range(count):
+        levels = dice.normal(0, 3.5, CHOICES)
+        answer = int(np.argmax(levels + dice.gumbel(size=CHOICES)))
+        asked = CalibrationQuestion(str(number), tuple(map(str, range(CHOICES))), answer)
+        weights = np.exp(levels + dice.normal(0, 0.5, (NODES, CHOICES)))
+        questions.append(ScoredQuestion(asked, tuple(map(pack, weights))))
+    return tuple(questions)
+
+
+def epoch(questions, **changes):
+    calibration = Calibration(questions, ())
+    members = tuple(Member(str(node), "") for node in range(NODES))
+    outline = record_for(calibration, members=members, budget=BUDGET, spare=1, **changes)
+    record, _ = tuned(outline, calibration, (), None, 0)
+    return record, EpochRule(record, calibration)
+
+
+def mean_size(rule, liars=(), absent=()):
+    everything = np.full(CHOICES, 1024, "<u2").tobytes()
+
+    def size(each):
+        replies = [everything if node in liars else sent for node, sent in enumerate(each.replies)]
+        return len(
+            rule.decide([None if n in absent else e for n, e in enumerate(replies)], CHOICES)
+        )
+
+    return np.mean([size(each) for each in scored(600, seed=1)])
+
+
+def test_p7_the_chosen_cap_costs_little_and_keeps_liars_under_the_bound():
+    (record, capped), (_, plain) = epoch(scored()), epoch(scored(), cap_is_fixed=True)
+    assert record.cap in CAPS
+    assert mean_size(capped) <= 1.3 * mean_size(plain)
+    assert mean_size(plain, LIARS) == plain.size_bound == CHOICES
+    assert 0.85 * capped.size_bound < mean_size(capped, LIARS, [0]) < 1.05 * capped.size_bound
+    assert capped.size_bound < 2 * mean_size(capped)
+
+
+@pytest.mark.parametrize("given", [0, 8, 16, 64])
+def test_liars_that_make_low_caps_look_costly_do_not_escape_them(given):
+    def lie(each):
+        honest = np.frombuffer(b"".join(each.replies), "<u2").reshape(NODES, -1)
+        reach = honest.clip(max=given).sum(axis=0, dtype=int)
+        reach[reach > 0.7 * NODES * given] = reach[each.asked.answer] = -1
+        sent = np.zeros(CHOICES, "<u2")
+        sent[np.argsort(-reach)[:16]] = given
+        replies = [sent.tobytes() if n in LIARS else e for n, e in enumerate(each.replies)]
+        return ScoredQuestion(each.asked, tuple(replies))
+
+    _, rule = epoch(tuple(map(lie, scored())))
+    assert mean_size(rule, LIARS, [0]) < 3 * mean_size(epoch(scored())[1])
+
+
+def test_p1_the_risks_of_every_cap_and_every_muting_add_up_to_one_in_a_thousand():
+    record, questions = epoch(scored())[0], 2000
+
+    def risk(draft):
+        def chance(muted):
+            below = range(rank_in(draft, questions, muted))
+            return sum(math.comb(questions, n) * 19 ** (questions - n) for n in below)
+
+        groups = (math.comb(NODES - BUDGET, k) * chance(k) for k in range(BUDGET + 1))
+        return Fraction(sum(groups), 20**questions)
+
+    uncapped = replace(record, cap=1.0, risk_parts=2)
+    assert 0.0003 < len(CAPS) * risk(record) + risk(uncapped) <= 0.001
+
+
+def test_questions_that_cannot_pay_for_a_choice_get_no_cap_and_pay_nothing():
+    fewest = fewest_to_choose(0.05)
+    few, enough = (epoch(scored()[:count])[0] for count in (fewest - 1, fewest))
+    assert (few.cap, few.risk_parts, enough.risk_parts > 1, enough.rank > 0) == (1, 1, True, True)
+
+
+def test_p5_a_hub_builds_new_floors_when_only_the_cause_of_a_muting_changes():
+    dice = np.random.default_rng(0)
+    questions = tuple(open_question(dice, int(dice.integers(len(CATALOGUE)))) for _ in range(800))
+    calibration = Calibration(questions, (), catalogue=CATALOGUE)
+    causes = "down", "operator"
+    records = [record_for(calibration, muted=(Mute("node-0", e, "", 0, None),)) for e in causes]
+
+    def not_excluded(rule):
+        return [rule.not_excluded(Responses(each.replies), []) for each in questions]
+
+    async def from_one_cache():
+        tables = Tables(None)
+        return [await tables.rule(record, calibration) for record in records]
+
+    before, after = map(not_excluded, asyncio.run(from_one_cache()))
+    assert before != after == not_excluded(EpochRule(records[1], calibration))

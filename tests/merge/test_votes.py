@@ -1,0 +1,56 @@
+"""The rule with a cap on each node's support."""
+
+import numpy as np
+import pytest
+
+from concordance import ConcordanceError, Merger
+from concordance.merge.rule import Rule
+from tests.merge import specification
+from tests.merge.cases import KINDS
+from tests.merge.test_silence import BUDGET, NODES, QUESTIONS, RANK, case, decide, mask, silence
+
+CAPS = {0.001: 1, 0.01: 10, 0.1: 102, 0.6: 614}
+
+
+@pytest.mark.parametrize(("cap", "most"), CAPS.items())
+@pytest.mark.parametrize("kind", KINDS)
+def test_p1_a_capped_rule_equals_brute_force_and_contains_the_plain_set(kind, cap, most):
+    dice, calibration, support = case(kind, most)
+    rule = Rule(calibration, budget=BUDGET, rank=RANK, spare=2, cap=cap)
+    plain = Merger(calibration.clip(max=most), BUDGET, rank=RANK)
+    assert rule.smallest_cutoff == plain.smallest_cutoff
+    for _ in range(4):
+        statuses = silence(dice)
+        kept = specification.keep_with_spare(calibration, support, BUDGET, RANK, 2, *statuses, most)
+        assert mask(decide(rule, support, *statuses)).tolist() == kept.tolist()
+        assert kept[plain.keep(support.clip(max=most), [n for e in statuses for n in e])].all()
+
+
+@pytest.mark.parametrize(("spare", "strict"), [(0, False), (0, True), (2, False), (2, True)])
+@pytest.mark.parametrize("table", [False, True])
+@pytest.mark.parametrize("kind", KINDS)
+def test_p7_no_reply_or_stall_does_more_than_a_vote_for_everything(kind, table, spare, strict):
+    dice, calibration, truth = case(kind)
+    settings = {"spare": spare, "strict": strict, "table": table, "cap": 0.3}
+    rule = Rule(calibration, budget=BUDGET, rank=RANK, **settings)
+    for _ in range(10):
+        *liars, absent = dice.permutation(NODES)[: dice.integers(2, 5)].tolist()
+        worst, sent = truth.copy(), truth.copy()
+        worst[liars], sent[liars] = 307, dice.choice([0, 100, 307, 1024], (len(liars), QUESTIONS))
+        bound = mask(decide(rule, worst, [absent]))
+        assert np.flatnonzero(bound).tolist() == rule.kept_against(truth, liars, [absent])
+        unfinished = liars[: dice.integers(len(liars) + 1)]
+        assert bound[mask(decide(rule, sent, [absent], unfinished))].all()
+
+
+def test_order_uses_the_whole_support_and_margins_the_capped():
+    rule = Rule(np.full((4, 10), 500, np.uint16), budget=1, rank=1, cap=0.01)
+    replies = [np.array([20, 900, 3], "<u2").tobytes()] * 4
+    assert rule.decide(replies, 3) == [(1, 2700), (0, 60)]
+    assert rule.margins(replies, 3) == [(40, 0), (40, 0), (12, 21)]
+
+
+@pytest.mark.parametrize("cap", [0, 0.0009, 1.01, float("nan")])
+def test_a_cap_that_is_no_share_of_a_unit_is_refused(cap):
+    with pytest.raises(ConcordanceError, match="the cap must be"):
+        Rule(np.ones((4, 10), np.uint16), budget=1, rank=1, cap=cap)
