@@ -11,7 +11,7 @@ from tests.end_to_end.switchable import FACTORY, switch
 
 def test_p5_p6_answers_show_each_status_and_explain_gives_the_same_set(make_cluster):
     cluster = make_cluster(hubs=1, scorer=FACTORY)
-    assert calibrate(cluster).spare == 1
+    assert calibrate(cluster, cap=1).spare == 1  # so that an unfinished node always shows
     muted = cluster.status("hub-0").epoch.muted
     away, other, *_ = (name for name in cluster.nodes if name not in muted)
     asked = labelled(cluster)[0]

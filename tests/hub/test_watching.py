@@ -30,7 +30,7 @@ def test_p1_spot_checks_notice_more_liars_than_the_budget(make_cluster, small_wo
 def test_p1_lists_that_run_longer_than_at_calibration_raise_an_alert_until_they_stop(make_cluster):
     cluster = make_cluster(hubs=1)
     cases = labelled(cluster, "calibration")
-    long, rest = cases[:150], cases[150:450]
+    long, rest = cases[:200], cases[200:500]
     short = [msgspec.structs.replace(each, candidates=[each.answer, "other"]) for each in rest]
     with Client.from_profile(cluster.profile) as client:
         client.calibrate(CalibrationRequest(questions=[*long, *short], force=True))

@@ -96,7 +96,7 @@ def test_in_an_open_epoch_liars_lie_and_the_measuring_commands_work(make_cluster
     cluster = make_cluster(hubs=1, start=False)
     cluster.configure("hub-0", automatic_muting=False)
     cluster.up()
-    calibrate(cluster, 400, catalogue=read_catalogue(cluster.workload / "catalogue.jsonl"))
+    calibrate(cluster, 400, cap=1, catalogue=read_catalogue(cluster.workload / "catalogue.jsonl"))
     rows = [
         {"question": each.question, "answer": each.answer, "candidates": [each.answer]}
         for each in labelled(cluster)[:60]

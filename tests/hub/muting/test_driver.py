@@ -81,11 +81,11 @@ def run_until(muting, condition):
     asyncio.run(main())
 
 
-@pytest.mark.parametrize("format_version", [1, 2])
+@pytest.mark.parametrize("format_version", [1, 2, 3])
 @pytest.mark.parametrize("by_hand", [False, True])
 def test_p1_every_muting_is_saved_with_the_rank_that_pays_for_it(tmp_path, format_version, by_hand):
     stage = Stage()
-    epochs = Epochs(stage, format_version=format_version, spare=0)
+    epochs = Epochs(stage, format_version=format_version, spare=0, cap_is_fixed=False)
     muting = driver.Muting(epochs, StandingOrders(tmp_path), on_by_default=True)
     if by_hand:
         for name in LIAR_NAMES:

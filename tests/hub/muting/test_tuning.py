@@ -5,8 +5,9 @@ import pytest
 from msgspec.structs import replace
 
 from concordance.epoch.record import Calibration, Member
+from concordance.hub.muting.caps import expected_sizes
 from concordance.hub.muting.terms import LONGEST_TERM_S, Mutes, has_served
-from concordance.hub.muting.tuning import expected_sizes, tuned
+from concordance.hub.muting.tuning import tuned
 from concordance.measure.support_table import SupportTable
 from concordance.merge.rank import rank
 from tests.hub.muting.stage import heldout, honest_consortium, labelled, names

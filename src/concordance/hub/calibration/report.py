@@ -8,8 +8,8 @@ from statistics import fmean
 from concordance.epoch.record import Calibration, EpochRecord, ScoredQuestion
 from concordance.epoch.rule import EpochRule, questions_for_table, support_for_answers
 from concordance.hub.calibration.scoring import answered_shares
-from concordance.hub.muting.caps import Forecast, fewest_to_choose
-from concordance.hub.muting.tuning import expected_sizes, most_muted
+from concordance.hub.muting.caps import Forecast, expected_sizes, fewest_to_choose
+from concordance.hub.muting.tuning import most_muted
 from concordance.merge.errors import OverBudget
 from concordance.merge.rank import fewest_questions
 from concordance.merge.scaling import UNIT

@@ -77,6 +77,17 @@ class Forecast:
         return float(self._weights @ estimate.keeps(votes(candidates, draft.cap).T))
 
 
+def expected_sizes(
+    draft: EpochRecord, calibration: Calibration, muted: int, times: int = 1
+) -> tuple[float, float]:
+    """Mean sizes as it is, and once liars are muted up to `muted`. They may be any nodes."""
+    forecast = Forecast(draft, calibration, times)
+    nodes = _with_standouts_replaced(forecast.suspicion(draft), draft.budget)
+    more = muted - sum(mute.cause != "down" for mute in draft.muted)
+    liars = np.linspace(0, len(nodes), more + 2)[1:-1].astype(int)
+    return forecast.size(draft), forecast.size(draft, np.delete(nodes, liars))
+
+
 def with_chosen_cap(draft: EpochRecord, calibration: Calibration) -> EpochRecord:
     """Of the caps that cost little with no attack, the one with the smallest sets under attacks."""
     if questions_for_table(draft, calibration) < fewest_to_choose(draft.alpha):

@@ -2,11 +2,9 @@
 
 from collections.abc import Collection
 
-import numpy as np
-
 from concordance.epoch.record import Calibration, EpochRecord
 from concordance.epoch.rule import questions_for_table, rank_in
-from concordance.hub.muting.caps import Forecast, costliest, with_chosen_cap
+from concordance.hub.muting.caps import costliest, with_chosen_cap
 from concordance.hub.muting.terms import Mutes
 
 
@@ -47,16 +45,3 @@ def tuned(
 def most_muted(record: EpochRecord, questions: int) -> int:
     """How many nodes this many questions can pay to mute."""
     return max(n for n in range(record.budget + 1) if not n or rank_in(record, questions, n))
-
-
-def expected_sizes(
-    draft: EpochRecord, calibration: Calibration, muted: int, times: int = 1
-) -> tuple[float, float]:
-    """Mean sizes on the calibration's questions: as it is, and with suspects muted up to `muted`.
-
-    They are for a calibration with `times` as many questions of the same kind.
-    """
-    forecast = Forecast(draft, calibration, times)
-    more = muted - sum(mute.cause != "down" for mute in draft.muted)
-    suspects = np.argsort(-forecast.suspicion(draft))
-    return forecast.size(draft), forecast.size(draft, suspects[more:])
