@@ -1,0 +1,42 @@
+# Code systems, and when words may stand in for a code
+
+**Decision:** match codes by keys that carry their system, and decide what else labels a note from the entry's
+own system alone.
+
+## The problem
+
+Codes were compared as bare strings, so ICD-9's `E8490` was cystic fibrosis. A code's display name was searched as
+text, so pulmonary hypertension was hypertension. And any diagnosis at all, even `unknown`, hid the note's text.
+Each is now a case in `tests/search/test_codes.py`.
+
+## Where a catalogue names its system
+
+| Option | Why not |
+|---|---|
+| A `system` field in `Condition` | Released nodes and hubs refuse unknown fields, so they could not read the catalogue during an upgrade |
+| The system inside the id | Callers see ids, and labelled cases give them |
+| A synonym `SYSTEM\|id`: chosen | |
+
+The synonym changes no format and no digest, and an old node just finds no mention of it. It also lets one condition
+have codes in several systems. ICD-10 needs none, so most catalogues are as they were.
+
+## When the text counts
+
+The natural rule is that the text counts if none of the note's codes is in the catalogue. I did not build it, for two
+reasons. A note coded I27.20 says "pulmonary hypertension" in its text too, which would bring back the display name's
+fault. And one entry would then change another's group, so an added code could take one patient out of it.
+
+So the rule asks only whether the note's diagnoses *could* have matched this entry. Indexing stores a few signs with
+each note, and an entry's systems say which signs hide which part. With lists, whose candidates have no code, the text of a
+note that has only codes now counts in full. Sets on `concordance synth` went from 4.88 to 4.56 at 4,000 notes a
+hospital, and from 3.09 to 2.86 at 20,000.
+
+My first design let any code override a display name. That breaks a catalogue whose ids are row numbers, which can
+only be matched by name. So a code decides only for an entry whose system is named or is plain from its shape.
+
+## What is not solved
+
+- The signs are for a whole note. If one diagnosis has a described ICD-10 code, another that has only a name is ignored
+  for entries in ICD-10.
+- A bare `E8490` is a valid shape in both ICD-9 and ICD-10. Telling them apart needs the lists of valid codes.
+- SNOMED CT's hierarchy is not known, so a SNOMED entry matches only its own code and those in its synonyms.
