@@ -65,6 +65,8 @@ The other token's median wait is 130 to 190 ms while it shares a queue with the 
 3. **Plug-ins first had no weights**, so that a cheap one would not be held to three new lists at once. The built-in scorer, wrapped as
    a plug-in, then gave the other token 342 of 450 answers under new candidates, and only 185 whole. With the weights
    divided by 32 it gave 399 and 384. Before any change it gave 97 and 38.
+4. **A question that went past a plug-in's full room was not charged to it.** The room then seemed to open again at once, which
+   doubled the bound on what is out. A test of 100 tokens caught it on a busy machine. Such a question is now a debt.
 
 ## What is still missed
 

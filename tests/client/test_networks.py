@@ -8,8 +8,10 @@ import pytest
 from concordance import AsyncClient, Client
 from concordance.client.errors import Unreachable
 from concordance.client.profile import Profile
+from concordance.hub.config import TokenEntry
 from concordance.hub.http import connection
-from concordance.hub.http.bodies import as_json, as_problem
+from concordance.hub.http.actions import RepeatedActions
+from concordance.hub.http.bodies import ReceivedRequest, as_json, as_problem
 from concordance.hub.http.tls import HttpsCertificate
 from concordance.hub.refusal import HubRefusal
 from concordance.wire import api
@@ -19,8 +21,12 @@ from tests.hub.http_stage import serving, write_certificate
 
 
 def hub_that(act):
+    actions, token = RepeatedActions(), TokenEntry("admin", "admin", "0" * 64)
+
     async def application(head, caller):
-        return as_json(status()) if head.method == "GET" else await act()
+        if head.method == "GET":
+            return as_json(status())
+        return await actions.run(lambda *_: act(), ReceivedRequest(head, caller, {}), token)
 
     return application
 

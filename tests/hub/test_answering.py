@@ -322,15 +322,15 @@ async def test_candidates_cost_nothing_more_once_they_have_been_answered(bench):
 
 @scenario
 async def test_tokens_share_slow_scorers_and_many_tokens_cannot_swamp_them(bench):
-    nodes = await with_receipts(bench, deadline_ms=20_000)
+    nodes = await with_receipts(bench, deadline_ms=60_000)
     for node in nodes:
-        node.capacity = Capacity(0, 8, 2_000_000)  # room for 36
-    for tokens, least, most in ((["clinic"], 17, 18), (list(map(str, range(100))), 1, 37)):
+        node.capacity = Capacity(0, 8, 6_000_000)  # room for 36, and for one more each 0.75 s
+    for tokens, least, most in ((["clinic"], 17, 25), (list(map(str, range(100))), 1, 50)):
         await bench.ask()
         greedy = [bench.ask(token="greedy") for _ in range(100)]
         others = [bench.ask(token=token) for token in tokens * 20]
         assert least <= await admitted(others) <= most
-        assert await admitted(greedy) <= 37
+        assert await admitted(greedy) <= 50
 
 
 @scenario

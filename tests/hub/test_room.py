@@ -28,6 +28,14 @@ def test_a_burst_is_admitted_only_as_far_as_slow_scorers_can_finish_it_in_good_t
     assert admitted(room, 0.1) == 10
 
 
+def test_questions_that_go_with_no_room_are_paid_for_before_any_more():
+    room = room_with([Capacity(0, 1, 10_000)] * 40)
+    admitted(room, 0)
+    for _ in range(8):
+        room.take(0)
+    assert admitted(room, 0.1) == 2
+
+
 def test_questions_from_other_hubs_take_up_room():
     assert admitted(room_with([Capacity(15, 1, 10_000)] * 40), 0) == 1
 

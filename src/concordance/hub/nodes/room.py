@@ -65,10 +65,10 @@ class Room:
             self._bucket, self._is_stale = self._estimate(now_s, panel), False
 
     def take(self, now_s: float) -> None:
-        """Counts one more question, whether or not there was room for it."""
+        """Counts one more question, as a debt if there was no room for it."""
         self.admitted += 1
-        if self._bucket:
-            self._bucket.take(now_s)
+        if self._bucket and not self._bucket.take(now_s):
+            self._bucket.add(-1)
 
     def _estimate(self, now_s: float, panel: Panel) -> Bucket | None:
         """The tolerated nodes are left out of each figure, so liars can't shut the door."""
