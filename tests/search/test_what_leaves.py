@@ -51,12 +51,13 @@ def test_only_rounded_scores_a_fingerprint_and_its_date_leave_a_node(tmp_path, m
             sent = untyped_messages(link)
             hello, standing, reply = next(sent), next(sent), next(sent)
             cluster.stop(NODE)
-            assert list(sent) == []
+            [farewell] = sent
     assert hello == {"protocol": PROTOCOL, "version": __version__}
     fingerprint = standing[3][0]
     [manifest] = cluster.config(NODE).data_dir.glob("snapshots/*/snapshot.json")
     snapshot = [fingerprint, manifest.stat().st_mtime_ns // 10**9, False]
-    assert standing == [STANDING, None, False, [fingerprint], [], True, [snapshot], True]
+    assert standing == [STANDING, None, False, [fingerprint], [], True, [snapshot], True, False]
+    assert farewell == [*standing[:3], [], *standing[4:]]
     assert re.fullmatch("[0-9a-f]{32}", fingerprint)
     flu, gout, mumps = struct.unpack("<3H", reply.pop())
     assert reply == [REPLY, 7, False]

@@ -21,7 +21,7 @@ from concordance.wire.messages import Probe, Receipt
 _LAST_READ_S = 0.001
 _STALL_SHARE = 0.25  # of the deadline: a timer this late shows that the hub itself stood still
 _MOST_RESTARTS = 2
-_MOST_GRACE_SHARE = 1 / 16  # of the deadline
+_MOST_GRACE_SHARE = 1 / 8  # of the deadline
 
 
 @dataclass(slots=True, eq=False)
