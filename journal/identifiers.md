@@ -25,7 +25,7 @@ for the clinical text that they would catch:
 
 The first patterns were written before they met NegEx, Phenopackets or Synthea's notes. They raised no alarm in
 those 11,635 texts, and caught 311 of 494 made-up identifiers. After I added four of the missed wordings they
-caught 349, with no alarm still. That rate says little: the wordings are model-written, and several are there
+caught 362, with no alarm still. That rate says little: the wordings are model-written, and several are there
 because I knew that they would be missed. Bare names are the weakest, at a third. The NegEx sentences are the only
 real clinical prose here, so false alarms in a real clinic are unmeasured.
 

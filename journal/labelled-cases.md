@@ -56,5 +56,5 @@ mellitus, type 2". Long notes match that by chance, and a question may list ever
 the matches with another case's answer. The general hospital then has 11 in 10,000. `synth`, Banking77, CLINC150
 and Phenopackets have none. The last three have a code in each label, which their questions never hold.
 
-The operator's word is not stored. So stored cases are checked at each calibration, which also catches those
-that an older version took.
+The operator's word needs no field in the record. Cases in an epoch of format 3 have passed this check, so if
+many name their diagnosis, the operator allowed it. Those of an older epoch are checked at the next calibration.

@@ -63,7 +63,14 @@ def test_p3_racing_hubs_end_in_one_agreed_epoch(make_rig, hubs):
 @pytest.mark.parametrize("with_file", [False, True])
 @pytest.mark.parametrize(
     "change",
-    [{"add": True}, {"strict": True}, {"budget": 1}, {"spare": 1}, {"deadline_ms": 1_234}],
+    [
+        {"add": True},
+        {"strict": True},
+        {"budget": 1},
+        {"spare": 1},
+        {"cap": 0.1},
+        {"deadline_ms": 1_234},
+    ],
     ids=str,
 )
 def test_a_slow_calibration_keeps_what_another_hub_acknowledged(make_rig, change, with_file):
@@ -81,7 +88,11 @@ def test_a_slow_calibration_keeps_what_another_hub_acknowledged(make_rig, change
     last = rig.cluster.status("hub-0").epoch
     assert last.questions == (500 if added else 300)
     for setting in change.keys() - {"add"}:
-        assert getattr(last, setting) == change[setting]
+        assert (
+            getattr(last, setting)
+            == getattr(acknowledged, setting)
+            == pytest.approx(change[setting], rel=0.01)
+        )
 
 
 @pytest.mark.parametrize("cut_while_scoring", [False, True])

@@ -97,3 +97,9 @@ def test_cases_that_name_their_diagnosis_need_the_operators_word_when_added_or_s
     stored = as_stored(questions_for(allowed, stored, 0.05))
     with pytest.raises(HubRefusal, match="20 of 180 cases"):
         questions_for(CalibrationRequest(), stored, 0.05)
+    assert (
+        len(questions_for(CalibrationRequest(), stored, 0.05, stored_was_checked=True).cutoff)
+        == 180
+    )
+    with pytest.raises(HubRefusal, match="20 of 20 cases"):
+        questions_for(CalibrationRequest(notes), stored, 0.05, stored_was_checked=True)

@@ -6,7 +6,7 @@ so the wordings that can be only one patient's show how much was copied, and the
 """
 
 from collections import Counter
-from collections.abc import Hashable, Sequence
+from collections.abc import Sequence
 from math import gcd
 from statistics import fmean, median_low
 
@@ -17,7 +17,7 @@ _WORDS_OF_ONE_PATIENT = 6
 _STRAY_COPIES = 3
 _CASES_IN_A_COPIED_FILE = 5
 
-Case = tuple[str, Hashable]  # a question and its answer
+Case = tuple[str, str]  # a question and its answer
 
 
 def originals(cases: Sequence[Case]) -> list[int]:
@@ -74,4 +74,4 @@ def _patients(rows: Counter[Case]) -> dict[Case, int]:
 
 
 def _folded(cases: Sequence[Case]) -> list[Case]:
-    return [(fold(question), answer) for question, answer in cases]
+    return [(fold(question), fold(answer)) for question, answer in cases]

@@ -84,7 +84,7 @@ def read_questions(
     if not (questions or identifying):
         raise UnreadableFile(f"{path}: the file holds no questions")
     indices: dict[int, int] = {}
-    cases = [(each.question, _fold(each.answer)) for each in questions]
+    cases = [(each.question, each.answer) for each in questions]
     rows = [indices.setdefault(original, len(indices)) for original in originals(cases)]
     return QuestionFile([questions[at] for at in indices], len(rows) - len(indices), rows)
 

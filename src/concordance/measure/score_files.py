@@ -18,7 +18,8 @@ import msgspec
 from concordance.durable import write_durably
 from concordance.epoch.record import CalibrationQuestion, ScoredQuestion
 from concordance.errors import ConcordanceError
-from concordance.files.copies import Case, also_in
+from concordance.files.copies import also_in
+from concordance.hub.calibration.questions import cases_of
 from concordance.measure.support_table import SupportTable
 from concordance.merge.scaling import UNIT, fits
 from concordance.merge.sparse import MOST_NAMED, fits_sparse
@@ -55,7 +56,8 @@ class ScoreFolder:
     def _table(self, parts: Iterable[str]) -> SupportTable:
         records: list[ScoredQuestion] = []
         for scored in map(self.parts.__getitem__, parts):
-            found = zip(scored, also_in(self._cases(scored), self._cases(records)), strict=True)
+            cases = (cases_of((r.asked for r in rs), self.catalogue) for rs in (scored, records))
+            found = zip(scored, also_in(*cases), strict=True)
             records += [each for each, is_there in found if not is_there]
         if len(records) * len(self.nodes) * self._widest(records) > _MOST_CELLS:
             raise ConcordanceError(
@@ -63,10 +65,6 @@ class ScoreFolder:
                 f"{2 * _MOST_CELLS >> 30} GiB; use fewer questions"
             )
         return SupportTable.from_records(records, len(self.nodes), self.catalogue)
-
-    def _cases(self, records: Sequence[ScoredQuestion]) -> list[Case]:
-        texts = self.catalogue.texts if self.catalogue else ()
-        return [(r.asked.question, (texts or r.asked.candidates)[r.asked.answer]) for r in records]
 
     def _widest(self, records: Sequence[ScoredQuestion]) -> int:
         """Roughly, for open questions."""

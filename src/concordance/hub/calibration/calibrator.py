@@ -111,10 +111,16 @@ class Calibrator:
     ) -> _Plan:
         previous, stored = newest or (None, None)
         questions = await asyncio.to_thread(
-            questions_for, request, stored, self._config.alpha, first and first.calibration
+            questions_for,
+            request,
+            stored,
+            self._config.alpha,
+            first and first.calibration,
+            stored_was_checked=previous is not None and previous.format_version > 2,
         )
         panel = self._panel(request, previous, questions)
-        outline = self._outline(request, previous, questions, panel)
+        cap = _fixed_cap(request, first.record if first else None, previous)
+        outline = self._outline(request, previous, questions, panel, cap)
         return _Plan(request, first, newest, questions, panel, outline)
 
     async def _require_current(self, plan: _Plan, newest: Epoch | None) -> None:
@@ -183,9 +189,10 @@ class Calibrator:
         previous: EpochRecord | None,
         questions: CalibrationPlan,
         panel: Panel,
+        cap: float | None,
     ) -> EpochRecord:
         """All of the record that is fixed before any score is seen."""
-        alpha, bands, cap = self._config.alpha, questions.bands, _fixed_cap(request, previous)
+        alpha, bands = self._config.alpha, questions.bands
         return EpochRecord(
             number=0,
             parent=0,
@@ -258,12 +265,13 @@ def _can_be_saved_unbuilt(draft: EpochRecord, calibration: Calibration) -> bool:
     )
 
 
-def _fixed_cap(request: CalibrationRequest, previous: EpochRecord | None) -> float | None:
-    """A cap that the operator gave stays until the questions are replaced."""
+def _fixed_cap(
+    request: CalibrationRequest, first: EpochRecord | None, previous: EpochRecord | None
+) -> float | None:
+    """A cap that the operator gave stays until a later request replaces the questions."""
+    at_first, now = (each.cap if each and each.cap_is_fixed else None for each in (first, previous))
     keeps_questions = request.questions is None or request.add
-    if request.cap is None and keeps_questions and previous and previous.cap_is_fixed:
-        return previous.cap
-    return request.cap
+    return request.cap or (now if keeps_questions or now != at_first else None)
 
 
 def _spare(request: CalibrationRequest, previous: EpochRecord | None, budget: int) -> int:

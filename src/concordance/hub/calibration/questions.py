@@ -1,12 +1,12 @@
 """Checks labelled questions, and joins them with those that are stored."""
 
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 from concordance.epoch.lengths import length_bands
 from concordance.epoch.record import Calibration, CalibrationQuestion, LengthBand, ScoredQuestion
-from concordance.files.copies import Case, also_in, originals
+from concordance.files.copies import also_in, originals
 from concordance.files.giveaways import objection_to_giveaways
 from concordance.hub.muting.caps import fewest_to_choose
 from concordance.hub.refusal import HubRefusal, refuse_identifiers
@@ -56,58 +56,54 @@ def questions_for(
     stored: Calibration | None,
     alpha: float,
     first: Calibration | None = None,
+    *,
+    stored_was_checked: bool = False,
 ) -> CalibrationPlan:
     """What the request gives, with the stored calibration standing in for what it leaves out.
 
     `first` was stored when the request came. A file replaces that, and not what was added since.
+    If checked cases name their diagnoses, the operator allowed it, and that stays with them.
     """
     default, catalogue = _default_and_catalogue(request, stored)
     refuse_identifiers("the default list", "", default)
-    identifying: list[LabelledQuestion] = []  # which an older hub stored
-    given = _without_copies(all_as_asked(request.questions or (), default, catalogue))
+    has_strata = bool(catalogue and catalogue.strata)
+    if request.extra_questions and not has_strata:
+        raise HubRefusal("invalid_request", "extra cases need a catalogue that has a stratum")
+    given, given_extra = (
+        _without_copies(all_as_asked(labelled or (), default, catalogue, noun), catalogue)
+        for labelled, noun in (
+            (request.questions, "question"),
+            (request.extra_questions, "extra case"),
+        )
+    )
+    adds = request.add or request.questions is None
+    old: Sequence[ScoredQuestion] = ()
+    old_extra = stored.extra if stored and has_strata and request.extra_questions is None else ()
+    if stored:
+        old = stored.cutoff + stored.set_aside if adds else _added(first or stored, stored)
+    elif adds:
+        raise HubRefusal("not_calibrated", "no questions are stored yet; give a file of them")
+    kept, kept_extra = (
+        _asked_again(each, stored, default, catalogue) if stored else []
+        for each in (old, old_extra)
+    )
+    newer, older = (given, kept) if adds else (kept, given)
+    questions = newer + _not_in(older, newer, catalogue)
+    extras = _not_in(given_extra + kept_extra, questions, catalogue)
 
-    def again(scored: Sequence[ScoredQuestion]) -> list[CalibrationQuestion]:
-        labelled: list[LabelledQuestion] = []
-        for each in _labelled_again(scored, stored, catalogue) if stored else ():
-            is_identifying = identifiers_in(each.question, each.candidates or ())
-            (identifying if is_identifying else labelled).append(each)
-        return all_as_asked(labelled, default, catalogue, "stored question")
-
-    newer, older = given, []
-    if request.questions is None or request.add:
-        if stored is None:
-            raise HubRefusal("not_calibrated", "no questions are stored yet; give a file of them")
-        older = again(stored.cutoff + stored.set_aside)
-    elif stored and first and stored is not first:
-        newer, older = again(_added(first, stored)), given
-    questions = newer + _not_in(older, newer)
-
-    extra = []
-    if catalogue and catalogue.strata and request.extra_questions is None:
-        extra = again(stored.extra if stored else ())
-    elif request.extra_questions:
-        if not (catalogue and catalogue.strata):
-            raise HubRefusal("invalid_request", "extra cases need a catalogue that has a stratum")
-        extra = _without_copies(all_as_asked(request.extra_questions, (), catalogue, "extra case"))
-    extras = _not_in(extra, questions)
-    if not request.allow_named_diagnoses:
-        for part in (given, questions, extras):
-            _refuse_giveaways(part, catalogue)
+    objection = _objection_to(catalogue, given, questions, extras)
+    if objection and not request.allow_named_diagnoses:
+        asked = [[each.asked for each in part] for part in (old, old_extra)]
+        if not (stored and stored_was_checked and _objection_to(stored.catalogue, *asked)):
+            raise HubRefusal("invalid_request", objection)
     notes = []
-    if identifying:
-        notes.append(f"{len(identifying):,} stored cases were left out, as they identify patients")
+    if identifying := len(old) + len(old_extra) - len(kept) - len(kept_extra):
+        notes.append(f"{identifying:,} stored cases were left out, as they identify patients")
         if len(questions) < fewest_questions(alpha):
             raise HubRefusal("invalid_request", f"{notes[0]}; give a file of cases that don't")
-    bands = () if catalogue else _bands(questions, alpha)
-    if bands and len(default) > bands[-1].longest:
-        raise HubRefusal(
-            "invalid_request",
-            f"the default list has {len(default)} candidates, and too few of these questions have "
-            f"a list over {bands[-1].longest}; leave their own lists out, or use --own-lists",
-        )
-    rows = len(request.questions or ()) + len(request.extra_questions or extra)
-    rows += len(newer) + len(older) - len(given)
-    repeats = rows - len(questions) - len(extras)
+    bands = () if catalogue else _bands(questions, default, alpha)
+    offered = request.questions or (), request.extra_questions or (), kept, kept_extra
+    repeats = sum(map(len, offered)) - len(questions) - len(extras)
     return CalibrationPlan(questions, extras, default, catalogue, bands, repeats, notes)
 
 
@@ -127,47 +123,57 @@ def all_as_asked(
     return questions
 
 
-def _refuse_giveaways(
-    questions: Sequence[CalibrationQuestion], catalogue: Catalogue | None
-) -> None:
+def cases_of(
+    questions: Iterable[CalibrationQuestion], catalogue: Catalogue | None
+) -> list[tuple[str, str]]:
+    """Each question's text, with that of its answer."""
     texts = catalogue.texts if catalogue else ()
-    cases = [(each.question, (texts or each.candidates)[each.answer]) for each in questions]
-    if objection := objection_to_giveaways(cases, catalogue):
-        raise HubRefusal("invalid_request", objection)
+    return [(each.question, (texts or each.candidates)[each.answer]) for each in questions]
 
 
-def _cases(questions: Sequence[CalibrationQuestion]) -> list[Case]:
-    return [
-        (each.question, fold(each.candidates[each.answer]) if each.candidates else each.answer)
-        for each in questions
-    ]
+def _objection_to(catalogue: Catalogue | None, *parts: Sequence[CalibrationQuestion]) -> str | None:
+    found = (objection_to_giveaways(cases_of(part, catalogue), catalogue) for part in parts)
+    return next(filter(None, found), None)
 
 
-def _without_copies(questions: Sequence[CalibrationQuestion]) -> list[CalibrationQuestion]:
-    return [questions[at] for at in dict.fromkeys(originals(_cases(questions)))]
+def _without_copies(
+    questions: Sequence[CalibrationQuestion], catalogue: Catalogue | None
+) -> list[CalibrationQuestion]:
+    return [questions[at] for at in dict.fromkeys(originals(cases_of(questions, catalogue)))]
 
 
 def _not_in(
-    questions: Sequence[CalibrationQuestion], others: Sequence[CalibrationQuestion]
+    questions: Sequence[CalibrationQuestion],
+    others: Sequence[CalibrationQuestion],
+    catalogue: Catalogue | None,
 ) -> list[CalibrationQuestion]:
-    found = also_in(_cases(questions), _cases(others))
+    found = also_in(cases_of(questions, catalogue), cases_of(others, catalogue))
     return [each for each, is_there in zip(questions, found, strict=True) if not is_there]
 
 
 def _added(first: Calibration, stored: Calibration) -> list[ScoredQuestion]:
     """What `stored` has beyond `first`, unless it has replaced that."""
     before, now = (
-        [(s.asked.question, each.answer_text(s.asked)) for s in each.cutoff + each.set_aside]
+        cases_of((scored.asked for scored in each.cutoff + each.set_aside), each.catalogue)
         for each in (first, stored)
     )
-    if not all(also_in(before, now)):
+    if stored is first or not all(also_in(before, now)):
         return []
     found = zip(stored.cutoff + stored.set_aside, also_in(now, before), strict=True)
     return [each for each, is_old in found if not is_old]
 
 
-def _bands(questions: Sequence[CalibrationQuestion], alpha: float) -> tuple[LengthBand, ...]:
-    return length_bands((len(each.candidates) for each in questions), fewest_to_choose(alpha))
+def _bands(
+    questions: Sequence[CalibrationQuestion], default: Sequence[str], alpha: float
+) -> tuple[LengthBand, ...]:
+    bands = length_bands((len(each.candidates) for each in questions), fewest_to_choose(alpha))
+    if bands and len(default) > bands[-1].longest:
+        raise HubRefusal(
+            "invalid_request",
+            f"the default list has {len(default)} candidates, and too few of these questions have "
+            f"a list over {bands[-1].longest}; leave their own lists out, or use --own-lists",
+        )
+    return bands
 
 
 def _default_and_catalogue(
@@ -189,10 +195,13 @@ def _default_and_catalogue(
     return tuple(without_respellings(stored.default_candidates)), stored.catalogue
 
 
-def _labelled_again(
-    scored: Sequence[ScoredQuestion], stored: Calibration, catalogue: Catalogue | None
-) -> list[LabelledQuestion]:
-    """Stored questions as a file would give them. An answer's id outlasts a change of its text."""
+def _asked_again(
+    scored: Sequence[ScoredQuestion],
+    stored: Calibration,
+    default: Sequence[str],
+    catalogue: Catalogue | None,
+) -> list[CalibrationQuestion]:
+    """Stored questions, less any with identifiers. An answer's id outlasts a change of its text."""
 
     def answer(asked: CalibrationQuestion) -> str:
         if stored.catalogue and catalogue:
@@ -201,10 +210,12 @@ def _labelled_again(
                 return code
         return stored.answer_text(asked)
 
-    return [
-        LabelledQuestion(each.asked.question, answer(each.asked), [*each.asked.candidates] or None)
-        for each in scored
+    labelled = [
+        LabelledQuestion(asked.question, answer(asked), [*asked.candidates] or None)
+        for asked in (each.asked for each in scored)
+        if not identifiers_in(asked.question, asked.candidates)
     ]
+    return all_as_asked(labelled, default, catalogue, "stored question")
 
 
 def _open(labelled: LabelledQuestion, catalogue: Catalogue, place: str) -> CalibrationQuestion:

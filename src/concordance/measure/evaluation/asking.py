@@ -57,8 +57,8 @@ async def _seen(
     """For each, whether the calibration used it, or None if that can't be checked."""
     if client.profile.admin_token:
         with suppress(Refusal):
-            used = [(text, None) for text in await client.calibration_questions(epoch)]
-            return also_in([(each.question, None) for each in questions], used)
+            used = [(text, "") for text in await client.calibration_questions(epoch)]
+            return also_in([(each.question, "") for each in questions], used)
     return None
 
 
