@@ -1,8 +1,10 @@
 """The rule that an epoch's record describes: its table, and floors for strata and long lists."""
 
+import math
 from collections.abc import Iterable, Sequence
 from functools import cached_property
 from operator import itemgetter
+from statistics import fmean
 from typing import NamedTuple
 
 import numpy as np
@@ -89,6 +91,7 @@ class EpochRule:
         muted = {mute.name for mute in record.muted}
         self._muted = [seat for seat, member in enumerate(record.members) if member.name in muted]
         cutoff = calibration.cutoff
+        self._mean_choices = fmean(calibration.choices(each.asked) for each in cutoff)
         support = support_for_answers(cutoff + calibration.extra, record.power)
         self._answer_support = support[:, : len(cutoff)]
         self._table = self._rule(record, self._answer_support, record.rank, table=True)
@@ -145,6 +148,11 @@ class EpochRule:
             held, lifted, nodes, record.budget, 0 if record.strict else record.spare
         )
         return round(max(size(*each) for each in cases), 2)
+
+    @property
+    def useful_bound(self) -> float:
+        """`size_bound`, or infinity if it is over half of the candidates and so promises little."""
+        return self.size_bound if 2 * self.size_bound <= self._mean_choices else math.inf
 
     def can_exclude(self, stratum: str) -> bool:
         """Whether any condition of the stratum can ever be ruled out."""

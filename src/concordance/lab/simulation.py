@@ -29,6 +29,7 @@ ALPHA = 0.05
 DEADLINE_MS = 400
 _RULES_KEPT = 4
 _HONEST_WAIT_MS = 3.0  # the median
+_GIVE_UP_MS = 20.0  # on a node that is not worth waiting for
 
 
 @dataclass(frozen=True)
@@ -173,7 +174,7 @@ class Simulation:
     def rule(self, record: EpochRecord) -> EpochRule:
         """The epoch's rule, prepared for missing nodes if this simulation will have any."""
         muted, band = self._consortium.muted_in(record), self._band
-        is_missing = band is not None and band.delay > 1 and not muted.issuperset(band.liars)
+        is_missing = band is not None and band.delay > 0 and not muted.issuperset(band.liars)
         return self._consortium.rule(muted, is_missing or bool(self._traffic.stalled))
 
     def _round(self, hub: int, now_s: float) -> tuple[float, float, float]:
@@ -183,6 +184,9 @@ class Simulation:
         replies = self._band.reply(asked, now_s, hub) if self._band else Replies.honest(asked)
         waits_ms = self._generator.lognormal(np.log(_HONEST_WAIT_MS), 0.5, replies.delay.shape)
         waits_ms += replies.delay * DEADLINE_MS
+        policy, names = self._policies[hub], self._consortium.names
+        given_up = np.isin(names, list(policy.not_worth_waiting_for())) & (waits_ms > _GIVE_UP_MS)
+        waits_ms[given_up] = math.inf
         waits_ms[:, self._traffic.stalled] = math.nan
         kept = np.zeros_like(asked.is_listed)
         for at, seen in enumerate(observations(asked, replies, waits_ms)):
@@ -192,15 +196,16 @@ class Simulation:
             key = int(self._generator.integers(1 << 62))
             offered = seen._replace(caller="hostile", key=key) if is_hostile[at] else seen
             self._sampler.offer(offered.caller, offered)
-        end_s, policy = now_s + REVIEW_EVERY_S, self._policies[hub]
+        end_s = now_s + REVIEW_EVERY_S
         batch = [each.decided_by(rule) for each in self._sampler.take()]
-        proposal = policy.review(self.record, batch, end_s)
+        proposal = policy.review(self.record, batch, end_s, math.isfinite(rule.useful_bound))
         if proposal and not self._saving:
             if draft := proposal.borne_out(rule, self.rule(proposal.draft)):
                 saved = dataclasses.replace(proposal, draft=draft)
                 self._saving = end_s + self._traffic.epoch_delay_s, saved
             else:
                 policy.withdraw(end_s)
+        waits_ms[given_up] = _GIVE_UP_MS
         heard_ms = np.delete(waits_ms, list(self._consortium.muted_in(self.record)), axis=1)
         slowest_ms = np.nanmax(heard_ms, axis=1).clip(0, DEADLINE_MS)
         size, coverage = asked.set_sizes(kept).mean(), kept[asked.is_answer].mean()

@@ -38,6 +38,11 @@ def names(mutes):
     return sorted(mute.name for mute in mutes)
 
 
+def mute_for_small_gains(monkeypatch):
+    """For tests of how suspects are found, with floods too small to be worth an epoch."""
+    monkeypatch.setattr("concordance.hub.muting.policy.CLEAR_SAVING", 0.04)
+
+
 class Stage:
     """One hub's policy. A proposal is saved at once, unless the test says otherwise."""
 
@@ -89,7 +94,8 @@ class Stage:
     def review_all(self, batch):
         self.now_s += REVIEW_EVERY_S
         batch = [each.decided_by(self.rule(self.record)) for each in batch]
-        proposal = self.policy.review(self.record, batch, self.now_s)
+        cap_holds = math.isfinite(self.rule(self.record).useful_bound)
+        proposal = self.policy.review(self.record, batch, self.now_s, cap_holds)
         if not proposal:
             return None
         if not (draft := proposal.borne_out(self.rule(self.record), self.rule(proposal.draft))):

@@ -7,6 +7,8 @@ import pytest
 from msgspec.structs import replace
 
 from concordance.hub.muting.estimate import Estimate
+from concordance.hub.muting.evidence import REVIEWS_REMEMBERED
+from concordance.hub.muting.policy import Proposal
 from concordance.hub.muting.stalling import Holdups
 from concordance.lab.liars.band import Band
 from concordance.lab.liars.flooding import Flood
@@ -22,6 +24,7 @@ from tests.hub.muting.stage import (
     Stage,
     heldout,
     labelled,
+    mute_for_small_gains,
 )
 from tests.lab.made_up_scores import BUDGET, LIARS, NODES
 
@@ -97,8 +100,9 @@ def test_no_muting_takes_the_smallest_cutoff_to_zero():
 
 
 @pytest.mark.parametrize("strength", [0.15, 1])
-def test_liars_gain_nothing_by_knowing_which_questions_are_replayed(strength):
+def test_liars_gain_nothing_by_knowing_which_questions_are_replayed(strength, monkeypatch):
     """They behave on a fifth of the labelled questions, and hide the answer on the rest."""
+    mute_for_small_gains(monkeypatch)
     calibrated = Band("flood:zero", LIARS, labelled()).calibrate(labelled())
     calibrated.support[:400] = labelled().support[:400]
     stage = Stage(SimulatedConsortium(calibrated, BUDGET))
@@ -209,3 +213,61 @@ def test_a_hub_under_load_mutes_nobody_although_the_same_nodes_miss_the_deadline
     for _ in range(10):
         stage.review(slow=dict.fromkeys(HONEST, 300) | STALLING)
     assert stage.epochs_s == []
+
+
+def test_short_pulses_of_stalling_add_up_however_far_apart_they_are():
+    stage = Stage()
+    for _ in range(2):
+        for _ in range(2):
+            stage.review(slow=STALLING)
+        for _ in range(REVIEWS_REMEMBERED * (not stage.muted)):
+            stage.review(stage.fresh(10))
+    assert stage.muted == LIAR_NAMES
+
+
+@pytest.mark.parametrize("after_others", [False, True])
+def test_a_burst_on_one_topic_does_not_mute_its_slow_specialists(after_others):
+    stage, topics = Stage(), heldout().support.sum(axis=1).argmax(axis=1)
+    for _ in range(5 * after_others):
+        stage.review()
+    for _ in range(20):
+        drawn = np.concatenate([np.flatnonzero(topics == 0), np.arange(20) + int(stage.now_s) * 20])
+        waits_ms = np.where(topics[drawn] == 0, 300, 3)
+        stage.review(heldout().take(drawn), slow=dict.fromkeys(HONEST[:3], waits_ms))
+    assert stage.epochs_s == []
+
+
+def test_hospitals_that_make_sets_only_a_little_larger_are_not_muted(monkeypatch):
+    def muted():
+        stage = Stage()
+        band = stage.band("flood")
+        band.switch_to(Flood(0.4, backs_answer=True, decoys=0.6))
+        stage.review(stage.fresh(700), band)
+        return stage.muted
+
+    assert muted() == []
+    mute_for_small_gains(monkeypatch)
+    assert muted() == LIAR_NAMES
+
+
+@pytest.mark.parametrize("wait_ms", [math.inf, 340])
+def test_p7_where_the_cap_holds_stallers_are_not_awaited_and_cost_no_epoch(wait_ms):
+    stage = Stage(SimulatedConsortium(labelled(), BUDGET, cap=0.0625))
+    assert stage.rule(stage.record).useful_bound < 8
+    for _ in range(10):
+        stage.review(slow=dict.fromkeys(LIARS[:2], wait_ms))
+    assert (sorted(stage.policy.not_worth_waiting_for()), stage.epochs_s) == (LIAR_NAMES[:2], [])
+    for _ in range(REVIEWS_REMEMBERED):
+        stage.review(stage.fresh(10))
+    assert not stage.policy.not_worth_waiting_for()
+
+
+def test_p7_no_muting_raises_the_bound():
+    stage = Stage(SimulatedConsortium(labelled(), BUDGET, cap=0.0625))
+    framed = stage.consortium.muting(frozenset(HONEST[:BUDGET]))
+    before, after = stage.rule(stage.record), stage.rule(framed)
+    seen = [(each.responses, each.choices) for each in stage.observe()]
+    proposal = Proposal(framed, "", seen, np.ones(len(seen)), may_grow=math.inf)
+    assert before.size_bound < after.size_bound
+    assert proposal.borne_out(before, after) is None
+    assert proposal.borne_out(after, before)

@@ -28,7 +28,10 @@ class Epochs:
     def __init__(self, stage, refusals=(), **changes):
         record, calibration = replace(stage.record, **changes), stage.consortium.calibration
         self.epoch = SimpleNamespace(
-            record=record, calibration=calibration, rule=stage.rule(record)
+            record=record,
+            calibration=calibration,
+            rule=stage.rule(record),
+            panel=Panel(1, [], [], 0, 400),
         )
         self.active = None
         self.refusals = list(refusals)

@@ -48,7 +48,7 @@ def test_p2_p5_operators_mute_and_unmute_through_the_majority(make_cluster):
 @pytest.mark.long
 def test_p4_hubs_mute_a_flood_by_themselves_unless_they_are_told_not_to(make_cluster):
     cluster = make_cluster()
-    first = calibrate(cluster, 2000).epoch
+    first = calibrate(cluster, 2000, cap=1).epoch
     cluster.restart(*LIARS, lie="flood")
     questions, answers = itertools.cycle(labelled(cluster)), []
     with Client.from_profile(cluster.profile) as client:
@@ -68,6 +68,35 @@ def test_p4_hubs_mute_a_flood_by_themselves_unless_they_are_told_not_to(make_clu
         assert sum(len(ask().answers) for _ in range(300)) / 300 < 0.75 * sum(flooded) / 1500
     assert [answer.epoch for answer in answers] == sorted(answer.epoch for answer in answers)
     assert "strike 1" in eventually(lambda: node_status(cluster, LIARS[0]).muted)
+
+
+@pytest.mark.long
+def test_p7_under_a_cap_hubs_stop_waiting_for_late_liars_with_no_new_epoch(make_cluster):
+    cluster = make_cluster(hubs=1)
+    report = calibrate(cluster, 2000, cap=0.03)
+    cluster.restart(LIARS[0], lie="late")
+    questions = itertools.cycle(labelled(cluster))
+    with Client.from_profile(cluster.profile) as client:
+
+        def ask():
+            asked = next(questions)
+            return client.ask(asked.question, asked.candidates)
+
+        eventually(lambda: ask().missing == [])
+        eventually(lambda: ask().unfinished == LIARS[:1], limit_s=120)
+        answers = [ask() for _ in range(300)]
+        assert client.status().epoch.size_bound == report.size_bound < 25
+    assert all(LIARS[0] in each.unfinished and each.epoch == report.epoch for each in answers)
+    assert sum(len(each.answers) for each in answers) / 300 <= report.size_bound
+
+
+def test_a_cap_that_an_operator_gave_stays_until_the_questions_are_replaced(make_cluster):
+    cluster = make_cluster(hubs=1)
+    calibrate(cluster, 300)
+    concordance("calibrate", "--if-changed", "--cap", "0.011", "--profile", cluster.profile)
+    with Client.from_profile(cluster.profile) as client:
+        assert client.calibrate(CalibrationRequest()).cap == client.status().epoch.cap == 0.011
+    assert calibrate(cluster, 301).cap != 0.011
 
 
 def test_more_questions_pay_for_a_muting_and_a_trial_says_what_they_would_give(

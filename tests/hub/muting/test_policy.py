@@ -24,6 +24,7 @@ from tests.hub.muting.stage import (
     Stage,
     heldout,
     labelled,
+    mute_for_small_gains,
     names,
 )
 from tests.lab.made_up_scores import BUDGET, LIARS, NODES
@@ -45,7 +46,8 @@ def test_a_flood_gets_exactly_the_liars_muted_in_a_derived_epoch(stage):
     assert proposal.draft.rank < parent.rank
 
 
-def test_decoys_hide_no_liar_of_a_small_flood(stage):
+def test_decoys_hide_no_liar_of_a_small_flood(stage, monkeypatch):
+    mute_for_small_gains(monkeypatch)
     band = stage.band("feint")
     band.switch_to(Flood(0.4, backs_answer=True, decoys=0.6))
     stage.review(stage.fresh(700), band)
@@ -78,7 +80,8 @@ def test_a_handful_of_flooded_questions_mutes_nobody_however_often_they_are_aske
     assert stage.epochs_s == []
 
 
-def test_a_flood_of_the_hot_questions_alone_is_seen(stage):
+def test_a_flood_of_the_hot_questions_alone_is_seen(stage, monkeypatch):
+    mute_for_small_gains(monkeypatch)
     band, hot = stage.band("flood"), heldout().take(np.arange(40) % 20)
     for _ in range(10):
         stage.review_all(stage.observe(stage.fresh(60)) + stage.observe(hot, band))

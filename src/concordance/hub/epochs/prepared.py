@@ -18,7 +18,7 @@ from concordance.wire.numbering import Numbering
 
 
 class PreparedEpoch:
-    """Holds an epoch's record, calibration, rule and panel. None of them ever changes."""
+    """Holds an epoch's record, calibration, rule and panel."""
 
     def __init__(
         self,

@@ -5,6 +5,7 @@ Each change is an epoch derived from the active one, and saved through the major
 
 import asyncio
 import logging
+import math
 import random
 import time
 from collections.abc import Callable
@@ -118,11 +119,15 @@ class Muting:
         closed = self._sampler.take()
         if not self.automatic:
             self._lineage = None
+            if self._epochs.active:
+                self._epochs.active.panel.unawaited = frozenset()
         # A hub that is switching epochs holds its peace: its draft would be out of date.
         elif (epoch := self._epochs.current()) and (proposal := await self._consult(epoch, closed)):
             rule = await self._epochs.rule(proposal.draft, epoch.calibration)
             if not (record := await asyncio.to_thread(proposal.borne_out, epoch.rule, rule)):
-                log.warning("not %s, since the real sets would be too large", proposal.reason)
+                log.warning(
+                    "not %s, since the real sets or their bound would be too large", proposal.reason
+                )
                 await self._worker.ask(Policy.withdraw, time.time())
             elif self.automatic:
                 draft = Epoch(record, epoch.calibration)
@@ -137,7 +142,13 @@ class Muting:
             self._lineage = lineage
         seen = [_observation(each) for each in closed if each.epoch == record.number]
         batch = await asyncio.to_thread(lambda: [each.decided_by(epoch.rule) for each in seen])
-        return await self._worker.ask(Policy.review, record, batch, time.time())
+        cap_holds = epoch.panel.spare > 0 and math.isfinite(epoch.rule.useful_bound)
+        proposal = await self._worker.ask(Policy.review, record, batch, time.time(), cap_holds)
+        stallers = await self._worker.ask(Policy.not_worth_waiting_for)
+        if added := stallers - epoch.panel.unawaited - epoch.panel.muted:
+            log.warning("not waiting for %s, which keep stalling", ", ".join(sorted(added)))
+        epoch.panel.unawaited = stallers
+        return proposal
 
     async def _order(
         self, name: str, change: Callable[[EpochRecord], Mutes]

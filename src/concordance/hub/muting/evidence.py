@@ -38,13 +38,13 @@ class Observation(NamedTuple):
     responses: Responses  # of every member, muted or not
     waits_ms: Sequence[float]  # as in `Served.costs_ms`
     served: Sequence[int] = ()  # the set, without its precautions
+    precautions: int = 0
 
     def decided_by(self, rule: EpochRule) -> "Observation":
         """With the set that this rule serves."""
         decision = rule.decision(self.responses, self.choices)
-        return self._replace(
-            served=[at for at, _ in decision.kept if at not in decision.precautions]
-        )
+        served = [at for at, _ in decision.kept if at not in decision.precautions]
+        return self._replace(served=served, precautions=len(decision.precautions))
 
 
 class ReadObservation(NamedTuple):

@@ -2,6 +2,8 @@
 
 The *cost* of a muting is the mean size of the sets that it would have given the sampled questions,
 raised for the answers that unmuted stallers held up. A mistake costs size and never coverage.
+
+Where the cap holds, a staller costs no wait: the hub goes on without it, and it gets a whole vote.
 """
 
 from collections.abc import Iterable, Iterator, Sequence
@@ -27,10 +29,11 @@ _THOROUGH_EVERY_S = 10  # releases, and suspects that don't stand out, are not u
 # others are rationed.
 EPOCHS_AT_ONCE = 6
 EPOCH_EVERY_S = 30.0
-CLEAR_SAVING = 0.04  # after three standard errors are taken off
+CLEAR_SAVING = 0.2  # after three standard errors are taken off. Every epoch costs callers time.
+_ESTIMATES_ERROR = 1.04
 _STANDS_OUT = 4.0  # robust standard deviations
 _BROKEN_PROMISE = 1.2  # times the size that was expected of a muting
-_HOLDUP_PRICE = 100  # so holding up 1% of answers, which sets the p99, is as bad as doubling sets
+_HOLDUP_PRICE = 100  # 1% of answers left unfinished set the p99, which is as bad as doubled sets
 MOST_GROWTH = 2.5  # no wait is worth sets that are more times as large
 
 
@@ -61,8 +64,11 @@ class Proposal:
     def borne_out(self, before: EpochRule, after: EpochRule) -> EpochRecord | None:
         """The draft with the size that it really gives, or None if that is too large.
 
-        An estimate can miss a group with a low cutoff, and one is enough to fill every set.
+        An estimate can miss a group with a low cutoff, and one is enough to fill every set. And
+        if the muted nodes are honest, the liars gain by the votes that are lost.
         """
+        if after.useful_bound > before.useful_bound:
+            return None
 
         def sizes(rule: EpochRule) -> Floats:
             """The mean with its precautions, and without them."""
@@ -94,11 +100,20 @@ class Policy:
         self._epochs_allowed = Bucket(1 / EPOCH_EVERY_S, EPOCHS_AT_ONCE)
         self._thorough_s = -np.inf
         self._waiting: Proposal | None = None
+        self._cap_holds = False
 
     def review(
-        self, record: EpochRecord, batch: Sequence[Observation], now_s: float
+        self,
+        record: EpochRecord,
+        batch: Sequence[Observation],
+        now_s: float,
+        cap_holds: bool = False,
     ) -> Proposal | None:
-        """Takes the active epoch and its questions that were sampled since the last review."""
+        """Takes the active epoch and its questions that were sampled since the last review.
+
+        `cap_holds` says that unfinished nodes can't fill the epoch's sets.
+        """
+        self._cap_holds = cap_holds
         self._keep_up(record, now_s)
         if batch:
             readings = [self._basis.topics.read(each, record) for each in batch]
@@ -107,6 +122,12 @@ class Policy:
             # A finding stands until it can be acted on, or liars would flood between epochs.
             self._waiting = self._judge(now_s) or self._waiting
         return None if self._epochs_allowed.wait_s(now_s) else self._waiting
+
+    def not_worth_waiting_for(self) -> frozenset[str]:
+        """The stallers, if it costs little to treat them as unfinished."""
+        return frozenset(
+            self._named(frozenset(self._holdups.stallers() if self._cap_holds else ()))
+        )
 
     def withdraw(self, now_s: float) -> None:
         """The real rule did not bear the proposal out. That cost a table, as an epoch does."""
@@ -195,10 +216,17 @@ class Policy:
     ) -> _Option:
         estimate = self._estimate(record, sample)
         sizes = estimate.sizes(sample) if sizes is None else sizes
-        held, filled = self._holdups.harm(frozenset(stallers) - self._nodes(record.muted))
-        slowness = min(1 + _HOLDUP_PRICE * held, MOST_GROWTH)
+        unmuted = frozenset(stallers) - self._nodes(record.muted)
+        unfinished, filled = self._holdups.harm(unmuted)
+        # Slow replies count only by their share of a fair sample: a specialist's are on one topic.
+        waits = _HOLDUP_PRICE * unfinished + (MOST_GROWTH - 1) * self._held_up(unmuted, sample)
+        slowness = 1 if self._cap_holds else min(1 + waits, MOST_GROWTH)
         size = float(np.average(sizes, weights=sample.weights))
-        return _Option(record, estimate, size, sizes * slowness + filled, slowness)
+        return _Option(record, estimate, size, sizes * slowness + filled, slowness + filled / size)
+
+    def _held_up(self, nodes: Nodes, sample: Sample) -> float:
+        late = self._holdups.late(sample.seen)[:, list(nodes)].any(axis=1)
+        return float(np.average(late, weights=sample.weights))
 
     def _propose(
         self, current: _Option, best: _Option, sample: Sample, stallers: list[int], now_s: float
@@ -208,7 +236,8 @@ class Policy:
             f"{len(sample.seen)} live sets held about {current.size:.1f} candidates, and would "
             f"hold {best.size:.1f} with this group of {len(after - before)} muted"
         )
-        held, _ = self._holdups.harm(stalling := (after - before).intersection(stallers))
+        stalling = (after - before).intersection(stallers)
+        held = max(self._holdups.harm(stalling)[0], self._held_up(stalling, sample))
         waits = f"it is one of {len(stalling)} that held up {held:.1%} of live questions"
         mutes, changes = Mutes.of(self._record).releasing(self._named(before - after)), []
         charges: dict[Cause, tuple[Nodes, str]] = {
@@ -227,7 +256,7 @@ class Policy:
             "; ".join(changes),
             [(each.responses, each.choices) for each in sample.seen],
             sample.weights,
-            max(current.slowness / best.slowness, 1 + CLEAR_SAVING),
+            max(current.slowness / best.slowness, _ESTIMATES_ERROR),
         )
 
     def _nodes(self, mutes: Iterable[Mute]) -> Nodes:

@@ -3,6 +3,8 @@
 A node holds a question up if it takes far longer than the slowest of the nodes that can't all be
 bad. So an overloaded hub or a slow network blames nobody. Nor do random stragglers, or one question
 that some scorers choke on.
+
+A node also has a *debt*, which is slow to drain, so that short pulses of stalling add up.
 """
 
 from collections import Counter, deque
@@ -10,6 +12,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from concordance.epoch.record import EpochRecord
 from concordance.hub.muting.estimate import Nodes
@@ -17,6 +20,7 @@ from concordance.hub.muting.evidence import REVIEWS_REMEMBERED, WINDOW, Observat
 
 _FEWEST_HOLDUPS = 8  # distinct questions
 _FEWEST_REVIEWS = 3  # longer than a paused node takes to fail its heartbeats, and not be asked
+_DEBT_LASTS_QUESTIONS = 200_000  # sampled ones, which take half an hour at the least
 _TIMES_ITS_PEERS = 5
 _FEWEST_REMEMBERED = 2 * WINDOW  # questions, so that a few holdups are a small share of them
 
@@ -26,7 +30,8 @@ class _Holdup(NamedTuple):
     key: int
     replies: list[int]  # by member, hashed
     nodes: Nodes
-    filled: dict[int, int]  # by unfinished node: the candidates that it may have put in the set
+    unfinished: Nodes  # among those
+    precautions: int
 
 
 class Holdups:
@@ -37,19 +42,26 @@ class Holdups:
         self._tolerated = record.budget + record.spare
         self._asked: deque[Counter[str]] = deque()
         self._held: deque[list[_Holdup]] = deque()
+        self._debts = np.zeros(self._members)  # reviews in which it left questions unfinished
 
-    def add(self, batch: Sequence[Observation]) -> None:
-        """Notes which nodes held up each of one review's questions."""
+    def late(self, batch: Sequence[Observation]) -> NDArray[np.bool_]:
+        """Which members held up which questions, as (questions, members)."""
         waits = np.nan_to_num(np.clip([e.waits_ms for e in batch], 0, self._deadline_ms))
         usual = np.sort(waits, axis=1)[:, [-self._tolerated - 1]]
         # A far node takes twice as long as a usual one, and twice that again to resend a packet.
-        is_late = waits > usual + self._deadline_ms / 8 + (3 * usual).clip(0, self._deadline_ms / 3)
+        most = usual + self._deadline_ms / 8 + (3 * usual).clip(0, self._deadline_ms / 3)
+        return np.asarray(waits > most)
+
+    def add(self, batch: Sequence[Observation]) -> None:
+        """Notes which nodes held up each of one review's questions."""
         holdups = []
-        for seen, row in zip(batch, is_late, strict=True):
+        for seen, row in zip(batch, self.late(batch), strict=True):
             if nodes := frozenset(np.flatnonzero(row).tolist()):
-                filled = dict.fromkeys(nodes.intersection(seen.responses.unfinished), seen.choices)
+                unfinished = nodes.intersection(seen.responses.unfinished), seen.precautions
                 replies = list(map(hash, seen.responses.replies))
-                holdups.append(_Holdup(seen.caller, seen.key, replies, nodes, filled))
+                holdups.append(_Holdup(seen.caller, seen.key, replies, nodes, *unfinished))
+        self._debts = (self._debts - len(batch) / _DEBT_LASTS_QUESTIONS).clip(0)
+        self._debts[list(set().union(*(each.unfinished for each in holdups)))] += 1
         self._asked.append(Counter(each.caller for each in batch))
         self._held.append(holdups)
         while (
@@ -73,15 +85,15 @@ class Holdups:
             node
             for node in worst
             if len(questions[node]) >= least
-            and reviews[node] >= _FEWEST_REVIEWS
+            and max(reviews[node], np.ceil(self._debts[node])) >= _FEWEST_REVIEWS
             and _distinct(list(questions[node].values())[-WINDOW:]) >= _FEWEST_HOLDUPS
         ]
 
     def harm(self, nodes: Nodes) -> tuple[float, float]:
-        """The share of questions that they held up, and the mean size that they may have added."""
+        """The share of questions that they left unfinished, and the mean size that this added."""
         reviews, asked = self._credible()
-        held = [each for holdups in reviews for each in holdups if each.nodes & nodes]
-        filled = sum(max(each.filled.get(node, 0) for node in nodes) for each in held)
+        held = [each for holdups in reviews for each in holdups if each.unfinished & nodes]
+        filled = sum(each.precautions for each in held)
         return len(held) / max(asked, 1), filled / max(asked, 1)
 
     def _credible(self) -> tuple[list[list[_Holdup]], int]:

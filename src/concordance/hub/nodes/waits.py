@@ -187,7 +187,8 @@ class Waits:
         probed = {}
         for name in set().union(*(tally.awaited for tally in nearly_done)) & wait.channels.keys():
             channel = wait.channels[name]
-            if channel.close_reason is not None or self._has_stalled(name, wait, now_s):
+            is_hopeless = channel.close_reason is not None or name in wait.panel.unawaited
+            if is_hopeless or self._has_stalled(name, wait, now_s):
                 for tally in nearly_done:
                     tally.stop_waiting_for(name)
             elif now_s >= self._next_probe_s.get(name, 0) and not self._timers.owes_receipt(name):
