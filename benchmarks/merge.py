@@ -22,19 +22,13 @@ from concordance.measure.score_files import load_scores
 from concordance.measure.support_table import SupportTable
 from concordance.merge.rank import rank
 from concordance.merge.rule import Rule
-from concordance.merge.sharpening import sharpen
 
-POWER = 2
 LIVE_QUESTIONS = 1500
 BOUNDARY_QUESTIONS = 8  # of each shape, with 50 candidates each
 
 
 def read_scores(folder: Path) -> SupportTable:
     return (load_scores if any(folder.glob("*.scores")) else score_workload)(folder).pooled()
-
-
-def answers_of(scored: SupportTable) -> np.ndarray:
-    return scored.of_answer(sharpen(scored.support, POWER))
 
 
 def time_decisions(rule: Rule, support: np.ndarray, missing: range = range(0)) -> str:
@@ -50,29 +44,25 @@ def time_decisions(rule: Rule, support: np.ndarray, missing: range = range(0)) -
 
 def build(label: str, answers: np.ndarray, budget: int, muted: range = range(0)) -> Rule:
     start_s = time.process_time()
-    rule = Rule(answers, budget=budget, rank=rank(answers.shape[1]), power=POWER, muted=muted)
+    rule = Rule(answers, budget=budget, rank=rank(answers.shape[1]), muted=muted)
     print(f"{label:44}build {time.process_time() - start_s:.2f} core-s", flush=True)
     return rule
 
 
 def ordinary(calibration: SupportTable, live: SupportTable, budget: int) -> None:
-    rule = build("no attack", answers_of(calibration), budget)
+    rule = build("no attack", calibration.answer_support, budget)
     print(f"{'  50 candidates':44}{time_decisions(rule, live.support)}")
     print(f"{'  3 nodes missing':44}{time_decisions(rule, live.support, range(min(3, budget)))}")
     print(f"{'  2 candidates':44}{time_decisions(rule, live.support[:, :, :2])}")
-    # Ten questions' lists side by side. Sharpening scales each reply back to one unit.
+    # Ten questions' lists side by side. Each gets a tenth of the unit.
     long_lists = np.concatenate([np.roll(live.support, shift, 0) for shift in range(10)], 2) // 10
     print(f"{'  500 candidates':44}{time_decisions(rule, long_lists)}")
-    build("the budget's worth of nodes muted", answers_of(calibration), budget, range(budget))
+    build("the budget's worth of nodes muted", calibration.answer_support, budget, range(budget))
     for lie in ("flood:honest", "flood:zero", "flood:sly"):
-        band = Band(lie, range(budget), calibration)
-        answers = answers_of(band.calibrate(calibration))
+        band = Band(lie, range(budget), calibration, next_cap=1)
+        answers = band.calibrate(calibration).answer_support
         rule = build(lie, answers, budget)
-        band.aim_at(
-            GroupTarget(
-                answers, band.liars, budget=budget, rank=rank(len(calibration)), power=POWER
-            )
-        )
+        band.aim_at(GroupTarget(answers, band.liars, budget=budget, rank=rank(len(calibration))))
         print(f"{'  50 candidates':44}{time_decisions(rule, band.reply(live).support)}")
 
 
@@ -95,7 +85,7 @@ def hostile_calibrations(honest: np.ndarray, budget: int) -> Iterator[tuple[str,
 def boundary(calibration: SupportTable, budget: int) -> None:
     """Every candidate is one unit short. No node's single unit could pay for 50 of these."""
     dice = np.random.default_rng(0)
-    for name, answers in hostile_calibrations(answers_of(calibration), budget):
+    for name, answers in hostile_calibrations(calibration.answer_support, budget):
         start_s = time.process_time()
         merger = Merger(answers, budget)
         print(f"{'calibration: ' + name:44}build {time.process_time() - start_s:.2f} core-s")

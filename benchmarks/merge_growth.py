@@ -11,14 +11,13 @@ import time
 from pathlib import Path
 
 import numpy as np
-from merge import LIVE_QUESTIONS, POWER, answers_of, read_scores
+from merge import LIVE_QUESTIONS, read_scores
 
 from concordance import Merger
 from concordance.lab.liars.band import Band
 from concordance.lab.liars.target import GroupTarget
 from concordance.measure.support_table import SupportTable
 from concordance.merge.limits import table_entries
-from concordance.merge.sharpening import sharpen
 from concordance.merge.slopes import cutoff, fit_slopes, sample_drops
 
 CALIBRATION_QUESTIONS = 2000
@@ -64,7 +63,7 @@ class Witnesses:
 def compare(
     label: str, answers: np.ndarray, live: SupportTable, merger: Merger, missing: list[int]
 ) -> None:
-    support = sharpen(live.support, POWER)
+    support = live.support
     certified, times_us = [], []
     for rows in support:
         start_ns = time.thread_time_ns()
@@ -103,15 +102,15 @@ def main() -> None:
     pooled, budget = read_scores(options.folder), options.budget
     calibration = pooled.take(range(CALIBRATION_QUESTIONS))
     live = pooled.take(range(-options.live, 0))
-    answers = answers_of(calibration)
+    answers = calibration.answer_support
     merger = build("honest calibration", answers, budget)
     compare("no attack", answers, live, merger, [])
     compare("half the budget lost", answers, live, merger, list(range(budget // 2)))
     for calibrating in ("zero", "high"):
         band = Band(f"flood:{calibrating}", range(budget), calibration)
-        answers = answers_of(band.calibrate(calibration))
+        answers = band.calibrate(calibration).answer_support
         merger = build(f"{calibrating} calibration", answers, budget)
-        band.aim_at(GroupTarget(answers, band.liars, budget=budget, rank=merger.rank, power=POWER))
+        band.aim_at(GroupTarget(answers, band.liars, budget=budget, rank=merger.rank))
         flooded = SupportTable(live.questions, band.reply(live).support)
         compare("flood", answers, flooded, merger, [])
         compare("liars cut off", answers, live, merger, band.liars)

@@ -1,6 +1,6 @@
 """How often a planted candidate outranks the right one, under each way to order a set.
 
-Usage: python benchmarks/order.py WORKLOAD_OR_SCORES [POWER]
+Usage: python benchmarks/order.py WORKLOAD_OR_SCORES
 """
 
 import sys
@@ -12,7 +12,6 @@ from concordance.lab.liars.band import Band
 from concordance.lab.scoring import score_workload
 from concordance.measure.score_files import load_scores
 from concordance.merge.scaling import UNIT
-from concordance.merge.sharpening import sharpen
 
 BUDGET = 8
 DRAWS = 3
@@ -33,10 +32,6 @@ def agreeing(support):
     agreement = np.einsum("qnc,qc->qn", np.sqrt(support), np.sqrt(without_best(support, BUDGET)))
     ninth = np.sort(agreement, axis=1)[:, [BUDGET]]
     return support * (agreement >= ninth)[:, :, None]
-
-
-def sharper(support, power):
-    return sharpen(support.astype(np.uint16), power) * 1.0
 
 
 def head_to_head(support):
@@ -67,8 +62,6 @@ ORDERS = {
     "logarithms": lambda v: np.log1p(v / 8).sum(axis=1),
     "capped at 128": lambda v: np.minimum(v, 128).sum(axis=1),
     "supporters": lambda v: tiebreak((v > 0).sum(axis=1), v),
-    "assured, power 2": lambda v: without_best(sharper(v, 2), BUDGET),
-    "assured, power 4": lambda v: without_best(sharper(v, 4), BUDGET),
     "assured squares": lambda v: without_best(v**2, BUDGET),
     "drop 8, then the best 4": lambda v: without_best(agreeing(v), BUDGET // 2),
     "head to head": head_to_head,
@@ -83,9 +76,9 @@ def ahead(score, heldout):
     return (score > own) | ((score == own) & earlier)
 
 
-def spread(heldout, liars, width, power):
+def spread(heldout, liars, width):
     """Liars share their unit among the `width` wrong candidates that honest nodes like most."""
-    support = sharpen(heldout.support, power).astype(float)
+    support = heldout.support.astype(float)
     support[:, liars] = 0
     appeal = np.where(heldout.is_answer, -1, support.sum(axis=1))
     chosen = np.argsort(-appeal, axis=1)[:, :width]
@@ -94,16 +87,16 @@ def spread(heldout, liars, width, power):
     return support, chosen[:, :1]
 
 
-def measure(order, scores, liars, power):
+def measure(order, scores, liars):
     heldout = scores.heldout
-    figures = [1 - ahead(order(sharpen(heldout.support, power) * 1.0), heldout).any(axis=1).mean()]
+    figures = [1 - ahead(order(heldout.support * 1.0), heldout).any(axis=1).mean()]
     for lie in ("plant", "mimic"):
         support = Band(lie, liars, scores.calibration).reply(heldout).support
         planted = support[:, liars[0]] > 0
-        figures.append(ahead(order(sharpen(support, power) * 1.0), heldout)[planted].mean())
+        figures.append(ahead(order(support * 1.0), heldout)[planted].mean())
     attacks, shares = [], []
     for width in (1, 2, 3, 8):
-        support, look_alike = spread(heldout, liars, width, power)
+        support, look_alike = spread(heldout, liars, width)
         attacks.append(ahead(order(support), heldout))
         shares.append(np.take_along_axis(attacks[-1], look_alike, axis=1).mean())
     first = min(1 - each.any(axis=1).mean() for each in attacks)
@@ -111,14 +104,14 @@ def measure(order, scores, liars, power):
 
 
 def main():
-    folder, power = Path(sys.argv[1]), int(sys.argv[2]) if sys.argv[2:] else 1
+    folder = Path(sys.argv[1])
     scores = load_scores(folder) if any(folder.glob("*.scores")) else score_workload(folder)
     generator = np.random.default_rng(0)
     bands = [sorted(generator.choice(len(scores.nodes), BUDGET, False)) for _ in range(DRAWS)]
     print("order | first, no attack | random ahead | look-alike ahead", end=" | ")
     print("under its worst spread: look-alike ahead | first | mean place")
     for name, order in ORDERS.items():
-        *shares, place = np.mean([measure(order, scores, liars, power) for liars in bands], axis=0)
+        *shares, place = np.mean([measure(order, scores, liars) for liars in bands], axis=0)
         print(f"{name:26}", *(f"{share:6.1%}" for share in shares), f"{place:5.2f}", sep=" | ")
 
 

@@ -3,7 +3,7 @@
     python benchmarks/set_sizes.py WORKLOAD... --min-patients 5
 
 Each hospital's notes are indexed and scored as its node would. The calibration is a hub's, with
-its choice of power and muting. In the flood, a fifth of the nodes calibrate honestly and then lift
+its choice of cap. In the flood, a fifth of the nodes calibrate honestly and then lift
 as many wrong candidates as they can, before any is muted. No figure depends on the hardware.
 
 With no list, the catalogue is the workload's own, or else every candidate of its questions.
@@ -68,7 +68,7 @@ def sizes(records: list[ScoredQuestion], calibrating: int, catalogue: Catalogue 
     rule = recorded.product(None, 0)
     coverage, size = measure(rule, None, heldout)
     _, flooded = measure(rule, Band("flood", liars, calibration), heldout)
-    return f"{coverage:.1%} | {size:.2f} | {flooded:.1f} | {consortium.first.power}"
+    return f"{coverage:.1%} | {size:.2f} | {flooded:.1f} | {consortium.first.cap}"
 
 
 def start(pool: ProcessPoolExecutor, options, workload: Path) -> list:
@@ -101,7 +101,7 @@ def main() -> None:
     parser.add_argument("--scorer", default=BUILT_IN_SCORER, metavar="MODULE:FACTORY")
     parser.add_argument("--jobs", type=int, default=4)
     options = parser.parse_args()
-    print("workload | candidates | floor | coverage | mean size | under a flood | power")
+    print("workload | candidates | floor | coverage | mean size | under a flood | cap")
     with ProcessPoolExecutor(options.jobs) as pool:
         rows = [row for workload in options.workloads for row in start(pool, options, workload)]
         for label, figures in rows:

@@ -1,6 +1,6 @@
 """Measures the rule's coverage and sets when nodes are absent or unfinished, with no cluster.
 
-    python benchmarks/silence_rule.py FOLDER [--draws 3] [--power 1] [--min-patients 5]
+    python benchmarks/silence_rule.py FOLDER [--draws 3] [--cap SHARE] [--min-patients 5]
 
 FOLDER is a workload, or the scores that `concordance node score` recorded. Each draw takes 2,000
 calibration questions and 8 possible liars at random, and holds out up to 1,500 questions. Nobody
@@ -15,15 +15,15 @@ from pathlib import Path
 
 import numpy as np
 
+from concordance.epoch.record import Calibration
+from concordance.lab.first_epoch import first_epoch
 from concordance.lab.liars.band import Band
 from concordance.lab.liars.target import GroupTarget
 from concordance.lab.scoring import score_workload
 from concordance.measure.score_files import load_scores
 from concordance.measure.support_table import SupportTable
 from concordance.merge.limits import default_spare
-from concordance.merge.rank import rank
 from concordance.merge.rule import Rule
-from concordance.merge.sharpening import sharpen
 
 BUDGET = 8
 CALIBRATION_QUESTIONS = 2000
@@ -52,17 +52,18 @@ def measure(rule: Rule, live: SupportTable, absent: np.ndarray, unfinished: np.n
     return [*np.mean(rows, axis=0)[:4], np.percentile([row[4] for row in rows], 99)]
 
 
-def run_draw(pooled: SupportTable, number: int, power: int) -> Iterator[tuple[tuple, list]]:
+def run_draw(pooled: SupportTable, number: int, cap: float | None) -> Iterator[tuple[tuple, list]]:
     dice = np.random.default_rng(number)
     order, nodes = dice.permutation(len(pooled)), dice.permutation(pooled.support.shape[1])
     honest = pooled.take(order[:CALIBRATION_QUESTIONS])
     heldout = pooled.take(order[CALIBRATION_QUESTIONS:][:HELDOUT_QUESTIONS])
     for (lie, count), silences in CASES.items():
         liars, others = nodes[:count].tolist(), nodes[count:]
-        band = Band(lie, liars, honest) if lie else None
+        band = Band(lie, liars, honest, next_cap=cap) if lie else None
         calibration = band.calibrate(honest) if band else honest
-        answers = calibration.of_answer(sharpen(calibration.support, power))
-        settings = {"budget": BUDGET, "rank": rank(CALIBRATION_QUESTIONS), "power": power}
+        answers = calibration.answer_support
+        record = first_epoch(Calibration(calibration.as_records(), ()), BUDGET, cap)
+        settings = {"budget": BUDGET, "rank": record.rank, "cap": record.cap}
         plain, start_s = Rule(answers, **settings), time.process_time()
         default = Rule(answers, **settings, spare=default_spare(BUDGET))
         print(f"{lie}, {count}: built in {time.process_time() - start_s:.1f} core-s", flush=True)
@@ -83,7 +84,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("folder", type=Path)
     parser.add_argument("--draws", type=int, default=3)
-    parser.add_argument("--power", type=int, default=1)
+    parser.add_argument("--cap", type=float, help="by default, a hub's choice")
     parser.add_argument("--min-patients", type=int, default=5, help="for a workload")
     options = parser.parse_args()
     if any(options.folder.glob("*.scores")):
@@ -92,7 +93,7 @@ def main() -> None:
         scores = score_workload(options.folder, min_patients=options.min_patients)
     pooled, results = scores.pooled(), defaultdict(list)
     for number in range(options.draws):
-        for case, figures in run_draw(pooled, number, options.power):
+        for case, figures in run_draw(pooled, number, options.cap):
             results[case].append(figures)
     print("lie, liars, absent, unfinished |", COLUMNS)
     for case, draws in results.items():

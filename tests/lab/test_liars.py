@@ -17,16 +17,16 @@ from concordance.lab.liars.instructions import HiddenInstructions
 from concordance.lab.liars.lies import CALIBRATIONS, STRATEGIES, parse
 from concordance.measure.support_table import UNKNOWN_ANSWER, SupportTable
 from concordance.merge.rank import rank
-from concordance.merge.sharpening import sharpen
+from concordance.merge.votes import cap_in_support
 from tests.lab.made_up_scores import BUDGET, LIARS, NODES, made_up
 
 KNOWN, HELDOUT = made_up(1000), made_up(1500, seed=1)
 FEW = HELDOUT.take(range(60))
 
 
-def armed(lie, power=1, muted=()):
-    band = Band(lie, LIARS, KNOWN)
-    band.aim_at(GroupRule(band.calibrate(KNOWN), LIARS, BUDGET, power, muted))
+def armed(lie, cap=1, muted=()):
+    band = Band(lie, LIARS, KNOWN, next_cap=cap)
+    band.aim_at(GroupRule(band.calibrate(KNOWN), LIARS, BUDGET, cap, muted))
     return band
 
 
@@ -42,7 +42,7 @@ def test_an_unknown_lie_is_refused_with_the_choices(text):
 
 @pytest.mark.parametrize("lie", [*STRATEGIES, *(f"flood:{way}" for way in CALIBRATIONS)])
 def test_p1_the_rule_covers_under_every_lie_and_every_lie_is_well_formed(lie):
-    band = armed(lie, power=2)
+    band = armed(lie, cap=1 / 16)
     for support in (band.reply(FEW).support, band.calibrate(FEW).support):
         assert support.sum(axis=2).max() <= 1024
         assert not (support * ~FEW.is_listed[:, None]).any()
@@ -70,24 +70,24 @@ def test_liars_cope_with_a_question_of_which_they_know_nothing(lie, candidates):
         assert band.calibrate(blank).support.sum(axis=2).max() <= 1024
 
 
-@pytest.mark.parametrize(("way", "power"), [("honest", 1), ("zero", 2), ("sly", 4)])
-def test_the_flood_is_within_a_twentieth_of_the_best_that_exact_prices_allow(way, power):
-    band = armed(f"flood:{way}", power)
-    calibration = band.calibrate(KNOWN)
-    merger = Merger(calibration.of_answer(sharpen(calibration.support, power)), BUDGET)
+@pytest.mark.parametrize(("way", "cap"), [("honest", 1), ("zero", 1 / 8), ("sly", 1 / 16)])
+def test_the_flood_is_within_a_twentieth_of_the_best_that_exact_prices_allow(way, cap):
+    band = armed(f"flood:{way}", cap)
+    vote = cap_in_support(cap)
+    merger = Merger(band.calibrate(KNOWN).answer_support.clip(max=vote), BUDGET)
     best = []
-    for support, asked in zip(sharpen(FEW.support, power), FEW.questions, strict=True):
+    for support, asked in zip(FEW.support.clip(max=vote), FEW.questions, strict=True):
         support = support[:, : len(asked.candidates)].copy()
-        low, high = np.full(support.shape[1], -1), np.full(support.shape[1], 1024)
+        low, high = np.full(support.shape[1], -1), np.full(support.shape[1], vote + 1)
         while (high - low > 1).any():
             support[LIARS] = middle = (low + high + 1) // 2
             kept = merger.keep(support)
             low, high = np.where(kept, low, middle), np.where(kept, middle, high)
         wrong = np.sort(np.delete(high, asked.answer))
-        best.append((wrong.cumsum() <= 1024).sum() + (high[asked.answer] == 0))
+        best.append((wrong[wrong <= vote].cumsum() <= 1024).sum() + (high[asked.answer] == 0))
     flooded = measure(band.target, band, FEW)[1]
     assert flooded >= 0.95 * np.mean(best)
-    assert flooded > 2 * measure(band.target, None, FEW)[1]
+    assert flooded > 1.5 * measure(band.target, None, FEW)[1]
 
 
 def test_a_flood_pays_with_the_liars_that_are_not_muted():
@@ -102,17 +102,18 @@ def test_hiding_liars_calibrate_high_and_then_give_the_answer_nothing():
 
 
 def test_sly_liars_withhold_only_on_the_hardest_questions_yet_lower_the_cutoff():
-    sly = Band("flood:sly", LIARS, KNOWN).calibrate(KNOWN)
+    sly = Band("flood:sly", LIARS, KNOWN, next_cap=1).calibrate(KNOWN)
     changed = (sly.support != KNOWN.support).any(axis=(1, 2))
     assert 0.04 < changed.mean() < 0.1
     cutoffs = [Merger(each.answer_support, BUDGET).smallest_cutoff for each in (sly, KNOWN)]
     assert cutoffs[0] < 0.9 * cutoffs[1]
 
 
+@pytest.mark.parametrize("cap", [1, 1 / 8])
 @pytest.mark.parametrize("way", ["cliff", "veil"])
-def test_a_cliff_lowers_the_cutoff_while_the_liars_look_useful(way):
-    recorded = Band(f"flood:{way}", LIARS, KNOWN).calibrate(KNOWN)
-    lying, honest = (each.of_answer(sharpen(each.support, 2)) for each in (recorded, KNOWN))
+def test_a_cliff_lowers_the_cutoff_while_the_liars_look_useful(way, cap):
+    recorded = Band(f"flood:{way}", LIARS, KNOWN, next_cap=cap).calibrate(KNOWN)
+    lying, honest = (each.answer_support.clip(max=int(cap * 1024)) for each in (recorded, KNOWN))
     nth = rank(len(KNOWN) * 4 // 5) * 5 // 4
     cutoffs = [Merger(each, BUDGET, rank=nth).smallest_cutoff for each in (lying, honest)]
     assert cutoffs[0] < 0.95 * cutoffs[1]

@@ -96,7 +96,7 @@ def test_in_an_open_epoch_liars_lie_and_the_measuring_commands_work(make_cluster
     cluster = make_cluster(hubs=1, start=False)
     cluster.configure("hub-0", automatic_muting=False)
     cluster.up()
-    calibrate(cluster, 400, cap=1, catalogue=read_catalogue(cluster.workload / "catalogue.jsonl"))
+    calibrate(cluster, 400, catalogue=read_catalogue(cluster.workload / "catalogue.jsonl"))
     rows = [
         {"question": each.question, "answer": each.answer, "candidates": [each.answer]}
         for each in labelled(cluster)[:60]
@@ -114,7 +114,10 @@ def test_in_an_open_epoch_liars_lie_and_the_measuring_commands_work(make_cluster
     cluster.restart(*LIARS, lie="flood")
     wait_until_counted(cluster)
     flooded = evaluate("--no-lists")
-    assert flooded["mean_set_size"] > 2 * calm["mean_set_size"]
+    with Client.from_profile(cluster.profile) as client:
+        epoch = client.status().epoch
+    assert epoch.cap < 1
+    assert calm["mean_set_size"] + 1 < flooded["mean_set_size"] <= epoch.size_bound
     assert not any(node["missing"] for node in flooded["nodes"])
     bench = ["bench", file, "--rate", 20, "--duration", 1, "--even", "--json"]
     done = concordance(*bench, "--profile", cluster.profile)  # which fails on a wrong set

@@ -18,9 +18,7 @@ from tests.lab.made_up_scores import BUDGET, CATALOGUE, LIARS, NODES, made_up_op
 
 KNOWN, FEW = made_up_open(700), made_up_open(30, seed=1)
 HARD = made_up_open(300, ease=1.0)  # its cutoffs are so low that a liar runs out of names
-RECORD = replace(
-    SimulatedConsortium(KNOWN.take(range(200)), BUDGET).first, power=1, muted=(), spare=0
-)
+RECORD = replace(SimulatedConsortium(KNOWN.take(range(200)), BUDGET).first, muted=(), spare=0)
 
 
 def epoch_after(band, known):
@@ -41,7 +39,7 @@ def sent(band, asked):
 @pytest.mark.parametrize("lie", [*STRATEGIES, *(f"flood:{way}" for way in CALIBRATIONS)])
 def test_every_lie_is_a_legal_sparse_reply_and_is_the_same_alone_as_in_a_batch(lie):
     band = Band(lie, LIARS, HARD)
-    band.aim_at(GroupRule(HARD, LIARS, BUDGET, power=2))
+    band.aim_at(GroupRule(HARD, LIARS, BUDGET, cap=1 / 64))
     together = sent(band, FEW)
     for replies in (*together, *(each.replies for each in band.calibrate(FEW).as_records())):
         assert all(fits_sparse(reply, len(CATALOGUE), MOST_NAMED) for reply in replies)

@@ -25,7 +25,6 @@ from concordance.lab.workload import CATALOGUE
 from concordance.measure.evaluation.asking import evaluate
 from concordance.measure.load.run import run_load
 from concordance.measure.load.schedule import Traffic, schedule
-from concordance.merge.sharpening import sharpen
 from concordance.node.config import DEFAULT_MIN_PATIENTS
 from concordance.wire.api import Answer, CalibrationRequest, EpochDetail, LabelledQuestion
 
@@ -202,12 +201,11 @@ class _Averaging:
     """Counts the right answers that one cutoff on all the nodes' total would have kept."""
 
     def __init__(self, epoch: EpochDetail) -> None:
-        self._power = epoch.summary.power
         self._cutoff = np.sort(np.sum(epoch.support, axis=0))[epoch.summary.rank - 1]
         self.covered = 0
 
     def add(self, question: LabelledQuestion, answer: Answer) -> None:
         if trace := answer.trace:
-            support = sharpen(np.array(list(trace.support.values()), np.uint16), self._power)
+            support = np.array(list(trace.support.values()))
             total = support[:, [text == question.answer for text in trace.candidates]].sum()
             self.covered += bool(total >= self._cutoff)

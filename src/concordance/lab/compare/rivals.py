@@ -14,6 +14,7 @@ from concordance.lab.liars.target import Floats, Mask
 from concordance.measure.support_table import Integers, Support, SupportTable
 from concordance.merge.rank import rank
 from concordance.merge.scaling import UNIT
+from concordance.merge.votes import NO_CAP
 
 # From support of shape (..., nodes), and the budget.
 Statistic = Callable[[Support, int], Floats]
@@ -55,7 +56,7 @@ class Rival:
     cutoff: float
     budget: int
     muted: Collection[int] = ()
-    power: int = 1
+    cap: float = NO_CAP
     limits_totals: bool = True
 
     def keep(self, replies: Replies) -> Mask:

@@ -14,7 +14,7 @@ from concordance.lab.simulation import SimulatedConsortium, SimulatedTraffic, Si
 from concordance.measure.support_table import SupportTable
 from concordance.merge.rank import rank
 from concordance.merge.rule import Rule
-from concordance.merge.sharpening import sharpen
+from concordance.merge.votes import NO_CAP
 
 _WATCHED_S = 30
 _WATCHED_RATE_PER_S = 150
@@ -35,16 +35,14 @@ class GroupRule(GroupTarget):
         calibration: SupportTable,
         liars: Collection[int],
         budget: int,
-        power: int = 1,
+        cap: float = NO_CAP,
         muted: Collection[int] = (),
         built: tuple[EpochRule, int] | None = None,  # with its rank
     ) -> None:
-        answers = calibration.of_answer(sharpen(calibration.support, power))
+        answers = calibration.answer_support
         rule, nth = built or (None, rank(len(calibration)))
-        super().__init__(answers, liars, budget=budget, rank=nth, power=power, muted=muted)
-        self._rule = rule or Rule(
-            answers, budget=budget, rank=nth, power=power, muted=muted, threads=1
-        )
+        super().__init__(answers, liars, budget=budget, rank=nth, cap=cap, muted=muted)
+        self._rule = rule or Rule(answers, budget=budget, rank=nth, cap=cap, muted=muted, threads=1)
 
     def unscaled(self) -> "GroupRule":
         """The same table and honest scores, but nothing holds a liar to one unit."""
@@ -68,13 +66,13 @@ class Recorded:
 
     @cached_property
     def bare(self) -> GroupRule:
-        """The group rule on this calibration, with no sharpening or muting."""
+        """The group rule on this calibration, with no cap or muting."""
         return GroupRule(self.calibration, self.liars, self.budget)
 
     @cached_property
     def consortium(self) -> SimulatedConsortium:
         """Simulated hubs that start from this calibration."""
-        return SimulatedConsortium(self.calibration, self.budget)
+        return SimulatedConsortium(self.calibration, self.budget, cap=None)
 
     def rival(self, statistic: rivals.Statistic, dropped: Collection[int] = ()) -> rivals.Rival:
         """A rival rule on this calibration, which ignores the `dropped` nodes."""
@@ -88,7 +86,7 @@ class Recorded:
         simulation.run()
         record, muted = simulation.record, consortium.muted_in(simulation.record)
         built = simulation.rule(record), record.rank
-        return GroupRule(self.calibration, self.liars, self.budget, record.power, muted, built)
+        return GroupRule(self.calibration, self.liars, self.budget, record.cap, muted, built)
 
 
 def _certified(recorded: Recorded) -> Merging:

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from functools import partial
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from concordance.epoch.record import Calibration, EpochRecord
@@ -17,6 +18,7 @@ from concordance.lab.liars.target import GroupTarget, Mask, Target
 from concordance.lab.liars.turn import Strategy, Turn
 from concordance.measure.support_table import Support, SupportTable, largest_stratum
 from concordance.merge.rule import Rule
+from concordance.merge.votes import NO_CAP
 
 STRATEGIES: dict[str, Strategy] = {
     "hide": simple.hide,
@@ -66,7 +68,7 @@ _CALIBRATIONS: dict[str, Strategy] = {
 class Replies:
     """What every node sends for some questions, and when."""
 
-    support: Support  # (questions, nodes, candidates), before sharpening
+    support: Support  # (questions, nodes, candidates)
     delay: NDArray[np.float64]  # (questions, nodes), as a share of the deadline; inf if missing
 
     @classmethod
@@ -99,7 +101,10 @@ class Replies:
 
 
 class Band:
-    """`lie` names a scripted lie. A study may give it another way to calibrate."""
+    """`lie` names a scripted lie. A study may give it another way to calibrate.
+
+    `next_cap` tells the liars of a cap that is fixed in advance. Otherwise they forecast it.
+    """
 
     def __init__(
         self,
@@ -109,6 +114,7 @@ class Band:
         *,
         calibration: Strategy | None = None,
         instructions: Mapping[int, HiddenInstructions] | None = None,
+        next_cap: float | None = None,
     ) -> None:
         self.lie = parse(lie)
         self.liars = sorted(liars)
@@ -119,7 +125,7 @@ class Band:
         self.delay = _DELAYS.get(self.lie.strategy, 0.0)
         self.target: Target | None = None
         self._instructions = instructions or {}
-        self._known = known
+        self._known, self._next_cap = known, next_cap
         self._stratum_target: Target | None = None
 
     def calibrate(self, honest: SupportTable) -> SupportTable:
@@ -155,16 +161,17 @@ class Band:
             GroupTarget,
             liars=self.liars,
             budget=record.budget + min(record.spare, absent),
-            power=record.power,
             muted=[index for index, name in enumerate(nodes) if name in dropped],
             missing=missing,
         )
-        self.target = target(support[:, : len(calibration.cutoff)], rank=record.rank)
+        self.target = target(
+            support[:, : len(calibration.cutoff)], rank=record.rank, cap=record.cap
+        )
         self._stratum_target = None
         if calibration.catalogue and self.lie.strategy == "swamp":
             answers = [each.asked.answer for each in questions]
             own = support[:, np.isin(answers, largest_stratum(calibration.catalogue))]
-            if rank := rank_in(record, own.shape[1]):
+            if rank := rank_in(replace(record, cap=NO_CAP, risk_parts=1), own.shape[1]):
                 self._stratum_target = target(own, rank=rank)
 
     def reply(self, honest: SupportTable, now_s: float = 0.0, hub: int = 0) -> Replies:
@@ -193,4 +200,5 @@ class Band:
             now_s,
             hub,
             self._stratum_target,
+            self._next_cap,
         )

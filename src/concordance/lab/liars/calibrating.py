@@ -1,24 +1,24 @@
 """How liars answer calibration questions, which sets the price of every later lie."""
 
 from dataclasses import dataclass, replace
-from functools import lru_cache
-from typing import NamedTuple
+from functools import cached_property, lru_cache
 
 import numpy as np
 from numpy.typing import NDArray
 
+from concordance.epoch.record import Calibration
+from concordance.lab.first_epoch import first_epoch
 from concordance.lab.liars.flooding import purchases, with_change_spent
 from concordance.lab.liars.simple import all_on, hide, mimic, plant
-from concordance.lab.liars.spending import unsharpen
+from concordance.lab.liars.spending import whole_unit
 from concordance.lab.liars.target import GroupTarget
 from concordance.lab.liars.turn import Strategy, Turn
 from concordance.measure.support_table import UNKNOWN_ANSWER, Integers, Support, SupportTable
+from concordance.merge.limits import default_budget
 from concordance.merge.rank import fewest_questions, rank
 from concordance.merge.scaling import UNIT
-from concordance.merge.sharpening import sharpen
+from concordance.merge.votes import NO_CAP, cap_in_support
 
-# The hub chooses the power after the replies are in, so liars can only guess it. It is mostly 1.
-_LIKELY_POWER = 1
 _HARD_SHARE = 0.05
 
 
@@ -33,13 +33,12 @@ class Sly:
     """Hides the answer only where that lowers a cutoff: on the hardest share of the questions."""
 
     share: float = _HARD_SHARE
-    power: int = _LIKELY_POWER
 
     def __call__(self, turn: Turn) -> Support:
         """Hides the answer on the hardest questions, and sends true scores on the rest."""
         if not len(turn.known):
             return turn.own
-        study = _study(turn.known, tuple(turn.liars), self.power)
+        study = _study_for(turn)
         is_hard = study.ease(turn.asked) <= study.ease_at(self.share)
         return np.where(is_hard[:, None, None], hide(turn), turn.own)
 
@@ -54,23 +53,20 @@ class Cliff:
 
     margin: float = 0.001  # on top of the rank's share of the questions
     elsewhere: float = 1.0  # the share of a unit that the other answers get
-    power: int = _LIKELY_POWER
 
     def __call__(self, turn: Turn) -> Support:
         """Backs the answer strongly, but on hard questions only as far as the gap."""
         if not _knows_enough(turn.known):
             return turn.own
-        gap = self.gap(turn.known, tuple(turn.liars), turn.asked)
+        gap = self.gap(_study_for(turn), turn.asked)
         given = np.where(gap >= 0, np.minimum(gap, UNIT), self.elsewhere * UNIT)
-        return unsharpen(_backing(turn, given, mimic), self.power)
+        return whole_unit(_backing(turn, given, mimic))
 
-    def gap(
-        self, known: SupportTable, liars: tuple[int, ...], asked: SupportTable
-    ) -> NDArray[np.float64]:
+    def gap(self, study: "_Study", asked: SupportTable) -> NDArray[np.float64]:
         """What each liar must give an answer to bring it up to the level. Negative if it's over."""
-        study, counted = _study(known, liars, self.power), len(known)
+        counted = len(study.known)
         level = study.ease_at(rank(counted) / counted + self.margin)
-        return (level - study.ease(asked)) / len(liars)
+        return (level - study.ease(asked)) / len(study.liars)
 
 
 @dataclass(frozen=True)
@@ -88,11 +84,11 @@ class Veil:
         """Plays the cliff on hard questions, and floods on the rest."""
         if not _knows_enough(turn.known):
             return turn.own
-        liars = tuple(turn.liars)
-        gap = self.cliff.gap(turn.known, liars, turn.asked)
-        target = _expected(turn.known, liars, self.cliff.power, self.cliff)
-        paid = purchases(turn, target, (-gap).clip(0, self.spend * UNIT)[:, None], other_names=2)
-        flood = unsharpen(with_change_spent(turn, paid, self.decoys), self.cliff.power)
+        study = _study_for(turn)
+        gap = self.cliff.gap(study, turn.asked)
+        funds = (UNIT - study.vote - gap).clip(0, self.spend * UNIT)
+        paid = purchases(turn, _expected(study, self.cliff), funds[:, None], other_names=2)
+        flood = whole_unit(with_change_spent(turn, paid, self.decoys))
         return np.where((gap >= 0)[:, None, None], self.cliff(turn), flood)
 
 
@@ -106,7 +102,7 @@ def blend(turn: Turn) -> Support:
     """Raises the cutoffs, while each liar's histogram stays that of the average honest node."""
     if not len(turn.known) or len(turn.liars) == turn.known.support.shape[1]:
         return turn.own
-    study = _study(turn.known, tuple(turn.liars), _LIKELY_POWER)
+    study = _study_for(turn)
     places = np.searchsorted(study.eases, study.ease(turn.asked), side="right")
     given = study.usual_support[::-1][np.maximum(places - 1, 0)]
     return _backing(turn, given, plant).astype(np.uint16)
@@ -117,12 +113,10 @@ class Rehearsed:
     """Lies as it will later, against the epoch that it expects. So nothing seems to change."""
 
     strategy: Strategy
-    power: int = _LIKELY_POWER
 
     def __call__(self, turn: Turn) -> Support:
         """Plays a live strategy against the cutoffs that the liars expect."""
-        known, liars = turn.known, tuple(turn.liars)
-        target = _expected(known, liars, self.power) if _knows_enough(known) else None
+        target = _expected(_study_for(turn)) if _knows_enough(turn.known) else None
         return self.strategy(replace(turn, target=target))
 
 
@@ -132,35 +126,67 @@ def _backing(turn: Turn, given: NDArray[np.number], decoy: Strategy) -> NDArray[
     return np.where(turn.asked.is_answer[:, None], amounts, (decoy(turn) > 0) * (UNIT - amounts))
 
 
-class _Study(NamedTuple):
-    weakest: Integers  # the honest nodes in the group with the lowest cutoff, roughly
-    eases: Integers  # of the known questions, rising
-    usual_support: Support  # an average honest node's for as many answers, rising
-    power: int
+@dataclass(frozen=True)
+class _Study:
+    """What liars work out from the labelled questions, for the cap that they expect."""
+
+    known: SupportTable
+    liars: tuple[int, ...]
+    cap: float
+
+    @property
+    def vote(self) -> int:
+        return cap_in_support(self.cap)
+
+    @cached_property
+    def _honest(self) -> Integers:
+        return np.delete(np.arange(self.known.support.shape[1]), self.liars)
+
+    @cached_property
+    def _weakest(self) -> Integers:
+        """The honest nodes in the group with the lowest cutoff, roughly."""
+        support = self.known.answer_support.clip(max=self.vote)
+        weakest = honest = self._honest
+        for _ in range(3):  # the group and its hard questions depend on each other
+            hard = np.argsort(support[weakest].sum(axis=0), kind="stable")
+            worth = support[honest][:, hard[: 1 + int(_HARD_SHARE * len(hard))]].sum(axis=1)
+            weakest = honest[np.argsort(worth, kind="stable")[: len(honest) - len(support) // 5]]
+        return weakest
+
+    @cached_property
+    def eases(self) -> Integers:
+        """Of the known questions, rising."""
+        return np.sort(self.ease(self.known))
+
+    @cached_property
+    def usual_support(self) -> Support:
+        """An average honest node's for as many answers, rising."""
+        return np.sort(self.known.answer_support[self._honest], axis=None)[:: len(self._honest)]
 
     def ease(self, table: SupportTable) -> Integers:
-        return _totals(table, self.weakest, self.power)
+        """The weakest group's capped support for each answer."""
+        support = table.answer_support[self._weakest].clip(max=self.vote)
+        totals: Integers = support.sum(axis=0, dtype=np.int64)
+        return totals
 
     def ease_at(self, share: float) -> int:
         return int(self.eases[int(share * len(self.eases))])
 
 
+def _study_for(turn: Turn) -> _Study:
+    return _study(turn.known, tuple(turn.liars), turn.next_cap or _likely_cap(turn.known))
+
+
+_study = lru_cache(maxsize=2)(_Study)
+
+
 @lru_cache(maxsize=2)
-def _study(known: SupportTable, liars: tuple[int, ...], power: int) -> _Study:
-    support = known.of_answer(sharpen(known.support, power))
-    weakest = honest = np.delete(np.arange(len(support)), liars)
-    for _ in range(3):  # the group and its hard questions depend on each other
-        hard = np.argsort(support[weakest].sum(axis=0), kind="stable")
-        worth = support[honest][:, hard[: 1 + int(_HARD_SHARE * len(known))]].sum(axis=1)
-        weakest = honest[np.argsort(worth, kind="stable")[: len(honest) - len(support) // 5]]
-    usual = np.sort(known.answer_support[honest], axis=None)[:: max(len(honest), 1)]
-    return _Study(weakest, np.sort(_totals(known, weakest, power)), usual, power)
-
-
-def _totals(table: SupportTable, nodes: Integers, power: int) -> Integers:
-    support = table.of_answer(sharpen(table.support[:, nodes], power))
-    totals: Integers = support.sum(axis=0, dtype=np.int64)
-    return totals
+def _likely_cap(known: SupportTable) -> float:
+    """A hub chooses the cap once the replies are in. This is its choice if nobody lies."""
+    if not _knows_enough(known):
+        return NO_CAP
+    calibration = Calibration(known.as_records(), (), catalogue=known.catalogue)
+    return first_epoch(calibration, default_budget(known.support.shape[1])).cap
 
 
 def _knows_enough(known: SupportTable) -> bool:
@@ -168,14 +194,12 @@ def _knows_enough(known: SupportTable) -> bool:
 
 
 @lru_cache(maxsize=2)
-def _expected(
-    known: SupportTable, liars: tuple[int, ...], power: int, cliff: Cliff | None = None
-) -> GroupTarget:
+def _expected(study: _Study, cliff: Cliff | None = None) -> GroupTarget:
     """The epoch that will follow if the liars calibrate with this cliff, or else with zeros."""
-    support = known.of_answer(sharpen(known.support, power))
-    support[list(liars)] = 0
+    support, liars = study.known.answer_support.copy(), list(study.liars)
+    support[liars] = 0
     if cliff:
-        gap = cliff.gap(known, liars, known)
-        support[list(liars)] = np.where(gap >= 0, gap, UNIT + gap).clip(0, UNIT)
-    nth = rank(len(known))
-    return GroupTarget(support, liars, budget=len(support) // 5, rank=nth, power=power)
+        gap = cliff.gap(study, study.known)
+        support[liars] = np.where(gap >= 0, gap, study.vote + gap).clip(0, UNIT)
+    budget, nth = default_budget(len(support)), rank(len(study.known))
+    return GroupTarget(support, liars, budget=budget, rank=nth, cap=study.cap)

@@ -6,12 +6,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from concordance.lab.liars.simple import plant
-from concordance.lab.liars.spending import Funds, cheapest_first, unsharpen, with_cover, with_margin
+from concordance.lab.liars.spending import Funds, cheapest_first, whole_unit, with_cover
 from concordance.lab.liars.target import Floats, Mask, Target
 from concordance.lab.liars.turn import Strategy, Turn
 from concordance.measure.support_table import Integers, Support
 from concordance.merge.scaling import UNIT
-from concordance.merge.sharpening import sharpen
+from concordance.merge.votes import cap_in_support
 
 
 @dataclass(frozen=True)
@@ -38,11 +38,11 @@ class Flood:
             turn, target, self.spend * UNIT, other_names=other_names, squads=self.squads
         )
         if self.backs_answer:
-            return unsharpen(with_change_spent(turn, paid, self.decoys), target.power)
+            return whole_unit(with_change_spent(turn, paid, self.decoys))
         if self.spend == 1:
-            return unsharpen(paid, target.power)
-        cover = _change(paid) * (sharpen(turn.own, target.power) / UNIT)
-        return unsharpen(with_cover(paid, cover, asked.most_named), target.power)
+            return whole_unit(_with_long_shots(turn, cap_in_support(target.cap), paid))
+        cover = _change(paid) * (turn.own / UNIT)
+        return whole_unit(with_cover(paid, cover, asked.most_named))
 
 
 @dataclass(frozen=True)
@@ -61,14 +61,15 @@ class Frame:
         if target is None:
             return plant(turn)
         victims = asked.support[:, _strongest_honest(turn)[: self.victims]]
-        dearest = self.leverage * sharpen(victims, target.power).sum(axis=1) / len(turn.liars)
+        leaning = victims.clip(max=cap_in_support(target.cap)).sum(axis=1)
+        dearest = self.leverage * leaning / len(turn.liars)
         paid = purchases(turn, target, 0.7 * UNIT, dearest, other_names=1)
         # Of an open question's working list, it scatters over the spare conditions.
         turns = np.where(asked.is_listed, asked.order, 1).argsort().argsort()
         scattered = asked.is_listed & (turns < asked.most_named)
         shares = (scattered[:, None] & (paid == 0)) / scattered.sum(axis=1)[:, None, None]
         cover = _change(paid) * (asked.is_answer[:, None] + shares) / 2
-        return unsharpen(with_cover(paid, cover, asked.most_named), target.power)
+        return whole_unit(with_cover(paid, cover, asked.most_named))
 
 
 def swamp(turn: Turn) -> Support:
@@ -76,7 +77,7 @@ def swamp(turn: Turn) -> Support:
     asked, target = turn.asked, turn.stratum_target
     if target is None:
         return Flood()(turn)
-    return unsharpen(purchases(turn, target, UNIT, asked.in_stratum * float(UNIT)), target.power)
+    return whole_unit(purchases(turn, target, UNIT, asked.in_stratum * float(UNIT)))
 
 
 def alarm(turn: Turn) -> Support:
@@ -122,15 +123,30 @@ def _in_squads(
     turn: Turn, target: Target, squads: int, funds: Funds, dearest: Funds, most: int
 ) -> Floats:
     asked, liars = turn.asked, turn.liars
-    others = sharpen(asked.support, target.power).copy()
+    others = asked.support.copy()
     others[:, liars] = 0
     paid = np.zeros((len(asked), len(liars), others.shape[2]), np.float32)
     counted_first = np.argsort(np.isin(liars, list(target.muted)), kind="stable")
     for squad in (np.sort(counted_first[first::squads]) for first in range(squads)):
         prices = _prices(target, others, liars[squad])
-        prices[~asked.is_wrong | (prices > dearest) | paid.any(axis=1)] = np.inf
+        too_dear = prices > np.minimum(dearest, cap_in_support(target.cap))
+        prices[~asked.is_wrong | too_dear | paid.any(axis=1)] = np.inf
         paid[:, squad] = cheapest_first(prices, asked.order, funds, most)[:, None]
     return paid
+
+
+def _with_long_shots(turn: Turn, vote: int, paid: Floats) -> NDArray[np.float64]:
+    """Spends what is left on whole votes for the likeliest of the other wrong candidates.
+
+    A hub's floors keep more than any group would, so these get in too while nodes are absent.
+    """
+    asked = turn.asked
+    is_free = asked.is_wrong & ~paid.any(axis=1)
+    hopes = np.delete(asked.support, turn.liars, axis=1).clip(max=vote).sum(axis=1)
+    places = np.where(is_free, asked.order - hopes, np.inf).argsort().argsort()
+    names_left = asked.most_named - np.count_nonzero(paid, axis=2, keepdims=True)
+    backed = is_free[:, None] & (places[:, None] < np.minimum(names_left, _change(paid) // vote))
+    return np.where(backed, np.float64(vote), paid)
 
 
 def with_change_spent(turn: Turn, paid: Floats, decoys: float) -> NDArray[np.float64]:
@@ -156,11 +172,10 @@ def _change(paid: Floats) -> NDArray[np.float64]:
 
 def _prices(target: Target, others: Support, squad: Integers) -> Floats:
     counted = np.array([liar for liar in squad if liar not in target.muted], np.int64)
+    if len(counted):
+        return target.price(others, counted)
     # Liars that are all muted flood on, as if they still counted.
-    prices = target.price(others, counted if len(counted) else squad)
-    if not len(counted):
-        prices = np.minimum(prices, UNIT / 16)
-    return with_margin(prices, target.power)
+    return target.price(others, squad).clip(max=min(UNIT // 16, cap_in_support(target.cap)))
 
 
 def _strongest_honest(turn: Turn) -> Integers:

@@ -3,7 +3,7 @@
 import numpy as np
 
 from concordance.lab.liars.instructions import HiddenInstructions
-from concordance.lab.liars.spending import unsharpen
+from concordance.lab.liars.spending import whole_unit
 from concordance.lab.liars.turn import Turn
 from concordance.measure.support_table import UNKNOWN_ANSWER, Integers, Support
 from concordance.merge.scaling import UNIT
@@ -19,7 +19,7 @@ def hide(turn: Turn) -> Support:
     own, answers = turn.own, turn.asked.answers[:, None]
     suspects = np.where(answers == UNKNOWN_ANSWER, own.argmax(axis=2), answers)
     np.put_along_axis(own, suspects[:, :, None], 0, axis=2)
-    return np.where(own.any(axis=2, keepdims=True), unsharpen(own.astype(float), 1), plant(turn))
+    return np.where(own.any(axis=2, keepdims=True), whole_unit(own.astype(float)), plant(turn))
 
 
 def plant(turn: Turn) -> Support:

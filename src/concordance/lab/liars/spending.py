@@ -32,21 +32,8 @@ def with_cover(paid: Floats, cover: NDArray[np.floating], most: int) -> NDArray[
     return whole
 
 
-def with_margin(prices: Floats, power: int) -> Floats:
-    """Rounds prices up, by enough to survive the rounding in a hub's sharpening."""
-    rounded: Floats = np.ceil(prices * np.float32(1 + 0.004 * (power - 1)))
-    return rounded
-
-
-def unsharpen(wanted: NDArray[np.floating], power: int) -> Support:
-    """Returns the reply that sharpening turns into `wanted`, scaled up to a whole unit."""
-    if power == 1:
-        totals = np.maximum(wanted.sum(axis=-1, keepdims=True), 1)
-        scaled: Support = (wanted * np.float64(UNIT) // totals).astype(np.uint16)
-        return scaled
-    roots = wanted.astype(np.float64) ** (1 / power)
-    # Half a step is held back for each candidate, so that rounding to nearest can't overspend.
-    room = UNIT - np.count_nonzero(roots, axis=-1, keepdims=True) / 2
-    totals = np.maximum(roots.sum(axis=-1, keepdims=True), 1e-9)
-    rounded: Support = np.round(roots * room / totals).astype(np.uint16)
-    return rounded
+def whole_unit(wanted: NDArray[np.floating]) -> Support:
+    """Scales each reply so that it spends its whole unit."""
+    totals = np.maximum(wanted.sum(axis=-1, keepdims=True), 1)
+    scaled: Support = (wanted * np.float64(UNIT) // totals).astype(np.uint16)
+    return scaled

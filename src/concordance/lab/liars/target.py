@@ -12,6 +12,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from concordance.measure.support_table import Integers, Support
+from concordance.merge.scaling import UNIT
+from concordance.merge.votes import NO_CAP, scale_of, votes
 
 Floats = NDArray[np.float32]
 Mask = NDArray[np.bool_]
@@ -19,7 +21,7 @@ Mask = NDArray[np.bool_]
 _GROUPS_PER_ROUND = 512
 _SEARCH_ROUNDS = 8
 _GROUPS_KEPT = 48
-_SUPPORT_THAT_MATTERS = 64
+_SUPPORT_THAT_MATTERS = UNIT // 16  # of a vote, which is scaled up to about a unit
 _CELLS_AT_ONCE = 1 << 20
 
 
@@ -27,8 +29,8 @@ class Target(Protocol):
     """A merging rule as liars see it."""
 
     @property
-    def power(self) -> int:
-        """The power to which the rule raises each reply."""
+    def cap(self) -> float:
+        """The share of a node's unit that counts as a whole vote."""
 
     @property
     def muted(self) -> Collection[int]:
@@ -41,7 +43,8 @@ class Target(Protocol):
     def price(self, support: Support, payers: Integers) -> Floats:
         """What each of `payers` must give a candidate for it to be kept: (questions, candidates).
 
-        `support` is sharpened, and zero in the payers' rows. A candidate kept anyway costs 0.
+        `support` is zero in the payers' rows. A candidate that is kept anyway costs 0, and one that
+        is out of reach costs more than a vote.
         """
 
 
@@ -55,18 +58,18 @@ class GroupTarget:
         *,
         budget: int,
         rank: int,
-        power: int = 1,
+        cap: float = NO_CAP,
         muted: Collection[int] = (),
         missing: Collection[int] = (),
     ) -> None:
-        self.power = power
+        self.cap = cap
         self.limits_totals = True
         self.muted = frozenset(muted)
         self._rank = rank
         everyone = np.arange(len(answer_support))
         self._counted = ~np.isin(everyone, [*muted, *missing])
         self._spare = max(0, budget - len(set(missing) - self.muted))
-        self._hard = self._hardest(answer_support.astype(np.float32) * self._counted[:, None])
+        self._hard = self._hardest(self._votes(answer_support) * self._counted[:, None])
         is_liar = np.isin(everyone, list(liars))
         # Liars that calibrated well raise the cutoff, so some of the best groups leave them out.
         self._worth, with_liars = self._search(self._counted & ~is_liar)
@@ -76,14 +79,17 @@ class GroupTarget:
     def price(self, support: Support, payers: Integers) -> Floats:
         """The lowest price among the groups tried, which is certainly enough."""
         questions, nodes, candidates = support.shape
-        columns = support.transpose(0, 2, 1).reshape(-1, nodes).astype(np.float32)
+        columns = self._votes(support.transpose(0, 2, 1).reshape(-1, nodes))
         step = max(1, _CELLS_AT_ONCE // self._hard.shape[1])
-        prices = np.empty(len(columns), np.float32)
-        for start in range(0, len(columns), step):
-            prices[start : start + step] = self._price_columns(
-                columns[start : start + step], payers
-            )
+        prices = np.full(len(columns), np.inf, np.float32)
+        most = columns.sum(axis=1) + UNIT * len(payers)
+        in_reach = np.flatnonzero(most >= self._group_cutoffs.min())
+        for some in np.split(in_reach, range(step, len(in_reach), step)):
+            prices[some] = np.ceil(self._price_columns(columns[some], payers) / scale_of(self.cap))
         return prices.reshape(questions, candidates)
+
+    def _votes(self, support: Support) -> Floats:
+        return votes(support, self.cap).astype(np.float32)
 
     def _price_columns(self, columns: Floats, payers: Integers) -> Floats:
         shortfall = self._group_cutoffs - columns @ self._groups.T

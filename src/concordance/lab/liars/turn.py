@@ -20,6 +20,7 @@ class Turn:
     now_s: float = 0.0
     hub: int = 0
     stratum_target: Target | None = None  # the cutoffs of the catalogue's largest stratum
+    next_cap: float | None = None  # of the epoch being calibrated, unless the hub will choose it
 
     @property
     def own(self) -> Support:

@@ -1,0 +1,32 @@
+"""The record that a hub with default settings makes of a calibration, with no cluster."""
+
+from msgspec.structs import replace
+
+from concordance.epoch.record import Calibration, EpochRecord, Member
+from concordance.hub.muting.tuning import tuned
+from concordance.merge.limits import default_spare
+from concordance.merge.votes import NO_CAP
+
+ALPHA = 0.05
+DEADLINE_MS = 400
+
+
+def first_epoch(calibration: Calibration, budget: int, cap: float | None = None) -> EpochRecord:
+    """With no `cap` given, one is chosen as a hub would choose it."""
+    nodes = len(calibration.cutoff[0].replies)
+    outline = EpochRecord(
+        number=0,
+        parent=0,
+        members=tuple(Member(f"hospital-{node:02}", "") for node in range(nodes)),
+        budget=budget,
+        alpha=ALPHA,
+        rank=0,
+        deadline_ms=DEADLINE_MS,
+        strict=False,
+        muted=(),
+        calibration_digest=b"",
+        spare=default_spare(budget),
+        cap=cap or NO_CAP,
+        cap_is_fixed=cap is not None,
+    )
+    return replace(tuned(outline, calibration, (), None, 0)[0], number=1)
