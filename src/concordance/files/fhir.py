@@ -27,12 +27,12 @@ from concordance.files.spool import Spool
 from concordance.files.visits import (
     DROPPED,
     UNRANKED,
+    Lookup,
     Rows,
     Visits,
     hashes,
     label,
     paired,
-    places_of,
 )
 
 _WITHDRAWN_NOTE = frozenset({"entered-in-error", "cancelled", "deprecated"})
@@ -130,9 +130,8 @@ class FhirExport:
         stands &= ~np.array(deleted, bool)[patients]
         topics = paired(hashes(people)[patients], np.asarray(self._topics))
         superseded = np.asarray(self._superseded).astype(bool)
-        stands[superseded] &= ~np.isin(
-            topics[superseded], topics[stands & ~superseded & (topics != 0)]
-        )
+        succeeded, _ = Lookup(topics * (stands & ~superseded)).first(topics * superseded)
+        stands[succeeded] = False
         return stands
 
     def _ranked_conditions(self) -> Rows:
@@ -144,7 +143,7 @@ class FhirExport:
         )
         listed = np.asarray(self._listed).reshape(-1, 4)
         listed = listed[self._copies["Encounter"].newest()[listed[:, 0]]]
-        found, places = places_of(listed[:, 2], copies.ids * stands)
+        found, places = Lookup(copies.ids * stands).first(listed[:, 2])
         more = rows[places]
         stands[places[(more["visit"] == 0) | (more["visit"] == listed[found, 1])]] = False
         more["visit"], more["rank"] = listed[found, 1], listed[found, 3]

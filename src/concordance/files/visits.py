@@ -90,9 +90,9 @@ class Visits(Generic[Diagnosis]):
         visits, days = (keys[order] for keys in self._keys(conditions, persons))
         numbers, used = conditions["diagnosis"][order].data, bytearray(len(order))
         del conditions, order
-        by_visit = _Lookup(visits)
-        visitless_by_day = _Lookup(days * (visits == _NONE))
-        others_by_day = _Lookup(days * (visits != _NONE) * (_NONE in self.notes["visit"]))
+        by_visit = Lookup(visits)
+        visitless_by_day = Lookup(days * (visits == _NONE))
+        others_by_day = Lookup(days * (visits != _NONE) * (_NONE in self.notes["visit"]))
 
         @lru_cache(256)  # a long stay's notes all have the same conditions
         def diagnoses(a: int, b: int, c: int, d: int, e: int, f: int) -> tuple[str, ...]:
@@ -126,9 +126,9 @@ class Visits(Generic[Diagnosis]):
         aliases = np.frombuffer(self._aliases, _ROW)
         others, own = paired(persons[aliases["patient"]], aliases["visit"]).reshape(-1, 2).T
         visits = paired(persons[rows["patient"]], rows["visit"])
-        found, places = places_of(visits, others)
-        is_alias = ~np.isin(visits[found], own)  # and not the name of another of their visits
-        visits[found[is_alias]] = own[places[is_alias]]
+        others[Lookup(own).first(others)[0]] = _NONE  # a visit's own name goes before an alias
+        found, places = Lookup(others).first(visits)
+        visits[found] = own[places]
         return visits, paired(persons[rows["patient"]], rows["day"])
 
     def _row(self, patient: str, visit: str, date: str, diagnosis: int = 0, rank: int = 0) -> bytes:
@@ -161,25 +161,26 @@ def paired(people: Integers, occasions: NDArray[Any]) -> Integers:
     return keys
 
 
-def places_of(wanted: Integers, keys: Integers) -> tuple[Integers, Integers]:
-    """The places in `wanted` of the keys that are there, and a place of each in `keys`."""
-    found = np.flatnonzero(np.isin(wanted, keys) if len(wanted) else [])
-    order = np.argsort(keys if len(found) else [], kind="stable")
-    return found, order[keys[order].searchsorted(wanted[found])]
-
-
-class _Lookup:
-    """Finds rows by a key that several may share."""
+class Lookup:
+    """Finds rows by a key that several may share. The key 0 finds none."""
 
     def __init__(self, keys: Integers) -> None:
         rows = np.flatnonzero(keys).astype(np.uint32)
         rows = rows[np.argsort(keys[rows])]
         self.rows, self._keys = rows.data, keys[rows]
 
+    def first(self, wanted: Integers) -> tuple[Integers, Integers]:
+        """The places in `wanted` of the keys that are there, and a row of each."""
+        starts, ends = map(np.asarray, self.spans(wanted))
+        found = np.flatnonzero(ends)
+        return found, np.asarray(self.rows)[starts[found]]
+
     def spans(self, wanted: Integers) -> list[memoryview]:
         """Where each key's rows start and end in `rows`. Every empty span is the same."""
+        spans = np.zeros((2, len(wanted)), np.uint32)
+        if not len(self._keys):
+            return [each.data for each in spans]
         order = np.argsort(wanted)  # searches in order stay in the processor's cache
-        spans = np.empty((2, len(wanted)), np.uint32)
         spans[0, order] = self._keys.searchsorted(wanted[order])
         spans[1, order] = self._keys.searchsorted(wanted[order], "right")
         return [each.data for each in spans * (spans[0] < spans[1])]
