@@ -37,8 +37,9 @@ the sample's 1,215 are `superseded`: Synthea marks all but each patient's latest
 is there, by `replaces` or as a current note of the same type and encounter.
 
 `differential` conditions are dropped with the refuted ones, since they list what it might be.
-`provisional` and `unconfirmed` ones stay, as working diagnoses. That is a judgement, with no figure
-behind it. For OMOP we found no standard status for a refuted condition, so the source's own words are matched.
+`provisional` and `unconfirmed` ones stay, and weigh as "possible" does in a note. Dropping them would lose
+the only label of a note whose text names nothing. The weight is a judgement, with no figure behind it.
+They are marked with a `?`, as clinicians write it, so that `diagnoses` stays a tuple of strings. For OMOP we found no standard status for a refuted condition, so the source's own words are matched.
 
 ## The join
 
@@ -119,5 +120,10 @@ list's header, half of a quoted cell, and OMOP dates in a different form in each
 now errors. Dates that don't begin with the year are reported and not used. A header in words that we
 don't know still passes as a candidate.
 
-**A collapse** is under half of the last snapshot's documents. Half is a guess. It does not catch an
-export that loses its conditions but keeps its notes; the command only prints how many notes have diagnoses.
+**A collapse** is under half of the last snapshot's documents. Half is a guess. At first only documents
+were counted, and an empty Condition file replaced 5,877 coded notes with none. Patients and coded
+documents now count too. Both are read from the snapshot's arrays, so older snapshots guard the first run
+after an upgrade, which new fields in the manifest would not have done. The price is that a collapse shows
+only after the whole build.
+
+[export-identity.md](export-identity.md) goes on to patients, versions and remembered exclusions.
