@@ -9,17 +9,8 @@ from typing import NamedTuple
 _HEADINGS = {"h1", "h2", "h3", "h4", "h5", "h6", "dt", "hr"}
 _LISTS = {"ul", "ol", "dl", "table"}
 _ITEMS = {"li", "dd", "tr"}
-_PARAGRAPHS = {
-    "p",
-    "div",
-    "pre",
-    "section",
-    "article",
-    "blockquote",
-    "fieldset",
-    "legend",
-    "caption",
-}
+_PARAGRAPHS = {"p", "div", "pre", "blockquote", "legend", "caption"}
+_PARAGRAPHS |= {"section", "article", "header", "footer", "fieldset"}
 _BLOCKS = _HEADINGS | _LISTS | _ITEMS | _PARAGRAPHS
 _CELLS = {"td", "th"}
 _UNSEEN = {"script", "style", "title", "template", "del", "s", "strike"}

@@ -32,8 +32,9 @@ static int is_label(const Text *text, size_t at)
 
 static int ends_field(const Text *text, size_t at)
 {
-    return at == text->count || own_traits(text, at) & (SEMICOLON | FULL_STOP | COMMA | OPEN_BRACKET)
-           || is_box(text, at) || is_label(text, at);
+    uint32_t stops = SEMICOLON | FULL_STOP | COMMA | OPEN_BRACKET;
+    return at == text->count || own_traits(text, at) & stops || is_box(text, at) ||
+           is_label(text, at);
 }
 
 /* Where the label stops whose answer is at `at`: before its colon, its "(Y/N)" and the like. */
