@@ -87,3 +87,16 @@ def test_an_old_entry_whose_catalogue_was_pruned_still_says_who_asked(tmp_path):
 def test_summaries_of_format_1_open(tmp_path):
     shutil.copy(SAMPLES / "summaries-1.sqlite", tmp_path / "summaries.sqlite")
     assert sets_of(SummaryStore(tmp_path, tmp_path).search(0, LAST_MS).answers) == sets_of(SERVED)
+
+
+def test_a_record_of_format_3_gives_the_sets_that_it_gave(tmp_path):
+    """It is a capped epoch on the open calibration of the older sample."""
+    (path,) = (SAMPLES / "epochs-3").glob("record-*")
+    record = msgspec.msgpack.decode(path.read_bytes(), type=EpochRecord)
+    assert path.name.endswith(digest(record).hex())
+    calibration = asyncio.run(saved_epochs(tmp_path).load(record.parent)).calibration
+    assert calibration_digest(calibration) == record.calibration_digest
+    rule, size = EpochRule(record, calibration), len(calibration.catalogue)
+    sets = [[at for at, _ in rule.decide(each.replies, size)] for each in calibration.cutoff[:20]]
+    assert (record.format_version, record.cap < 1) == (3, True)
+    assert sets == msgspec.json.decode((SAMPLES / "epochs-3" / "sets.json").read_bytes())

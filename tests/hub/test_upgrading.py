@@ -15,7 +15,7 @@ def steps(hub, node, is_old_epoch=True):
 
 
 def test_the_calibration_is_due_once_every_hub_and_member_is_upgraded():
-    assert "First upgrade hub-1, north. Then run" in steps(FIRST_VERSION, FIRST_VERSION)
+    assert "First upgrade hub-1, north. Then run" in steps("0.2.0", FIRST_VERSION)
     assert "First upgrade north and bring back hub-1. Then" in steps(None, FIRST_VERSION)
     assert "It is time to run `concordance calibrate` with no" in steps(__version__, __version__)
     assert not steps(__version__, __version__, is_old_epoch=False)

@@ -103,9 +103,7 @@ class EpochRule:
         def floors_from(shortest: int) -> Rule:
             """Too few lists to pay for the muting can rule nothing out, like cutoffs of zero."""
             own = support[:, [len(each.asked.candidates) >= shortest for each in cutoff]]
-            return self._floors(record, own) or self._rule(
-                record, np.zeros_like(own), 1, table=False
-            )
+            return self._floors(own) or self._rule(record, np.zeros_like(own), 1, table=False)
 
         self._band_floors = [
             (band.longest, floors_from(band.shortest) if band.own_floors else None)
@@ -113,12 +111,10 @@ class EpochRule:
         ]
         answers = [each.asked.answer for each in cutoff + calibration.extra]
         strata = self._catalogue.strata if self._catalogue else {}
-        # Few hospitals know a rare condition, and a cap would keep them from making up for that.
-        uncapped = replace(record, cap=NO_CAP, risk_parts=1)
         self._stratum_floors = {
             stratum: (
                 frozenset(places),
-                self._floors(uncapped, support[:, np.isin(answers, places)]),
+                self._floors(support[:, np.isin(answers, places)]),
             )
             for stratum, places in strata.items()
         }
@@ -229,8 +225,11 @@ class EpochRule:
     def _floors_for_length(self, candidates: int) -> Rule | None:
         return next((floors for most, floors in self._band_floors if candidates <= most), None)
 
-    def _floors(self, record: EpochRecord, support: NDArray[np.uint16]) -> Rule | None:
+    def _floors(self, support: NDArray[np.uint16]) -> Rule | None:
         """Certified floors from these questions alone, or None if they are too few."""
+        record = self._record
+        if not rank_in(record, support.shape[1], muted=0):  # they can't pay for the choice of cap
+            record = replace(record, cap=NO_CAP, risk_parts=1)
         rank = rank_in(record, support.shape[1])
         return self._rule(record, support, rank, table=False) if rank else None
 

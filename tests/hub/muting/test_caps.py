@@ -15,7 +15,7 @@ from concordance.hub.epochs.tables import Tables
 from concordance.hub.muting.caps import CAPS, fewest_to_choose
 from concordance.hub.muting.tuning import tuned
 from concordance.merge.scaling import pack
-from tests.hub.made_up_epochs import CATALOGUE, open_question, record_for
+from tests.hub.made_up_epochs import CATALOGUE, COMMON, open_question, record_for
 
 NODES, BUDGET, CHOICES, LIARS = 20, 4, 60, [2, 7, 11, 16]
 
@@ -114,3 +114,16 @@ def test_p5_a_hub_builds_new_floors_when_only_the_cause_of_a_muting_changes():
 
     before, after = map(not_excluded, asyncio.run(from_one_cache()))
     assert before != after == not_excluded(EpochRule(records[1], calibration))
+
+
+def test_p1_a_stratum_too_small_to_pay_for_the_choice_keeps_its_uncapped_floors():
+    dice = np.random.default_rng(0)
+    answers = [*dice.integers(COMMON, size=400), *dice.integers(COMMON, len(CATALOGUE), size=150)]
+    questions = tuple(open_question(dice, int(answer)) for answer in answers)
+    calibration = Calibration(questions, (), catalogue=CATALOGUE)
+
+    def not_excluded(**cap):
+        rule = EpochRule(record_for(calibration, **cap), calibration)
+        return [rule.not_excluded(Responses(each.replies), []) for each in questions]
+
+    assert not_excluded(cap=0.002, risk_parts=26) == not_excluded() != not_excluded(cap=0.002)

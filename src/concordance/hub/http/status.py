@@ -5,6 +5,7 @@ import time
 
 from cryptography import x509
 
+from concordance.epoch.record import FORMAT_VERSION
 from concordance.hub.epochs.prepared import PreparedEpoch
 from concordance.hub.http.services import Services
 from concordance.hub.http.upgrading import steps_after_upgrade
@@ -41,7 +42,7 @@ def status_of(hub: Services) -> Status:
         disk_free_bytes=_free_bytes(hub),
         unrecorded_answers=hub.audit.lost if hub.audit else 0,
     )
-    is_old_epoch = epoch is not None and epoch.record.format_version == 1
+    is_old_epoch = epoch is not None and epoch.record.format_version < FORMAT_VERSION
     status.to_do = steps_after_upgrade(status, is_old_epoch=is_old_epoch)
     status.alerts = [
         f"{kind}: {detail}" for kind, detail in alerts_of(hub, status).items() if detail

@@ -1,24 +1,26 @@
-"""What is left to do after an upgrade from the first version, in words."""
+"""What is left to do after an upgrade, in words."""
 
-from concordance.version import FIRST_VERSION
+from concordance.version import FIRST_VERSION, __version__
 from concordance.wire.api import Status
 
 
 def steps_after_upgrade(status: Status, *, is_old_epoch: bool) -> list[str]:
-    """`is_old_epoch` says that the first version made the active epoch's calibration."""
+    """`is_old_epoch` says that an older version made the active epoch's calibration."""
     steps = []
     if is_old_epoch:
         versions = {each.name: each.version for each in status.replicas}
         versions |= {each.name: each.version for each in status.nodes if each.next_member}
+        behind = [name for name, version in versions.items() if version not in (None, __version__)]
+        away = [name for name, version in versions.items() if version is None]
         waits = [
             f"{verb} {', '.join(names)}"
-            for verb, version in (("upgrade", FIRST_VERSION), ("bring back", None))
-            if (names := [name for name in versions if versions[name] == version])
+            for verb, names in (("upgrade", behind), ("bring back", away))
+            if names
         ]
         when = f"First {' and '.join(waits)}. Then run" if waits else "It is time to run"
         steps.append(
-            f"This epoch has the defaults of version {FIRST_VERSION}. {when} `concordance "
-            "calibrate` with no file, which turns on the new ones."
+            f"This epoch has the defaults of an older version. {when} `concordance calibrate` "
+            "with no file, which turns on the new ones."
         )
     if outdated := [each.name for each in status.nodes if each.outdated_index]:
         steps.append(
