@@ -123,7 +123,8 @@ def test_p1_a_stratum_too_small_to_pay_for_the_choice_keeps_its_uncapped_floors(
     calibration = Calibration(questions, (), catalogue=CATALOGUE)
 
     def not_excluded(**cap):
-        rule = EpochRule(record_for(calibration, **cap), calibration)
-        return [rule.not_excluded(Responses(each.replies), []) for each in questions]
+        rule = EpochRule(record_for(calibration, spare=1, **cap), calibration)
+        unfinished = (Responses((None, *each.replies[1:]), [0]) for each in questions)
+        return [rule.not_excluded(responses, []) for responses in unfinished]
 
     assert not_excluded(cap=0.002, risk_parts=26) == not_excluded() != not_excluded(cap=0.002)
