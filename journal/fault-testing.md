@@ -82,7 +82,7 @@ only follow a new name are not listed.
 | | The number after a restore need only exceed 2 | Kept. A restore now skips numbers, and a new test shows that none is used twice. |
 | `test_store` | The clock is fixed while a damaged backup is restored | As strict. A restore reads the clock, and the bytes and steps are the same. |
 | `test_watching` | 150 long lists in place of one, and 120 live questions in place of 40 | Kept. One long list no longer licenses any, so the old test could not ask. The calibration's mean length is now much nearer to the live one. |
-| `test_slow_nodes`, `test_stalling_hub` | With spare places, a node may be missing if no budget is spent | As strict. With none, each runs with the old assertion. |
+| `test_slow_nodes`, `test_stalling_hub` | With spare places, a node may be missing if no budget is spent | Judged as strict, and was not: an unfinished node spends no budget. Both now check who is missing, and each set against the calm one. |
 | `test_bad_nodes` | The set is compared with that of a node that fails, and not of one that is away | As strict: still equal sets and equal support. A node that took the question is now unfinished. |
 | `test_channel` | A frame nested 60,000 deep may be skipped or refused | Kept. It fits Python 3.14's stack, and a new frame that fits none must close the link. |
 | `test_answering` | Two tests of a private judgement on load are gone, with that code | Kept. A hub that stands still, and load that is shed, are now tested through what nodes receive. |

@@ -93,7 +93,7 @@ questions that the first test passes, it is the best of all, and needs a new ker
 No rule met the target of 2.5 times on Banking77 or Phenopackets. The best cost 6–17% on every calm
 answer, and would do so under every attack. So the full unit ships, and the effort went into making
 unfinished nodes rare: retries in the node, declining unread when down or busy, and muting nodes that
-are often unfinished.
+are often unfinished. Declining unread later proved unsound: see [absence.md](absence.md).
 
 Leaving unfinished nodes out, as 0.1.0 did, got no setting of its own. `--spare 0` does that, and the
 set without its precautions is the same thing.

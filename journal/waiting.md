@@ -120,3 +120,23 @@ then, those few questions wait for it or for the deadline.
 A calibration under stalls gives waits of 1 to 3 s when everything shares one machine. I first blamed the change of
 epoch. But the slow answers fall in the seconds when three hubs build their tables, with 8 threads each, and on
 separate machines the change itself cost under 75 ms. Giving those threads a lower priority is untried.
+
+## A stall between two writes
+
+`test_stalling_hub.py` once failed on a busy machine with two honest nodes absent. Pinned to one core beside two
+busy loops it passed, so slow nodes were not the cause.
+
+I had believed that the event loop holds every write until the end of its turn, and so measured the hub's own
+delay from after the last write. The pinned uvloop writes at once. A pause between two writes therefore went
+unnoticed. The remaining nodes got a batch that was past its deadline, dropped it, and were absent when the hub's
+own deadline came 400 ms later.
+
+The test hid this. It paused the hub again within 350 ms, and that pause did make the hub send again. Only a
+test process that overslept let the deadline pass. With 450 to 550 ms between pauses, one run had 27 questions
+refused and one answered without the last two nodes. The delay is now measured from before the first write, and the test has
+that timing too.
+
+The stricter test then found unfinished nodes, after 6 of 200 pauses at a load of about 35 on 32 cores. The backlog
+of a pause slowed all the nodes to 35–60 ms, and the hub gave up on the last as soon as most had replied. It now
+waits as long again as they took. With that wait limited to 25 ms, one pause in 200 still did it, by 2 ms, so the
+limit is 50 ms. A node that is alone in getting no processor for 20 ms is still unfinished, and fails the test.

@@ -88,12 +88,11 @@ def calm_sets(rig):
     return [[each.text for each in answer.answers] for answer in answers]
 
 
-def growth(calls, calm, *, precautions=True):
+def growth(calls, calm):
     """The sets' mean size over their calm one. A set that lacks no node must be the calm set."""
     answered = [(call.answer, calm[call.question]) for call in calls if call.answer]
     assert all(each.missing or [k.text for k in each.answers] == was for each, was in answered)
-    size = sum(precautions or not k.precaution for each, _ in answered for k in each.answers)
-    return size / sum(len(was) for _, was in answered)
+    return sum(len(each.answers) for each, _ in answered) / sum(len(was) for _, was in answered)
 
 
 def surprises(calls, failing=lambda call: set()):
