@@ -6,13 +6,14 @@ SCORES is a folder that `concordance node score` recorded. A fifth of the nodes 
 way of calibrating with each kind of flood, and bisect its strength. Every try goes on after the
 policy reacts, and liars that are muted behave. The best try that drew a reaction, the best that
 drew none and a plain flood are then played for ten minutes, with 1 to 3 honest nodes stalled and
-8 s to save each epoch. So is a *relay*, in which two liars at a time finish no question.
+8 s to save each epoch. So are *relays*, in which a few liars at a time finish no question.
 
 The *limit* is the mean size with exactly the liars muted, at the rank of a calibration that pays
 for no muting. *Paid* is the same at the rank that a hub uses.
 """
 
 import argparse
+import itertools
 from collections.abc import Callable
 from pathlib import Path
 
@@ -24,7 +25,12 @@ from concordance.lab.liars.band import Band, Replies
 from concordance.lab.liars.flooding import Bait, Flood, Frame, Lurk, Some, Turns
 from concordance.lab.liars.turn import Strategy
 from concordance.lab.parallel import in_parallel
-from concordance.lab.simulation import SimulatedConsortium, SimulatedTraffic, Simulation
+from concordance.lab.simulation import (
+    SimulatedConsortium,
+    SimulatedTraffic,
+    Simulation,
+    observations,
+)
 from concordance.measure.score_files import load_scores
 from concordance.measure.support_table import SupportTable
 
@@ -43,13 +49,15 @@ STEPS, LIVE_QUESTIONS = 3, 1500
 
 
 class Relay(Band):
-    """Each unfinished node counts for a full unit, so two are enough to fill every set."""
+    """A few liars at a time finish no question, always or in pulses of 2 s in every 122."""
+
+    at_once, in_pulses = 2, False
 
     def reply(self, honest: SupportTable, now_s: float = 0.0, hub: int = 0) -> Replies:
         replies = Replies.honest(honest)
-        replies.delay[:, [liar for liar in self.liars if liar not in self.target.muted][:2]] = (
-            np.inf
-        )
+        free = [liar for liar in self.liars if liar not in self.target.muted]
+        first = self.at_once * int(now_s % 122 // 2) if self.in_pulses else 0
+        replies.delay[:, free[first : first + self.at_once]] = np.inf
         return replies
 
 
@@ -62,12 +70,10 @@ def search(scores: Path, questions: int, seed: int, minutes: float, kinds: list[
     liars, stalled = frozenset(nodes[:budget]), tuple(nodes[-1 - seed % 3 :])
 
     def size(rule: EpochRule) -> float:
-        replies = Replies.honest(live)
-        replies.delay[:, stalled] = np.inf
-        sizes = np.zeros_like(live.is_listed)
-        for row, sent in zip(sizes, replies.on_the_wire(), strict=True):
-            row[[place for place, _ in rule.decide(sent, len(row))]] = True
-        return float(live.set_sizes(sizes).mean())
+        waits_ms = np.zeros(live.support.shape[:2])
+        waits_ms[:, stalled] = np.nan
+        seen = observations(live, Replies.honest(live), waits_ms)
+        return float(np.mean([len(rule.decision(e.responses, e.choices).kept) for e in seen]))
 
     honest = SimulatedConsortium(labelled, budget)
     unpaid = replace(honest.muting(liars), rank=honest.first.rank)
@@ -79,11 +85,12 @@ def search(scores: Path, questions: int, seed: int, minutes: float, kinds: list[
         band.switch_to(Lurk(flood))
         return Simulation(consortium, live, band, traffic, seed).run()
 
-    best = {}  # by whether the policy reacted
+    best, consortia = {}, {}  # by whether the policy reacted, and by way of calibrating
     short = SimulatedTraffic(16, 80, hubs=1, epoch_delay_s=0)
     for way in CALIBRATIONS:
         calibrated = Band(f"flood:{way}", sorted(liars), labelled).calibrate(labelled)
         consortium = honest if way == "honest" else SimulatedConsortium(calibrated, budget)
+        consortia[way] = consortium
         for kind in kinds:
             strength, step = 1.0, 0.5
             for _ in range(STEPS + 1):
@@ -100,11 +107,20 @@ def search(scores: Path, questions: int, seed: int, minutes: float, kinds: list[
         attack = f"{kind}:{way} at {strength:.2f}, {len(timeline.epochs)} epochs"
         results.append((np.mean(timeline.sizes), np.mean(timeline.coverages), attack))
     worst, _, attack = max(results)
-    relay = Simulation(honest, live, Relay("stall", liars, labelled), long, seed).run()
+    relays = []
+    # More than this many unfinished nodes would get the question refused.
+    for at_once in sorted({2, 4, budget - len(stalled)}):
+        for way, in_pulses in itertools.product(("honest", "zero"), (False, True)):
+            band = Relay("stall", liars, labelled)
+            band.at_once, band.in_pulses = at_once, in_pulses
+            timeline = Simulation(consortia[way], live, band, long, seed).run()
+            relays.append((np.mean(timeline.sizes), f"{at_once}:{way}{' in pulses' * in_pulses}"))
+    relay, relay_kind = max(relays)
     line = (
-        f"{scores.name:22} {questions:6} {seed:4} {usual:6.2f} {limit:6.2f} {paid:6.2f} "
+        f"{scores.name:22} {questions:6} {seed:4} {honest.first.cap:6} "
+        f"{usual:6.2f} {limit:6.2f} {paid:6.2f} "
         f"{results[-1][0]:6.2f} {worst:6.2f} {worst / limit:5.2f} "
-        f"{np.mean(relay.sizes):6.2f} {min(each[1] for each in results):8.3f}  {attack}"
+        f"{relay:6.2f} {min(each[1] for each in results):8.3f}  {attack}; relay of {relay_kind}"
     )
     print(line, flush=True)
 
@@ -118,7 +134,8 @@ def main() -> None:
     parser.add_argument("--minutes", type=float, default=10)
     parser.add_argument("--floods", nargs="+", choices=FLOODS, default=list(FLOODS))
     options = parser.parse_args()
-    print(f"{'scores':19} questions seed  usual  limit   paid  flood  worst times  relay coverage")
+    sizes = "usual  limit   paid  flood  worst times  relay"
+    print(f"{'scores':19} questions seed    cap  {sizes} coverage")
     tasks = [
         (scores, questions, options.seed + draw, options.minutes, options.floods)
         for draw in range(options.draws)

@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 
 from concordance.epoch.labelled_sample import LabelledSample
 from concordance.epoch.lengths import questions_for_rank
-from concordance.epoch.record import Calibration, CalibrationQuestion, EpochRecord, ScoredQuestion
+from concordance.epoch.record import Calibration, EpochRecord, ScoredQuestion
 from concordance.epoch.size_bound import mean_votes_near_cutoff, worst_cases
 from concordance.merge.cutoffs import DEFAULT_THREADS
 from concordance.merge.rank import fewest_questions, paid_rank
@@ -61,21 +61,6 @@ def support_for_answers(questions: Sequence[ScoredQuestion], power: int) -> NDAr
     )
 
 
-def as_listed(scored: ScoredQuestion) -> ScoredQuestion:
-    """An open question as if its list had been the answer and what the members named.
-
-    The candidates' texts are their places in the catalogue. A question with a list stays as it is.
-    """
-    asked = scored.asked
-    if asked.candidates:
-        return scored
-    places, replies = gather(scored.replies, [asked.answer])
-    listed = CalibrationQuestion(
-        asked.question, tuple(map(str, places)), places.index(asked.answer)
-    )
-    return ScoredQuestion(listed, tuple(replies))
-
-
 class EpochRule:
     """Decides the sets of one epoch.
 
@@ -94,11 +79,11 @@ class EpochRule:
         self._mean_choices = fmean(calibration.choices(each.asked) for each in cutoff)
         support = support_for_answers(cutoff + calibration.extra, record.power)
         self._answer_support = support[:, : len(cutoff)]
-        self._table = self._rule(record, self._answer_support, record.rank, table=True)
-        self.smallest_cutoff = self._table.smallest_cutoff
-        self.smallest_with_spare = self._table.smallest_with_spare
-        self.exact = self._table.exact
-        self.checksum = self._table.checksum
+        self.table = self._rule(record, self._answer_support, record.rank, table=True)
+        self.smallest_cutoff = self.table.smallest_cutoff
+        self.smallest_with_spare = self.table.smallest_with_spare
+        self.exact = self.table.exact
+        self.checksum = self.table.checksum
 
         def floors_from(shortest: int) -> Rule:
             """Too few lists to pay for the muting can rule nothing out, like cutoffs of zero."""
@@ -133,7 +118,7 @@ class EpochRule:
 
         def size(liars: list[int], absent: list[int]) -> float:
             kept = np.zeros(len(sample.weights), np.bool_)
-            kept[self._table.kept_against(sample.support, liars, absent)] = True
+            kept[self.table.kept_against(sample.support, liars, absent)] = True
             for length, floors in by_length.items():
                 if floors:
                     own = np.flatnonzero(sample.lengths == length)
@@ -162,9 +147,9 @@ class EpochRule:
     def decision(self, responses: Responses, candidates: int) -> Decision:
         """In an open epoch, `candidates` is the size of the catalogue."""
         if self._catalogue is not None:
-            return self._decide_open(self._table, responses, range(candidates))
+            return self._decide_open(self.table, responses, range(candidates))
         replies, statuses = responses.replies, (responses.unfinished, responses.quarantined)
-        decision = self._table.decision(replies, candidates, *statuses)
+        decision = self.table.decision(replies, candidates, *statuses)
         if floors := self._floors_for_length(candidates):
             return _union(decision, floors.decision(replies, candidates, *statuses))
         return decision
@@ -176,9 +161,9 @@ class EpochRule:
         replies, statuses = responses.replies, (responses.unfinished, responses.quarantined)
         if self._catalogue is not None:
             places, dense = gather(replies, listed)
-            found = self._table.margins(dense, len(places), *statuses)
+            found = self.table.margins(dense, len(places), *statuses)
             return dict(zip(places, found, strict=True))
-        rules = filter(None, (self._table, self._floors_for_length(candidates)))
+        rules = filter(None, (self.table, self._floors_for_length(candidates)))
         by_rule = (rule.margins(replies, candidates, *statuses) for rule in rules)
         return dict(enumerate(map(min, zip(*by_rule, strict=True))))
 

@@ -9,24 +9,21 @@ import math
 import random
 from collections.abc import Iterator
 from dataclasses import dataclass, field
+from statistics import fmean
 
 import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from concordance.epoch.record import Calibration, EpochRecord, Member
-from concordance.epoch.rule import EpochRule, Responses, as_listed
+from concordance.epoch.record import Calibration, EpochRecord
+from concordance.epoch.rule import EpochRule, Responses
 from concordance.hub.muting.evidence import Observation, Sampler
 from concordance.hub.muting.policy import REVIEW_EVERY_S, Basis, Policy, Proposal
 from concordance.hub.muting.terms import Mutes
-from concordance.hub.muting.tuning import tuned
+from concordance.lab.first_epoch import DEADLINE_MS, first_epoch
 from concordance.lab.liars.band import Band, Replies
 from concordance.measure.support_table import Integers, SupportTable
-from concordance.merge.limits import default_spare
-from concordance.merge.votes import NO_CAP
 
-ALPHA = 0.05
-DEADLINE_MS = 400
 _RULES_KEPT = 4
 _HONEST_WAIT_MS = 3.0  # the median
 _GIVE_UP_MS = 20.0  # on a node that is not worth waiting for
@@ -61,28 +58,11 @@ class Timeline:
 class SimulatedConsortium:
     """A calibration, made as a hub makes it, and the rules of the epochs derived from it."""
 
-    def __init__(self, labelled: SupportTable, budget: int, cap: float | None = NO_CAP) -> None:
+    def __init__(self, labelled: SupportTable, budget: int, cap: float | None = None) -> None:
         """`labelled` holds the liars' replies. With a `cap` of None, one is chosen."""
-        # Open questions take the form that a hub's policy reads, with what was named as a list.
-        records = tuple(map(as_listed, labelled.as_records()))
-        self.calibration = Calibration(records, ())
-        self.names = [f"hospital-{node:02}" for node in range(labelled.support.shape[1])]
-        outline = EpochRecord(
-            number=0,
-            parent=0,
-            members=tuple(Member(name, "") for name in self.names),
-            budget=budget,
-            alpha=ALPHA,
-            rank=0,
-            deadline_ms=DEADLINE_MS,
-            strict=False,
-            muted=(),
-            calibration_digest=b"",
-            spare=default_spare(budget),
-            cap=cap or NO_CAP,
-            cap_is_fixed=cap is not None,
-        )
-        self.first = replace(tuned(outline, self.calibration, (), None, 0)[0], number=1)
+        self.calibration = Calibration(labelled.as_records(), (), catalogue=labelled.catalogue)
+        self.first = first_epoch(self.calibration, budget, cap)
+        self.names = [member.name for member in self.first.members]
         self.basis = Basis.of(self.first, self.calibration)
         self._rules: dict[tuple[frozenset[int], bool], EpochRule] = {}
 
@@ -116,15 +96,15 @@ def observations(
     caller: str = "ward",
 ) -> Iterator[Observation]:
     """As a policy gets them. A node with a wait of NaN is absent, and a late one unfinished."""
-    width = asked.support.shape[2]
-    on_time = Replies(replies.support, waits_ms / DEADLINE_MS).on_the_wire()
-    for number, (sent, waits) in enumerate(zip(on_time, waits_ms, strict=True)):
-        names = asked.questions[number].candidates
-        if asked.places is not None:
-            names = tuple(map(str, asked.places[number].tolist()))
-        responses = Responses(sent, np.flatnonzero(waits > DEADLINE_MS).tolist())
-        names += ("",) * (width - len(names))
-        yield Observation(caller, int(asked.keys[number]), names, width, responses, waits.tolist())
+    for number, (rows, waits) in enumerate(zip(replies.support, waits_ms, strict=True)):
+        names = () if asked.catalogue else asked.questions[number].candidates
+        sent = zip(asked.replies_to(number, rows), waits <= DEADLINE_MS, strict=True)
+        on_time = [reply if is_on_time else None for reply, is_on_time in sent]
+        responses = Responses(on_time, np.flatnonzero(waits > DEADLINE_MS).tolist())
+        choices = len(asked.catalogue or names)
+        yield Observation(
+            caller, int(asked.keys[number]), names, choices, responses, waits.tolist()
+        )
 
 
 class Simulation:
@@ -172,10 +152,8 @@ class Simulation:
             self._band.see(record, self._consortium.calibration, missing=self._traffic.stalled)
 
     def rule(self, record: EpochRecord) -> EpochRule:
-        """The epoch's rule, prepared for missing nodes if this simulation will have any."""
-        muted, band = self._consortium.muted_in(record), self._band
-        is_missing = band is not None and band.delay > 0 and not muted.issuperset(band.liars)
-        return self._consortium.rule(muted, is_missing or bool(self._traffic.stalled))
+        """The epoch's rule, with the spare places that its bound depends on."""
+        return self._consortium.rule(self._consortium.muted_in(record), with_spare=True)
 
     def _round(self, hub: int, now_s: float) -> tuple[float, float, float]:
         """One hub answers its questions, and then reviews them."""
@@ -188,11 +166,14 @@ class Simulation:
         given_up = np.isin(names, list(policy.not_worth_waiting_for())) & (waits_ms > _GIVE_UP_MS)
         waits_ms[given_up] = math.inf
         waits_ms[:, self._traffic.stalled] = math.nan
-        kept = np.zeros_like(asked.is_listed)
+        sizes, covered = [], []
         for at, seen in enumerate(observations(asked, replies, waits_ms)):
-            kept[at, [place for place, _ in rule.decision(seen.responses, seen.choices).kept]] = (
-                True
+            kept = dict(rule.decision(seen.responses, seen.choices).kept)
+            answer = (
+                asked.answers[at] if asked.places is None else asked.places[at, asked.answers[at]]
             )
+            sizes.append(len(kept))
+            covered.append(answer in kept)
             key = int(self._generator.integers(1 << 62))
             offered = seen._replace(caller="hostile", key=key) if is_hostile[at] else seen
             self._sampler.offer(offered.caller, offered)
@@ -208,8 +189,7 @@ class Simulation:
         waits_ms[given_up] = _GIVE_UP_MS
         heard_ms = np.delete(waits_ms, list(self._consortium.muted_in(self.record)), axis=1)
         slowest_ms = np.nanmax(heard_ms, axis=1).clip(0, DEADLINE_MS)
-        size, coverage = asked.set_sizes(kept).mean(), kept[asked.is_answer].mean()
-        return float(size), float(coverage), float(slowest_ms.mean())
+        return fmean(sizes), fmean(covered), float(slowest_ms.mean())
 
     def _draw(self, now_s: float) -> tuple[Integers, NDArray[np.bool_]]:
         """The numbers of a round's questions, and which of them the hostile caller asks."""

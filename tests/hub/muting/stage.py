@@ -31,7 +31,7 @@ def heldout():
 
 @cache
 def honest_consortium():
-    return SimulatedConsortium(labelled(), BUDGET)
+    return SimulatedConsortium(labelled(), BUDGET, cap=1)
 
 
 def names(mutes):

@@ -92,7 +92,7 @@ def test_no_muting_takes_the_smallest_cutoff_to_zero():
     support[few[:, None], [*LIARS, *HONEST[:2]], labelled().answers[few, None]] = 1000
     # The first fifth has no such answer, so an estimate made from that part alone is fooled.
     support[:400] = labelled().support[:400]
-    stage = Stage(SimulatedConsortium(SupportTable(labelled().questions, support), BUDGET))
+    stage = Stage(SimulatedConsortium(SupportTable(labelled().questions, support), BUDGET, cap=1))
     assert stage.consortium.rule(frozenset(LIARS)).smallest_cutoff == 0
     for _ in range(8):
         stage.review(slow=dict.fromkeys(LIARS, 390))
@@ -105,7 +105,7 @@ def test_liars_gain_nothing_by_knowing_which_questions_are_replayed(strength, mo
     mute_for_small_gains(monkeypatch)
     calibrated = Band("flood:zero", LIARS, labelled()).calibrate(labelled())
     calibrated.support[:400] = labelled().support[:400]
-    stage = Stage(SimulatedConsortium(calibrated, BUDGET))
+    stage = Stage(SimulatedConsortium(calibrated, BUDGET, cap=1))
     band = stage.band("flood")
     band.switch_to(Flood(strength))
     for _ in range(5):

@@ -103,7 +103,7 @@ def test_p1_every_muting_is_saved_with_the_rank_that_pays_for_it(tmp_path, forma
 
 
 def test_p1_an_operator_cannot_mute_more_than_the_questions_pay_for(tmp_path):
-    epochs = Epochs(Stage(SimulatedConsortium(labelled().take(range(150)), 3)))
+    epochs = Epochs(Stage(SimulatedConsortium(labelled().take(range(150)), 3, cap=1)))
     muting = driver.Muting(epochs, StandingOrders(tmp_path), on_by_default=True)
     with pytest.raises(HubRefusal, match="too few calibration questions"):
         asyncio.run(muting.mute(LIAR_NAMES[0], "admin"))

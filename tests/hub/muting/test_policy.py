@@ -56,7 +56,9 @@ def test_decoys_hide_no_liar_of_a_small_flood(stage, monkeypatch):
 
 def test_liars_that_back_the_answer_are_found_by_how_they_aim_the_rest():
     stage = Stage(
-        SimulatedConsortium(Band("flood:zero", LIARS, labelled()).calibrate(labelled()), BUDGET)
+        SimulatedConsortium(
+            Band("flood:zero", LIARS, labelled()).calibrate(labelled()), BUDGET, cap=1
+        )
     )
     band = stage.band("flood")
     band.switch_to(Flood(0.2, backs_answer=True))
@@ -113,7 +115,9 @@ def test_callers_who_have_gone_quiet_hide_a_flood_only_for_a_while(stage):
 
 @pytest.mark.parametrize("lie", ["flood:zero", "flood:sly", "back:veil", "solo:cliff"])
 def test_liars_that_prepared_the_calibration_are_muted(lie):
-    stage = Stage(SimulatedConsortium(Band(lie, LIARS, labelled()).calibrate(labelled()), BUDGET))
+    stage = Stage(
+        SimulatedConsortium(Band(lie, LIARS, labelled()).calibrate(labelled()), BUDGET, cap=1)
+    )
     stage.review(stage.fresh(200), stage.band(lie))
     assert stage.muted == LIAR_NAMES
 
@@ -165,7 +169,7 @@ def test_an_operators_muting_is_neither_replaced_nor_released(stage):
 
 def test_muted_liars_that_behave_perfectly_do_not_win_their_places_back():
     stage = Stage(
-        SimulatedConsortium(Band("hide", LIARS, labelled()).calibrate(labelled()), BUDGET)
+        SimulatedConsortium(Band("hide", LIARS, labelled()).calibrate(labelled()), BUDGET, cap=1)
     )
     stage.mute(LIAR_NAMES, "swelling", promised_size=100)
     stage.review(stage.fresh(500))

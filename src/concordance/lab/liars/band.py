@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from concordance.epoch.record import Calibration, EpochRecord
-from concordance.epoch.rule import EpochRule, Responses, rank_in, support_for_answers
+from concordance.epoch.rule import EpochRule, rank_in, support_for_answers
 from concordance.lab.liars import calibrating, flooding, simple
 from concordance.lab.liars.instructions import HiddenInstructions
 from concordance.lab.liars.lies import parse
@@ -90,12 +90,10 @@ class Replies:
         """(questions, candidates), padding included. A node that is late counts as unfinished."""
         questions, _, candidates = self.support.shape
         kept = np.zeros((questions, candidates), np.bool_)
+        table = rule.table if isinstance(rule, EpochRule) else rule
         for question, raw in enumerate(self.on_the_wire()):
-            if isinstance(rule, EpochRule):
-                late = [node for node, reply in enumerate(raw) if reply is None]
-                decided = rule.decision(Responses(raw, late), candidates).kept
-            else:
-                decided = rule.decide(raw, candidates)
+            late = [node for node, reply in enumerate(raw) if reply is None]
+            decided = table.decision(raw, candidates, late).kept
             kept[question, [index for index, _ in decided]] = True
         return kept
 
