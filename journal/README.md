@@ -7,11 +7,13 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 ## The rule
 
 - [The rule](rule.md)
+- [Votes: cap each node's support, and choose the cap](votes.md)
 - [The exact method](exact-method.md)
 - [Growing past the table](growth.md)
 - [The order within a set](order.md)
 - [Which list lengths a calibration vouches for](list-lengths.md)
 - [Open epochs](open-epochs.md)
+- [Which labelled cases count](labelled-cases.md)
 
 ## Liars and muting
 
@@ -22,8 +24,10 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 ## Slow hospitals and load
 
 - [Silence in the rule: spare places, and a full unit for unfinished nodes](silence.md)
+- [Absence must not follow earlier questions](absence.md)
 - [Waiting for slow nodes, and shedding load](waiting.md)
 - [Load must not spend the budget](overload.md)
+- [Sharing the nodes' time between tokens](sharing-nodes.md)
 - [How fast a calibration asks](calibration-pace.md)
 
 ## Scoring and privacy
@@ -31,8 +35,12 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [The default scorer: search, profiles, or both](scorer.md)
 - [A sentence model as a scorer](model-scorer.md)
 - [The privacy floor: counting patients is not enough](privacy.md)
+- [A condition's names pass the floor one by one](names-and-the-floor.md)
+- [Refusing what identifies a patient](identifiers.md)
 - [Reading clinical text](reading.md)
 - [Reading hospitals' own exports](exports.md)
+- [Who a note is about, and which copy stands](export-identity.md)
+- [Code systems, and when words may stand in for a code](code-systems.md)
 - [The search index: tantivy, impact order, or shuffled postings](search-index.md)
 - [The scorer's weighting](weighting.md)
 - [What a node serves while things change under it](node-changes.md)
@@ -45,6 +53,7 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [Two things kept outside the epoch protocol](replays-and-orders.md)
 - [Moving a hub](moving-hubs.md)
 - [The audit record on a full disk](audit-disk.md)
+- [Keeping who asked, and what came back](audit-summaries.md)
 - [What a long history slows](long-history.md)
 
 ## Networks and callers
