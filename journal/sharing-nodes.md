@@ -67,6 +67,9 @@ The other token's median wait is 130 to 190 ms while it shares a queue with the 
    divided by 32 it gave 399 and 384. Before any change it gave 97 and 38.
 4. **A question that went past a plug-in's full room was not charged to it.** The room then seemed to open again at once, which
    doubled the bound on what is out. A test of 100 tokens caught it on a busy machine. Such a question is now a debt.
+5. **Callers that share a token lost what they had.** Nodes already kept new candidates from delaying familiar ones. With
+   weights, one caller's made-up names filled the token's share, and `tests/faults/test_costly_candidates.py` lost 88% of
+   the other caller's ordinary questions. A token's costlier questions no longer count against its cheaper ones. The tables above are from before this.
 
 ## What is still missed
 

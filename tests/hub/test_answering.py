@@ -306,7 +306,7 @@ async def test_a_token_that_fills_the_nodes_with_costly_questions_keeps_out_no_o
     ):
         nodes[0].asked.clear()
         greedy = [costly("greedy") for _ in range(200)]
-        others = [costly("clinic"), *(bench.ask() for _ in range(100))]
+        others = [costly("clinic"), *(bench.ask(token=t) for t in ("ward", "greedy") * 50)]
         assert await admitted(others) == 101
         assert 5 < await admitted(greedy) == len(nodes[0].asked) - 101 < 50
 

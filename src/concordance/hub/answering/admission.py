@@ -36,26 +36,32 @@ class Shares:
 
     def __init__(self) -> None:
         self.total = 0
-        self._held: Counter[str] = Counter()
+        self._held: dict[str, Counter[int]] = {}  # by token, and then by order of size
         self._capacity = 0  # the least total since the limit last had room
 
-    def allows(self, token: str, amount: int, *, is_full: bool) -> bool:
+    def allows(self, token: str, amount: int, *, is_full: bool, may_be_cheap: bool = True) -> bool:
         """A token within its share goes past a full limit, and the others then wait for longer.
 
-        So does a token's only question, however costly, until the total is twice the capacity.
+        Until the total is twice the capacity, so does a token's only question, however costly.
+        So does one that is cheaper than those which fill its share, since callers share tokens.
         """
         if not (is_full and self.total):
             self._capacity = self.total + amount
             return True
-        self._capacity, held = min(self._capacity, self.total), self._held[token]
+        self._capacity, held = min(self._capacity, self.total), self._held.get(token, Counter())
         share = self._capacity / (len(self._held) + (not held))
-        return held + amount <= share or (not held and self.total < 2 * self._capacity)
+        if held.total() + amount <= share:
+            return True
+        no_larger = sum(each for order, each in held.items() if order <= amount.bit_length())
+        is_cheap = may_be_cheap and no_larger + amount <= share / 2
+        return (is_cheap or not held) and self.total < 2 * self._capacity
 
     def add(self, token: str, amount: int) -> None:
         """A negative amount gives it back."""
         self.total += amount
-        self._held[token] += amount
-        if not self._held[token]:
+        held = self._held.get(token) or self._held.setdefault(token, Counter())
+        held[amount.bit_length()] += amount
+        if not held.total():
             del self._held[token]
 
 
@@ -70,11 +76,11 @@ class Admission:
         self._places, self._questions = Shares(), Shares()
         self._familiar: set[str] = set()  # the candidates of recent answers
 
-    def check(self, token: str, places: int = 1) -> None:
+    def check(self, token: str, places: int = 1, *, may_be_cheap: bool = True) -> None:
         """Raises `overloaded` unless this token may ask now."""
         has_no_room = self._fanout.room.is_full(time.monotonic())
         if self._fanout.congested or not (
-            self._places.allows(token, places, is_full=self._limit.full)
+            self._places.allows(token, places, is_full=self._limit.full, may_be_cheap=may_be_cheap)
             and self._questions.allows(token, 1, is_full=has_no_room)
         ):
             raise overloaded()

@@ -14,6 +14,8 @@ from concordance.hub.orders.tokens import require_admin
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import AskRequest, Done
 
+_SHORT_REQUEST_BYTES = 4 << 10  # worth reading, even from a token that has had its share
+
 
 class Asking:
     """Questions, status, metrics and health."""
@@ -26,7 +28,8 @@ class Asking:
         """POST /v1/answers. An overloaded hub refuses before it reads the body."""
         started_s = time.monotonic()
         answerer, reading = self._hub.answerer, request.caller.reading
-        answerer.admission.check(caller.name)
+        is_short = (request.head.length or 0) <= _SHORT_REQUEST_BYTES
+        answerer.admission.check(caller.name, may_be_cheap=is_short)
         asked = reader.request_in(reading) if reading and (reader := answerer.reader) else None
         asked = asked or await read_body(request, AskRequest)
         if asked.trace:
