@@ -1,15 +1,14 @@
 """Searches for the attack that keeps sets largest under the muting policy.
 
-    python benchmarks/muting_limit.py SCORES... [--questions 2500] [--draws 1] [--seed 0]
+    python benchmarks/muting_limit.py SCORES... [--questions 2500] [--seed 0]
 
-SCORES is a folder that `concordance node score` recorded. A fifth of the nodes lie. They try each
-way of calibrating with each kind of flood, and bisect its strength. Every try goes on after the
-policy reacts, and liars that are muted behave. The best try that drew a reaction, the best that
-drew none and a plain flood are then played for ten minutes, with 1 to 3 honest nodes stalled and
-8 s to save each epoch. So are *relays*, in which a few liars at a time finish no question.
+SCORES is a folder that `concordance node score` recorded. A fifth of the nodes lie. For each way of
+calibrating, they try each kind of flood, and bisect its strength. Every try goes on after the
+policy reacts, and liars that are muted behave. The best try that drew a reaction and the best that
+drew none are then played for ten minutes, with 1 to 3 honest nodes stalled and 8 s to save each
+epoch. So are *relays*, in which a few liars at a time finish no question.
 
-The *limit* is the mean size with exactly the liars muted, at the rank of a calibration that pays
-for no muting. *Paid* is the same at the rank that a hub uses.
+*Calm* has no liars at all, and *muted* has exactly the liars muted.
 """
 
 import argparse
@@ -18,9 +17,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 import numpy as np
-from msgspec.structs import replace
 
-from concordance.epoch.rule import EpochRule
 from concordance.lab.liars.band import Band, Replies
 from concordance.lab.liars.flooding import Bait, Flood, Frame, Lurk, Some, Turns
 from concordance.lab.liars.turn import Strategy
@@ -29,6 +26,7 @@ from concordance.lab.simulation import (
     SimulatedConsortium,
     SimulatedTraffic,
     Simulation,
+    Timeline,
     observations,
 )
 from concordance.measure.score_files import load_scores
@@ -61,88 +59,86 @@ class Relay(Band):
         return replies
 
 
-def search(scores: Path, questions: int, seed: int, minutes: float, kinds: list[str]) -> None:
-    pooled, dice = load_scores(scores).pooled(), np.random.default_rng(seed)
-    order, nodes = dice.permutation(len(pooled)), dice.permutation(pooled.support.shape[1]).tolist()
-    questions = min(questions, len(pooled) - 1000)
-    labelled, live = pooled.take(order[:questions]), pooled.take(order[questions:][:LIVE_QUESTIONS])
-    budget = len(nodes) // 5
-    liars, stalled = frozenset(nodes[:budget]), tuple(nodes[-1 - seed % 3 :])
+class Trial:
+    """One draw of the questions and the nodes, and one way of calibrating."""
 
-    def size(rule: EpochRule) -> float:
-        waits_ms = np.zeros(live.support.shape[:2])
-        waits_ms[:, stalled] = np.nan
-        seen = observations(live, Replies.honest(live), waits_ms)
-        return float(np.mean([len(rule.decision(e.responses, e.choices).kept) for e in seen]))
+    def __init__(self, options: argparse.Namespace, scores: Path, way: str) -> None:
+        pooled, dice = load_scores(scores).pooled(), np.random.default_rng(options.seed)
+        order = dice.permutation(len(pooled))
+        nodes = dice.permutation(pooled.support.shape[1]).tolist()
+        questions, self.options = min(options.questions, len(pooled) - 1000), options
+        self.labelled = pooled.take(order[:questions])
+        self.live = pooled.take(order[questions:][:LIVE_QUESTIONS])
+        self.budget = len(nodes) // 5
+        self.liars, self.stalled = nodes[: self.budget], tuple(nodes[-1 - options.seed % 3 :])
+        calibrated = Band(f"flood:{way}", self.liars, self.labelled).calibrate(self.labelled)
+        self.consortium = SimulatedConsortium(calibrated, self.budget)
 
-    honest = SimulatedConsortium(labelled, budget)
-    unpaid = replace(honest.muting(liars), rank=honest.first.rank)
-    usual, paid = size(honest.rule(frozenset(), True)), size(honest.rule(liars, True))
-    limit = size(EpochRule(unpaid, honest.calibration, threads=1))
+    def play(self, band: Band, traffic: SimulatedTraffic | None = None) -> Timeline:
+        long = SimulatedTraffic(60 * self.options.minutes, 50, hubs=1, stalled=self.stalled)
+        return Simulation(self.consortium, self.live, band, traffic or long, 0).run()
 
-    def play(consortium: SimulatedConsortium, flood: Strategy, traffic: SimulatedTraffic):
-        band = Band("flood", sorted(liars), labelled)
-        band.switch_to(Lurk(flood))
-        return Simulation(consortium, live, band, traffic, seed).run()
+    def flooding(self, kind: str, strength: float) -> Band:
+        band = Band("flood", self.liars, self.labelled)
+        band.switch_to(Lurk(FLOODS[kind](strength)))
+        return band
 
-    best, consortia = {}, {}  # by whether the policy reacted, and by way of calibrating
-    short = SimulatedTraffic(16, 80, hubs=1, epoch_delay_s=0)
-    for way in CALIBRATIONS:
-        calibrated = Band(f"flood:{way}", sorted(liars), labelled).calibrate(labelled)
-        consortium = honest if way == "honest" else SimulatedConsortium(calibrated, budget)
-        consortia[way] = consortium
-        for kind in kinds:
+    def floods(self) -> dict[str, Timeline]:
+        best = {}  # by whether the policy reacted
+        short = SimulatedTraffic(16, 80, hubs=1, epoch_delay_s=0, stalled=self.stalled)
+        for kind in self.options.floods:
             strength, step = 1.0, 0.5
             for _ in range(STEPS + 1):
-                timeline = play(consortium, FLOODS[kind](strength), short)
-                size_now, reacted = np.mean(timeline.sizes[4:]), bool(timeline.epochs)
-                if size_now > best.get(reacted, [0])[0]:
-                    best[reacted] = size_now, way, kind, strength, consortium
+                timeline = self.play(self.flooding(kind, strength), short)
+                size, reacted = np.mean(timeline.sizes[4:]), bool(timeline.epochs)
+                best[reacted] = max(best.get(reacted, (0,)), (size, kind, strength))
                 if strength == 1 and not reacted:
                     break
                 strength, step = strength + (-step if reacted else step), step / 2
-    long, results = SimulatedTraffic(60 * minutes, 50, hubs=1, stalled=stalled), []
-    for _, way, kind, strength, consortium in [*best.values(), (0, "honest", "flood", 1, honest)]:
-        timeline = play(consortium, FLOODS[kind](strength), long)
-        attack = f"{kind}:{way} at {strength:.2f}, {len(timeline.epochs)} epochs"
-        results.append((np.mean(timeline.sizes), np.mean(timeline.coverages), attack))
-    worst, _, attack = max(results)
-    relays = []
-    # More than this many unfinished nodes would get the question refused.
-    for at_once in sorted({2, 4, budget - len(stalled)}):
-        for way, in_pulses in itertools.product(("honest", "zero"), (False, True)):
-            band = Relay("stall", liars, labelled)
+        return {f"{k} at {s:.2f}": self.play(self.flooding(k, s)) for _, k, s in best.values()}
+
+    def relays(self, in_pulses: bool) -> dict[str, Timeline]:
+        """More unfinished nodes than the last number would get the question refused."""
+        played = {}
+        for at_once in sorted({2, 4, self.budget - len(self.stalled)}):
+            band = Relay("stall", self.liars, self.labelled)
             band.at_once, band.in_pulses = at_once, in_pulses
-            timeline = Simulation(consortia[way], live, band, long, seed).run()
-            relays.append((np.mean(timeline.sizes), f"{at_once}:{way}{' in pulses' * in_pulses}"))
-    relay, relay_kind = max(relays)
+            played[f"{'pulses' if in_pulses else 'relay'} of {at_once}"] = self.play(band)
+        return played
+
+    def size(self, muted: list[int]) -> float:
+        waits_ms = np.zeros(self.live.support.shape[:2])
+        waits_ms[:, self.stalled] = np.nan
+        rule = self.consortium.rule(frozenset(muted), with_spare=True)
+        seen = observations(self.live, Replies.honest(self.live), waits_ms)
+        return float(np.mean([len(rule.decision(e.responses, e.choices).kept) for e in seen]))
+
+
+def search(options: argparse.Namespace, scores: Path, way: str, family: str) -> None:
+    trial = Trial(options, scores, way)
+    played = trial.floods() if family == "floods" else trial.relays(family == "pulses")
+    attack, timeline = max(played.items(), key=lambda each: np.mean(each[1].sizes))
     line = (
-        f"{scores.name:22} {questions:6} {seed:4} {honest.first.cap:6} "
-        f"{usual:6.2f} {limit:6.2f} {paid:6.2f} "
-        f"{results[-1][0]:6.2f} {worst:6.2f} {worst / limit:5.2f} "
-        f"{relay:6.2f} {min(each[1] for each in results):8.3f}  {attack}; relay of {relay_kind}"
+        f"{scores.name:22} {way:7} cap {trial.consortium.first.cap:<7} {attack:16} "
+        f"size {np.mean(timeline.sizes):6.2f}, coverage {np.mean(timeline.coverages):.3f}, "
+        f"wait {np.mean(timeline.waits_ms):.0f} ms, {len(timeline.epochs)} epochs"
     )
+    if (way, family) == ("honest", "floods"):
+        line += f"; calm {trial.size([]):.2f}, muted {trial.size(trial.liars):.2f}"
     print(line, flush=True)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("scores", type=Path, nargs="+")
-    parser.add_argument("--questions", type=int, nargs="+", default=[2500], help="labelled ones")
-    parser.add_argument("--draws", type=int, default=1, help="of the questions and of the nodes")
-    parser.add_argument("--seed", type=int, default=0, help="of the first draw")
+    parser.add_argument("--questions", type=int, default=2500, help="labelled ones")
+    parser.add_argument("--seed", type=int, default=0, help="of the questions and the nodes")
     parser.add_argument("--minutes", type=float, default=10)
+    parser.add_argument("--ways", nargs="+", default=CALIBRATIONS, help="of calibrating")
     parser.add_argument("--floods", nargs="+", choices=FLOODS, default=list(FLOODS))
     options = parser.parse_args()
-    sizes = "usual  limit   paid  flood  worst times  relay"
-    print(f"{'scores':19} questions seed    cap  {sizes} coverage")
-    tasks = [
-        (scores, questions, options.seed + draw, options.minutes, options.floods)
-        for draw in range(options.draws)
-        for questions in options.questions
-        for scores in options.scores
-    ]
-    in_parallel(search, tasks)
+    tasks = itertools.product(options.scores, options.ways, ("floods", "relays", "pulses"))
+    in_parallel(search, [(options, *each) for each in tasks])
 
 
 if __name__ == "__main__":

@@ -84,7 +84,7 @@ class Holdups:
         return [
             node
             for node in worst
-            if len(questions[node]) >= least
+            if len(questions[node]) >= max(least, _FEWEST_HOLDUPS)
             and max(reviews[node], np.ceil(self._debts[node])) >= _FEWEST_REVIEWS
             and _distinct(list(questions[node].values())[-WINDOW:]) >= _FEWEST_HOLDUPS
         ]
