@@ -47,6 +47,7 @@ FAMILY = "<h3>Family history:</h3>"
         r"No asthma\r\nGout",
         r"\"Sore\" gout.\nNo asthma",
         r"gout\nno asthma",
+        "Gout. No evidence of_x000D_\nasthma",
         r"Dx:\tGout\tNo asthma, c\\o pain",
         r"<h3>Family history</h3>\n<ul>\n<li>Stroke</li>\n<li>Asthma</li>\n</ul>\nGout",
     ],

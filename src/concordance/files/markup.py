@@ -30,6 +30,7 @@ _SURE_ESCAPE = re.compile(r"\\[nrt](?![a-z])|(?<!\b[A-Z]:)\\n")  # not "fever\ra
 
 def plain_text(note: str) -> str:
     """For a note whose source doesn't say how it is written. Plain text comes back as it is."""
+    note = note.replace("_x000D_", "")  # a carriage return, as it comes out of an Excel file
     if "\\" in note and _is_escaped(note):
         note = _ESCAPE.sub(lambda found: _ESCAPES[found[1]], note)
     if "<" in note and _HTML.search(note):

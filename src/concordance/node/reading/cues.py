@@ -180,7 +180,7 @@ _INERT = {
         with or|and without, whether or not, no doubt, without difficulty|delay, gram negative,
         {_SPAN} history|hx |of, history of |the present|presenting illness|complaint, prior to,
         as soon as possible, by|with|per|to {_WHOSE} {_RELATIVE}|{_OTHER_PERSON}, mother|father of,
-        free fluid|air, with|on""",
+        free fluid|air, with|on, stage|grade|class|score|ecog :|=|- 0""",
     # They may stand between an opener and a closer that it disarms: "never been diagnosed".
     Cue(): "been|being|ever|formally|clinical|current|real|strong",
     Cue(traits=Trait.CONTINUES): "of|for|and|the|to|any",

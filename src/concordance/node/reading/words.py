@@ -47,7 +47,7 @@ _TOKEN = re.compile(
     rf"""(?P<word>
             (?i:(?:{_PREFIXES})-(?=[a-z]))?
             (?:[A-Za-z]{{1,5}}-(?=\d{{1,3}}(?![\d/.-]\d|\d)))?  # B-12, but not BP-120/80
-            {_LETTER}+ (?:(?:'|(?<=\d)\.(?=\d)){_LETTER}+)*
+            {_LETTER}+ (?:(?:'|(?<=\d)\.(?=\d)|(?<=\b0),(?=\d)){_LETTER}+)*
          )
          (?:(?P<sign>[+-])(?:ve)?(?![\w+-]))?
        | (?<!\w)(?P<ve>[+-])ve(?!\w)
@@ -68,7 +68,7 @@ _ANSWERS = {
         Shape.YES | Shape.PLAIN: "☑ yes y true",
         Shape.NO | Shape.PLAIN: "☐ no n false",
         Shape.YES: "⊕ present positive pos",
-        Shape.NO: "⊖ absent negative neg none nil never denies denied",
+        Shape.NO: "⊖ absent negative neg none nil never denies denied 0",
     }.items()
     for answer in answers.split()
 }
@@ -103,6 +103,8 @@ def chunks(text: str) -> list[str]:
         text = _SPACED_SQUARE.sub(r"[\1]", text)
     if "(" in text:
         text = _SPACED_ROUND.sub(r"[\1]", text)
+    if "□" in text:  # with no empty square, a full one is a bullet
+        text = text.replace("■", "☑")
     return f" {NEWLINE} ".join(text.splitlines()).split()
 
 
