@@ -165,3 +165,37 @@ def test_whatever_is_left_out_is_counted(tmp_path):
         "notes with no text": 1,
         "notes with no patient": 1,
     }
+
+
+@pytest.mark.parametrize("header", ["id patient text", "id text patient", "text id patient"])
+@pytest.mark.parametrize("text", ["HPI: cough\nNa 140,K 4.0,Cl 100\nPlan", "Cough\nfever,chills"])
+def test_a_quoted_note_is_one_note_if_a_line_is_too_narrow_for_a_row(tmp_path, header, text):
+    cells = {"id": "1", "patient": "p1", "text": f'"{text}"'}
+    content = f"{header.replace(' ', ',')}\n{','.join(map(cells.get, header.split()))}\n"
+    assert read(tmp_path, "a.csv", content) == [Document("1", text, "p1")]
+
+
+def test_a_padded_header_does_not_hide_a_moved_cell(tmp_path):
+    padded = 'id,text,patient,diagnoses,,\n1,"fever, cough",p7,,,\n'
+    assert read(tmp_path, "a.csv", padded) == [Document("1", "fever, cough", "p7")]
+    with pytest.raises(UnreadableFile, match="line 3 may be part of a text"):
+        read(tmp_path, "a.csv", padded + "2,fever, HIV,p8,,\n")
+    with pytest.raises(UnreadableFile, match="line 2: cell 4 is in a column with no name"):
+        read(tmp_path, "a.tsv", "id\ttext\tpatient\t\n1\tBP:\t120/80\tp7\n")
+
+
+@pytest.mark.parametrize(
+    ("folders", "are_patients"),
+    [
+        (["Ward 3", "Maple"], False),
+        (["ward_b", "MICU"], False),
+        (["Cardiology", "Day case"], False),
+        (["Ward_John", "p7"], True),
+    ],
+)
+def test_folders_named_as_wards_name_no_patient(tmp_path, folders, are_patients):
+    for name in folders:
+        (tmp_path / name).mkdir()
+        (tmp_path / name / "a.txt").write_text("Gout")
+    patients = {each.patient for each in read_documents([tmp_path])}
+    assert patients == (set(folders) if are_patients else {""})

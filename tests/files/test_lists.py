@@ -85,6 +85,8 @@ def test_a_plain_list_is_a_catalogue(saved):
     [
         ("id,text\n1,gout\n2,\n", "line 3: the text is empty"),
         ("id,text\n1,gout\n1,flu\n", "two conditions have the id '1'"),
+        ("id,text,\nD61,anaemia,aplastic\nM10,gout,", "line 2: cell 3 is in a column with no name"),
+        ("id,text,synonyms,\nD61,anaemia, aplastic,", "line 1 leaves off .* line 2 may"),
         ("id,text,synonyms\nD61,anaemia, aplastic,", "line 2: 4 cells, but the header has 3"),
         ("id,text,synonyms\nD61,anaemia, aplastic\nM10,gout", "line 3 leaves off .* line 2 may"),
         ('id,text,synonyms\nD61,"anaemia,\nS61,cut of 2",', "line 2: a quote joins lines 2 to 3"),

@@ -70,7 +70,7 @@ def test_each_way_of_saving_gives_the_same_questions(tmp_path, name):
         ("a.csv", HEADER + "q" * 20_001 + ",a|b,a\n", "line 2: the question is over 20,000"),
         ("a.csv", HEADER + "q,Anémie|anemie,anemie\n", "line 2: .*twice, once as 'anemie'"),
         ("a.csv", "question,answer,candidate 1,2nd candidate\nq,a,a,b", "line 1: .*'2nd cand"),
-        ("a.csv", "question,answer,candidates,\nq,a,a,b", "line 2: 'b' is in a column with no"),
+        ("a.csv", "question,answer,candidates,\nq,a,a,b", "line 2: cell 4 is in a column with no"),
         ("a.csv", ROWS, "no header row"),
         ("a.csv", "x" * 200_000, "no header row"),
         ("a.csv", HEADER, "no questions"),

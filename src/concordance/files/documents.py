@@ -14,12 +14,13 @@ from typing import IO, TYPE_CHECKING, Literal
 import msgspec
 
 from concordance.files import plain
+from concordance.files.diagnoses import Note, with_icd_9_named
 from concordance.files.ids import is_rounded
 from concordance.files.markup import plain_text
 from concordance.files.omissions import Omissions
 from concordance.files.parquet import ParquetRows
 from concordance.files.plain import MAX_DOCUMENT_CHARACTERS as MAX_DOCUMENT_CHARACTERS
-from concordance.files.plain import Columns, KnownAs, Note, Table
+from concordance.files.plain import Columns, KnownAs, Table
 from concordance.files.rows import NULLS, CsvRows
 from concordance.files.streams import (
     JSON_LINES_SUFFIXES,
@@ -80,7 +81,7 @@ def read_documents(
     listed = [(source, source_files(source, omissions)) for source in sources]
     with ExitStack() as spools:
         for origin, notes in _Reader(options, omissions, scratch, spools, known_as).read(listed):
-            for id, written, patient, diagnoses in notes:
+            for id, written, patient, diagnoses in with_icd_9_named(notes):
                 text = plain_text(written)
                 if text.strip() in NULLS:
                     omissions.add("notes with no text", id)
@@ -99,7 +100,7 @@ def read_documents(
                     raise UnreadableFile(
                         f"{origin}: the note {id!r} has no patient, and the privacy floor counts "
                         "patients. Name their column with --patient-column, put text files in a "
-                        "folder for each patient and not for each date, or pass "
+                        "folder for each patient and not each date or ward, or pass "
                         "--skip-without-patient. Only if every such note is about a different "
                         "person, set `each_note_is_a_patient = true` in the node's configuration"
                     )
@@ -170,7 +171,7 @@ class _Reader:
             files = [path for path in files if self._is_data(path, folder)]
             is_export = is_folder and any(map(self._belongs_to_export, files))
             texts = () if is_export else {path for path in files if format_suffix(path) == ".txt"}
-            by_patient = not plain.is_sorted_by_date(folder, texts)
+            by_patient = plain.may_be_sorted_by_patient(folder, texts)
             for path in files:
                 if path in texts:
                     yield path, plain.read_text_file(path, folder, by_patient)

@@ -17,11 +17,12 @@ from numpy.typing import NDArray
 
 from concordance.files import fhir_resources as fhir
 from concordance.files.attachments import Attachment, NoText, text_of
+from concordance.files.diagnoses import Note
 from concordance.files.fhir_copies import Copies
 from concordance.files.fhir_patients import Patients
 from concordance.files.fhir_resources import codes, value_of
 from concordance.files.omissions import Omissions
-from concordance.files.plain import KnownAs, Note
+from concordance.files.plain import KnownAs
 from concordance.files.rows import json_rows
 from concordance.files.spool import Spool
 from concordance.files.visits import (

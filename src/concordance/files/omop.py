@@ -7,9 +7,10 @@ from typing import IO
 
 import numpy as np
 
+from concordance.files.diagnoses import Note
 from concordance.files.ids import as_id
 from concordance.files.omissions import Omissions
-from concordance.files.plain import Note, Table
+from concordance.files.plain import Table
 from concordance.files.rows import NULLS, CsvRows
 from concordance.files.spool import Spool
 from concordance.files.streams import error_at

@@ -8,14 +8,14 @@ from typing import Any
 
 import msgspec
 
+from concordance.files.diagnoses import SYSTEM_COLUMNS, Note, labels
 from concordance.files.ids import as_id
 from concordance.files.parquet import ParquetRows
-from concordance.files.rows import NULLS, CsvRows, Layout, as_name, json_rows, split_cell
+from concordance.files.rows import CsvRows, Layout, as_name, json_rows
 from concordance.files.streams import UnreadableFile, error_at, open_text
 
 MAX_DOCUMENT_CHARACTERS = 1_000_000
 
-Note = tuple[str, str, str, tuple[str, ...]]  # a Document's fields
 KnownAs = Callable[[str, list[str]], None]  # hears of a patient's other names
 Table = CsvRows | ParquetRows
 
@@ -30,8 +30,10 @@ _MAYBE_DATE = re.compile(
     rf"(?i)(year=)?{_YEAR}([ ._-]?({_MONTH}{_DAY}?|q[1-4]|w\d\d|{_MONTH_NAME}))?"
     rf"|({_DAY}[ ._-]?)?{_MONTH_NAME}([ ._-]{_DAY},?)?([ ._-]?{_YEAR})?|{_MONTH}[ ._-]{_YEAR}"
 )
-_CODE = r"[A-Za-z]*:?\d[\w.]*"
-_CODES = re.compile(rf"[\[{{]?\s*{_CODE}(\s*,\s*{_CODE})*\s*[\]}}]?")
+_PLACE = re.compile(
+    r"(?i)(ward|unit|floor|dept|department|clinic)([ _=-]?\d\w*|[ _=-][a-z])?|[a-z]?icu"
+    r"|(\w+(ology|iatrics?|surgery)|emergency|medicine|surgery)([ _-]\w+)?"
+)
 
 
 @dataclass(frozen=True)
@@ -67,6 +69,8 @@ def read_json_lines(path: Path, lines: Iterable[str], columns: Columns) -> Itera
         ("diagnoses", list[str | int] | str | int | None, None),
     ]
     keys = dict(zip((field[0] for field in fields), columns.names, strict=True))
+    systems = [name for name in SYSTEM_COLUMNS if name not in columns.names]
+    fields += [(name, Any, None) for name in systems]
     decode: Any = msgspec.json.Decoder(msgspec.defstruct("Line", fields, rename=keys)).decode
     decode_keys = msgspec.json.Decoder(dict[str, msgspec.Raw]).decode
     unseen, number = set(filter(None, (columns.patient, columns.diagnoses))), 0
@@ -77,7 +81,8 @@ def read_json_lines(path: Path, lines: Iterable[str], columns: Columns) -> Itera
             if row.patient is None and not columns.patient:
                 _check_patient_column(decode_keys(line))
             patient = "" if row.patient is None else str(row.patient)
-            yield _note(str(row.id), row.text or "", patient, row.diagnoses)
+            system = row.diagnoses and next(filter(None, map(row.__getattribute__, systems)), "")
+            yield _note(str(row.id), row.text or "", patient, row.diagnoses, str(system))
         except ValueError as error:
             raise error_at(path, number, error) from None
     if unseen and number:
@@ -91,7 +96,8 @@ def read_table(table: Table, columns: Columns) -> Iterator[Note]:
             _check_patient_column(table.names)
     except ValueError as error:
         raise UnreadableFile(f"{table.path}: {error}") from None
-    for line, cells in table.select(*map(as_name, columns.names)):
+    system = [name for name in SYSTEM_COLUMNS if name in table.names][:1]
+    for line, cells in table.select(*map(as_name, columns.names), *system):
         try:
             yield _note(*cells)
         except ValueError as error:
@@ -110,10 +116,12 @@ def read_text_file(path: Path, folder: Path, by_patient: bool) -> Iterator[Note]
         raise UnreadableFile(f"{path}: {error}") from None
 
 
-def is_sorted_by_date(folder: Path, files: Iterable[Path]) -> bool:
-    """One subfolder named 2030 or May could be a patient's, so such names count only if all are."""
+def may_be_sorted_by_patient(folder: Path, files: Iterable[Path]) -> bool:
+    """Not if a subfolder is named as a date or a ward. 2030 or May counts only if all are such."""
     names = {parts[0] for path in files if len(parts := path.relative_to(folder).parts) > 1}
-    return any(map(_DATE.fullmatch, names)) or all(map(_MAYBE_DATE.fullmatch, names))
+    if any(_DATE.fullmatch(name) or _PLACE.fullmatch(name) for name in names):
+        return False
+    return not all(map(_MAYBE_DATE.fullmatch, names))
 
 
 def _check_patient_column(names: Collection[str]) -> None:
@@ -124,22 +132,15 @@ def _check_patient_column(names: Collection[str]) -> None:
 
 
 def _note(
-    id: str, text: str, patient: str, diagnoses: list[str | int] | str | int | None = None
+    id: str,
+    text: str,
+    patient: str,
+    diagnoses: list[str | int] | str | int | None = None,
+    system: str = "",
 ) -> Note:
     id, patient = id.strip(), as_id(patient)
     if not id:
         raise ValueError("the id is empty")
     if len(text) > MAX_DOCUMENT_CHARACTERS:
         raise ValueError(f"the text is over {MAX_DOCUMENT_CHARACTERS:,} characters")
-    return id, text, patient, _labels(diagnoses) if diagnoses else ()
-
-
-def _labels(diagnoses: list[str | int] | str | int) -> tuple[str, ...]:
-    """Commas separate only codes, since names hold them."""
-    if isinstance(diagnoses, list):
-        labels = list(map(str, diagnoses))
-    elif _CODES.fullmatch(cell := str(diagnoses).strip()):
-        labels = re.findall(_CODE, cell)
-    else:
-        labels = split_cell(cell)
-    return tuple(label for label in map(str.strip, labels) if label not in NULLS)
+    return id, text, patient, labels(diagnoses, system) if diagnoses else ()

@@ -153,12 +153,9 @@ def _csv_rows(path: Path, text: str) -> Iterator[tuple[int, _Row]]:
     table = CsvRows(path, io.StringIO(text), [("question", "answer")])
     table.check_distinct("question", "answer", "candidates", "group")
     singles = _columns_of_one_candidate(table)
-    unnamed = [place for place, name in enumerate(table.names) if place and not name]
     for line, cells in table:
         named = dict(zip(table.names, cells, strict=True))
         try:
-            if stray := [cells[place] for place in unnamed if cells[place].strip()]:
-                raise ValueError(f"{stray[0][:80]!r} is in a column with no name")
             candidates = _split_candidates(named.get("candidates", ""), named["answer"])
         except ValueError as error:
             raise error_at(path, line, error) from None

@@ -107,7 +107,8 @@ class CsvRows:
 
     Only a row's width shows that a delimiter or a line break in a text has moved its cells. So no
     row may be wider than the header, even by empty cells. In `whole_rows`, none may be narrower.
-    Otherwise rows may leave off their last cells, if all the table's prose is in quotes.
+    Otherwise rows may leave off their last cells, if all the table's prose is in quotes. The same
+    holds where a spreadsheet has padded the header with unnamed columns. Those must be empty.
 
     `quoted` says whether a double quote opens a cell that may span lines, or is ordinary text.
     If nobody has said, it opens a cell, but one that could have swallowed a row is refused.
@@ -132,7 +133,13 @@ class CsvRows:
         self.header_line = len(titles) + 1
         last_needed = max(map(self.names.index, self.layout))
         self._fewest_cells = len(self.names) if whole_rows else last_needed + 1
-        self._narrow_line = self._spaced_line = 0  # the latest such rows
+        # pandas and R leave the first columns unnamed, and put the rows' numbers in them.
+        self._unnamed = [
+            at for at, name in enumerate(self.names) if not name and any(self.names[:at])
+        ]
+        # The latest such rows. A padded header is narrow.
+        self._narrow_line = 0 if self.names[-1] else self.header_line
+        self._spaced_line = 0
         self._titles = [_names_in(title, self.delimiter) for title in titles]
 
     def select(self, *columns: str) -> Iterator[tuple[int, tuple[str, ...]]]:
@@ -163,7 +170,7 @@ class CsvRows:
                         f"though they look like separate rows; {self._quoting_advice}"
                     )
                 if (cells and cells[0].isdigit()) or self._is_data(cells):
-                    if len(cells) != width or self._fewest_cells < width:
+                    if len(cells) != width or self._fewest_cells < width or self._unnamed:
                         self._fill(cells, line)
                     yield line, cells
                 line += spanned
@@ -197,7 +204,7 @@ class CsvRows:
             yield line
 
     def _fill(self, cells: list[str], line: int) -> None:
-        """Adds the cells that a row leaves off, or refuses its width."""
+        """Adds the cells that a row leaves off, or refuses a row whose cells may have moved."""
         width = len(self.names)
         if not self._fewest_cells <= len(cells) <= width:
             raise csv.Error(f"{len(cells)} cells, but the header has {width}; {_WIDTH_ADVICE}")
@@ -211,6 +218,9 @@ class CsvRows:
                 f"{self._spaced_line} may be part of a text; {_WIDTH_ADVICE}"
             )
         cells += [""] * (width - len(cells))
+        for at in self._unnamed:
+            if cells[at].strip():
+                raise csv.Error(f"cell {at + 1} is in a column with no name; {_WIDTH_ADVICE}")
 
     def _is_spaced(self) -> bool:
         """Whether this row has a space after a comma or a semicolon that is not in quotes."""
@@ -231,8 +241,9 @@ class CsvRows:
         """Whether a cell's quotes could be two stray ones, in this column of two different rows.
 
         Its later lines then start with those rows' earlier cells. In the first column, its earlier
-        lines hold their later cells. With tabs or bars, one such line is enough. With commas, half
-        must be such, and a comma is prose if it is in "12,000" or has a space that the row's lack.
+        lines hold their later cells. With tabs or bars, one such line is enough. With commas,
+        every line must have enough for a row, and half must have one that is not prose. A comma is
+        prose if it is in "12,000", or has a space after it that the row's own commas lack.
         """
         if self.delimiter not in cell:
             return False
@@ -241,7 +252,10 @@ class CsvRows:
         rows = [line for line in lines if line.count(self.delimiter) >= max(place, 1)]
         if not rows or self.delimiter not in _IN_PROSE:
             return bool(rows)
-        if 2 * len(rows) >= len(lines) and not self._is_spaced():
+        commas = (line.count(self.delimiter) for line in self._row_lines if not line.isspace())
+        if min(commas) + 1 < self._fewest_cells:
+            return False
+        if not self._is_spaced():
             parting = re.compile(rf"{self.delimiter}\S")
             rows = [line for line in rows if parting.search(_THOUSANDS.sub("", line))]
         return 2 * len(rows) >= len(lines)

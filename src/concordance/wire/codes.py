@@ -37,14 +37,14 @@ _READ = re.compile(r"(?=.*\d)(\w\.{4}|\w{2}\.{3}|\w{3}\.{2}|\w{4}\.)(\d\d)?")
 _WORDLESS = re.compile(r"(\S*:)?[A-Za-z]{0,2}\d[\w.]*|\S*\d{3}\S*")
 # The dagger and asterisk of a pair of codes, and the signs for "any ending".
 _SIGNS = re.compile(r"(?i)((?<=\d)|(?<=\d[a-z]))(\.[-x*]+|[-.])?[*+†!]*$")
-_ICD = r"(?:(?:ICD[\w-]*:)?(?:[A-Z]\d[0-9A-Z](?:\.?[0-9A-Z]{1,4}|\.-)?|E?\d{3}\.\d\d?))[*+†!]?"
+_ICD = r"(?:(?:ICD[\w-]*[: ])?(?:[A-Z]\d[0-9A-Z](?:\.?[0-9A-Z]{1,4}|\.-)?|E?\d{3}\.\d\d?))[*+†!]?"
 _CODE = rf"(?:{_ICD}|\d{{3,}})"
 _SEVERAL = re.compile(rf"{_CODE}(?:(?:[ ,/]+|(?<=[+†])){_CODE})+")
 # With no dash or colon, "B12 deficiency" and "T12 fracture" are names.
 _WITH_NAME = (
     re.compile(rf"(?P<code>{_CODE})(?: +[-–—] +|: +|\t)(?P<name>.+)"),
     re.compile(rf"(?!B12 )(?P<code>{_ICD}) +(?P<name>[A-Z][a-z].+)"),
-    re.compile(rf"(?=\w+\.)(?P<code>{_ICD}) +(?P<name>.+)"),
+    re.compile(rf"(?=\w+\.)(?P<code>{_ICD})(?: +|-(?=[A-Z][a-z]))(?P<name>.+)"),
     re.compile(rf"(?P<name>.+) [(\[](?!B12.$)(?P<code>{_ICD})[)\]]"),
 )
 _PLACEHOLDER = re.compile(
@@ -140,7 +140,7 @@ def read_diagnosis(text: str) -> Diagnosis:
 
 def read_code(text: str, system: str = "") -> Code | None:
     """Any one word may be a code. It may name its system, as in `ICD10:I50` and `ICPC|K86`."""
-    for separator in "|:":
+    for separator in "|: ":
         prefix, found, rest = text.rpartition(separator)
         if found and (separator == "|" or system_named(prefix) in _SYSTEMS):
             system, text = prefix, rest

@@ -1,0 +1,79 @@
+"""A table's diagnoses reach the right entries of a catalogue."""
+
+import csv
+import json
+
+import pytest
+
+from concordance.files.documents import read_documents
+from concordance.wire.catalogue import Catalogue, Condition
+from concordance.wire.codes import read_diagnosis
+
+IDS = ["E84", "H33", "I50", "E11", "K86", "428.0", "E849.0"]
+CATALOGUE = Catalogue([Condition(f"condition {id}", id) for id in IDS])
+
+
+@pytest.fixture(params=["csv", "jsonl"])
+def matched(request, tmp_path):
+    """The catalogue's ids for each row."""
+
+    def matched(*rows):
+        rows = [{"id": number, "text": "seen", **row} for number, row in enumerate(rows)]
+        with (tmp_path / f"a.{request.param}").open("w", newline="") as file:
+            if request.param == "csv":
+                csv.writer(file).writerows([rows[0], *(row.values() for row in rows)])
+            else:
+                file.writelines(json.dumps(row) + "\n" for row in rows)
+        return [
+            {
+                CATALOGUE.conditions[place].id
+                for label in document.diagnoses
+                for code in read_diagnosis(label).codes
+                for place in CATALOGUE.places_of(code)
+            }
+            for document in read_documents([tmp_path])
+        ]
+
+    return matched
+
+
+@pytest.mark.parametrize(
+    "cell",
+    [
+        'c("I50.9", "E11.9")',
+        '{"I50.9","E11.9"}',
+        "('I50.9', 'E11.9')",
+        "WrappedArray(I50.9, E11.9)",
+        "I50.9 - Heart failure, unspecified, E11.9 - Diabetes",
+        "I50.9-Heart failure; ICD-10 E11.9",
+    ],
+)
+def test_each_code_of_a_list_is_read(matched, cell):
+    assert matched({"diagnoses": cell}) == [{"I50", "E11"}]
+
+
+@pytest.mark.parametrize(
+    ("cells", "expected"),
+    [
+        (["E8490", "4280", "V5861"], [{"E849.0"}, {"428.0"}, set()]),
+        (["E8490|4280", "E840|I509"], [{"E849.0", "428.0"}, {"E84", "I50"}]),
+        (["E8411", "I509", "4280"], [{"E84"}, {"I50"}, {"428.0"}]),
+        (["E8411", "84114007"], [{"E84"}, set()]),
+    ],
+)
+def test_the_codes_around_one_that_fits_both_icds_tell_which(matched, cells, expected):
+    assert matched(*({"diagnoses": cell} for cell in cells)) == expected
+
+
+@pytest.mark.parametrize(
+    ("column", "system", "cell", "expected"),
+    [
+        ("icd_version", 9, "E8490", {"E849.0"}),
+        ("icd_version", 10, "E8411|250", {"E84"}),
+        ("code_system", "ICPC-2", "K86|ICD10:I50", {"I50"}),
+        ("vocabulary_id", "Read", "H33z0", set()),
+        ("code_system", "billing", "K86", {"K86"}),
+    ],
+)
+def test_a_column_may_name_a_rows_system(matched, column, system, cell, expected):
+    assert matched({"diagnoses": cell, column: system}) == [expected]
