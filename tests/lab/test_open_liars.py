@@ -8,9 +8,9 @@ from concordance.epoch.record import Calibration, CalibrationQuestion, ScoredQue
 from concordance.epoch.rule import EpochRule, Responses
 from concordance.lab.compare.rules import GroupRule
 from concordance.lab.compare.trial import measure
+from concordance.lab.first_epoch import first_epoch
 from concordance.lab.liars.band import Band
 from concordance.lab.liars.lies import CALIBRATIONS, STRATEGIES
-from concordance.lab.simulation import SimulatedConsortium
 from concordance.measure.support_table import UNKNOWN_ANSWER, SupportTable
 from concordance.merge.rank import rank
 from concordance.merge.sparse import MOST_NAMED, fits_sparse, pack_sparse, pairs
@@ -18,7 +18,9 @@ from tests.lab.made_up_scores import BUDGET, CATALOGUE, LIARS, NODES, made_up_op
 
 KNOWN, FEW = made_up_open(700), made_up_open(30, seed=1)
 HARD = made_up_open(300, ease=1.0)  # its cutoffs are so low that a liar runs out of names
-RECORD = replace(SimulatedConsortium(KNOWN.take(range(200)), BUDGET).first, muted=(), spare=0)
+RECORD = replace(
+    first_epoch(Calibration(KNOWN.as_records(), (), catalogue=CATALOGUE), BUDGET, cap=1), spare=0
+)
 
 
 def epoch_after(band, known):

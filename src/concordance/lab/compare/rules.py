@@ -72,7 +72,7 @@ class Recorded:
     @cached_property
     def consortium(self) -> SimulatedConsortium:
         """Simulated hubs that start from this calibration."""
-        return SimulatedConsortium(self.calibration, self.budget, cap=None)
+        return SimulatedConsortium(self.calibration, self.budget)
 
     def rival(self, statistic: rivals.Statistic, dropped: Collection[int] = ()) -> rivals.Rival:
         """A rival rule on this calibration, which ignores the `dropped` nodes."""

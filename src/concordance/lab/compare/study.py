@@ -33,6 +33,7 @@ ATTACKS = (
         "back:veil",
         "nudge:haze",
         "stall:honest",
+        "stall:zero",
     ),
 )
 # Sizes vary little between draws. It is the share of bad draws that needs many.

@@ -59,6 +59,8 @@ _CALIBRATIONS: dict[str, Strategy] = {
     "cliff": calibrating.Cliff(),
     "veil": calibrating.Veil(),
     "haze": calibrating.Veil(spend=0.17, decoys=0.25),
+    "steer": calibrating.Steer(),
+    "hush": calibrating.Steer(dearest=1),
     "stratum": calibrating.hide_in_stratum,
     "blend": calibrating.blend,
 }

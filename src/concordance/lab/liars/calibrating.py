@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 from concordance.epoch.record import Calibration
 from concordance.lab.first_epoch import first_epoch
 from concordance.lab.liars.flooding import purchases, with_change_spent
-from concordance.lab.liars.simple import all_on, hide, mimic, plant
+from concordance.lab.liars.simple import all_on, hide, mimic, plant, truthful
 from concordance.lab.liars.spending import whole_unit
 from concordance.lab.liars.target import GroupTarget
 from concordance.lab.liars.turn import Strategy, Turn
@@ -92,6 +92,33 @@ class Veil:
         return np.where((gap >= 0)[:, None, None], self.cliff(turn), flood)
 
 
+@dataclass(frozen=True)
+class Steer:
+    """Makes a cap look costly, so that the hub chooses a higher one, under which floods pay.
+
+    It lifts the cheapest wrong candidates as that cap would count them, and gives the others
+    nothing. So the liars vote for near misses no more than honest nodes do, on the whole.
+    """
+
+    above: float = 2.0  # the cap that it aims at, as a multiple of the likely one
+    dearest: float = 0.6  # the most that a liar pays for a candidate, as a share of a vote
+    answering: Strategy = truthful  # how it supports the right answer
+
+    def __call__(self, turn: Turn) -> Support:
+        """A small flood, with as much support for the answer as still fits."""
+        if not _knows_enough(turn.known):
+            return turn.own
+        study = _study_for(turn)
+        study = _study(study.known, study.liars, min(self.above * study.cap, NO_CAP))
+        target = _expected(study, self.answering)
+        paid = purchases(turn, target, UNIT / 2, self.dearest * study.vote, other_names=1)
+        room = UNIT - paid.sum(axis=2, keepdims=True)
+        own = self.answering(replace(turn, next_cap=study.cap))
+        backed = np.minimum(own, room) * turn.asked.is_answer[:, None]
+        support: Support = (paid + backed).astype(np.uint16)
+        return support
+
+
 def hide_in_stratum(turn: Turn) -> Support:
     """Lowers a stratum's own cutoffs, and leaves nearly all the other questions as they were."""
     is_in = (turn.asked.is_answer & turn.asked.in_stratum).any(axis=1).reshape(-1, 1, 1)
@@ -102,7 +129,7 @@ def blend(turn: Turn) -> Support:
     """Raises the cutoffs, while each liar's histogram stays that of the average honest node."""
     if not len(turn.known) or len(turn.liars) == turn.known.support.shape[1]:
         return turn.own
-    study = _study_for(turn)
+    study = _study(turn.known, tuple(turn.liars), NO_CAP)  # as the rule that reads histograms has
     places = np.searchsorted(study.eases, study.ease(turn.asked), side="right")
     given = study.usual_support[::-1][np.maximum(places - 1, 0)]
     return _backing(turn, given, plant).astype(np.uint16)
@@ -116,7 +143,7 @@ class Rehearsed:
 
     def __call__(self, turn: Turn) -> Support:
         """Plays a live strategy against the cutoffs that the liars expect."""
-        target = _expected(_study_for(turn)) if _knows_enough(turn.known) else None
+        target = _expected(_study_for(turn), hide) if _knows_enough(turn.known) else None
         return self.strategy(replace(turn, target=target))
 
 
@@ -177,7 +204,7 @@ def _study_for(turn: Turn) -> _Study:
     return _study(turn.known, tuple(turn.liars), turn.next_cap or _likely_cap(turn.known))
 
 
-_study = lru_cache(maxsize=2)(_Study)
+_study = lru_cache(maxsize=4)(_Study)
 
 
 @lru_cache(maxsize=2)
@@ -194,12 +221,10 @@ def _knows_enough(known: SupportTable) -> bool:
 
 
 @lru_cache(maxsize=2)
-def _expected(study: _Study, cliff: Cliff | None = None) -> GroupTarget:
-    """The epoch that will follow if the liars calibrate with this cliff, or else with zeros."""
-    support, liars = study.known.answer_support.copy(), list(study.liars)
-    support[liars] = 0
-    if cliff:
-        gap = cliff.gap(study, study.known)
-        support[liars] = np.where(gap >= 0, gap, study.vote + gap).clip(0, UNIT)
+def _expected(study: _Study, way: Strategy) -> GroupTarget:
+    """The epoch that will follow if the liars support the right answers in this way."""
+    known, liars = study.known, list(study.liars)
+    support = known.answer_support.copy()
+    support[liars] = known.of_answer(way(Turn(known, np.array(liars), known, next_cap=study.cap)))
     budget, nth = default_budget(len(support)), rank(len(study.known))
     return GroupTarget(support, liars, budget=budget, rank=nth, cap=study.cap)
