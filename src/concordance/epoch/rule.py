@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 from concordance.epoch.labelled_sample import LabelledSample
 from concordance.epoch.lengths import questions_for_rank
 from concordance.epoch.record import Calibration, EpochRecord, ScoredQuestion
-from concordance.epoch.size_bound import mean_votes_near_cutoff, worst_cases
+from concordance.epoch.size_bound import LONG_SHOTS, mean_votes_near_cutoff, worst_cases
 from concordance.merge.cutoffs import DEFAULT_THREADS
 from concordance.merge.rank import fewest_questions, paid_rank
 from concordance.merge.rule import Decision, Margin, Rule, answer_support, sparse_answer_support
@@ -111,7 +111,7 @@ class EpochRule:
         sample = LabelledSample(self._calibration, record.power, _QUESTIONS_FOR_THE_BOUND)
         nodes = [seat for seat in range(len(record.members)) if seat not in self._muted]
         tables = self._answer_support[nodes], sample.support[nodes]
-        held, lifted = mean_votes_near_cutoff(*tables, record.cap, record.rank)
+        held, lifted = mean_votes_near_cutoff(*tables, record.cap, record.rank, LONG_SHOTS)
         by_length = {
             length: self._floors_for_length(length) for length in np.unique(sample.lengths)
         }

@@ -12,12 +12,19 @@ from numpy.typing import NDArray
 from concordance.merge.votes import votes
 
 _WEIGHTS_OF_ANSWERS = (0, 0.25, 0.5, 0.75, 1)
+# Candidates' totals, as shares of the cutoff of all the nodes.
+NEAR_MISSES = 1 / 3, 1
+LONG_SHOTS = 1 / 8, 1 / 2  # about as far as liars' votes reach, under a cap that bounds the sets
 
 
 def mean_votes_near_cutoff(
-    answers: NDArray[np.uint16], candidates: NDArray[np.uint16], cap: float, rank: int
+    answers: NDArray[np.uint16],
+    candidates: NDArray[np.uint16],
+    cap: float,
+    rank: int,
+    short: tuple[float, float],
 ) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
-    """Each node's vote for the hardest answers, and for candidates that fall a little short.
+    """Each node's vote for the hardest answers, and for candidates that fall this `short`.
 
     Both tables hold support, with a row for each node. Each result is a multiple of its mean.
     """
@@ -25,7 +32,7 @@ def mean_votes_near_cutoff(
     totals = answers.sum(axis=0, dtype=np.int32)
     hardest = np.argsort(totals, kind="stable")[: 2 * rank]
     cutoff, reached = totals[hardest[rank - 1]], candidates.sum(axis=0, dtype=np.int32)
-    near = candidates[:, (3 * reached > cutoff) & (reached <= cutoff)]
+    near = candidates[:, (reached > short[0] * cutoff) & (reached <= short[1] * cutoff)]
     held, lifted = (each.sum(axis=1) + 1.0 for each in (answers[:, hardest], near))
     return held / held.mean(), lifted / lifted.mean()
 

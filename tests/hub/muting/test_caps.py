@@ -14,6 +14,9 @@ from concordance.epoch.rule import EpochRule, Responses, rank_in
 from concordance.hub.epochs.tables import Tables
 from concordance.hub.muting.caps import CAPS, fewest_to_choose
 from concordance.hub.muting.tuning import tuned
+from concordance.lab.liars.band import Band
+from concordance.lab.liars.calibrating import Cliff, Steer
+from concordance.measure.support_table import SupportTable
 from concordance.merge.scaling import pack
 from tests.hub.made_up_epochs import CATALOGUE, COMMON, open_question, record_for
 
@@ -21,14 +24,14 @@ NODES, BUDGET, CHOICES, LIARS = 20, 4, 60, [2, 7, 11, 16]
 
 
 @cache
-def scored(count=2000, seed=0):
+def scored(count=2000, seed=0, noise=0.5):
     """Hospitals that mostly agree on each candidate's chance, which the answer is drawn from."""
     dice, questions = np.random.default_rng(seed), []
     for number in range(count):
         levels = dice.normal(0, 3.5, CHOICES)
         answer = int(np.argmax(levels + dice.gumbel(size=CHOICES)))
         asked = CalibrationQuestion(str(number), tuple(map(str, range(CHOICES))), answer)
-        weights = np.exp(levels + dice.normal(0, 0.5, (NODES, CHOICES)))
+        weights = np.exp(levels + dice.normal(0, noise, (NODES, CHOICES)))
         questions.append(ScoredQuestion(asked, tuple(map(pack, weights))))
     return tuple(questions)
 
@@ -41,7 +44,7 @@ def epoch(questions, **changes):
     return record, EpochRule(record, calibration)
 
 
-def mean_size(rule, liars=(), absent=()):
+def mean_size(rule, liars=(), absent=(), noise=0.5):
     everything = np.full(CHOICES, 1024, "<u2").tobytes()
 
     def size(each):
@@ -50,7 +53,7 @@ def mean_size(rule, liars=(), absent=()):
             rule.decide([None if n in absent else e for n, e in enumerate(replies)], CHOICES)
         )
 
-    return np.mean([size(each) for each in scored(600, seed=1)])
+    return np.mean([size(each) for each in scored(600, seed=1, noise=noise)])
 
 
 def test_p7_the_chosen_cap_costs_little_and_keeps_liars_under_the_bound():
@@ -75,6 +78,15 @@ def test_liars_that_make_low_caps_look_costly_do_not_escape_them(given):
 
     _, rule = epoch(tuple(map(lie, scored())))
     assert mean_size(rule, LIARS, [0]) < 3 * mean_size(epoch(scored())[1])
+
+
+@pytest.mark.parametrize("way", [Steer(8, 0.6), Steer(4, 1, Cliff())], ids=["steer", "cliff"])
+def test_p7_liars_that_do_not_stand_out_escape_neither_the_cap_nor_its_bound(way):
+    questions = scored(noise=1.8)
+    known, (honest, usual) = SupportTable.from_records(questions, NODES), epoch(questions)
+    band = Band("flood", LIARS, known, calibration=way, next_cap=honest.cap)
+    _, rule = epoch(band.calibrate(known).as_records())
+    assert mean_size(rule, LIARS, [0], noise=1.8) < 1.05 * min(usual.size_bound, rule.size_bound)
 
 
 def test_p1_the_risks_of_every_cap_and_every_muting_add_up_to_one_in_a_thousand():

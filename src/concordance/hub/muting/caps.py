@@ -1,5 +1,7 @@
 """Chooses a calibration's cap. The rank pays for every choice, so a poor one costs only size."""
 
+from itertools import takewhile
+
 import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
@@ -7,8 +9,9 @@ from numpy.typing import NDArray
 from concordance.epoch.labelled_sample import LabelledSample
 from concordance.epoch.record import Calibration, EpochRecord
 from concordance.epoch.rule import questions_for_table, rank_in, support_for_answers
-from concordance.epoch.size_bound import mean_votes_near_cutoff
+from concordance.epoch.size_bound import NEAR_MISSES, mean_votes_near_cutoff
 from concordance.hub.muting.estimate import Estimate
+from concordance.hub.muting.plain_sum import PlainSum, least_cost
 from concordance.merge.rank import fewest_questions
 from concordance.merge.scaling import UNIT
 from concordance.merge.votes import NO_CAP, votes
@@ -17,6 +20,8 @@ CAPS = (0.25, 0.125, 0.09, 0.0625, 0.045, 0.0315, 0.0225, 0.016, 0.012, 0.01, 0.
 # Having no cap gets half of the risk, and the caps share the other half.
 _PARTS = {NO_CAP: 2} | dict.fromkeys(CAPS, 2 * len(CAPS))
 _MOST_COST = 1.28  # times the size with no cap and no attack. An estimate is good to about 2%.
+_MOST_LEAST_COST = 1.2  # the same, in the group where it is least. Chance lowers that by a tenth.
+_LARGE_GAIN = 2  # times smaller sets, with one liar more than the budget
 # The numbers of bad nodes by which a cap is judged. The last allows for floors being loose.
 _SHARES_OF_BUDGET = (0, 0.25, 0.5, 1, 1.25)
 _STANDS_OUT = 4  # robust standard deviations
@@ -52,8 +57,14 @@ class Forecast:
     def suspicion(self, draft: EpochRecord) -> NDArray[np.float64]:
         """How much more each node votes for near misses than for hard answers."""
         rank = rank_in(draft, self._questions)
-        held, lifted = mean_votes_near_cutoff(self._answers, self._candidates, draft.cap, rank)
+        tables = self._answers, self._candidates
+        held, lifted = mean_votes_near_cutoff(*tables, draft.cap, rank, NEAR_MISSES)
         return lifted - held
+
+    def plain_sum(self, draft: EpochRecord) -> PlainSum:
+        """Rougher and quicker sizes, for a search over groups."""
+        tables, rank = (self._answers, self._candidates), rank_in(draft, self._questions)
+        return PlainSum(*tables, self._weights, draft.cap, rank, draft.budget)
 
     def size(
         self,
@@ -93,21 +104,32 @@ def with_chosen_cap(draft: EpochRecord, calibration: Calibration) -> EpochRecord
     if questions_for_table(draft, calibration) < fewest_to_choose(draft.alpha):
         return draft
     forecast = Forecast(draft, calibration)
-    harms: dict[EpochRecord, float] = {}
-    for cap, parts in _PARTS.items():
-        capped = replace(draft, cap=cap, risk_parts=parts)
-        suspicion = forecast.suspicion(capped)
-        usual = _with_standouts_replaced(suspicion, draft.budget)
-        if harms and forecast.size(capped, usual) > _MOST_COST * max(
-            forecast.size(draft, usual), 1
-        ):
-            break  # a lower cap costs still more
-        suspects, spare = np.argsort(-suspicion), draft.spare
+    drafts = [replace(draft, cap=cap, risk_parts=parts) for cap, parts in _PARTS.items()]
+    suspicion = {capped: forecast.suspicion(capped) for capped in drafts}
+
+    def seems_cheap(capped: EpochRecord) -> bool:
+        usual = _with_standouts_replaced(suspicion[capped], draft.budget)
+        return forecast.size(capped, usual) <= _MOST_COST * max(forecast.size(draft, usual), 1)
+
+    def attacked(capped: EpochRecord, liars: int) -> float:
+        suspects = np.argsort(-suspicion[capped])
+        return forecast.size(capped, suspects, liars=liars, spare_used=draft.spare)
+
+    def harm(capped: EpochRecord) -> float:
         attacks = {round(share * draft.budget) for share in _SHARES_OF_BUDGET}
-        harms[capped] = sum(
-            forecast.size(capped, suspects, liars=n, spare_used=spare) for n in attacks
-        )
-    return min(harms, key=harms.__getitem__)
+        return sum(attacked(capped, liars) for liars in attacks)
+
+    cheap = [drafts[0], *takewhile(seems_cheap, drafts[1:])]
+    best = min(cheap, key=harm)
+    # Liars can make any cap seem costly. So the rest get a second opinion, if they gain much.
+    uncapped, worth_it = forecast.plain_sum(draft), attacked(best, draft.budget + 1) / _LARGE_GAIN
+    cleared = [
+        capped
+        for capped in drafts[len(cheap) :]
+        if attacked(capped, draft.budget + 1) <= worth_it
+        and least_cost(forecast.plain_sum(capped), uncapped, draft.budget) <= _MOST_LEAST_COST
+    ]
+    return min(cleared, key=harm, default=best)
 
 
 def _with_standouts_replaced(suspicion: NDArray[np.float64], budget: int) -> NDArray[np.intp]:
