@@ -77,3 +77,8 @@ def test_the_codes_around_one_that_fits_both_icds_tell_which(matched, cells, exp
 )
 def test_a_column_may_name_a_rows_system(matched, column, system, cell, expected):
     assert matched({"diagnoses": cell, column: system}) == [expected]
+
+
+@pytest.mark.parametrize("name", ["SCT complication", "read error", "ICD 10 shocks"])
+def test_a_name_that_starts_as_a_system_does_is_a_name(name):
+    assert read_diagnosis(name)[:3] == ((), name, False)

@@ -52,7 +52,7 @@ def read_catalogue(path: Path, level: int | None = None, system: str = "") -> li
         Catalogue(conditions)
     except BadCatalogue as error:
         too_many = len(conditions) > MAX_CONDITIONS
-        advice = "; choose a --level or a --system with `concordance catalogue`" * too_many
+        advice = "; choose a --level or a --system with `concordance catalogue`" if too_many else ""
         raise UnreadableFile(f"{path}: {error}{advice}") from None
     return conditions
 

@@ -12,6 +12,7 @@ Note = tuple[str, str, str, tuple[str, ...]]  # a Document's fields
 SYSTEM_COLUMNS = ("code_system", "vocabulary_id", "icd_version")
 
 _NEIGHBOURS = 200  # notes, which are all in memory at once
+_ICDS, _EITHER = {ICD_9, ICD_10}, "either"
 _CODE = r"[A-Za-z]*:?\d[\w.]*"
 _ITEM = rf"""\s*['"]?{_CODE}['"]?\s*"""
 # As PostgreSQL, Python, R and Spark write a list.
@@ -40,28 +41,25 @@ def with_icd_9_named(notes: Iterable[Note]) -> Iterator[Note]:
     """
     notes = iter(notes)
     while run := list(islice(notes, _NEIGHBOURS)):
-        distinct = {label for note in run for label in note[3]}
-        shown = {label: _shown_system(label) for label in distinct}
-        around = set(shown.values()) - {"", None}
-        if ICD_9 not in around or None not in shown.values():
+        around = set(map(_shown_system, {label for *_, own in run for label in own}))
+        if not around >= {ICD_9, _EITHER}:
             yield from run
             continue
         for id, text, patient, own in run:
-            if ({shown[label] for label in own} - {"", None} or around) == {ICD_9}:
-                own = tuple(
-                    _in_system(each, ICD_9) if shown[each] is None else each for each in own
-                )
+            plain = set(map(_shown_system, own)) & _ICDS or around & _ICDS
+            if plain == {ICD_9}:
+                own = tuple(_in_system(e, ICD_9) if _shown_system(e) == _EITHER else e for e in own)
             yield id, text, patient, own
 
 
 @lru_cache(1 << 16)
-def _shown_system(label: str) -> str | None:
-    """The ICD that a bare code's shape shows. None if it may be either, and empty if neither."""
+def _shown_system(label: str) -> str:
+    """The ICD that a bare code's shape shows, if any."""
     for code in read_diagnosis(label).codes:
         if code.system or code.value.startswith("V"):  # which is no disease in either
             continue
         if _EITHER_ICD.fullmatch(code.value):
-            return None
+            return _EITHER
         if _ONLY_ICD_9.fullmatch(code.value):
             return ICD_9
         if code.likely_system == ICD_10:

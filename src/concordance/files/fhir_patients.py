@@ -3,6 +3,7 @@
 from array import array
 from collections import defaultdict
 from collections.abc import Collection
+from itertools import chain
 from typing import IO, NamedTuple
 
 import numpy as np
@@ -53,7 +54,8 @@ class Patients:
 
         `known_as` hears of each person's other names.
         """
-        holders = self._join_records(names)
+        holders = self._holders(names)
+        self._join_records(holders)
         records = [self._record(name, holders) for name in names]
         people = [self._person(record) for record in records]
         _refuse_mixture(names, people)
@@ -69,32 +71,41 @@ class Patients:
         gone = [a in deleted or b in deleted for a, b in zip(records, people, strict=True)]
         return list(map(value_of, people)), gone
 
-    def _join_records(self, names: Collection[str]) -> dict[str, set[str]]:
-        """Returns the ids of the records that hold each identifier that anything refers to."""
-        linked = (name for link in self._links for name in link)
-        holders: dict[str, set[str]] = {
-            name: set() for name in (*names, *self.deleted, *linked) if "|" in name
-        }
-        marks, counts = np.unique(self._marks, return_counts=True)
-        shared, sharers = set(marks[counts > 1].tolist()), defaultdict(set)
-        for record in self._records if holders or shared else ():
-            id, _, identifiers = record
+    def _holders(self, names: Collection[str]) -> dict[str, set[str]]:
+        """The ids of the records that hold each identifier that anything refers to."""
+        used = chain(names, self.deleted, *self._links)
+        holders: dict[str, set[str]] = {name: set() for name in used if "|" in name}
+        if not holders:
+            return {}
+        for id, _, identifiers in self._records:
             own = [name for each in identifiers for name in each.names]
             for name in holders.keys() & {*own, *(URN + value_of(each) for each in (id, *own))}:
                 holders[name].add(id)
-            for mark in shared.intersection(record.marks()):
-                sharers[mark].add(id)
-        for id in names if holders else ():  # an id may be known only from a reference
+        for id in names:  # an id may be known only from a reference
             if URN + id in holders:
                 holders[URN + id].add(id)
-        pairs = [link for link in self._links if "|" not in "".join(link)]
-        for ids in sorted(map(sorted, sharers.values())):
-            pairs += [(id, ids[0]) for id in ids if len(ids) <= _MOST_DUPLICATES]
-        for old, new in [*pairs, *self._links]:  # a link by identifier may need the others
-            old, new = (self._person(self._record(name, holders)) for name in (old, new))
+        return holders
+
+    def _duplicates(self) -> list[tuple[str, str]]:
+        """Pairs of records that share an identifier and a date of birth."""
+        marks, counts = np.unique(self._marks, return_counts=True)
+        sharers: dict[int, set[str]] = {mark: set() for mark in marks[counts > 1].tolist()}
+        for record in self._records:
+            if not sharers:
+                break
+            for mark in sharers.keys() & record.marks():
+                sharers[mark].add(record.id)
+                if len(sharers[mark]) > _MOST_DUPLICATES:
+                    del sharers[mark]
+        return [(id, ids[0]) for ids in sorted(map(sorted, sharers.values())) for id in ids]
+
+    def _join_records(self, holders: dict[str, set[str]]) -> None:
+        """Links by identifier come last, since the others may show whose an identifier is."""
+        by_id = [link for link in self._links if "|" not in "".join(link)]
+        for pair in [*by_id, *self._duplicates(), *self._links]:
+            old, new = (self._person(self._record(name, holders)) for name in pair)
             if old != new:
                 self._successors[old] = new
-        return holders
 
     def _record(self, name: str, holders: dict[str, set[str]]) -> str:
         """A name that no record holds stands for a record of its own."""

@@ -20,6 +20,7 @@ from concordance.files.rows import NULLS
 Diagnosis = TypeVar("Diagnosis", bound=Hashable)
 Integers = NDArray[np.int64]
 Rows = NDArray[np.void]
+_Span = tuple[int, int]
 
 UNRANKED = 1 << 20  # a note's diagnoses come in order of rank, and then in the export's order
 DROPPED = -1  # in place of a rank
@@ -92,17 +93,12 @@ class Visits(Generic[Diagnosis]):
         del conditions, order
         by_visit = Lookup(visits)
         visitless_by_day = Lookup(days * (visits == _NONE))
-        others_by_day = Lookup(days * (visits != _NONE) * (_NONE in self.notes["visit"]))
+        all_by_day = Lookup(days * (_NONE in self.notes["visit"]))  # only for notes with no visit
 
         @lru_cache(256)  # a long stay's notes all have the same conditions
-        def diagnoses(a: int, b: int, c: int, d: int, e: int, f: int) -> tuple[str, ...]:
-            """Each pair of arguments is a span of one lookup."""
-            rows = by_visit.rows[a:b].tolist()
-            if d or f:
-                rows += [*visitless_by_day.rows[c:d], *others_by_day.rows[e:f]]
-            rows.sort()
+        def diagnoses(visit: _Span, visitless: _Span, day: _Span) -> tuple[str, ...]:
             found: list[str] = []
-            for row in rows:
+            for row in sorted([*by_visit[visit], *visitless_by_day[visitless], *all_by_day[day]]):
                 used[row] = True
                 found += labels[numbers[row]]
             return tuple(dict.fromkeys(found))
@@ -110,9 +106,9 @@ class Visits(Generic[Diagnosis]):
         visits, days = self._keys(self.notes, persons)
         found = map(
             diagnoses,
-            *by_visit.spans(visits),
-            *visitless_by_day.spans(days),
-            *others_by_day.spans(days * (visits == _NONE)),
+            by_visit.spans(visits),
+            visitless_by_day.spans(days * (visits != _NONE)),
+            all_by_day.spans(days * (visits == _NONE)),
         )
         del visits, days
         for patient, own in zip(self.notes["patient"].data, found, strict=True):
@@ -167,23 +163,30 @@ class Lookup:
     def __init__(self, keys: Integers) -> None:
         rows = np.flatnonzero(keys).astype(np.uint32)
         rows = rows[np.argsort(keys[rows])]
-        self.rows, self._keys = rows.data, keys[rows]
+        self._rows, self._keys = rows.data, keys[rows]
+
+    def __getitem__(self, span: _Span) -> memoryview:
+        return self._rows[span[0] : span[1]]
 
     def first(self, wanted: Integers) -> tuple[Integers, Integers]:
         """The places in `wanted` of the keys that are there, and a row of each."""
-        starts, ends = map(np.asarray, self.spans(wanted))
+        starts, ends = self._bounds(wanted)
         found = np.flatnonzero(ends)
-        return found, np.asarray(self.rows)[starts[found]]
+        return found, np.asarray(self._rows)[starts[found]]
 
-    def spans(self, wanted: Integers) -> list[memoryview]:
-        """Where each key's rows start and end in `rows`. Every empty span is the same."""
-        spans = np.zeros((2, len(wanted)), np.uint32)
-        if not len(self._keys):
-            return [each.data for each in spans]
-        order = np.argsort(wanted)  # searches in order stay in the processor's cache
-        spans[0, order] = self._keys.searchsorted(wanted[order])
-        spans[1, order] = self._keys.searchsorted(wanted[order], "right")
-        return [each.data for each in spans * (spans[0] < spans[1])]
+    def spans(self, wanted: Integers) -> Iterator[_Span]:
+        """For each key, the index that gives its rows. Every empty span is the same."""
+        starts, ends = self._bounds(wanted)
+        return zip(starts.data, ends.data, strict=True)
+
+    def _bounds(self, wanted: Integers) -> NDArray[np.uint32]:
+        bounds = np.zeros((2, len(wanted)), np.uint32)
+        if len(self._keys):
+            order = np.argsort(wanted)  # searches in order stay in the processor's cache
+            bounds[0, order] = self._keys.searchsorted(wanted[order])
+            bounds[1, order] = self._keys.searchsorted(wanted[order], "right")
+            bounds *= bounds[0] < bounds[1]
+        return bounds
 
 
 @lru_cache(1 << 16)

@@ -34,9 +34,8 @@ def describe_matches(documents: Iterable[Document], catalogue: Catalogue, floor:
         return "No note has a code, so conditions are found by their names."
     common = [each for each in unmatched.most_common() if len(patients[each[0]]) >= floor]
     listed = ", ".join(f"{code} ({count:,})" for code, count in common[:_LISTED])
-    return (
+    shares = (
         f"{1 - unmatched.total() / codes:.1%} of {codes:,} codes match the catalogue, and "
         f"{matched / coded:.1%} of {coded:,} coded notes have one that does."
-        + f" The commonest that don't: {listed}."
-        * bool(listed)
     )
+    return f"{shares} The commonest that don't: {listed}." if listed else shares

@@ -38,6 +38,7 @@ _WORDLESS = re.compile(r"(\S*:)?[A-Za-z]{0,2}\d[\w.]*|\S*\d{3}\S*")
 # The dagger and asterisk of a pair of codes, and the signs for "any ending".
 _SIGNS = re.compile(r"(?i)((?<=\d)|(?<=\d[a-z]))(\.[-x*]+|[-.])?[*+†!]*$")
 _ICD = r"(?:(?:ICD[\w-]*[: ])?(?:[A-Z]\d[0-9A-Z](?:\.?[0-9A-Z]{1,4}|\.-)?|E?\d{3}\.\d\d?))[*+†!]?"
+_SPACE_AFTER_SYSTEM = re.compile(r"^(ICD-?(?:9|10)[\w-]*) (?=[A-Z]?\d)")
 _CODE = rf"(?:{_ICD}|\d{{3,}})"
 _SEVERAL = re.compile(rf"{_CODE}(?:(?:[ ,/]+|(?<=[+†])){_CODE})+")
 # With no dash or colon, "B12 deficiency" and "T12 fracture" are names.
@@ -140,7 +141,8 @@ def read_diagnosis(text: str) -> Diagnosis:
 
 def read_code(text: str, system: str = "") -> Code | None:
     """Any one word may be a code. It may name its system, as in `ICD10:I50` and `ICPC|K86`."""
-    for separator in "|: ":
+    text = _SPACE_AFTER_SYSTEM.sub(r"\1:", text)
+    for separator in "|:":
         prefix, found, rest = text.rpartition(separator)
         if found and (separator == "|" or system_named(prefix) in _SYSTEMS):
             system, text = prefix, rest
