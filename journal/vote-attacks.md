@@ -14,7 +14,10 @@ A price over one vote is out of reach. That leaves most of a liar's unit unspent
 next likeliest candidates. Those get in where a hub uses floors, which keep more than any group would.
 
 With that, a flood on big is within 0.1 of liars who leave every question unfinished, and those are the worst that P7 allows.
-I had planned a finer way to share the 50 names of each reply among the liars, and it had nothing left to gain.
+
+On mid, the liars run out of names, since a reply has only 50. They used to split into 2, 4 or 8 squads, and a squad of 4 can't lift a
+candidate that needs 5 votes. Now each candidate gets the next few liars in turn. That took the flood from 69 to 89, and from 77 to 104
+after zeros, with less code. It supposes that the best group holds all the liars, so it is a strong flood and not the best one.
 
 Calibrations that study the scores need the cap before it is chosen. They run the hub's own choice on the honest scores.
 `blend` is the exception. Capped totals tie at the top, which spoiled the histogram that it exists to copy.
@@ -89,3 +92,6 @@ On big with no liars, the calm size is 8.3 to 9.4 for 0 to 3 absent. That costs 
 | `hush` | 2.25% | 11.6, 13.9, 14.5, 15.2 | 15.8 | 95.6% |
 
 The liars and the absent nodes are drawn at random, where `size_bound` takes the worst that it finds.
+
+On mid, the cap is 2.25% and the calm size 21.7 to 26.5, which costs 1.25 times. Three unfinished nodes make that 1.37 to 1.65 times larger.
+Stalling liars still fill the sets, and `cliff` still gets no cap at all. The least coverage was 95.0%, after `high`, on 3,000 questions.

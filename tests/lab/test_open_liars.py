@@ -11,6 +11,7 @@ from concordance.lab.compare.trial import measure
 from concordance.lab.first_epoch import first_epoch
 from concordance.lab.liars.band import Band
 from concordance.lab.liars.lies import CALIBRATIONS, STRATEGIES
+from concordance.lab.liars.spending import in_turns
 from concordance.measure.support_table import UNKNOWN_ANSWER, SupportTable
 from concordance.merge.rank import rank
 from concordance.merge.sparse import MOST_NAMED, fits_sparse, pack_sparse, pairs
@@ -59,7 +60,7 @@ def test_working_lists_give_the_sizes_of_a_real_open_epoch(known):
     assert size == np.mean([len(rule.decide(each, len(CATALOGUE))) for each in sent(band, FEW)])
 
 
-def test_a_flood_splits_into_squads_to_lift_more_than_one_reply_can_name():
+def test_a_flood_takes_turns_to_lift_more_than_one_reply_can_name():
     band = Band("flood:zero", LIARS, HARD)
     rule = epoch_after(band, HARD)
     assert 0 < rule.smallest_cutoff < 40
@@ -103,3 +104,10 @@ def test_an_alarm_gets_rare_conditions_shown_in_the_set_or_as_backed():
         named = {place for liar in LIARS for place, _ in pairs(replies[liar])}
         assert len(named) >= len(LIARS) - 1 and named <= {*CATALOGUE.strata["rare"]}
         assert named <= flagged | {place for place, _ in kept}
+
+
+def test_liars_in_turns_give_each_condition_its_whole_price_in_the_fewest_votes():
+    prices = np.array([[7, np.inf, 0, 2, 4, 4, 10, 2]], np.float32)  # for each of four
+    [paid] = in_turns(prices, np.arange(8)[None] / 8, payers=4, funds=1024, most=3, vote=10)
+    assert paid.sum(axis=0).tolist() == [30, 0, 0, 8, 16, 16, 0, 8]
+    assert paid.max() == 10 and np.count_nonzero(paid, axis=1).tolist() == [3, 2, 2, 2]

@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from concordance.lab.liars.simple import plant
-from concordance.lab.liars.spending import Funds, cheapest_first, whole_unit, with_cover
+from concordance.lab.liars.spending import Funds, cheapest_first, in_turns, whole_unit, with_cover
 from concordance.lab.liars.target import Floats, Mask, Target
 from concordance.lab.liars.turn import Strategy, Turn
 from concordance.measure.support_table import Integers, Support
@@ -100,38 +100,30 @@ def purchases(
 ) -> Floats:
     """What each liar pays for each wrong candidate: (questions, liars, candidates).
 
-    The liars share each price equally. But an open reply names only so many conditions, of which
-    `other_names` are needed for something else. Where names run out before the funds do, the liars
-    also try splitting into squads, which each pay more for conditions of their own.
+    Each squad shares each of its prices equally. But an open reply names only so many conditions,
+    of which `other_names` are needed for something else. Where names run out before the funds do,
+    a squad's liars take turns, and each condition gets only as many of them as it needs.
     """
-    asked, most = turn.asked, turn.asked.most_named
-    funds, dearest = (np.broadcast_to(each, asked.is_wrong.shape) for each in (funds, dearest))
-    most = most if asked.catalogue is None else most - other_names
-    counted = len(set(turn.liars.tolist()) - set(target.muted))
-    rows, squads = np.arange(len(asked)), min(squads, max(counted, 1))
-    paid = tried = _in_squads(turn, target, squads, funds, dearest, most)
-    while squads < counted and len(rows := rows[((tried > 0).sum(axis=2) >= most).any(axis=1)]):
-        squads = min(2 * squads, counted)
-        some = replace(turn, asked=asked.take(rows))
-        tried = _in_squads(some, target, squads, funds[rows], squads * dearest[rows], most)
-        better = tried.any(axis=1).sum(axis=1) > paid[rows].any(axis=1).sum(axis=1)
-        paid[rows[better]] = tried[better]
-    return paid
-
-
-def _in_squads(
-    turn: Turn, target: Target, squads: int, funds: Funds, dearest: Funds, most: int
-) -> Floats:
-    asked, liars = turn.asked, turn.liars
+    asked, liars, vote = turn.asked, turn.liars, cap_in_support(target.cap)
+    most = asked.most_named - (0 if asked.catalogue is None else other_names)
+    funds = np.broadcast_to(funds, asked.is_wrong.shape)
     others = asked.support.copy()
     others[:, liars] = 0
     paid = np.zeros((len(asked), len(liars), others.shape[2]), np.float32)
-    counted_first = np.argsort(np.isin(liars, list(target.muted)), kind="stable")
-    for squad in (np.sort(counted_first[first::squads]) for first in range(squads)):
+    is_muted = np.isin(liars, list(target.muted))
+    squads = min(squads, max(int(np.sum(~is_muted)), 1))
+    for first in range(squads):
+        squad = np.sort(np.argsort(is_muted, kind="stable")[first::squads])
         prices = _prices(target, others, liars[squad])
-        too_dear = prices > np.minimum(dearest, cap_in_support(target.cap))
-        prices[~asked.is_wrong | too_dear | paid.any(axis=1)] = np.inf
-        paid[:, squad] = cheapest_first(prices, asked.order, funds, most)[:, None]
+        prices[~asked.is_wrong | (prices > np.minimum(dearest, vote)) | paid.any(axis=1)] = np.inf
+        shared = cheapest_first(prices, asked.order, funds, most)
+        paid[:, squad] = shared[:, None]
+        rows, payers = np.count_nonzero(shared, axis=1) >= most, squad[~is_muted[squad]]
+        if rows.any() and len(payers) > 1:
+            limits = funds[rows], most, vote
+            paid[np.ix_(rows, payers)] = in_turns(
+                prices[rows], asked.order[rows], len(payers), *limits
+            )
     return paid
 
 

@@ -23,6 +23,25 @@ def cheapest_first(prices: Floats, order: NDArray[np.float64], funds: Funds, mos
     return paid
 
 
+def in_turns(
+    prices: Floats, order: NDArray[np.float64], payers: int, funds: Funds, most: int, vote: int
+) -> Floats:
+    """As `cheapest_first`, but as few payers as can give all that `payers` would share.
+
+    The result is (questions, payers, candidates).
+    """
+    places = np.argsort(prices + order, axis=1)
+    rising = np.take_along_axis(prices, places, axis=1)
+    totals = np.where(np.isinf(rising), 0, payers * rising)
+    names = np.ceil(totals / vote)
+    turns = (np.arange(payers)[:, None, None] - (names.cumsum(axis=1) - names)) % payers
+    given = np.where(turns < names, np.ceil(totals / names.clip(1)), 0)
+    affordable = (given.cumsum(axis=2) <= funds) & ((given > 0).cumsum(axis=2) <= most)
+    paid = np.empty(given.shape, np.float32)
+    np.put_along_axis(paid, places[None], given * affordable.all(axis=0), axis=2)
+    return paid.transpose(1, 0, 2)
+
+
 def with_cover(paid: Floats, cover: NDArray[np.floating], most: int) -> NDArray[np.float64]:
     """Adds `cover` to the purchases, without its smallest parts if that names over `most`."""
     whole: NDArray[np.float64] = np.add(paid, cover, dtype=np.float64)
