@@ -38,5 +38,8 @@ only be matched by name. So a code decides only for an entry whose system is nam
 
 - The signs are for a whole note. If one diagnosis has a described ICD-10 code, another that has only a name is ignored
   for entries in ICD-10.
-- A bare `E8490` is a valid shape in both ICD-9 and ICD-10. Telling them apart needs the lists of valid codes.
+- A bare `E8490` has a valid shape in both ICD-9 and ICD-10, and some codes, such as `E8411`, are in both lists. So its
+  neighbours decide: the note's other codes, and then those of 200 notes, which keeps the reading a stream. In a table of
+  both systems with no column to name them, it still counts for both. `V` codes are left bare: they are no disease in
+  either, and naming their system would part them from a catalogue's bare `V58.61`.
 - SNOMED CT's hierarchy is not known, so a SNOMED entry matches only its own code and those in its synonyms.

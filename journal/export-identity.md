@@ -67,7 +67,11 @@ A test of 4,000 notes showed no loss at all, because the loss was in cache misse
 
 Patient and Encounter files used to be skipped, and are not free. With 1.2 million Patients and 2 million
 Encounters added, 7.8 GB in the shape of the SMART sample, reading took 118 s and 1,441 MB against 70 s.
-That misses the target of 90 s. Parsing files in several processes is still the next thing to try.
+That misses the target of 90 s. A profile at a quarter of the size found no hot spot: the two kinds of file are a
+quarter of the time, and resolving patients a twentieth. One waste was that an identifier which many records share
+kept all their ids, and was looked for to the end. Dropping it at the eleventh cut that step from 3.5 s to under 0.1 s
+at 300,000 Patients. A new export with the full counts, 14 GB with five identifiers a patient, then read in 109 s and
+920 MB on an overloaded machine. Parsing files in several processes is still the next thing to try.
 
 One visit with 3,000 notes and 3,000 conditions took 52 s and 1,600 MB to index, and now takes 1.6 s and
 234 MB. A visit's diagnoses are gathered once, and a note keeps 500. Without that limit the snapshot itself

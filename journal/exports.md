@@ -100,7 +100,14 @@ NegEx kit's sentences, in five layouts. These are its counts with commas:
 |---|---|---|
 | Every line is a row, with like ids | 9,604 | 0 |
 | Any line starts a row | 0 | 1,253, on notes of 10 sentences |
-| **Half of the lines start rows** | 0 | 15, on notes of 2 to 20 sentences |
+| Half of the lines start rows | 0 | 15, on notes of 2 to 20 sentences |
+| The same, and every line is as wide as the header | 0 | 7 |
+| **The same half, including the line of the other quote** | 0 | 10 |
+
+The half rule refused a three-line note that d48cfc5 had read, with `Na 140,K 4.0,Cl 100` in the middle. Asking
+every line to be a whole row cured that, and looked best in this table. But the table has no short rows and no
+unquoted line breaks, and with either that rule merged patients in silence. The last rule still refuses
+`1,"Cough` above `fever,chills",p1`, which d48cfc5 read: two rows with stray quotes have exactly that shape.
 
 The refused notes hold the kit's report headers, with "161,JAlB6" in them, so a large export of such
 notes needs `--quotes`. I nearly let a file with many well-quoted cells prove its writer honest. That would
@@ -111,7 +118,8 @@ whenever the last column was empty. Short rows hide the same shift: a row that l
 looks whole. So a table of notes must have whole rows. I tried that for every table, and it refused
 catalogues typed by hand and question files with a column for each candidate. Those may have short rows, unless
 they also have a comma and a space outside quotes. A full row whose text took an empty cell's place, in a file
-with no other sign, can't be found by any rule.
+with no other sign, can't be found by any rule. A spreadsheet pads the header with unnamed columns to the widest
+row, which hid the same shift. So a padded header counts as a short row, and an unnamed column must be empty.
 
 **Lists.** Diagnoses hold commas, even with no space after them (`47,XXY`), so one comma proves
 nothing. A list is refused if most lines look like columns, or any starts with a code and a delimiter.

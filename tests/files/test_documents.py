@@ -168,11 +168,18 @@ def test_whatever_is_left_out_is_counted(tmp_path):
 
 
 @pytest.mark.parametrize("header", ["id patient text", "id text patient", "text id patient"])
-@pytest.mark.parametrize("text", ["HPI: cough\nNa 140,K 4.0,Cl 100\nPlan", "Cough\nfever,chills"])
-def test_a_quoted_note_is_one_note_if_a_line_is_too_narrow_for_a_row(tmp_path, header, text):
+def test_a_quoted_note_is_one_note_if_its_other_quote_is_in_no_row(tmp_path, header):
+    text = "HPI: cough\nNa 140,K 4.0,Cl 100\nPlan"
     cells = {"id": "1", "patient": "p1", "text": f'"{text}"'}
     content = f"{header.replace(' ', ',')}\n{','.join(map(cells.get, header.split()))}\n"
     assert read(tmp_path, "a.csv", content) == [Document("1", text, "p1")]
+
+
+@pytest.mark.parametrize("between", ["", "since noon\n", "ED-10,p2,HIV\n"])
+def test_stray_quotes_are_refused_among_short_rows_and_broken_lines(tmp_path, between):
+    rows = f'ED-9,p1,"worst headache\n{between}ED-11,p3,cut of 2",S61\n'
+    with pytest.raises(UnreadableFile, match="line 2: a quote joins"):
+        read(tmp_path, "a.csv", "id,patient,text,diagnoses\n" + rows)
 
 
 def test_a_padded_header_does_not_hide_a_moved_cell(tmp_path):

@@ -241,9 +241,9 @@ class CsvRows:
         """Whether a cell's quotes could be two stray ones, in this column of two different rows.
 
         Its later lines then start with those rows' earlier cells. In the first column, its earlier
-        lines hold their later cells. With tabs or bars, one such line is enough. With commas,
-        every line must have enough for a row, and half must have one that is not prose. A comma is
-        prose if it is in "12,000", or has a space after it that the row's own commas lack.
+        lines hold their later cells. With tabs or bars, one such line is enough. With commas, half
+        must be such, and so must the line of the other stray quote. A comma is prose if it is in
+        "12,000", or has a space after it that the row's own commas lack.
         """
         if self.delimiter not in cell:
             return False
@@ -252,8 +252,7 @@ class CsvRows:
         rows = [line for line in lines if line.count(self.delimiter) >= max(place, 1)]
         if not rows or self.delimiter not in _IN_PROSE:
             return bool(rows)
-        commas = (line.count(self.delimiter) for line in self._row_lines if not line.isspace())
-        if min(commas) + 1 < self._fewest_cells:
+        if lines[-1 if place else 0] not in rows:
             return False
         if not self._is_spaced():
             parting = re.compile(rf"{self.delimiter}\S")
