@@ -66,6 +66,8 @@ all caps in large hospitals and 4 s in middling ones. Its calm sizes were within
 | The same, but a cap also passes if it is cheap with the 8 suspects muted | That stopped the liars. But honest consortia slipped through too, at costs of 1.43 to 1.73, because muting raises the uncapped size more. |
 | Nodes that stand out are replaced by copies of ordinary ones, for the cost only | Honest costs were 1.03 to 1.30 on 11 workloads. Fifteen ways of steering left large hospitals with a cap of 0.01 to 0.03, and 8 unfinished nodes held at most 15.1. |
 
+Stronger liars then beat this, and [the choice gained a second opinion](vote-attacks.md#liars-could-choose-the-cap).
+
 The first version judged up to 8 bad nodes, and chose 0.0225 with a bound of 16.0 where 0.016 gives 14.0. The estimate
 doesn't know that floors are loose. Judging 10 bad nodes as well stands in for that, and keeps a margin from the cliff.
 

@@ -83,6 +83,12 @@ def test_a_name_outside_the_catalogue_is_refused_with_the_nearest(client):
         client.ask("a swollen lip", ["angioedema"])
 
 
+def test_an_identifier_in_a_filter_is_refused_and_not_repeated(client):
+    with pytest.raises(InvalidRequest, match="seems to hold a record number") as refused:
+        client.ask("cough", ["MRN 4417702"])
+    assert "4417702" not in str(refused.value)
+
+
 def test_p5_another_replica_explains_an_open_answer(cluster, client):
     each = common(cluster)[0]
     for candidates in (None, each.candidates):

@@ -7,7 +7,7 @@ from tests.faults.scorers import FACTORY, script
 from tests.faults.trials import new_epoch
 
 TROUBLES = {
-    "delay_s": 1.5 * PATIENT_DEADLINE_MS / 1000,
+    "delay_s": 3.5 * PATIENT_DEADLINE_MS / 1000,  # past the follow-ups, which it could else score
     "blocks_s": PATIENT_DEADLINE_MS / 1000,
     "crashes": True,
 }

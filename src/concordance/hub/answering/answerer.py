@@ -31,6 +31,7 @@ from concordance.hub.refusal import HubRefusal, overloaded, refuse_identifiers
 from concordance.merge.sparse import gather
 from concordance.wire.api import Answer, AskRequest, AuditEntry, Trace
 
+_ASKED = "the question or its list"
 _MAX_ATTEMPTS = 3
 _MAX_IN_PROGRESS = 20_000
 
@@ -88,7 +89,7 @@ class Answerer:
                 if reading is None or reading.calibration != epoch.record.calibration_digest:
                     reading = self._reader_for(epoch).read(request)
                 choices = choices_in(epoch, request.candidates, is_numbered=bool(reading.numbers))
-                refuse_identifiers("the question or its list", request.question, choices.asked)
+                refuse_identifiers(_ASKED, request.question, choices.asked)
                 unnumbered = [] if reading.numbers else choices.asked
                 stay = self.admission.enter(
                     caller, epoch.panel, request.question, unnumbered, again=attempt > 1
@@ -110,7 +111,8 @@ class Answerer:
                     closed.add_done_callback(partial(self._observe, epoch, asked))
                     return self._decide(epoch, request, reading, caller, choices, tally)
             raise HubRefusal("epoch_not_ready", "the epoch or the orders kept changing meanwhile")
-        except UnknownCondition as unknown:
+        except UnknownCondition as unknown:  # the refusal below would repeat the name
+            refuse_identifiers(_ASKED, request.question, [unknown.name])
             raise await self._suggestions.refusal(unknown) from None
         finally:
             self._in_progress -= 1

@@ -10,7 +10,7 @@ import socket
 from concordance.errors import ConcordanceError
 
 HOST = "127.0.0.1"
-_PORTS = range(10_000, 32_768)
+_PORTS = range(10_000, 16_384)  # that range starts at 32,768 by default, and here on some hosts
 _ATTEMPTS = 1_000
 
 
