@@ -38,7 +38,7 @@ def test_p7_no_reply_or_stall_does_more_than_a_vote_for_everything(kind, table, 
         worst, sent = truth.copy(), truth.copy()
         worst[liars], sent[liars] = 307, dice.choice([0, 100, 307, 1024], (len(liars), QUESTIONS))
         bound = mask(decide(rule, worst, [absent]))
-        assert np.flatnonzero(bound).tolist() == rule.kept_against(truth, liars, [absent])
+        assert bound.tolist() == rule.kept_against(truth, liars, [absent]).tolist()
         unfinished = liars[: dice.integers(len(liars) + 1)]
         assert bound[mask(decide(rule, sent, [absent], unfinished))].all()
 
@@ -54,3 +54,11 @@ def test_order_uses_the_whole_support_and_margins_the_capped():
 def test_a_cap_that_is_no_share_of_a_unit_is_refused(cap):
     with pytest.raises(ConcordanceError, match="the cap must be"):
         Rule(np.ones((4, 10), np.uint16), budget=1, rank=1, cap=cap)
+
+
+def test_p7_any_number_of_candidates_is_decided_as_a_few_are():
+    _, calibration, support = case("realistic")
+    rule = Rule(calibration, budget=BUDGET, rank=RANK, spare=2, table=False, cap=0.05)
+    few = rule.kept_against(support, [0], [1])
+    assert 0 < few.sum() < len(few)
+    assert rule.kept_against(np.tile(support, 150), [0], [1]).tolist() == few.tolist() * 150

@@ -117,12 +117,11 @@ class EpochRule:
         }
 
         def size(liars: list[int], absent: list[int]) -> float:
-            kept = np.zeros(len(sample.weights), np.bool_)
-            kept[self.table.kept_against(sample.support, liars, absent)] = True
+            kept = self.table.kept_against(sample.support, liars, absent)
             for length, floors in by_length.items():
                 if floors:
-                    own = np.flatnonzero(sample.lengths == length)
-                    kept[own[floors.kept_against(sample.support[:, own], liars, absent)]] = True
+                    own = sample.lengths == length
+                    kept[own] |= floors.kept_against(sample.support[:, own], liars, absent)
             return float(sample.weights[kept].sum())
 
         cases = worst_cases(

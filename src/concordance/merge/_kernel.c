@@ -254,8 +254,12 @@ static PyObject *list_kept(const Question *question, bool everything) {
     return list;
 }
 
+enum { MANY_CANDIDATES = 4096 };
+
 /* A typical question takes microseconds, far less than winning the GIL back can. */
-static void release_gil(void *state) { *(PyThreadState **)state = PyEval_SaveThread(); }
+static void release_gil(void *state) {
+    if (!*(PyThreadState **)state) *(PyThreadState **)state = PyEval_SaveThread();
+}
 
 static void reclaim_gil(const Search *search) {
     PyThreadState *state = *(PyThreadState **)search->context;
@@ -267,6 +271,7 @@ static PyObject *list_everything(Search *search, const Hard *hard, Question *que
 }
 
 static PyObject *list_decided(Search *search, const Hard *hard, Question *question) {
+    if (question->candidates >= MANY_CANDIDATES) release_gil(search->context);
     decide(search, hard, question);
     reclaim_gil(search);
     return Py_BuildValue("NN", list_kept(question, false), PyBool_FromLong(question->exact));

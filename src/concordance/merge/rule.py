@@ -17,7 +17,9 @@ from concordance.merge.sharpening import check_power, sharpen
 from concordance.merge.sparse import PAIR_BYTES
 from concordance.merge.votes import NO_CAP
 
-_QUESTIONS_AT_ONCE = 64  # so that no call holds the GIL for long
+# So that no call holds the GIL for long.
+_QUESTIONS_AT_ONCE = 64
+_CANDIDATES_AT_ONCE = 8192
 
 
 def answer_support(
@@ -170,16 +172,25 @@ class Rule:
 
     def kept_against(
         self, support: NDArray[np.uint16], liars: Collection[int], absent: Collection[int]
-    ) -> list[int]:
-        """The candidates that are kept if the `liars` give each a whole vote.
+    ) -> NDArray[np.bool_]:
+        """Which candidates are kept if the `liars` give each a whole vote.
 
         `support` is sharpened, as (members, candidates). The `absent` take spare places.
         """
-        replies = [None if node in absent else row.tobytes() for node, row in enumerate(support)]
         credited, spare_used, tolerated = self._treat(list(absent), (), ())
-        rows, depth = self._with_credit(replies, [*liars, *credited], tolerated)
-        cutoffs = self._by_spare_used[spare_used]
-        return [at for at, _ in cutoffs.decide(rows, support.shape[1], depth=depth, suspects=0)[0]]
+
+        def kept(some: NDArray[np.uint16]) -> list[int]:
+            replies = [None if node in absent else row.tobytes() for node, row in enumerate(some)]
+            rows, depth = self._with_credit(replies, [*liars, *credited], tolerated)
+            decide = self._by_spare_used[spare_used].decide
+            return [at for at, _ in decide(rows, some.shape[1], depth=depth, suspects=0)[0]]
+
+        candidates = support.shape[1]
+        found = np.full(candidates, bool(kept(np.zeros_like(support[:, :1]))))
+        for first in () if found.all() else range(0, candidates, _CANDIDATES_AT_ONCE):
+            some = slice(first, first + _CANDIDATES_AT_ONCE)
+            found[some][kept(support[:, some])] = True
+        return found
 
     def _with_credit(
         self, replies: Sequence[bytes | None], credited: list[int], tolerated: int
