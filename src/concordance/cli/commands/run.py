@@ -1,5 +1,6 @@
 """`hub run` and `node run`."""
 
+import os
 from pathlib import Path
 from typing import Annotated
 
@@ -13,6 +14,7 @@ Config = Annotated[Path, typer.Argument(help="The TOML configuration file.")]
 @hub_app.command("run")
 def run_hub(config: Config) -> None:
     """Run a hub replica until SIGTERM or Ctrl-C."""
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # or a calibration would take every core
     from concordance.files.settings import read_settings
     from concordance.hub.app import run
     from concordance.hub.config import HubConfig

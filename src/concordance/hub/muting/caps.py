@@ -26,6 +26,7 @@ _LARGE_GAIN = 2  # times smaller sets, with one liar more than the budget
 _SHARES_OF_BUDGET = (0, 0.25, 0.5, 1, 1.25)
 _STANDS_OUT = 4  # robust standard deviations
 _QUESTIONS = 1000
+_STRONGEST_CANDIDATES, _OTHER_CANDIDATES = 30_000, 20_000  # of those questions
 
 
 def fewest_to_choose(alpha: float) -> int:
@@ -52,7 +53,7 @@ class Forecast:
         sample = LabelledSample(calibration, draft.power, _QUESTIONS)
         self._questions = times * questions_for_table(draft, calibration)
         self._answers = np.tile(support_for_answers(calibration.cutoff, draft.power)[heard], times)
-        self._candidates, self._weights = sample.support[heard], sample.weights
+        self._candidates, self._weights = _thinned(sample.support[heard], sample.weights)
 
     def suspicion(self, draft: EpochRecord) -> NDArray[np.float64]:
         """How much more each node votes for near misses than for hard answers."""
@@ -130,6 +131,17 @@ def with_chosen_cap(draft: EpochRecord, calibration: Calibration) -> EpochRecord
         and least_cost(forecast.plain_sum(capped), uncapped, draft.budget) <= _MOST_LEAST_COST
     ]
     return min(cleared, key=harm, default=best)
+
+
+def _thinned(
+    support: NDArray[np.uint16], weights: NDArray[np.float64]
+) -> tuple[NDArray[np.uint16], NDArray[np.float64]]:
+    """Weak candidates are many, so each of a few stands for those of about its strength."""
+    order = np.argsort(-np.sqrt(support).sum(axis=0), kind="stable")
+    strong = min(len(order), _STRONGEST_CANDIDATES)
+    step = (len(order) - strong - 1) // _OTHER_CANDIDATES + 1
+    firsts = np.r_[:strong, strong : len(order) : max(step, 1)]
+    return support[:, order[firsts]], np.add.reduceat(weights[order], firsts)
 
 
 def _with_standouts_replaced(suspicion: NDArray[np.float64], budget: int) -> NDArray[np.intp]:
