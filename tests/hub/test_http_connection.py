@@ -19,7 +19,7 @@ from concordance.hub.http import server as server_module
 from concordance.hub.http import sharing
 from concordance.hub.http.bodies import Response
 from concordance.hub.http.parsing import MAX_HEAD_BYTES, BodyParser, HeadParser
-from concordance.hub.http.sharing import WorkQueue
+from concordance.hub.http.sharing import ConnectionBudget, WorkQueue
 from concordance.hub.http.tls import HttpsCertificate, TlsSession
 from concordance.hub.listening import Acceptor
 from concordance.wire.api import MAX_REQUEST_BYTES
@@ -316,6 +316,14 @@ def test_callers_that_do_not_read_large_replies_hold_little(monkeypatch, serve, 
         eventually(lambda: tracemalloc.get_traced_memory()[0] < 40 << 20, limit_s=5)
         for connection in [slow, *greedy] if is_shared else [slow]:
             assert reply(connection) == (200, body)
+
+
+def test_a_tokens_unread_replies_do_not_end_its_call_that_is_still_running():
+    budget, closed = ConnectionBudget(256 << 20, 16_384), []
+    budget.hold("admin", lambda: closed.append("calibrate"), 0)
+    for number in range(200):
+        budget.hold("admin", lambda number=number: closed.append(number), 4 << 20)
+    assert closed == list(range(137))
 
 
 def test_a_caller_that_stops_reading_a_reply_is_dropped(impatient, monkeypatch, serve):

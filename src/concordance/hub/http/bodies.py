@@ -53,7 +53,7 @@ class ReceivedRequest:
         return dict(parse_qsl(self.head.query, keep_blank_values=True))
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(frozen=True, slots=True, weakref_slot=True)
 class Response:
     """A whole reply. `headers` are the hub's own text, and never a caller's."""
 
@@ -61,7 +61,7 @@ class Response:
     media_type: str
     status: int = 200
     headers: Mapping[str, str] | None = None
-    is_shared: bool = False  # the hub keeps this body anyway, so a slow reader costs it nothing
+    is_shared: bool = False  # all its readers get this one copy, so a slow one costs nothing
 
 
 async def read_body(

@@ -4,6 +4,7 @@ import asyncio
 import logging
 import re
 from functools import partial
+from weakref import WeakValueDictionary
 
 import msgspec
 
@@ -39,6 +40,8 @@ class Operating:
 
     def __init__(self, hub: Services) -> None:
         self._hub = hub
+        self._downloads = WeakValueDictionary[bytes, Response]()  # calibrations that are being read
+        self._encoding = asyncio.Lock()
         self._access = hub.access
 
     async def calibrate(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
@@ -75,9 +78,13 @@ class Operating:
 
     async def calibration(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """GET /v1/epochs/N/calibration: the questions and replies as they are stored."""
-        _, calibration = await self._epoch(request)
-        encoded = await asyncio.to_thread(b"".join, encode_calibration(calibration))
-        return Response(encoded, _MSGPACK)
+        record, calibration = await self._epoch(request)
+        async with self._encoding:
+            if (response := self._downloads.get(record.calibration_digest)) is None:
+                encoded = await asyncio.to_thread(b"".join, encode_calibration(calibration))
+                response = Response(encoded, _MSGPACK, is_shared=True)
+                self._downloads[record.calibration_digest] = response
+        return response
 
     async def questions(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """GET /v1/epochs/N/questions: the texts of the calibration's questions."""

@@ -26,6 +26,7 @@ class ConnectionBudget:
     """The bytes that a kind of connection may hold in all.
 
     When they are spent, the owner that holds the most loses its least recently active connection.
+    One that holds far less than the owner's others is spared, since closing it would free little.
     """
 
     def __init__(self, limit_bytes: int, most_connections: int) -> None:
@@ -48,7 +49,9 @@ class ConnectionBudget:
         self._left_bytes -= growth
         while self._left_bytes < 0:
             largest = max(self._held, key=self._held.__getitem__)
-            oldest = next(iter(self._connections[largest]))
+            own = self._connections[largest]
+            worth_bytes = self._held[largest] / len(own) / 2
+            oldest = next(each for each, held in own.items() if held >= worth_bytes)
             self.release(largest, oldest)
             oldest()
 
