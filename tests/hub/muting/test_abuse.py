@@ -97,6 +97,10 @@ def test_no_muting_takes_the_smallest_cutoff_to_zero():
     for _ in range(8):
         stage.review(slow=dict.fromkeys(LIARS, 390))
     assert stage.consortium.rule(stage.consortium.muted_in(stage.record)).smallest_cutoff > 0
+    # Not even where sets are so large already that the whole list would be little more.
+    draft, seen = stage.consortium.muting(frozenset(LIARS)), stage.observe()[0]
+    proposal = Proposal(draft, "", [(seen.responses, seen.choices)], np.ones(1), math.inf)
+    assert proposal.borne_out(stage.rule(stage.consortium.first), stage.rule(draft)) is None
 
 
 @pytest.mark.parametrize("strength", [0.15, 1])

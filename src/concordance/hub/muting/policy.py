@@ -67,7 +67,8 @@ class Proposal:
         An estimate can miss a group with a low cutoff, and one is enough to fill every set. And
         if the muted nodes are honest, the liars gain by the votes that are lost.
         """
-        if after.useful_bound > before.useful_bound:
+        fills_every_set = after.smallest_cutoff == 0 < before.smallest_cutoff
+        if fills_every_set or after.useful_bound > before.useful_bound:
             return None
 
         def sizes(rule: EpochRule) -> Floats:
