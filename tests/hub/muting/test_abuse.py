@@ -275,3 +275,14 @@ def test_p7_no_muting_raises_the_bound():
     assert before.size_bound < after.size_bound
     assert proposal.borne_out(before, after) is None
     assert proposal.borne_out(after, before)
+
+
+def test_where_the_cap_holds_refused_mutings_do_not_keep_a_hub_building_tables():
+    stage, proposed_s = Stage(), []
+    batch = stage.observe(band=stage.band("flood"))
+    batch = [each.decided_by(stage.rule(stage.record)) for each in batch]
+    for now_s in range(0, 1000, 20):
+        if stage.policy.review(stage.record, batch, now_s, cap_holds=True):
+            proposed_s.append(now_s)
+            stage.policy.withdraw(now_s)
+    assert proposed_s == [0, 60, 180, 420, 900]

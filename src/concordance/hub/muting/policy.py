@@ -29,6 +29,7 @@ _THOROUGH_EVERY_S = 10  # releases, and suspects that don't stand out, are not u
 # others are rationed.
 EPOCHS_AT_ONCE = 6
 EPOCH_EVERY_S = 30.0
+_LONGEST_REST_S = 3600.0
 CLEAR_SAVING = 0.2  # after three standard errors are taken off. Every epoch costs callers time.
 _ESTIMATES_ERROR = 1.04
 _STANDS_OUT = 4.0  # robust standard deviations
@@ -102,6 +103,7 @@ class Policy:
         self._thorough_s = -np.inf
         self._waiting: Proposal | None = None
         self._cap_holds = False
+        self._rest_s, self._rested_s = EPOCH_EVERY_S, -np.inf
 
     def review(
         self,
@@ -121,7 +123,8 @@ class Policy:
             self._window.add(readings)
             self._holdups.add(batch)
             # A finding stands until it can be acted on, or liars would flood between epochs.
-            self._waiting = self._judge(now_s) or self._waiting
+            if abs(now_s - self._rested_s) >= self._rest_s:
+                self._waiting = self._judge(now_s) or self._waiting
         return None if self._epochs_allowed.wait_s(now_s) else self._waiting
 
     def not_worth_waiting_for(self) -> frozenset[str]:
@@ -131,14 +134,20 @@ class Policy:
         )
 
     def withdraw(self, now_s: float) -> None:
-        """The real rule did not bear the proposal out. That cost a table, as an epoch does."""
+        """The real rule did not bear the proposal out. That cost a table, as an epoch does.
+
+        Where the cap holds, little is at stake, so the policy rests for twice as long each time.
+        """
         self._epochs_allowed.spend(now_s)
+        if self._cap_holds:
+            self._rest_s, self._rested_s = min(2 * self._rest_s, _LONGEST_REST_S), now_s
         self._window, self._waiting = Window(self._basis.topics), None
 
     def _keep_up(self, record: EpochRecord, now_s: float) -> None:
         """Every hub's epochs count against the allowance, so it holds for all of them together."""
         if record.number != self._record.number:
             self._window, self._waiting = Window(self._basis.topics), None  # liars aim anew
+            self._rest_s, self._rested_s = EPOCH_EVERY_S, -np.inf
             before, after = self._nodes(self._record.muted), self._nodes(record.muted)
             if not after > before:
                 self._epochs_allowed.spend(now_s)
