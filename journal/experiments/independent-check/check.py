@@ -42,10 +42,10 @@ def set_forgeries(history):
         checks.plain_set_is_contained: [only(short, []), only(short, doubted)],
         checks.sets_are_in_order: [only(whole, kept[::-1])],
     }
-    if history.mode != "upgrade":
+    if not history.is_upgrade:
         forgeries[checks.p6_coverage] = [emptied(history.answered[::10])]
         forgeries[checks.honest_set_is_contained].append(emptied(slack[:5]))
-    if history.mode == "open":
+    if history.is_open:
         some = history.answered[::5]
         forgeries[checks.stratum_coverage] = [emptied(some) + emptied(some, "not_excluded")]
         few = [call for call in sampled[:100] if call["answer"]["not_excluded"]][:5]
@@ -65,7 +65,7 @@ def order_forgeries(history):
         checks.revoked_tokens_stay_out: [[(late, "status", 200)]],
         checks.distrusted_nodes_stay_out: [[(statuses(shut), name, "replied")]],
     }
-    if history.mode != "upgrade":
+    if not history.is_upgrade:
         forgeries[checks.revoked_tokens_stay_out].append([(allowed, "status", 401)])
         revoked = next(call for call in history.traced if call["revoked"])
         free = [call for call in history.traced if not call["revoked"]][-1]
@@ -80,7 +80,8 @@ def order_forgeries(history):
 def other_forgeries(history):
     events, last = history.events, history.answered[-1]["answer"]
     short = next(c for c in history.answered if c["silent"] - set(c["answer"]["muted"]))
-    absent = [c for c in history.traced if c["silent"] - set(c["answer"]["muted"])][-1]["answer"]
+    absent = [c for c in history.traced if c["silent"] - c["plug-in"] - set(c["answer"]["muted"])]
+    absent = absent[-1]["answer"]
     library = [call for call in history.answered if call["way"] == "async"]
     plain = [call for call in history.answered if call["way"] == "plain"]
     acknowledged, older = history.acknowledged[-1], min(history.records)
@@ -130,7 +131,8 @@ def other_forgeries(history):
             [(entry, "kept", entry["kept"][1:])],
         ],
         checks.privacy_defaults_hold: [
-            [(traced, honest, [1])],
+            [(traced, honest, [33])],
+            [(traced, honest, [132])],
             [(entry, "question_hash", history.heldout[middle["index"]]["question"])],
         ],
         checks.service_goes_on: [
@@ -143,10 +145,78 @@ def other_forgeries(history):
             [(events["expect"][-1], "got", "another")],
         ],
     }
-    if history.mode != "upgrade":
+    if not history.is_upgrade:
         refused = next(c for c in history.calls if len(c["silent"]) > 8 and "problem" in c)
         forgeries[checks.p2_refusal] = [[(refused, "answer", last)]]
     return forgeries
+
+
+def size_forgeries(history):
+    events, last = history.events, history.acknowledged[-1]
+    record = history.records[max(history.records)]
+    whole = next(call for call in checks.sample(history) if call["answer"]["exact"])
+    recomputed = next(e for e in events["whole votes"] if len(e["kept"]) > 1)
+    return {
+        checks.cap_is_as_reported: [
+            [(last["report"], "cap", 0.5)],
+            [(events["view"][-1], "cap", 0.5)],
+            [(record, "cap_is_fixed", True)],
+        ],
+        checks.p7_inside_whole_votes: [
+            [
+                (whole["answer"], "answers", [{"text": "another"}]),
+                (vars(history), "traced", [whole]),
+            ],
+            [(recomputed, "kept", [])],
+        ],
+        checks.p7_size_bound_holds: [
+            [(e, "size_bound", 0.5) for e in events["view"]]
+            + [(e["report"], "size_bound", 0.5) for e in history.acknowledged],
+            [(events["view"][-1], "size_bound", 10**6)],
+        ],
+    }
+
+
+def keeping_forgeries(history):
+    listing, excuse = history.events["summaries"][0], checks.may_lose_summary(history)
+    name = next(c for c in history.answered[500:] if not excuse(c))["answer"]["answer_id"]
+    summary = next(each for each in listing["found"] if each["answer_id"] == name)
+    sound, harmed = history.events["backup"][:2]
+    return {
+        checks.summaries_outlive_hubs_and_prunes: [
+            [(listing, "found", [each for each in listing["found"] if each is not summary])],
+            [(summary, "answers", 0)],
+            [(summary, "caller", "another")],
+            [(summary, "time_ms", summary["time_ms"] + 60_000)],
+        ],
+        checks.backups_are_whole_or_fail: [
+            [(harmed, "code", 0)],
+            [(harmed, "unchanged", False)],
+            [(sound, "mode", 0o644)],
+        ],
+    }
+
+
+def episode_forgeries(history):
+    """For the episodes that an upgrade leaves out."""
+    events, slip = history.events, next(call for call in history.slips if call["status"] == 422)
+    troubled = next(call for call in history.answered if call["troubled"])
+    return {
+        checks.absence_does_not_follow_questions: [
+            [(events["retry"][0], "status", "absent")],
+            [(troubled["answer"], "unfinished", [])],
+        ],
+        checks.partitioned_orders_say_so: [
+            [(events["partitioned order"][0], "acknowledged", True)],
+            [(events["new token"][-1], "status", 401)],
+        ],
+        checks.identifiers_are_refused: [
+            [(slip, "status", 200)],
+            [(slip, "reply", "{}")],
+            [(history.written, "hub-0.log", "refused Mrs Okafor")],
+            [(vars(history), "seen_by_plug_ins", ["MRN 4417702"])],
+        ],
+    }
 
 
 @contextlib.contextmanager
@@ -167,6 +237,8 @@ def main(folder):
     history, failed = History(folder), False
     print(rule.compare_with_every_group(), checks.totals(history), sep="\n")
     doctorings = set_forgeries(history) | order_forgeries(history) | other_forgeries(history)
+    doctorings |= size_forgeries(history) | keeping_forgeries(history)
+    doctorings |= {} if history.is_upgrade else episode_forgeries(history)
     for check, forgeries in doctorings.items():
         seen, caught = Counter(), 0
         violations = list(check(history, seen))

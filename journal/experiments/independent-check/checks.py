@@ -10,7 +10,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import rule
-from history import BUDGET, hub_of, statuses, texts
+from history import BUDGET, decode, hub_of, statuses, texts
+from keeping import checksum
+from plug_in import SECRETS
 from rig import HUBS, NODES
 from workload import ORDINARY
 
@@ -20,6 +22,7 @@ UNDECIDED_SHARE = 0.001
 ANSWERED_SHARE = 0.99
 SEND_LAG_LIMIT_S = 1
 AUDIT_GRACE_S = 1
+SEARCH_SHORTFALL = 1.04  # what the docs say that a longer search adds to `size_bound`
 REFUSALS = {"too_many_missing", "epoch_not_ready", "overloaded"}
 
 
@@ -29,7 +32,7 @@ def brief(call):
         for k, v in call.get("answer", {}).items()
         if k not in ("trace", "answers", "not_excluded")
     }
-    return {**call, "entry": None, "answer": answer, "silent": len(call["silent"])}
+    return {**call, "entry": None, "plug-in": None, "answer": answer, "silent": len(call["silent"])}
 
 
 def chance_of_so_few(covered, asked):
@@ -97,12 +100,34 @@ def p1_epoch_settings(history, seen):
     for number, record in history.records.items():
         questions, muted = len(history.cases(number, "cutoff")), history.chosen_mutes(number)
         r, highest = record["rank"], history.highest_rank(number, questions)
-        seen[f"power {record['power']}, {muted} muted: rank {r}, at most {highest}"] += 1
-        unpaid = highest == rule.rank(questions)
-        spare = 3 if history.calibration(number).get("format_version", 1) > 1 else 0
+        seen[f"cap {record.get('cap')}, {muted} muted: rank {r}, at most {highest}"] += 1
+        unpaid = (muted, record["power"]) == (0, 1)
         found = record["budget"], history.spare(number)
-        if found != (BUDGET, spare) or muted > BUDGET or r > highest or (unpaid and r != highest):
+        if found != (BUDGET, 3) or muted > BUDGET or r > highest or (unpaid and r != highest):
             yield number, found, r, highest, record["muted"]
+
+
+def cap_is_as_reported(history, seen):
+    """In reports, in status and through mutings. Only an operator's cap goes unpaid for."""
+    fixed = set()
+    for event in history.acknowledged:
+        record = history.records[event["report"]["epoch"]]
+        if event["cap"]:
+            fixed.add(record["calibration_digest"])
+        if record.get("cap") != event["report"].get("cap") or event["cap"] not in (
+            None,
+            record.get("cap"),
+        ):
+            yield event["report"], event["cap"], record.get("cap")
+    for event in history.events["view"]:
+        if event["cap"] not in (None, history.records[event["epoch"]].get("cap", 1)):
+            yield event
+    for number, record in history.records.items():
+        seen[record.get("cap")] += 1
+        if record.get("cap_is_fixed", False) != (record["calibration_digest"] in fixed):
+            yield "fixed", number
+        if record["format_version"] > 2 and record["power"] != 1:
+            yield "a power", number
 
 
 def p2_refusal(history, seen):
@@ -127,7 +152,7 @@ def p2_missing_is_true(history, seen):
             wrong = wrong or set(replies) != {
                 n for n, s in statuses(call).items() if s == "replied"
             }
-            if history.mode == "open":
+            if history.is_open:
                 wrong = wrong or any(np.count_nonzero(row) > 50 for row in replies.values())
         seen["answers"] += 1
         if wrong:
@@ -135,13 +160,16 @@ def p2_missing_is_true(history, seen):
 
 
 def silence_is_named_truly(history, seen):
-    """A node that a fault kept the question from is not unfinished, and the fields agree."""
+    """A node that a fault kept the question from is not unfinished, and the fields agree.
+
+    Only a node that runs a plug-in, or is too old to say, may be held in doubt.
+    """
     for call in history.answered:
         answer = call["answer"]
         if "unfinished" in answer and history.spare(answer["epoch"]):
             unfinished = set(answer["unfinished"])
             seen[f"{min(len(unfinished), 2)} unfinished"] += 1
-            wrong = not unfinished <= set(answer["missing"]) - call["silent"]
+            wrong = not unfinished <= set(answer["missing"]) - (call["silent"] - call["plug-in"])
             wrong = wrong or (not unfinished and any(a["precaution"] for a in answer["answers"]))
             if answer.get("trace"):
                 named = {name for name, status in statuses(call).items() if status == "unfinished"}
@@ -149,6 +177,24 @@ def silence_is_named_truly(history, seen):
                 wrong = wrong or answer["liars_tolerated"] != history.groups(call)[1]
             if wrong:
                 yield brief(call)
+
+
+def absence_does_not_follow_questions(history, seen):
+    """A node that one question has stopped is unfinished on its retries, and on all the load."""
+    for event in history.events["retry"]:
+        seen[f"retries after it {event['trouble']}"] += 1
+        if event["status"] != "unfinished":
+            yield event
+    for call in history.answered:
+        if troubled := call["troubled"] - set(call["answer"]["muted"]):
+            seen["other questions"] += 1
+            if absent := troubled - set(call["answer"]["unfinished"]):
+                yield absent, brief(call)
+    for event in history.events["poison"]:
+        seen["not unfinished on the first"] += len(event["troubles"]) - len(event["struck"])
+    for trouble in ("hangs", "is down", "blocks", "crashes"):
+        if not seen[f"retries after it {trouble}"]:
+            yield "no retry was answered", trouble
 
 
 def p2_errors_are_explicit(history, seen):
@@ -276,7 +322,7 @@ def honest_scores_never_change(history, seen):
         places = np.array([hash(text) >> 16 for text in candidates])
         for name in set(rows) - history.liars:
             # After an upgrade, a calibration may take up a new scorer.
-            key = question, name, history.mode == "upgrade" and history.fingerprint(epoch, name)
+            key = question, name, history.is_upgrade and history.fingerprint(epoch, name)
             seen["repeated replies"] += key in first
             if first.setdefault(key, summary := int(places @ rows[name])) != summary:
                 yield epoch, question, name
@@ -292,14 +338,14 @@ def sample(history):
 
 
 def in_parallel(work, calls):
-    with ThreadPoolExecutor(4) as threads:
+    with ThreadPoolExecutor(8) as threads:
         yield from zip(calls, threads.map(work, calls), strict=True)
 
 
-def verdicts(history, call, plain=False, rare=False):
+def verdicts(history, call, plain=False, rare=False, voting=()):
     """For each text that was offered: 1 if the rule keeps it, 0 if not, and -1 if undecided."""
     (names, spare), epoch = history.groups(call, plain), call["answer"]["epoch"]
-    calibration, live = history.inputs(call, names, rare)
+    calibration, live = history.inputs(call, names, rare, voting)
     r = (
         history.highest_rank(epoch, calibration.shape[1])
         if rare
@@ -337,11 +383,68 @@ def plain_set_is_contained(history, seen):
         yield "too many undecided"
 
 
+def p7_inside_whole_votes(history, seen):
+    """By the checker's rule where a set is exact, and by a replica's floors for any set."""
+    calls = [call for call in sample(history) if call["answer"]["exact"]][: RECOMPUTED // 3]
+    for call, mine in in_parallel(lambda c: verdicts(history, c, voting=history.liars), calls):
+        possible = {text for text in mine if mine[text]}
+        seen["exact sets"] += 1
+        seen["where whole votes leave some out"] += len(possible) < len(mine)
+        if beyond := set(texts(call)) - possible:
+            yield beyond, brief(call)
+    calls = {call["answer"]["answer_id"]: call for call in history.traced}
+    for event in history.events["whole votes"]:
+        if call := calls.get(event["answer_id"]):
+            seen["recomputed"] += 1
+            seen["recomputed larger"] += len(event["kept"]) > len(texts(call))
+            if not set(texts(call)) <= set(event["kept"]):
+                yield event
+
+
+def p7_size_bound_holds(history, seen):
+    """For the mean of an epoch's unfiltered sets, with at most 8 bad nodes and 3 absent.
+
+    Replicas and reports agree on it, and no muting by the hubs raises a useful one.
+    """
+    sizes, bounds = defaultdict(dict), defaultdict(set)
+    for call in ordinary(history):
+        answer = call["answer"]
+        unfinished = set(answer["unfinished"])
+        bad = (history.liars | unfinished) - set(answer["muted"])
+        is_whole = call["listed"] != history.is_open
+        absent = set(answer["missing"]) - unfinished
+        if is_whole and len(bad) <= BUDGET and len(absent) <= 3:
+            sizes[answer["epoch"]].setdefault(call["index"], len(texts(call)))
+    for epoch, found in sorted(sizes.items()):
+        if (bound := history.size_bound(epoch)) and len(found) >= 100:
+            values, labelled = np.array([*found.values()]), len(history.cases(epoch, "cutoff"))
+            error = values.std() * math.sqrt(1 / len(values) + 1 / min(labelled, 2000))
+            seen[epoch] = f"{values.mean():.1f} of {bound:.1f}"
+            if values.mean() > SEARCH_SHORTFALL * bound + 4 * error:
+                yield epoch, values.mean(), bound
+    for event in history.events["view"] + [e["report"] for e in history.acknowledged]:
+        if event.get("size_bound"):
+            bounds[event["epoch"]].add(event["size_bound"])
+    yield from ((epoch, found) for epoch, found in bounds.items() if len(found) > 1)
+    for number, record in history.records.items():
+        parent = history.records.get(record["parent"], {})
+        if parent.get("calibration_digest") == record["calibration_digest"]:
+            added = history.muted(number) - history.muted(record["parent"])
+            causes = {entry["cause"] for entry in record["muted"] if entry["name"] in added}
+            before, after = history.size_bound(record["parent"]), history.size_bound(number)
+            useful = before and before <= (len(history.conditions) or 50) / 2
+            if useful and after and causes & {"swelling", "stalling"}:
+                seen["mutings under a useful bound"] += 1
+                if after > before:
+                    yield "raised", number, before, after
+
+
 def sets_are_in_order(history, seen):
     """By the support that is left without the strongest possible liars, and then by text."""
     for call in history.traced:
         names, spare = history.groups(call)
-        live = history.inputs(call, [n for n in names if statuses(call)[n] == "replied"])[1]
+        replied = [name for name in names if statuses(call)[name] == "replied"]
+        live = history.inputs(call, replied, capped=False)[1]
         assured = history.by_text(call, np.sort(live, 0)[: len(live) - spare].sum(0))
         seen["sets"] += 1
         if texts(call) != sorted(texts(call), key=lambda text: (-assured.get(text, 0), text)):
@@ -353,7 +456,8 @@ def stratum_is_not_excluded(history, seen):
 
     def required(call):
         epoch = call["answer"]["epoch"]
-        if not history.highest_rank(epoch, history.answer_support(epoch, rare=True).shape[1]):
+        cases = history.answer_support(epoch, rare=True).shape[1]
+        if not history.highest_rank(epoch, cases):
             return "too few cases", history.offered(call)
         mine = verdicts(history, call, rare=True)
         return "own cutoffs", {text for text in mine if mine[text] == 1}
@@ -370,9 +474,7 @@ def p5_replicas_agree(history, seen):
     calls = {call["answer"]["answer_id"]: call for call in history.traced}
     for event in history.events["explained"]:
         call, again = calls[event["answer_id"]], {"answer": event["reply"]}
-        seen[
-            f"epoch format {history.records[call['answer']['epoch']].get('format_version', 1)}"
-        ] += 1
+        seen[f"epoch format {history.records[call['answer']['epoch']]['format_version']}"] += 1
         if not event["reply"].get("matches") or any(
             texts(again, field) != texts(call, field) for field in ("answers", "not_excluded")
         ):
@@ -414,6 +516,97 @@ def audit_files_hold_every_answer(history, seen):
             yield "not recorded", brief(call)
 
 
+def may_lose_summary(history):
+    """A function that names the documented way, if any, in which a call's summary may be lost."""
+    kills = [e for e in history.events["signal"] if e["signal"] == "SIGKILL"]
+
+    def cause(call):
+        hub, done = hub_of(call), call["done"]
+        if any(hub in e["names"] and abs(e["at"] - done) < AUDIT_GRACE_S for e in kills):
+            return "lost in a kill"
+        if any(
+            e["since"] - AUDIT_GRACE_S < done < e["at"] for e in history.events["every disk lost"]
+        ):
+            return "since the backup"
+        return None
+
+    return cause
+
+
+def summaries_outlive_hubs_and_prunes(history, seen):
+    """On every replica and through `audit`, after every lost disk, a restore and a prune."""
+    excuse, clock_s = may_lose_summary(history), history.events["run"][0]["clock_s"]
+    for listing in history.events["summaries"]:
+        source, hashes = listing["source"], {}
+        found = {summary["answer_id"]: summary for summary in listing["found"]}
+        if len(found) != len(listing["found"]):
+            yield source, "repeats"
+        if listing["caller"] and {s["caller"] for s in found.values()} != {listing["caller"]}:
+            yield source, "other callers"
+        for call in history.answered:
+            answer = call["answer"]
+            caller = "admin" if answer.get("trace") else "ask"
+            if listing["caller"] not in (None, caller):
+                continue
+            if not (summary := found.get(answer["answer_id"])):
+                seen[f"{source}, {excuse(call)}"] += 1
+                if not excuse(call):
+                    yield source, "lost", brief(call)
+                continue
+            seen[source] += 1
+            others = [checksum(answer["not_excluded"]), *[None] * history.is_upgrade]
+            if (
+                (summary["caller"], summary["epoch"]) != (caller, answer["epoch"])
+                or summary["answers"] != checksum(answer["answers"])
+                or summary["not_excluded"] not in others
+                or not call["sent"] - 0.1 < summary["time_ms"] / 1000 - clock_s < call["done"] + 0.1
+                or hashes.setdefault(call["index"], summary["question_hash"])
+                != summary["question_hash"]
+            ):
+                yield source, summary, brief(call)
+    if len(history.events["summaries"]) != len(HUBS) + 1:
+        yield "a listing is missing"
+
+
+def backups_are_whole_or_fail(history, seen):
+    """A failed one says why in a line and leaves the earlier file. Only its owner may read one."""
+    for event in history.events["backup"]:
+        seen[event["harm"] or "sound"] += 1
+        outcome = event["code"], event["unchanged"], event["mode"], "Traceback" in event["said"]
+        if outcome != ((1, True, 0o600, False) if event["harm"] else (0, False, 0o600, False)):
+            yield event
+
+
+def partitioned_orders_say_so(history, seen):
+    """Also: no hub calls a new token invalid."""
+    for event in history.events["partitioned order"]:
+        seen["orders"] += 1
+        if event["acknowledged"]:
+            yield event
+    for event in history.events["new token"]:
+        seen[f"{event['status']} to a new token"] += 1
+        if event["status"] not in (200, 503):
+            yield event
+
+
+def identifiers_are_refused(history, seen):
+    """By kind, and their words reach no reply, log, audit entry or plug-in."""
+    for call in history.slips:
+        seen[call["status"]] += 1
+        if call["status"] == 422:
+            kinds = decode(call["reply"]).get("identifiers", [])
+            if not any(call["slip"] in kind for kind in kinds):
+                yield call
+        elif call["status"] not in (0, 503):
+            yield call
+    replies = [call["reply"] for call in history.slips]
+    entries = map(str, history.audit.values())
+    for text in [*replies, *history.written.values(), *entries, *history.seen_by_plug_ins]:
+        # A hash or an id may hold a short number by chance.
+        if found := [each for each in SECRETS if each in text and re.search(rf"\b{each}", text)]:
+            yield found, text[:200]
+
+
 def revoked_tokens_stay_out(history, seen):
     """Also: a token is not called invalid before anyone has begun to revoke it."""
     orders = {e["name"]: e for e in history.events["order"] if e["action"] == "revoke token"}
@@ -437,8 +630,7 @@ def distrusted_nodes_stay_out(history, seen):
         seen["quarantined"] += len(call["quarantined"])
         seen["revoked"] += len(call["revoked"])
         wrong = any(found[name] in ("replied", "unfinished") for name in call["revoked"])
-        if call["answer"]["trace"].get("statuses"):
-            wrong = wrong or any(found[name] != "quarantined" for name in call["quarantined"])
+        wrong = wrong or any(found[name] != "quarantined" for name in call["quarantined"])
         for name in {name for name in found if found[name] == "quarantined"} - call["revoked"]:
             last = [e for e in orders if e["name"] == name and e["sent"] < call["done"]][-1:]
             lifted = last and last[0]["action"] == "lift" and last[0]["acknowledged"]
@@ -453,11 +645,12 @@ def privacy_defaults_hold(history, seen):
         for name, row in call["answer"]["trace"]["support"].items():
             if name not in history.liars:
                 seen["replies"] += 1
-                if any(support % 8 for support in row):
+                if any(
+                    support % min(max(2 ** support.bit_length() // 32, 1), 8) for support in row
+                ):
                     yield name, brief(call)
     asked = {history.heldout[call["index"]]["question"][:60] for call in history.calls}
-    written = [path.read_text() for path in history.folder.glob("cluster/logs/*.log")]
-    for text in [*written, *map(str, history.audit.values())]:
+    for text in [*history.written.values(), *map(str, history.audit.values())]:
         seen["logs and entries"] += 1
         for match in re.finditer(r"\d+-year-old", text):
             if text[match.start() :][:60] in asked:

@@ -2,9 +2,15 @@
 
 import time
 
-from rig import HUBS, NODES, command
+import workload
+from plug_in import POISON
+from rig import HUBS, NODES, command, now, thread_states
 
 YES, NO, ANY = "acknowledged", "refused", "any"
+
+
+LOW_CAP = 0.02
+REPLAY_GAP_S = 30  # the longest between a hub's replay checks of a node
 
 
 def roles(rig):
@@ -28,6 +34,16 @@ def flood_until_muted(rig):
     rig.serve(8, "no fault")
     for name in HUBS + NODES[:20]:
         rig.copy_disk(name, "old")
+
+
+def flood_under_a_low_cap(rig):
+    """With muting off, so that the cap bears the flood alone."""
+    hub = roles(rig)[0]
+    rig.order(hub, "stop muting", "", "/v1/automatic-muting", "DELETE")
+    rig.calibrate(hub, YES, cap=LOW_CAP).join()
+    rig.serve(10, "no fault")
+    rig.order(hub, "start muting", "", "/v1/automatic-muting", "PUT")
+    rig.serve(8, "no fault")
 
 
 def eight_then_nine_killed(rig):
@@ -228,6 +244,99 @@ def orders_with_no_majority(rig):
         rig.expect("tokens after the hubs return", sorted(listed & {name, "unsaved"}), [[]])
 
 
+def orders_in_a_partition(rig):
+    """Twelve nodes, and then one hub too, are cut off from the rest."""
+    alone, told, _ = roles(rig)
+    muted = rig.json(told, "/v1/status")[1]["epoch"]["muted"]
+    name, repeated = (muted or rig.liars)[0], {"Idempotency-Key": "once"}
+
+    def order(what, acknowledged):
+        rig.note("partitioned order", what=what, acknowledged=acknowledged)
+
+    def give(*words):
+        done = command(*words, "--profile", rig.cluster / "client.toml", check=False)
+        order(" ".join(words), done.returncode != 1 or "too few" not in done.stdout + done.stderr)
+
+    def switch_muting_on(token):
+        return rig.call(told, "/v1/automatic-muting", None, "PUT", token, headers=repeated)[0]
+
+    token = rig.tokens[rig.unrevoked[-1]]
+    rig.expect("an order with a key", switch_muting_on(token), [200])
+    rig.revoke_token(told)
+    rig.expect("a revoked token repeats its key", switch_muting_on(token), [401])
+    rig.link("reset", rig.dice.sample(NODES, 12))
+    give("token", "issue", "partitioned")
+    give("mute", name)
+    give("mute", name)
+    rig.isolate("reset", alone, [])
+    status, issued = rig.json(told, "/v1/tokens", {"name": "newest"})
+    order("POST /v1/tokens", status == 200 and not issued.get("remark"))
+    for hub in HUBS:
+        status = rig.call(hub, "/v1/status", token=issued["token"])[0]
+        rig.note("new token", hub=hub, status=status)
+    rig.heal()
+    rig.settle()
+    rig.operate("mute", name)
+    rig.operate("mute", name, "--lift")
+    rig.isolate("reset", alone)
+    token = rig.json(told, "/v1/tokens", {"name": "unheard"})[1]["token"]
+    for _ in range(3):
+        rig.note("new token", hub=alone, status=rig.call(alone, "/v1/status", token=token)[0])
+        time.sleep(0.5)
+    done = command("hub", "backup", rig.processes[alone]["config"], rig.folder / "behind.zip")
+    rig.expect("a cut-off hub's backup warns", bool(done.stderr), [True], done.stdout + done.stderr)
+    rig.heal()
+
+
+def reworded_retries(rig, troubles, seconds):
+    """One question brings on these nodes' troubles, and is then asked in other words."""
+    heldout = workload.read(rig.folder / "workload/heldout.jsonl")
+    asked, names = rig.dice.choice(heldout[: workload.ORDINARY]), list(troubles)
+
+    def ask(hub, ending):
+        body = {"question": asked["question"] + ending, "trace": True}
+        body |= {} if rig.is_open else {"candidates": asked["candidates"]}
+        return rig.json(hub, "/v1/answers", body)[1].get("trace", {}).get("statuses", {})
+
+    for name, trouble in troubles.items():
+        (rig.folder / f"trouble-{name}").write_text(trouble)
+    first = ask(roles(rig)[0], POISON)
+    struck = [name for name in names if first.get(name) == "unfinished"]
+    rig.note("poison", troubles=troubles, struck=struck)
+    time.sleep(0.05)
+    rig.begin("troubled", struck)
+    until = now() + seconds
+    while now() < until:
+        for hub, ending in zip(roles(rig), (POISON + ".", " Any ideas?", ""), strict=True):
+            found = ask(hub, ending)
+            for name in struck if found else []:
+                rig.note("retry", hub=hub, name=name, trouble=troubles[name], status=found[name])
+    rig.end("troubled", struck)
+    for name in names:
+        (rig.folder / f"trouble-{name}").unlink()
+        if thread_states(rig.pids[name]) <= {"Z"} and troubles[name] == "crashes":
+            rig.start([name])
+    rig.settle()
+    time.sleep(1)
+
+
+def plug_ins_in_trouble(rig):
+    """With muting off, since a muted node's status does not matter."""
+    hub, names = roles(rig)[0], rig.dice.sample(rig.honest, 8)
+    rig.order(hub, "stop muting", "", "/v1/automatic-muting", "DELETE")
+    rig.use_plug_in(names)
+    with rig.no_stalls():
+        rig.calibrate(hub, YES).join()
+        rig.settle()
+        for trouble in ("hangs", "is down", "blocks", "crashes"):
+            reworded_retries(rig, dict.fromkeys(names, trouble), 1.5)
+        rig.spared = names[:4]
+    troubles = dict(zip(rig.spared, ("hangs", "is down", "blocks", "crashes"), strict=True))
+    reworded_retries(rig, troubles, REPLAY_GAP_S + 2)
+    rig.spared = []
+    rig.order(hub, "start muting", "", "/v1/automatic-muting", "PUT")
+
+
 def changed_nodes(rig):
     names = rig.dice.sample(rig.honest, 2)
     for step in (16, 8):
@@ -242,7 +351,7 @@ def changed_nodes(rig):
 
 
 def random_faults(rig):
-    rig.lie("swamp" if rig.mode == "open" else "split:zero", rig.liars[:3])
+    rig.lie("swamp" if rig.is_open else "split:zero", rig.liars[:3])
     rig.lie("split:zero", rig.liars[3:6])
     rig.lie("garbage", rig.liars[6:7])
     rig.lie("stall", rig.liars[7:])
@@ -297,8 +406,10 @@ def certificate_revoked_and_disks_lost(rig):
 def every_disk_lost_and_restored(rig):
     source, target, _ = roles(rig)
     backup = rig.folder / "backup.zip"
+    since = now()
     command("hub", "backup", rig.processes[source]["config"], backup)
     rig.kill(HUBS)
+    rig.note("every disk lost", since=since)
     for hub in HUBS:
         rig.lose_disk(hub)
     command("hub", "restore", rig.processes[target]["config"], backup)
@@ -309,6 +420,7 @@ def every_disk_lost_and_restored(rig):
 
 EPISODES = [
     flood_until_muted,
+    flood_under_a_low_cap,
     eight_then_nine_killed,
     nine_paused_some_muted,
     nodes_cut_off,
@@ -325,7 +437,9 @@ EPISODES = [
     proposer_killed,
     two_hubs_then_all_killed,
     orders_with_no_majority,
+    orders_in_a_partition,
     changed_nodes,
+    plug_ins_in_trouble,
     random_faults,
     last_calibration,
     one_hub_through_23_node_restarts,

@@ -10,7 +10,8 @@ import numpy as np
 import rule
 from rig import NODES
 
-BUDGET, UNIT = 8, 1024
+BUDGET, UNIT, FEWEST_FOR_A_CHOICE = 8, 1024, 199
+NAMED_CAUSES = ("quarantined", "revoked", "troubled")
 decode = msgspec.json.decode
 Case = namedtuple("Case", "question candidates answer replies")
 
@@ -28,11 +29,7 @@ def texts(call, field="answers"):
 
 
 def statuses(call):
-    """Version 0.1.0 has none in its trace, and leaves out every missing node."""
-    trace = call["answer"]["trace"]
-    return trace.get("statuses") or {
-        name: "replied" if name in trace["support"] else "absent" for name in NODES
-    }
+    return call["answer"]["trace"]["statuses"]
 
 
 def audit_entries(data):
@@ -48,7 +45,8 @@ class History:
         self.folder = folder
         everything = lines(folder / "calls.jsonl")
         self.tries = [call for call in everything if "token" in call]
-        self.calls = [call for call in everything if "token" not in call]
+        self.calls = [call for call in everything if "index" in call]
+        self.slips = [call for call in everything if "slip" in call]
         self.answered = [call for call in self.calls if "answer" in call]
         self.traced = [call for call in self.answered if call["answer"].get("trace")]
         self.heldout = lines(folder / "workload/heldout.jsonl")
@@ -57,7 +55,8 @@ class History:
         for event in decode((folder / "events.json").read_bytes()):
             self.events[event["kind"]].append(event)
         self.mode, self.liars = self.events["run"][0]["mode"], set(self.events["run"][0]["liars"])
-        catalogue = lines(folder / "workload/catalogue.jsonl") if self.mode == "open" else []
+        self.is_open, self.is_upgrade = "lists" not in self.mode, "upgrade" in self.mode
+        catalogue = lines(folder / "workload/catalogue.jsonl") if self.is_open else []
         self.conditions = {entry["text"] for entry in catalogue}
         self.rare = {entry["text"] for entry in catalogue if entry.get("stratum")}
         self.acknowledged = [e for e in self.events["calibration"] if e["acknowledged"]]
@@ -74,6 +73,8 @@ class History:
             for path in folder.glob("blobs/*.audit")
             for entry in audit_entries(path.read_bytes())
         }
+        self.written = {path.name: path.read_text() for path in folder.glob("cluster/logs/*.log")}
+        self.seen_by_plug_ins = [path.read_text() for path in folder.glob("secret-seen")]
         self.mark_silence()
 
     def blob(self, name):
@@ -86,21 +87,18 @@ class History:
         return self.stored_cases(self.records[epoch]["calibration_digest"].hex(), part)
 
     def stored_cases(self, name, part):
-        """Format 1 has texts and a number for each. Format 2 has places, and (place, support)."""
+        """Candidates are places, and a reply is pairs of a place and its support."""
         stored, cases = self.blob(name), []
-        sparse = stored.get("format_version", 1) > 1
         catalogue = [entry["text"] for entry in stored.get("catalogue") or []]
-        for *case, raw in stored.get(part, []):
-            question, listed, answer = case if sparse else case[0]
+        for question, listed, answer, raw in stored.get(part, []):
             candidates = [c if isinstance(c, str) else stored["texts"][c] for c in listed]
             candidates = candidates or catalogue or stored["default_candidates"]
             replies = {}
             for node, reply in zip(NODES, raw, strict=True):
                 if reply is not None:
-                    replies[node] = row = np.frombuffer(reply, "<u2")
-                    if sparse:
-                        replies[node] = np.zeros(len(candidates), "<u2")
-                        replies[node][row[::2]] = row[1::2]
+                    row = np.frombuffer(reply, "<u2")
+                    replies[node] = np.zeros(len(candidates), "<u2")
+                    replies[node][row[::2]] = row[1::2]
             answer = candidates[answer] if isinstance(answer, int) else answer
             cases.append(Case(question, candidates, answer, replies))
         return cases
@@ -112,10 +110,23 @@ class History:
         return sum(entry["cause"] != "down" for entry in self.records[epoch]["muted"])
 
     def highest_rank(self, epoch, questions):
+        """Having no cap gets half of the risk, and each of 13 caps a share of the rest."""
+        record, parts = self.records[epoch], 1
+        has_caps = record["format_version"] > 2
+        if has_caps and questions >= FEWEST_FOR_A_CHOICE and not record["cap_is_fixed"]:
+            parts = 2 if record["cap"] == 1 else 26
+        muted, powers = self.chosen_mutes(epoch), 1 if has_caps else 3
+        return rule.highest_paid_rank(questions, muted, record["power"], powers, parts)
+
+    def vote(self, epoch, questions):
         record = self.records[epoch]
-        if record.get("format_version", 1) == 1:
-            return rule.rank(questions)
-        return rule.highest_paid_rank(questions, self.chosen_mutes(epoch), record["power"])
+        is_capped = record.get("cap_is_fixed") or questions >= FEWEST_FOR_A_CHOICE
+        return int(UNIT * record.get("cap", 1)) if is_capped else UNIT
+
+    def size_bound(self, epoch):
+        return next(
+            (e["size_bound"] for e in self.events["view"][::-1] if e["epoch"] == epoch), None
+        )
 
     def spare(self, epoch):
         return self.records[epoch].get("spare", 0)
@@ -133,7 +144,7 @@ class History:
             rows = [case.replies.get(name, silence) for name in NODES]
             rows = rule.sharpen(rows, self.records[epoch]["power"])
             columns.append(rows[:, case.candidates.index(case.answer)])
-        return np.array(columns).reshape(-1, len(NODES)).T
+        return np.array(columns).reshape(-1, len(NODES)).T.clip(max=self.vote(epoch, len(cases)))
 
     def offered(self, call):
         """All that the call's set may hold."""
@@ -150,14 +161,20 @@ class History:
         absent = sum(status == "absent" for status in unmuted.values())
         return names, BUDGET + min(absent, spare) - (len(unmuted) - len(names))
 
-    def inputs(self, call, names, rare=False):
-        """These nodes' calibration and live support. A last column is for unnamed conditions."""
+    def inputs(self, call, names, rare=False, voting=(), capped=True):
+        """These nodes' calibration and live support. A last column is for unnamed conditions.
+
+        Unfinished nodes, and those in `voting`, give every candidate a whole vote.
+        """
         epoch, trace = call["answer"]["epoch"], call["answer"]["trace"]
         live = np.full((len(names), len(trace["candidates"]) + 1), UNIT)
         for row, name in zip(live, names, strict=True):
-            if statuses(call)[name] == "replied":
+            if statuses(call)[name] == "replied" and name not in voting:
                 row[:] = rule.sharpen([*trace["support"][name], 0], self.records[epoch]["power"])
-        return self.answer_support(epoch, rare)[[NODES.index(name) for name in names]], live
+        calibration = self.answer_support(epoch, rare)[[NODES.index(name) for name in names]]
+        return calibration, live.clip(
+            max=self.vote(epoch, calibration.shape[1]) if capped else UNIT
+        )
 
     def by_text(self, call, values):
         """Values for the columns of `inputs`, under the texts that the call's set may hold."""
@@ -169,14 +186,18 @@ class History:
         sent, done = (np.array([call[key] for call in self.calls]) for key in ("sent", "done"))
         hubs = np.array([hub_of(call) or "" for call in self.calls])
         for call in self.calls:
-            call["silent"], call["quarantined"], call["revoked"] = set(), set(), set()
+            call.update({key: set() for key in ("silent", "plug-in", *NAMED_CAUSES)})
         for fault in self.events["fault"]:
-            if fault["name"] in NODES:
+            if fault["cause"] == "plug-in":
+                during = (done > fault["since"]) & (sent < fault["at"]) & (hubs == fault["hub"])
+                for index in np.flatnonzero(during):
+                    self.calls[index]["plug-in"].add(fault["name"])
+            elif fault["name"] in NODES:
                 during = (sent > fault["since"]) & (done < fault["at"]) & (hubs == fault["hub"])
                 for call in (self.calls[i] for i in np.flatnonzero(during)):
                     if fault["cause"] != "changed" or not self.may_change(call, fault):
                         call["silent"].add(fault["name"])
-                    if fault["cause"] in ("quarantined", "revoked"):
+                    if fault["cause"] in NAMED_CAUSES:
                         call[fault["cause"]].add(fault["name"])
 
     def may_change(self, call, fault):

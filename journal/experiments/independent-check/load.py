@@ -1,7 +1,7 @@
 """Usage: load.py FOLDER SEED MODE. Ask questions, open loop, and record every call.
 
-It also tries the tokens that the run revokes, most often the one last named on stdin. It stops when
-stdin closes.
+It also tries the tokens that the run revokes, most often the one last named on stdin, and questions
+that identify a patient. It stops when stdin closes.
 """
 
 import asyncio
@@ -23,6 +23,16 @@ from concordance import AsyncClient, Client
 
 RATE_PER_S = 300
 TOKEN_TRIES_PER_S = 30
+SLIPS_PER_S = 3
+SLIPS = {
+    "name": "Mrs Okafor",
+    "birth date": "born on 3 April 1961",
+    "record number": "MRN 4417702",
+    "national id": "SSN 999945397",
+    "phone number": "Tel: 020 7946 0958",
+    "email address": "ada@example.org",
+    "street address": "12 Mill Road",
+}
 TRACE_EVERY = 10
 RARE_SHARE = 0.1
 WAYS = ["async"] * 3 + ["sync"] + ["plain"] * 3 + ["min_epoch"] * 2
@@ -57,6 +67,19 @@ class Load:
             async with self.request(call["hub"], path, token, body) as reply:
                 call["status"] = reply.status
         call["done"] = time.monotonic()
+        self.out.write(msgspec.json.encode(call) + b"\n")
+
+    async def slip(self, hub, asked, dice):
+        """Ask with an identifier, in the question or in its list."""
+        call = {"slip": dice.choice(list(SLIPS)), "hub": hub, "status": 0, "reply": ""}
+        body = {key: asked[key] for key in ("question", "candidates")}
+        if dice.random() < 0.25:
+            body["candidates"] = [*body["candidates"][1:], SLIPS[call["slip"]]]
+        else:
+            body["question"] += f" {SLIPS[call['slip']]}."
+        with contextlib.suppress(aiohttp.ClientError, TimeoutError):
+            async with self.request(hub, "/v1/answers", self.profile["token"], body) as reply:
+                call["reply"], call["status"] = await reply.text(), reply.status
         self.out.write(msgspec.json.encode(call) + b"\n")
 
     async def fetch_entry(self, call):
@@ -103,27 +126,32 @@ async def offer(folder, seed, mode, out):
     questions = workload.read(folder / "workload/heldout.jsonl")
     stop = asyncio.ensure_future(asyncio.to_thread(load.follow_stdin))
     due, count = time.monotonic(), 0
+    ordinary = len(questions) if mode == "general" else workload.ORDINARY
+    rates = {"question": RATE_PER_S, "token": TOKEN_TRIES_PER_S}
+    if "upgrade" not in mode:
+        rates["slip"] = SLIPS_PER_S
     while not stop.done():
-        due += dice.expovariate(RATE_PER_S + TOKEN_TRIES_PER_S)
+        due += dice.expovariate(sum(rates.values()))
         if due > time.monotonic():
             await asyncio.sleep(due - time.monotonic())
         hub = f"hub-{dice.randrange(3)}"
-        if dice.random() < TOKEN_TRIES_PER_S / (RATE_PER_S + TOKEN_TRIES_PER_S):
+        [kind] = dice.choices(list(rates), list(rates.values()))
+        if kind == "slip":
+            work = load.slip(hub, dice.choice(questions), random.Random(dice.random()))
+        elif kind == "token":
             token = dice.choice([load.newest, dice.choice(list(load.tokens))])
             body = dice.choice([None, {k: questions[0][k] for k in ("question", "candidates")}])
             work = load.try_token({"token": token, "hub": hub, "admin": body is None}, body)
         else:
-            if mode == "open" and dice.random() < RARE_SHARE:
+            if "open" in mode and dice.random() < RARE_SHARE:
                 index = dice.randrange(workload.ORDINARY, len(questions))
             else:
-                index, count = count % workload.ORDINARY, count + 1
+                index, count = count % ordinary, count + 1
             call = {"index": index, "due": due, "way": dice.choice(WAYS)}
-            call["listed"] = mode != "open" or dice.random() < 0.25
+            call["listed"] = "lists" in mode or ("open" in mode and dice.random() < 0.25)
             if call["way"] in ("plain", "min_epoch"):
                 call["hub"] = hub
-            # The library of 0.1.0 drops the fields that a set is recomputed from.
-            traced = index % TRACE_EVERY == 0 and (mode != "upgrade" or "hub" in call)
-            body = {"question": questions[index]["question"], "trace": traced}
+            body = {"question": questions[index]["question"], "trace": index % TRACE_EVERY == 0}
             if call["listed"]:
                 candidates = questions[index]["candidates"]
                 body["candidates"] = dice.sample(candidates, len(candidates))
@@ -137,5 +165,5 @@ async def offer(folder, seed, mode, out):
 
 if __name__ == "__main__":
     run = Path(sys.argv[1])
-    with (run / "calls.jsonl").open("wb") as calls:
+    with (run / "calls.jsonl").open("ab") as calls:
         uvloop.run(offer(run, int(sys.argv[2]), sys.argv[3], calls))

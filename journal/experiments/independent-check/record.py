@@ -1,4 +1,4 @@
-"""Usage: record.py NEW_FOLDER SEED lists|open, or record.py NEW_FOLDER SEED upgrade OLD_PYTHON.
+"""Usage: record.py FOLDER SEED MODE [OLD_PYTHON], with one of run.sh's modes.
 
 Run the episodes under load, and record what callers see.
 """
@@ -9,13 +9,15 @@ import threading
 import time
 from pathlib import Path
 
+import general
+import keeping
 import msgspec
 import upgrade
 from episodes import EPISODES, YES
-from rig import FRONTS, HUBS, Rig, command, digest, fronts_of, helper, now
+from rig import FRONTS, HUBS, NODES, Rig, command, digest, fronts_of, now
 
 EXPLAINED_PER_EPOCH = 30
-TOKENS = 12
+TOKENS = 13
 
 
 def fetch_epoch(rig, hub, number, final):
@@ -36,8 +38,9 @@ def watch(rig, hub, stop):
         if epoch := view.get("epoch"):
             number = epoch["number"]
             rig.note(
-                "view", hub=hub, epoch=number, digest=epoch["digest"], table=view["table_checksum"]
-            )
+                "view", hub=hub, epoch=number, digest=epoch["digest"], table=view["table_checksum"],
+                cap=epoch.get("cap"), size_bound=epoch.get("size_bound"),
+            )  # fmt: skip
             if number not in seen:
                 seen.add(number)
                 fetch_epoch(rig, hub, number, final=False)
@@ -48,12 +51,15 @@ def bad_requests(rig):
     candidates, few = asked["candidates"], {"questions": rig.labelled[:134]}
     twice = {**asked, "candidates": candidates[:1] * 2}
     wrong = {"questions": [{**q, "answer": "no candidate"} for q in rig.labelled[:200]]}
+    named = {"questions": [*rig.labelled[1:200], {**rig.labelled[0], "question": "Mrs Okafor"}]}
+    status, reply = rig.json(HUBS[0], "/v1/calibrations", named)
+    rig.expect("a named case", [status, reply.get("identifiers")], [[422, ["a name"]]], reply)
     for what, path, body, token, want in [
         ("a wrong token", "answers", asked, "wrong", 401),
         ("a trace by a caller", "answers", {**asked, "trace": True}, rig.profile["token"], 403),
         ("calibration by a caller", "calibrations", {}, rig.profile["token"], 403),
         ("a longer list", "answers", {**asked, "candidates": [*candidates, "more"]}, None, 422),
-        ("duplicates", "answers", twice, None, 200 if rig.mode == "open" else 422),
+        ("duplicates", "answers", twice, None, 200 if rig.is_open else 422),
         ("a future epoch", "answers", {**asked, "min_epoch": 10**12}, None, 503),
         ("134 questions", "calibrations", few, None, 422),
         ("answers outside the lists", "calibrations", wrong, None, 422),
@@ -69,6 +75,18 @@ def ask_calibration_questions(rig):
         rig.note("probe", question=labelled["question"], trace=answer.get("trace"))
 
 
+def recompute_with_whole_votes(rig, hub, call):
+    """With as many liars made unfinished as an answer allows, which gives each a whole vote."""
+    entry = call["entry"]
+    replied = [seat for seat, reply in enumerate(entry["replies"]) if reply is not None]
+    seats = [seat for seat in replied if NODES[seat] in rig.liars][: len(replied) - 32]
+    replies = [None if seat in seats else reply for seat, reply in enumerate(entry["replies"])]
+    altered = entry | {"replies": replies, "unfinished": sorted(entry["unfinished"] + seats)}
+    reply = rig.json(hub, "/v1/explanations", altered)[1]
+    kept = [each["text"] for each in reply["answers"]] if "answers" in reply else reply
+    rig.note("whole votes", answer_id=entry["answer_id"], seats=seats, kept=kept)
+
+
 def question_replica(rig, hub, epochs):
     for number, calls in sorted(epochs.items()):
         fetch_epoch(rig, hub, number, final=True)
@@ -78,6 +96,8 @@ def question_replica(rig, hub, epochs):
                 key: value for key, value in reply.items() if key not in ("entry", "supporters")
             }
             rig.note("explained", hub=hub, answer_id=call["answer"]["answer_id"], reply=reply)
+            if call["answer"]["answer_id"].startswith(hub):
+                recompute_with_whole_votes(rig, hub, call)
         for call in calls:
             if (answer_id := call["answer"]["answer_id"]).startswith(hub):
                 stored = rig.json(hub, f"/v1/answers/{answer_id}")[1]
@@ -105,12 +125,15 @@ def question_replicas(rig):
 
 def run(rig):
     rig.insert_relays()
-    if rig.mode == "upgrade":
-        upgrade.use_a_plug_in(rig)
     rig.settle(calibrated=False)
+    if rig.is_upgrade:
+        upgrade.prepare(rig)
     rig.issue_tokens(TOKENS)
-    rig.lie("flood", rig.liars)
-    rig.calibrate(HUBS[0], YES).join()
+    if rig.mode == "general":
+        general.prepare(rig)
+    else:
+        rig.lie("flood", rig.liars)
+        rig.calibrate(HUBS[0], YES).join()
     rig.settle()
     for hub in HUBS if rig.mode == "lists" else []:
         rig.expect(f"the fronts of {hub}", fronts_of(rig.pids[hub]), [FRONTS])
@@ -120,23 +143,30 @@ def run(rig):
         threading.Thread(target=watch, args=(rig, hub, stop), daemon=True).start()
     stalls = threading.Thread(target=rig.keep_stalling, args=(stop,))
     stalls.start()
-    rig.load, began = helper("load.py", rig.folder, rig.seed, rig.mode, python=rig.python), now()
+    began, episodes = now(), upgrade.EPISODES if rig.is_upgrade else EPISODES
+    if rig.mode == "general":
+        episodes = general.EPISODES
+    else:
+        rig.start_load()
     try:
-        for episode in upgrade.EPISODES if rig.mode == "upgrade" else EPISODES:
+        for episode in episodes:
             print(f"{now() - began:4.0f} s  {episode.__name__}", flush=True)
             rig.note("episode", name=episode.__name__)
             episode(rig)
             rig.settle()
             time.sleep(1)
     finally:
-        rig.load.communicate()
+        rig.stop_load()
         stop.set()
         stalls.join()
+    if rig.mode == "general":
+        return
     print(f"{now() - began:4.0f} s  questioning the replicas", flush=True)
     bad_requests(rig)
     ask_calibration_questions(rig)
     question_replicas(rig)
-    for episode in upgrade.AFTER_THE_LOAD if rig.mode == "upgrade" else []:
+    for episode in keeping.AFTER_THE_LOAD + (upgrade.AFTER_THE_LOAD if rig.is_upgrade else []):
+        print(f"{now() - began:4.0f} s  {episode.__name__}", flush=True)
         episode(rig)
 
 

@@ -29,7 +29,7 @@ NODES = [f"hospital-{i:02}" for i in range(40)]
 CALIBRATION_QUESTIONS = 1200
 FRONTS = 2  # for each hub in the lists mode. This load is too light to start any.
 SETTLE_LIMIT_S = 30
-REMARKS = ("too few nodes", "not saved")
+REMARKS = ("too few nodes", "not saved")  # in the message, before replies had a `remark`
 now = time.monotonic
 
 
@@ -74,26 +74,27 @@ def digest(data):
 
 
 class Rig:
-    """`mode` is lists, open or upgrade. `python` is the install that founds the cluster."""
+    """`mode` is one of run.sh's. `python` is the install that founds the cluster."""
 
     def __init__(self, folder, seed, mode, python=sys.executable):
+        os.environ.update(PYTHONPATH=str(HERE), CHECK_FOLDER=str(folder))  # for plug_in.py
+        self.is_open, self.is_upgrade = "lists" not in mode, "upgrade" in mode
         self.folder, self.cluster, self.dice = folder, folder / "cluster", random.Random(seed)
         self.events, self.open_faults, self.pids, self.commands, self.relays = [], {}, {}, {}, {}
         self.children, self.mode, self.python, self.seed = [], mode, python, seed
         self.lock, self.stalled, self.paused, self.stalling = threading.RLock(), {}, set(), False
-        self.tokens, self.unrevoked, self.load, self.said = {}, [], None, ""
+        self.tokens, self.unrevoked, self.load, self.spared = {}, [], None, []
         self.liars = sorted(self.dice.sample(NODES, 8))
         self.honest = [name for name in NODES if name not in self.liars]
-        self.note("run", mode=mode, seed=seed, liars=self.liars)
+        self.note("run", mode=mode, seed=seed, liars=self.liars, clock_s=time.time() - now())
         data = folder / "workload"
-        # The search of 0.1.0 needs more notes to reach a privacy floor of 5.
-        documents = 8000 if mode == "upgrade" else 3000
-        sizes = ["--documents", documents, "--heldout", workload.GENERATED, "--jobs", 4]
-        command("synth", data, *sizes, "--seed", seed, python=python)
-        workload.cut(data, strata=mode == "open")
+        if mode != "general":
+            sizes = ["--documents", 3000, "--heldout", workload.GENERATED, "--jobs", 4]
+            command("synth", data, *sizes, "--seed", seed, python=python)
+            workload.cut(data, strata=self.is_open)
         labelled = workload.read(data / "calibration.jsonl")
         self.labelled, self.extra = labelled[: workload.LABELLED], labelled[workload.LABELLED :]
-        floor = [] if mode == "upgrade" else ["--min-patients", 5]
+        floor = ["--min-patients", 5]
         command("cluster", "up", self.cluster, "--workload", data, *floor, python=python)
         self.profile = tomllib.loads((self.cluster / "client.toml").read_text())
         self.adopt(HUBS + NODES)
@@ -134,6 +135,14 @@ class Rig:
         for hub in HUBS if self.mode == "lists" else []:
             self.configure(hub, lambda config: config.update(fronts=FRONTS))
         self.start(HUBS + NODES)
+
+    def start_load(self):
+        self.load = helper("load.py", self.folder, self.seed, self.mode, python=self.python)
+
+    def stop_load(self):
+        if self.load:
+            self.load.communicate()
+        self.load = None
 
     def begin(self, cause, names, hubs=HUBS):
         for name in names:
@@ -212,6 +221,7 @@ class Rig:
                     self.unstall(over)
                     wanted = dice.randint(1, 3)
                 free = [n for n in self.honest if n in self.pids and n not in self.paused]
+                free = [name for name in free if name not in self.spared]
                 if self.stalling and free and len(self.stalled) < wanted:
                     self.pause([name := dice.choice(free)])
                     self.stalled[name] = now() + dice.uniform(0.05, 1.5)
@@ -272,13 +282,43 @@ class Rig:
         finally:
             self.adopt(names)
 
-    def call(self, hub, path, body=None, method=None, token=None, timeout_s=60):
+    def use_plug_in(self, names):
+        """It serves from the next calibration."""
+        self.begin("plug-in", names)
+        for name in names:
+            self.configure(name, lambda config: config["scorer"].update(factory="plug_in:Troubled"))
+            self.kill([name])
+            self.start([name])
+            self.await_node(name)
+
+    def await_node(self, name):
+        """Until every hub has a link to it again."""
+        since = now()
+        for hub in HUBS:
+            while now() < since + SETTLE_LIMIT_S:
+                time.sleep(0.1)
+                node = self.json(hub, "/v1/status")[1]["nodes"][NODES.index(name)]
+                if node["connected"] and (node["confirmed"] or node["quarantined"]):
+                    break
+            else:
+                self.expect(f"{name} comes back to {hub}", node, [])
+
+    def operate(self, *words, python=sys.executable, code=0):
+        done = command(
+            *words, "--profile", self.cluster / "client.toml", python=python, check=False
+        )
+        said = done.stdout[:2000] + done.stderr
+        self.expect(" ".join(map(str, words)), done.returncode, [code], said)
+        return done.stdout
+
+    def call(self, hub, path, body=None, method=None, token=None, timeout_s=60, headers=None):
         request = urllib.request.Request(
             self.profile["hubs"][HUBS.index(hub)] + path,
             None if body is None else json.dumps(body).encode(),
             {
                 "Authorization": f"Bearer {token or self.profile['admin_token']}",
                 "Content-Type": "application/json",
+                **(headers or {}),
             },
             method=method,
         )
@@ -307,13 +347,15 @@ class Rig:
                         holders.append([hub, digest(record)])
         return holders
 
-    def calibrate(self, hub, expect, extra=True):
+    def calibrate(self, hub, expect, extra=True, cap=None):
         """Start a calibration, and return its thread. `expect` is acknowledged, refused or any."""
         chosen = self.dice.sample(range(len(self.labelled)), CALIBRATION_QUESTIONS)
 
         def work():
             sent, body = now(), {"questions": [self.labelled[i] for i in chosen]}
-            if self.mode == "open":
+            if cap:
+                body["cap"] = cap
+            if self.is_open:
                 body["catalogue"] = workload.read(self.folder / "workload/catalogue.jsonl")
                 body["extra_questions"] = self.extra if extra else []
                 for key in ("questions", "extra_questions"):
@@ -325,7 +367,7 @@ class Rig:
             disks = self.disks_holding(report["epoch"]) if acknowledged else []
             self.note(
                 "calibration", hub=hub, expect=expect, sent=sent, done=done, status=status,
-                report=report, acknowledged=acknowledged, disks=disks, chosen=chosen,
+                report=report, acknowledged=acknowledged, disks=disks, chosen=chosen, cap=cap,
             )  # fmt: skip
 
         thread = threading.Thread(target=work)
@@ -339,7 +381,7 @@ class Rig:
         """Give an order to one hub only. True if it is acknowledged: a success with no remark."""
         sent = now()
         status, body = self.json(hub, path, method=method)
-        remark = any(words in body.get("message", "") for words in REMARKS)
+        remark = body.get("remark") or any(words in body.get("message", "") for words in REMARKS)
         acknowledged = status == 200 and not remark
         self.note(
             "order", action=action, name=name, hub=hub, sent=sent, status=status, body=body,

@@ -32,20 +32,21 @@ def rank(questions):
 
 
 @functools.cache
-def highest_paid_rank(questions, muted, power):
-    """No higher rank keeps the risk of every group and power within 1/1000 in all.
+def highest_paid_rank(questions, muted, power, powers, parts):
+    """No higher rank keeps the risk of every group and power within one of `parts` of 1/1000.
 
-    The docs don't say how the risk is shared out. But an epoch's rank is at most that of each pair
-    with no more nodes muted, so all those pairs together must be able to afford it.
+    With nobody muted and no power, it is the rank itself. The docs don't say how the rest is shared
+    out. But an epoch's rank is at most that of each pair with no more nodes muted, so all those
+    pairs together must be able to afford it.
     """
-    first = rank(questions)
+    whole, most = 20**questions, rank(questions)
+    chances = (math.comb(questions, k) * 19 ** (questions - k) for k in range(most))
+    below = [0, *(1000 * parts * each for each in itertools.accumulate(chances))]
+    first = max(r for r in range(most + 1) if 100 * below[r] <= (100 if r < 10 else 96) * whole)
     if (muted, power) == (0, 1):
         return first
-    chances = (math.comb(questions, k) * 19 ** (questions - k) for k in range(first))
-    below = [0, *itertools.accumulate(chances)]
-    pairs = 3 * sum(math.comb(32, k) for k in range(muted + 1)) - 1
-    affordable = 20**questions - 1000 * below[first]
-    return max(r for r in range(first + 1) if 1000 * pairs * below[r] <= affordable)
+    pairs = powers * sum(math.comb(32, k) for k in range(muted + 1)) - 1
+    return max(r for r in range(first + 1) if pairs * below[r] <= whole - below[first])
 
 
 def sharpen(support, power):

@@ -1,4 +1,4 @@
-"""Episodes that upgrade a running consortium of 0.1.0, as docs/operating.md says."""
+"""Episodes that upgrade a running consortium of 0.2.0, as docs/operating.md says."""
 
 import json
 import os
@@ -13,17 +13,7 @@ from pathlib import Path
 from episodes import YES
 from rig import CALIBRATION_QUESTIONS, HUBS, NODES, command, digest, spawn
 
-PLUG_IN = """
-from concordance.node.search.scorer import open_scorer as built_in
-
-class Wrapped:
-    def __init__(self, name, options):
-        self.inner = built_in(name, options)
-        self.fingerprint = "wrapped " + self.inner.fingerprint
-
-    def score(self, question, candidates):
-        return self.inner.score(question, candidates)
-"""
+BATCH = 4  # With 3 stalled and 1 quarantined, that is the whole budget.
 MERGER = """
 import sys, numpy as np
 from concordance import Merger
@@ -35,13 +25,10 @@ print(Merger.load(sys.argv[2]).keep(live, missing=[3]).tolist())
 """
 
 
-def use_a_plug_in(rig):
-    """One node scores with a plug-in that is written as the old docs say."""
-    (rig.folder / "plug_in.py").write_text(PLUG_IN)
-    os.environ["PYTHONPATH"] = str(rig.folder)
-    rig.configure(rig.honest[1], lambda config: config["scorer"].update(factory="plug_in:Wrapped"))
-    rig.kill(rig.honest[1:2])
-    rig.start(rig.honest[1:2])
+def prepare(rig):
+    """One node scores with a plug-in. A new hub must take every old node for one that does."""
+    rig.use_plug_in(rig.honest[1:2])
+    rig.begin("plug-in", NODES)
 
 
 def program(rig, what, arguments, **environment):
@@ -58,12 +45,6 @@ def old_checkout(rig):
     return Path(rig.python).parents[2]
 
 
-def operate(rig, *words, python=sys.executable):
-    done = command(*words, "--profile", rig.cluster / "client.toml", python=python, check=False)
-    rig.expect(" ".join(map(str, words)), done.returncode, [0], done.stdout + done.stderr)
-    return done.stdout
-
-
 def stored(rig, hub):
     """The orders, as this hub shows them."""
     view = rig.json(hub, "/v1/status")[1]
@@ -78,23 +59,18 @@ def stored(rig, hub):
 
 
 def use_the_old_release(rig):
-    rig.serve(8, "0.1.0")
+    rig.serve(8, "0.2.0")
     rig.calibrate(HUBS[1], YES).join()
-    operate(rig, "mute", rig.honest[0], python=rig.python)
-    operate(rig, "automatic-muting", "off", python=rig.python)
-    operate(rig, "token", "issue", "records", "--rate-per-s", 200, python=rig.python)
-    name = rig.unrevoked.pop()
-    operate(rig, "token", "revoke", name, python=rig.python)
-    time.sleep(2)  # The guarantee for orders does not cover 0.1.0, so give this one time to spread.
-    rig.note("order", action="revoke token", name=name, sent=0, acknowledged=True)
-    operate(rig, "quarantine", rig.liars[0], python=rig.python)
-    rig.note("order", action="quarantine", name=rig.liars[0], sent=0, acknowledged=True)
-    rig.begin("quarantined", rig.liars[:1])
+    rig.operate("mute", rig.honest[0], python=rig.python)
+    rig.operate("automatic-muting", "off", python=rig.python)
+    rig.operate("token", "issue", "records", "--rate-per-s", 200, python=rig.python)
+    rig.revoke_token(HUBS[0])
+    rig.quarantine(HUBS[2], rig.liars[:1])
     config = rig.processes[HUBS[2]]["config"]
     command("hub", "backup", config, rig.folder / "old.zip", python=rig.python)
-    rig.serve(4, "0.1.0")
+    rig.serve(4, "0.2.0")
     explained = json.loads(
-        operate(rig, "explain", ask(rig)["answer_id"], "--json", python=rig.python)
+        rig.operate("explain", ask(rig)["answer_id"], "--json", python=rig.python)
     )
     saving = [rig.python, "-c", MERGER, "save", rig.folder / "merger.npz"]
     rig.note(
@@ -107,7 +83,7 @@ def ask(rig):
     question = rig.labelled[0]
     listed = [word for text in question["candidates"] for word in ("-c", text)]
     return json.loads(
-        operate(rig, "ask", question["question"], *listed, "--json", python=rig.python)
+        rig.operate("ask", question["question"], *listed, "--json", python=rig.python)
     )
 
 
@@ -132,68 +108,59 @@ def hubs_one_at_a_time(rig):
             rig.settle()
             rig.expect(f"orders on {hub}", stored(rig, hub), [before(rig)["orders"]])
             for python in (rig.python, sys.executable):
-                operate(rig, "status", python=python)
+                rig.operate("status", python=python)
             time.sleep(2)
-
-
-def nodes_one_at_a_time(rig):
-    with rig.window("nodes are upgraded"):
-        for name in NODES:
-            upgrade(rig, name)
-            for _ in range(300):
-                time.sleep(0.1)
-                node = rig.json(HUBS[0], "/v1/status")[1]["nodes"][NODES.index(name)]
-                if node["version"] == "0.2.0" and (node["quarantined"] or not node["missing"]):
-                    break
-            else:
-                rig.expect(f"{name} comes back", node, [])
     rig.expect("no new epoch is needed", newest(rig)["number"], [before(rig)["epoch"]])
-    rig.expect("the plain rule stays", newest(rig)["spare"], [0])
-    said = rig.said = operate(rig, "status")
+    rig.serve(6, "new hubs in the old epoch")
+    said = rig.operate("status")
     rig.expect("status says that calibrating is due", "calibrate" in said, [True], said)
-    rig.expect("status says who should index again", "index" in said, [True], said)
+
+
+def nodes_a_few_between_calibrations(rig):
+    """An upgraded node is missing until the next calibration."""
+    ordered = rig.liars + rig.honest
+    with rig.window("nodes are upgraded"):
+        for names in (ordered[first : first + BATCH] for first in range(0, len(NODES), BATCH)):
+            for name in names:
+                upgrade(rig, name)
+                rig.begin("changed", [name])
+                rig.await_node(name)
+            rig.end("changed", names)
+            report = json.loads(rig.operate("calibrate", "--json"))
+            found = report["outcome"], report["spare"], report["questions"]
+            rig.expect("calibrate", [*found], [["acknowledged", 3, CALIBRATION_QUESTIONS]])
+            rig.end("plug-in", [name for name in names if name != rig.honest[1]])
     for name in (HUBS[0], NODES[0]):
         done = command("doctor", rig.processes[name]["config"], check=False)
         rig.expect(f"doctor {name}", done.returncode, [0], done.stdout + done.stderr)
 
 
-def advice(said):
-    return [line for line in said.splitlines() if "calibrate" in line]
-
-
-def calibrate_with_no_file(rig):
-    report = json.loads(operate(rig, "calibrate", "--json"))
-    rig.expect("the new defaults", [report["outcome"], report["spare"]], [["acknowledged", 3]])
-    rig.expect("every stored question", report["questions"], [CALIBRATION_QUESTIONS])
+def all_upgraded(rig):
     rig.expect("the operator's mute stays", rig.honest[0] in newest(rig)["muted"], [True])
     rig.serve(10, "the new defaults")
-    said = operate(rig, "status")
-    rig.expect("status has changed its advice", advice(said) != advice(rig.said), [True], said)
+    view = rig.json(HUBS[0], "/v1/status")[1]
+    rig.expect("nothing is left to do", view["to_do"], [[]])
     for hub in HUBS:
         rig.expect(f"orders on {hub}", stored(rig, hub), [before(rig)["orders"]])
 
 
 def old_commands_on_new_hubs(rig):
     for words in (["explain", ask(rig)["answer_id"]], ["status"], ["token", "list"], ["calibrate"]):
-        operate(rig, *words, python=rig.python)
+        rig.operate(*words, python=rig.python)
     rig.expect("spare places stay", newest(rig)["spare"], [3])
+    rig.calibrate(HUBS[0], YES).join()
     rig.revoke_token(HUBS[1])
     rig.lift(HUBS[2], rig.liars[:1])
 
 
 def old_programs(rig):
-    """Every Python block of the old docs with each library, and the old examples."""
-    checkout = old_checkout(rig)
-    for page in [checkout / "README.md", *sorted(checkout.glob("docs/*.md"))]:
-        for block in re.findall(r"```python\n(.*?)```", page.read_text(), re.DOTALL):
-            for python in (rig.python, sys.executable):
-                program(rig, f"{page.name} with {python}", [python, "-c", block])
-    hub, token = rig.profile["hubs"][0], rig.profile["token"]
-    program(rig, "ask.sh", ["sh", checkout / "examples/ask.sh"], HUB=hub, TOKEN=token)
+    if not rig.is_open:
+        script, hub = old_checkout(rig) / "examples/ask.sh", rig.profile["hubs"][0]
+        program(rig, "ask.sh", ["sh", script], HUB=hub, TOKEN=rig.profile["token"])
     loading = [sys.executable, "-c", MERGER, "load", rig.folder / "merger.npz"]
     rig.expect("an old Merger", program(rig, "loading a Merger", loading), [before(rig)["merged"]])
     old = before(rig)["explained"]
-    new = json.loads(operate(rig, "explain", old["entry"]["answer_id"], "--json"))
+    new = json.loads(rig.operate("explain", old["entry"]["answer_id"], "--json"))
     kept = [[(a["text"], a["assured_support"]) for a in each["answers"]] for each in (old, new)]
     rig.expect("an old answer is explained as before", kept[0] == kept[1], [True], kept)
 
@@ -209,14 +176,17 @@ def old_operators_folder(rig):
         rig.expect(f"consortium {words[0]}", done.returncode, [0], done.stdout + done.stderr)
 
 
+def old_docs(rig):
+    """Every Python block of the old docs, with each library. They need an open epoch."""
+    checkout = old_checkout(rig)
+    for page in [checkout / "README.md", *sorted(checkout.glob("docs/*.md"))]:
+        for block in re.findall(r"```python\n(.*?)```", page.read_text(), re.DOTALL):
+            for python in (rig.python, sys.executable):
+                what, profile = f"{page.name} with {python}", str(rig.cluster / "client.toml")
+                program(rig, what, [python, "-c", block], CONCORDANCE_PROFILE=profile)
+
+
 def old_cds_hooks(rig):
-    """It needs a default list, so this comes after the load has stopped."""
-    listed = rig.labelled[0]["candidates"]
-    everything = sorted({q["answer"] for q in rig.labelled} | set(listed))
-    cases = [{key: q[key] for key in ("question", "answer")} for q in rig.labelled]
-    body = {"questions": cases, "default_candidates": everything, "force": True}
-    report = rig.json(HUBS[0], "/v1/calibrations", body, timeout_s=180)[1]
-    rig.expect("a default list", report.get("outcome"), ["acknowledged"], {**report, "nodes": None})
     with socket.create_server(("127.0.0.1", 0)) as probe:
         port = probe.getsockname()[1]
     script = old_checkout(rig) / "examples/cds_hooks.py"
@@ -243,7 +213,7 @@ def open_epoch_on_old_snapshots(rig):
     """The old plug-in must score a catalogue too."""
     catalogue = rig.folder / "catalogue.txt"
     catalogue.write_text("\n".join({text for q in rig.labelled for text in q["candidates"]}))
-    operate(rig, "calibrate", "--catalogue", catalogue)
+    rig.operate("calibrate", *([] if rig.is_open else ["--catalogue", catalogue]))
     scored = set()
     for labelled in rig.labelled[:20]:
         body = {"question": labelled["question"], "trace": True}
@@ -270,7 +240,7 @@ def old_backup_restored(rig):
                 for part in ("record", "calibration"):
                     data = rig.call(hub, f"/v1/epochs/{copy['epoch']}/{part}")[1]
                     rig.expect(f"restored {part} {copy['epoch']}", digest(data), [copy[part]])
-    report = json.loads(operate(rig, "calibrate", "--json") or "{}")
+    report = json.loads(rig.operate("calibrate", "--json") or "{}")
     rig.expect("the backup's questions", report.get("questions"), [CALIBRATION_QUESTIONS])
     ask(rig)
 
@@ -278,10 +248,10 @@ def old_backup_restored(rig):
 EPISODES = [
     use_the_old_release,
     hubs_one_at_a_time,
-    nodes_one_at_a_time,
-    calibrate_with_no_file,
+    nodes_a_few_between_calibrations,
+    all_upgraded,
     old_commands_on_new_hubs,
     old_programs,
     old_operators_folder,
 ]
-AFTER_THE_LOAD = [old_cds_hooks, open_epoch_on_old_snapshots, old_backup_restored]
+AFTER_THE_LOAD = [open_epoch_on_old_snapshots, old_docs, old_cds_hooks, old_backup_restored]
