@@ -1,6 +1,7 @@
 """The faults, in order. Each episode starts and ends with every process up."""
 
 import time
+from pathlib import Path
 
 import workload
 from plug_in import POISON
@@ -209,10 +210,16 @@ def split_with_racing_calibrations(rig):
 
 
 def proposer_killed(rig):
-    for delay_s in (2.6, rig.dice.uniform(2.8, 5)):
+    """Twice by the clock, and once as the new calibration reaches its disk."""
+    for delay_s in (2.6, rig.dice.uniform(2.8, 5), None):
         hub = roles(rig)[0]
-        calibration = rig.calibrate(hub, ANY)
-        time.sleep(delay_s)
+        folder = Path(rig.processes[hub]["data_dir"]) / "epochs"
+        earlier, calibration = set(folder.glob("calibration-*")), rig.calibrate(hub, ANY)
+        time.sleep(delay_s or 0)
+        while (
+            not delay_s and calibration.is_alive() and set(folder.glob("calibration-*")) <= earlier
+        ):
+            time.sleep(0.002)
         rig.kill([hub])
         calibration.join()
         rig.lose_disk(hub)

@@ -19,7 +19,8 @@ install() {
     mkdir -p "$folder/$1"
     git -C "$here/../../.." archive "$1" | tar -x -C "$folder/$1"
     python3 -m venv "$folder/$1/.venv"
-    "$folder/$1/.venv/bin/pip" install --quiet "$folder/$1" > "$folder/$1/install.log" 2>&1
+    "$folder/$1/.venv/bin/pip" install --quiet -c "$folder/$1/constraints.txt" "$folder/$1" aiohttp \
+        > "$folder/$1/install.log" 2>&1
     touch "$folder/$1/installed"
 }
 
