@@ -581,7 +581,7 @@ def partitioned_orders_say_so(history, seen):
     """Also: no hub calls a new token invalid."""
     for event in history.events["partitioned order"]:
         seen["orders"] += 1
-        if event["acknowledged"]:
+        if event["acknowledged"] or not event["said"] or "Traceback" in event["said"]:
             yield event
     for event in history.events["new token"]:
         seen[f"{event['status']} to a new token"] += 1

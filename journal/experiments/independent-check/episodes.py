@@ -257,12 +257,12 @@ def orders_in_a_partition(rig):
     muted = rig.json(told, "/v1/status")[1]["epoch"]["muted"]
     name, repeated = (muted or rig.liars)[0], {"Idempotency-Key": "once"}
 
-    def order(what, acknowledged):
-        rig.note("partitioned order", what=what, acknowledged=acknowledged)
+    def order(what, acknowledged, said):
+        rig.note("partitioned order", what=what, acknowledged=acknowledged, said=said)
 
     def give(*words):
         done = command(*words, "--profile", rig.cluster / "client.toml", check=False)
-        order(" ".join(words), done.returncode != 1 or "too few" not in done.stdout + done.stderr)
+        order(" ".join(words), done.returncode == 0, done.stderr)
 
     def switch_muting_on(token):
         return rig.call(told, "/v1/automatic-muting", None, "PUT", token, headers=repeated)[0]
@@ -277,7 +277,7 @@ def orders_in_a_partition(rig):
     give("mute", name)
     rig.isolate("reset", alone, [])
     status, issued = rig.json(told, "/v1/tokens", {"name": "newest"})
-    order("POST /v1/tokens", status == 200 and not issued.get("remark"))
+    order("POST /v1/tokens", status == 200 and not issued.get("remark"), issued.get("remark"))
     for hub in HUBS:
         status = rig.call(hub, "/v1/status", token=issued["token"])[0]
         rig.note("new token", hub=hub, status=status)
