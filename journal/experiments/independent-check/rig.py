@@ -78,6 +78,7 @@ class Rig:
 
     def __init__(self, folder, seed, mode, python=sys.executable):
         os.environ.update(PYTHONPATH=str(HERE), CHECK_FOLDER=str(folder))  # for plug_in.py
+        os.environ["PYTHONFAULTHANDLER"] = "1"
         self.is_open, self.is_upgrade = "lists" not in mode, "upgrade" in mode
         self.folder, self.cluster, self.dice = folder, folder / "cluster", random.Random(seed)
         self.events, self.open_faults, self.pids, self.commands, self.relays = [], {}, {}, {}, {}
@@ -168,7 +169,8 @@ class Rig:
             self.unstall(names)
             for name in names:
                 if thread_states(self.pids[name]) <= {"Z"}:
-                    self.note("died", name=name)
+                    codes = [each.poll() for each in self.children if each.pid == self.pids[name]]
+                    self.note("died", name=name, codes=codes)
                     del self.pids[name]
             running = [name for name in names if name in self.pids]
             self.signal(running, signal.SIGKILL, {"Z", "X"})
@@ -445,10 +447,11 @@ class Rig:
                     if node["connected"] and node["confirmed"] and not node["missing"]
                 }
                 epochs = {(view["epoch"] or {}).get("number") for view in views}
-                settled = not waiting and len(epochs) == 1
+                settled = not waiting and len(epochs) == 1 and not (calibrated and None in epochs)
         self.note("settle", since=since, settled=settled, views=None if settled else views)
 
     def close(self):
+        time.sleep(2)  # A process that has just crashed needs time to end.
         self.kill(list(self.pids))
         for cause, name, hub in list(self.open_faults):
             self.end(cause, [name], [hub])
