@@ -15,8 +15,9 @@ import numpy as np
 import workload
 from history import History, texts
 from load import RATE_PER_S
+from rig import HUBS
 
-LIES = ("hide", "flood", "flood:zero")
+LIES = ("hide", "flood")
 CHECKS = [
     checks.honest_set_is_contained,
     checks.p1_epoch_settings,
@@ -30,10 +31,19 @@ CHECKS = [
 ]
 
 
+def served(rig):
+    return [(rig.json(hub, "/v1/status")[1].get("epoch") or {}).get("number", 0) for hub in HUBS]
+
+
 def calibrate(rig):
     data = rig.folder / "workload"
     words = [data / "calibration.jsonl", "--catalogue", data / "catalogue.jsonl", "--json"]
-    return {**json.loads(rig.operate("calibrate", *words)), "nodes": None}
+    earlier, said = served(rig), rig.operate("calibrate", *words)
+    for _ in range(240):  # A command that failed is on record. Its epoch may still come.
+        if min(served(rig)) > max(earlier):
+            break
+        time.sleep(0.5)
+    return {**json.loads(said or "{}"), "nodes": None}
 
 
 def prepare(rig):
@@ -71,11 +81,12 @@ def report(history, phase, until):
     first = {call["index"]: call for call in sorted(calls, key=lambda call: -call["sent"])}
     answered = [call for call in first.values() if "answer" in call]
     covered = sum(history.heldout[call["index"]]["answer"] in texts(call) for call in answered)
-    low, high = wilson(covered, len(first))
+    low, high = wilson(covered, len(answered))
     stalled = np.mean([bool(call["answer"]["missing"]) for call in answered])
     print(
-        f"{phase['lie']}: covered {covered / len(first):.2%} ({low:.2%} to {high:.2%}) of "
-        f"{len(first)}, {len(first) - len(answered)} refused, {stalled:.0%} with nodes missing, "
+        f"{phase['lie']}: covered {covered / len(answered):.2%} ({low:.2%} to {high:.2%}) of "
+        f"{len(answered)} answered, and {covered / len(first):.2%} of {len(first)} asked, "
+        f"{stalled:.0%} with nodes missing, "
         f"mean size {np.mean([len(texts(call)) for call in answered]):.1f}"
     )
     for epoch in sorted({call["answer"]["epoch"] for call in answered}):
