@@ -4,33 +4,35 @@ The project's own fault tests share their authors' reading of the design. This c
 models that read only the design, the docs and `--help`, and never the source, the tests or the
 `chaos` checker. It uses the command, the HTTP API, the public clients and a test cluster's files.
 
-    journal/experiments/independent-check/run.sh FOLDER [SEED [lists] [open] [upgrade]]
+    GENERAL=../shared/make_general_hospital.py JOBS=1 journal/experiments/independent-check/run.sh FOLDER [SEED [MODE...]]
 
-That installs the current commit and version 0.1.0 under `FOLDER`, records a run in each mode, and
-checks it. It exits with 1 if any check fails. It needs Linux, a C compiler and curl, and about 8 cores.
-`check.py RUN` checks a saved record again.
+That installs the current commit and version 0.2.0 under `FOLDER`, records a run in each mode, and checks it.
+The modes are `open`, `lists`, `general`, `upgrade-open` and `upgrade-lists`. It exits with 1 if any check fails.
+It needs Linux, a C compiler and curl. `check.py RUN` checks a saved record again.
 
-At 100 questions a second, the three modes took about 8, 10 and 5 minutes, and left about 2.5 GB.
+`JOBS` modes run at once, and each needs about 12 cores and 15 GB. With four at once on 32 cores, calibrations ran
+past the check's limit of 60 s. Alone, `open` should take about 20 minutes, `lists` about the same, and the others 7 to 12.
+Those are estimates from lighter and from overloaded runs.
 
-**No run broke P1 to P6 or the guarantee for orders.** The check found two faults in the product, both
-since fixed, and five in itself. The latest runs pass every check: `lists` on `3d16246`, and `open` and
-`upgrade` on `ee80426`.
+**No run broke P1, P3 to P7 or the guarantee for orders, or answered with 9 nodes missing.** The check found three faults in
+this version. **No full `open`, `lists` or upgrade run has yet passed on it**: see [the runs](#runs).
 
 ## Method
 
 The cluster has 40 hospitals of about 3,000 synthetic notes and 3 hubs. The settings are production's:
-a privacy floor of 5, support rounded to 8, a budget of 8, 3 spare places and automatic muting. Each
+a privacy floor of 5, a support step of 8, a budget of 8, 3 spare places, a chosen cap and automatic muting. Each
 calibration uses a fresh draw of 1,200 of 2,500 labelled questions. Every link between two processes
 passes through a loopback relay.
 
 The same 8 nodes lie throughout: `flood`, then `hide`, then a mix of `split:zero`, `swamp`, `garbage` and
 `stall`. One to three honest nodes are paused at any moment, for 0.05 to 1.5 s each. Those stalls rest
 only while an episode needs the whole budget. Muting is off for 25 s of `hide`, so that the spare places
-bear liars and stalls alone.
+bear liars and stalls alone. It is also off for 10 s of `flood` under a fixed cap of 0.02, and while plug-ins fail.
 
 One process asks 6,000 held-out questions in turn, 300 a second, open loop. Of every nine, three go
 through `AsyncClient`, one through `Client`, three by plain HTTP and two by plain HTTP with `min_epoch`.
-One in ten is traced. It also tries 12 admin tokens 30 times a second, while the episodes revoke them.
+One in ten is traced. It also tries 13 admin tokens 30 times a second, while the episodes revoke them.
+Three more questions a second hold an identifier, a quarter of them in their list.
 A ledger records when each fault was certainly in force, so no check rests on the hub's own account.
 
 In the `open` mode a quarter of the questions bring a list as a filter. A tenth are about rare
@@ -40,39 +42,49 @@ which this load would not start by itself.
 | Faults on | Episodes, in `episodes.py` |
 |---|---|
 | Nodes | 8 killed, then a ninth, and back on old or empty disks. 9 paused. 9 unheard by every hub. 12 cut off from one hub. 4, 8 and 9 quarantined. 2 with changed settings. |
-| One hub | Paused across an epoch. Restarted on an empty disk, and on an old one. Killed and wiped while it calibrates. |
+| One hub | Paused across an epoch. Restarted on an empty disk, and on an old one. Killed and wiped while it calibrates, and as it saves. |
 | A stale hub | It misses an epoch, then all 40 nodes restart and reach only it. It keeps 8 nodes while the other two hubs race to calibrate. |
-| Orders | A token is revoked and a node quarantined while a hub is paused or cut off. The hub that took them is rolled back beside one that missed them, or is wiped and restarts alone. The same for a revoked certificate. Orders are given with no majority. |
+| Orders | A token is revoked and a node quarantined while a hub is paused or cut off. The hub that took them is rolled back beside one that missed them, or is wiped and restarts alone. The same for a revoked certificate. Orders are given with no majority, and with 12 nodes and a hub cut off. |
+| Plug-ins | One question hangs the plug-in of 8 nodes, takes its service down, holds its GIL or crashes it. The question is then reworded, for every hub. One node of each kind stays so for 32 s, past the hubs' replay checks. |
 | Several hubs | One rolled back, one lagging and the third dead, with all nodes restarted. Two killed, then all three. One alone through 23 node restarts. Every disk lost, then a backup restored. |
 | Both | Four seeded mixes of pauses, kills and cuts during a calibration |
 
-Sets are recomputed from each epoch's raw calibration replies, with the checker's own sharpening and
+After the load, it backs up copies of a disk whose orders, summaries or calibration are missing or damaged. It then prunes
+all but one calibration, wipes one more hub, and lists the audit summaries on each replica and through `concordance audit`.
+
+Sets are recomputed from each epoch's raw calibration replies, with the checker's own cap and
 search. `scan.c` builds no table of cutoffs: it counts, for each group, the calibration questions whose
 total is at most the candidate's. It is first compared with a literal reading of the rule on 2,000
 decisions at 11 nodes.
 
 ### The upgrade
 
-Version 0.1.0 founds the cluster, with 8,000 notes a hospital. It calibrates twice, mutes, quarantines,
+Version 0.2.0 founds the cluster, with lists or with a catalogue. It calibrates twice, mutes, quarantines,
 issues and revokes tokens, and takes a backup. One node scores with a plug-in. The load uses the old
 client library throughout, with the same liars and stalls. Then `upgrade.py` does this:
 
-1. It stops each hub and then each node, and starts it with the new code on the same kit and data. The
-   orders must stay as they were, and no new epoch may be needed.
-2. `status` must say to calibrate, and who should index again. `calibrate` with no file must use all
+1. It stops each hub, and starts it with the new code on the same kit and data. The orders must stay as they were,
+   no new epoch may be needed, and `status` must say to calibrate.
+2. It upgrades the nodes four at a time. Each must be missing until the `calibrate` that follows. That must use all
    1,200 stored questions, give 3 spare places, and keep the operator's muting.
 3. The old commands run against the new hubs. Every Python block of the old docs runs with each
    library, and so do the old `ask.sh` and `cds_hooks.py` with theirs.
 4. The new code opens an old `Merger`, signs and renews in an old operator's folder, explains old
-   answers, and opens an epoch with a catalogue on the old snapshots and plug-in.
+   answers and lists their summaries, and opens an epoch with a catalogue on the old snapshots and plug-in.
 5. Every hub's disk is deleted, and the old backup is restored. Its epochs must come back byte for
    byte, with its orders and questions.
 
 The checks below then run on the whole record, old epochs and new.
 
+### The general hospitals
+
+The `general` mode uses the same cluster, relays, load and stalls on `make_general_hospital.py`'s workload, at 50,000 notes
+a hospital and with no list. Eight nodes lie through a calibration on all 10,000 cases, and then on the 20,000 held-out
+questions. Each question counts once, and a refusal counts as a miss. Nine of the checks below run on that record.
+
 ## The promises and their checks
 
-Each check also runs on one to three doctored copies of the record. It fails unless it objects to
+Each check also runs on one to four doctored copies of the record. It fails unless it objects to
 every one, and it fails if it had nothing to look at.
 
 | Promise | Check in `checks.py` | It fails if |
@@ -83,11 +95,15 @@ every one, and it fails if it had nothing to look at.
 | Every set contains the plain rule's | `plain_set_is_contained` | A set with missing nodes lacks one of its candidates, or calls it a precaution. |
 | P5: sets are the epoch's rule's, and `exact` is true | `p5_sets_are_the_rule` | Any of up to 1,500 sets lacks a candidate, or says `exact` and has one more. |
 | The order of a set | `sets_are_in_order` | It is not by assured support and then text. |
-| The rank pays for muting; the budget and spare places; at most 8 chosen mutes | `p1_epoch_settings` | A record differs, or its rank is too high for the union bound. |
+| The rank pays for muting and for the choice of cap; the budget and spare places; at most 8 chosen mutes | `p1_epoch_settings` | A record differs, or its rank is too high for the union bound. |
+| The cap is the one reported, and only an operator's goes unpaid for | `cap_is_as_reported` | A report, a status and a record differ, or a new epoch has a power. |
+| P7: no set is larger than whole votes would make it | `p7_inside_whole_votes` | An exact set has a candidate that the checker's rule drops when the liars vote for everything. Or a replica drops one, once the liars in its audit entry are made unfinished. |
+| `size_bound` limits the mean, and hubs never raise a useful one by muting | `p7_size_bound_holds` | An epoch's mean with up to 8 bad nodes and 3 absent is over it by 4% and four standard errors, replicas differ on it, or a muting raises it. |
+| Absence does not follow recent questions | `absence_does_not_follow_questions` | A node that one question stopped is not unfinished on a retry, or on any other question, from 50 ms after that answer. |
 | A stratum is covered by the two lists | `stratum_coverage`, `stratum_is_not_excluded` | Rare questions are covered under 95%, or the lists lack a condition that the stratum's own rule keeps. |
 | P2: refusal past 8 missing | `p2_refusal` | A hub answers while the ledger has 9 or more nodes silent to it. |
 | `missing` is true; nothing is cached; a reply spends at most 1,024, on 50 conditions | `p2_missing_is_true` | A dead, paused, cut-off, changed or quarantined node is counted or not listed, or a trace has under 32 valid replies. |
-| Absent and unfinished mean what they say | `silence_is_named_truly` | A node that can't have had the question is unfinished, or the answer's fields disagree with its trace. |
+| Absent and unfinished mean what they say | `silence_is_named_truly` | A node that can't have had the question is unfinished and can't be in doubt, or the answer's fields disagree with its trace. |
 | Refusals are explicit | `p2_errors_are_explicit` | An error is not a documented 503 or a `ConcordanceError`, or a running hub gives no reply. |
 | P3: saved on a majority | `p3_on_a_majority` | Just after an acknowledgement, fewer than 2 data folders hold the record and its calibration. |
 | An epoch never changes and is never lost | `p3_never_changes` | Any two sightings differ by hash, or a hub lacks an epoch at the end. |
@@ -99,6 +115,10 @@ every one, and it fails if it had nothing to look at.
 | P5: replicas agree, and `explain` reproduces an answer | `p5_replicas_agree` | A replica recomputes other lists from the same replies, or table checksums differ. |
 | No hub acts without an acknowledged order | `revoked_tokens_stay_out` | Any hub accepts a revoked token, or rejects one that nobody has revoked. |
 | | `distrusted_nodes_stay_out` | Any hub counts a quarantined or revoked node, gives a quarantined one a spare place, or ignores a lift. |
+| An order says when it is not in force, and a hub says 401 only when it knows | `partitioned_orders_say_so` | With 12 nodes cut off, `token issue` or a repeated `mute` exits with 0 or gives no reason. Or a hub says 401 to a new token. |
+| Summaries outlive lost hubs, a restore and a prune | `summaries_outlive_hubs_and_prunes` | A replica or `audit` lacks one, or has another caller, time, epoch, hash or set. Only answers within 1 s of their hub's kill, or since the restored backup, may be lost. |
+| A backup is whole, or it fails | `backups_are_whole_or_fail` | One of a harmed disk succeeds or changes the earlier file, or others may read it. |
+| Identifiers are refused | `identifiers_are_refused` | One is answered, its kind is not named, or its words reach a reply, a log, an audit entry or a plug-in. |
 | Every answer is in the audit record | `audit_files_hold_every_answer`, `audit_holds_answers` | In the files or through the API, an entry differs, or is absent with no kill within 1 s. |
 | Support is rounded, and logs and audit entries hold no question | `privacy_defaults_hold` | One does not. |
 | Questions go on with 8 nodes or 2 hubs down, and all recovers by itself | `service_goes_on` | The library answers under 99% in such a window, recovery takes over 30 s, or a process dies by itself. |
@@ -112,18 +132,69 @@ every one, and it fails if it had nothing to look at.
   node. Only the shipped liars ran, so the fence's margin of 8 was not pressed.
 - **Coverage at its edge.** Muting and honest slack keep it well above 95%, so containment is the sharper
   test. The docs don't say how the rank's risk is shared out, so only an upper limit on the rank is checked.
-- **Silence that follows the evidence**, and liars that time their replies.
+- **Liars that time their replies**, and the cases that the docs list in which absence can still follow a question.
+- **`size_bound` at its edge.** The liars are drawn at random, and are not the worst 8.
 - **Narrow races.** A few dozen faults in a run can't stand in for the model checker.
 - Lists of several lengths, the strict rule, five hubs, changes of members or budget, moving a hub,
-  pruning, a power above 1 with its paid rank, and sizes past the table.
+  pruning under load, and sizes past the table.
 - Fronts that start, stop or shed load, or that die while their hub lives.
 - Clock shifts, full or damaged disks, HTTPS, expiry of certificates and tokens, and the HTTP limits.
+- How cases are counted and which are refused, how the cap is chosen, and how tokens share the nodes' time.
 - The privacy floor's rules, indexing, how notes are read, alerts, metrics and the clinician's page.
-- Set sizes, waits, when hubs mute, and every figure in docs/results.md.
+- Waits, when hubs mute, and every figure in docs/results.md.
 
 ## Runs
 
-All used seed 101, on a 32-core VM that was shared with other work, at a load of about 20 to 60.
+These ran on a 32-core VM, three or four at once, at a load of 50 to 70. The seed was 2711, and 7 for the trials, which asked
+60 questions a second. A commit is the product's.
+
+| Run | Mode | Commit | Result |
+|---|---|---|---|
+| Trial | `upgrade-lists` | `a337de1` | All 30 checks passed, on 21,983 questions. |
+| Trial | `open` | `a337de1` | 35 of 37 passed, on 43,142. **`identifiers_are_refused` failed**, and `partitioned_orders_say_so` wrongly. Every forgery was caught. |
+| 1 | `lists`, `open` | `fbe125b` | The recorder crashed in `lists`, and `open` was stopped, for a fault of the check. |
+| 2 | `upgrade-open` | `fbe125b` | 234,861 questions. The first 23 checks passed, and the checker was stopped before the rest. |
+| 3 | `open` | `0c768f8` | Stopped after 372,102 questions, before its last four episodes. **Five checks failed**, as told below, and 24 passed. Those that recompute sets by the rule were stopped, and no forgery was tried. |
+| 4 | `lists` | `0c768f8` | Its load ran to the end, but it was not checked. |
+| 5 to 9 | `general` | `fbe125b`, `dc7c54e` | **The hub hung up on `calibrate`** each time. The last of them also sent its load 3.4 s late, and had a **muting that filled every set**. |
+| 10 | `general` | `c8e7267` | All passed |
+
+In run 3, four calibrations that must succeed took over 60 s. One of them kept a hub paused for longer than callers wait,
+which failed `p2_errors_are_explicit`. Two windows had 803 of 932 and 134 of 138 questions answered. The machine's load
+is the likely cause of these, but no quiet run has shown that. The other two failures were the identifier below, and a fault of the check.
+
+### The general hospitals, in run 10
+
+The chosen cap was 1, which is none, and `size_bound` was all 1,000 conditions. With no liars, the expected size was 165.
+
+| Liars | Coverage of answers, with its 95% interval | Of the 20,000 asked | Mean size |
+|---|---|---|---|
+| `hide` | 96.25% (95.98 to 96.51) of 19,991 | 96.21% | 159 |
+| `flood` | 97.86% (97.64 to 98.05) of 19,506 | 95.44% | 685 |
+
+Under the flood, the hubs muted one liar for being slow. That took sets from 537 to 722.
+
+### Faults in the product
+
+- **An open epoch repeated an identifier in the caller's list**, as a name that is not in the catalogue. `201af5f` fixed it.
+  No run has checked that fix.
+- **A hub closed the connection of a running `calibrate`.** Eight liars each fetched the new calibration, of 67 MB, with the
+  admin token. That token's connections passed 256 MiB, and the least recently used one was closed. The first guess was the
+  hub's standing still for 7 s, which was real, and which `dc7c54e` cut to 1 s. Downloads alone then showed it on 7 nodes. `c8e7267` fixed it.
+- **A muting filled every set.** Eight flooding liars were slow, and were muted for stalling. Sets went from 541 to all 1,000
+  conditions, even with nobody missing. No run has checked a fix.
+
+### Faults in the check
+
+- **Recovery was too easy.** Three hubs that were all still building their cutoffs counted as being in one epoch. They must now
+  serve one. So the earlier times for recovery, below, may be too short.
+- **`mute` in a partition** had to use the words of an order's remark. It must now exit with 1 and give a reason.
+- **A fixed cap** was taken for a chosen one if the rig had given up on its calibration.
+
+## Runs on version 0.2.0
+
+The check then had no cap, summaries, plug-in faults or identifiers, and its upgrade began at 0.1.0. It found two faults in the
+product and five in itself. All runs used seed 101, on a 32-core VM that was shared with other work, at a load of about 20 to 60.
 Runs 1 to 8 were lighter than the check is now: 4,000 questions at 100 a second, with no fronts.
 [fault-testing.md](fault-testing.md#a-third-look) lists what was restored.
 

@@ -109,11 +109,9 @@ def p1_epoch_settings(history, seen):
 
 def cap_is_as_reported(history, seen):
     """In reports, in status and through mutings. Only an operator's cap goes unpaid for."""
-    fixed = set()
+    given = {event["cap"] for event in history.events["calibration"] if event["cap"]}
     for event in history.acknowledged:
         record = history.records[event["report"]["epoch"]]
-        if event["cap"]:
-            fixed.add(record["calibration_digest"])
         if record.get("cap") != event["report"].get("cap") or event["cap"] not in (
             None,
             record.get("cap"),
@@ -124,7 +122,7 @@ def cap_is_as_reported(history, seen):
             yield event
     for number, record in history.records.items():
         seen[record.get("cap")] += 1
-        if record.get("cap_is_fixed", False) != (record["calibration_digest"] in fixed):
+        if record.get("cap_is_fixed", False) != (record.get("cap") in given):
             yield "fixed", number
         if record["format_version"] > 2 and record["power"] != 1:
             yield "a power", number
@@ -646,7 +644,8 @@ def privacy_defaults_hold(history, seen):
             if name not in history.liars:
                 seen["replies"] += 1
                 if any(
-                    support % min(max(2 ** support.bit_length() // 32, 1), 8) for support in row
+                    support % min(max(2 ** support.bit_length() // 32, 1), 8)
+                    for support in set(row)
                 ):
                     yield name, brief(call)
     asked = {history.heldout[call["index"]]["question"][:60] for call in history.calls}

@@ -10,7 +10,7 @@ from rig import HUBS, NODES, command, now, thread_states
 YES, NO, ANY = "acknowledged", "refused", "any"
 
 
-LOW_CAP = 0.02
+LOW_CAP = 0.02  # not one that hubs choose
 REPLAY_GAP_S = 30  # the longest between a hub's replay checks of a node
 
 
