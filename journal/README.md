@@ -18,6 +18,7 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 ## Liars and muting
 
 - [The adversary](adversary.md)
+- [Attacks on the cap](vote-attacks.md)
 - [Attacks in an open epoch](open-attacks.md)
 - [Muting: keeping sets small while 8 nodes lie](muting.md)
 

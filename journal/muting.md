@@ -109,3 +109,52 @@ is left, and some test fails each time.
 each term, and is the worst attack on an open epoch. A hub could stop waiting for such a node at once and
 call it absent, with no new epoch. That needs a proof that P6 survives, since absence would then follow
 earlier questions. It was not built.
+
+The cap has since ended the relay where hospitals have enough notes. See [votes.md](votes.md).
+
+## The figures before the cap
+
+These are from commit b28aba5. The synthetic data is `synth`'s default with `--heldout 9000`, at a privacy
+floor of 5. The [public sets](../docs/public-data.md) are at a floor of 1. `SCORES` is a folder from
+`concordance node score`.
+
+    python benchmarks/muting_limit.py SCORES --seed 2
+    python benchmarks/muting_limit.py SCORES --seed 3 --questions 10000 --floods flood solo bait
+
+The real policy meets 8 liars for ten simulated minutes, and each new epoch takes 8 s to save. Three honest
+nodes are stalled throughout, or one at 10,000 questions. The liars search 3 ways of calibrating and 8 kinds
+of flood, at four strengths each, and play on after the policy reacts. Each row is one draw that the policy
+was not tuned on. Other draws, or other lies, may do better.
+
+The *limit* is the mean size with exactly the liars muted, at the rank of a calibration that pays for no
+muting. *Paid* is the same at the rank that a hub uses. In the *relay*, two liars at a time finish no question.
+
+| Data | Questions | No attack | Limit | Paid | Plain flood | Worst flood | Times the limit | Relay |
+|---|---|---|---|---|---|---|---|---|
+| Synthetic, lists of 50 | 2,500 | 5.2 | 5.4 | 5.8 | 6.0 | 6.5 | 1.20 | 14.5 |
+| | 10,000 | 5.0 | 4.9 | 5.1 | 5.3 | 5.3 | 1.08 | 13.2 |
+| Synthetic, open, of 500 | 2,500 | 5.2 | 5.6 | 6.5 | 6.7 | 7.1 | 1.27 | 104 |
+| Banking77, lists | 2,500 | 5.9 | 7.0 | 9.6 | 9.9 | 10.7 | 1.53 | 17.5 |
+| Banking77, open, of 77 | 2,500 | 9.6 | 10.9 | 16.1 | 16.5 | 16.5 | 1.51 | 28 |
+| CLINC150, lists | 2,500 | 1.9 | 2.1 | 3.1 | 3.2 | 3.3 | 1.60 | 12.3 |
+| | 10,000 | 2.1 | 2.0 | 2.4 | 2.5 | 3.0 | 1.47 | 10.1 |
+| CLINC150, open, of 150 | 2,500 | 3.9 | 4.8 | 8.0 | 8.2 | 8.8 | 1.82 | 36 |
+| Phenopackets, lists | 2,193 | 3.7 | 6.3 | 13.5 | 13.6 | 13.6 | 2.15 | 21 |
+| Phenopackets, open, of 230 | 2,193 | 16.3 | 33 | 104 | 37 | 104 | 3.19 | 131 |
+
+Coverage was at least 97.7% under every flood. CLINC150's 10,000 questions leave its hospitals 40% fewer documents.
+
+| Target | Result |
+|---|---|
+| The worst attack is within 1.3 times the limit at 2,500 questions, and 1.15 times at 10,000 | **Missed.** Floods meet it on the synthetic data only. On the public sets, the paid rank alone costs more than that. The relay misses it everywhere. |
+| A plain flood ends within 1.5 times the size with no attack | Met on the synthetic data, and on CLINC150 at 10,000 questions. **Missed** elsewhere. |
+| With no attack, sets are no larger than the bare rule's | Met: 4.8 for both in [the comparison below](../docs/results.md#each-rule-under-attack). At power 1 they are the same rule, but for the 8% of question counts at which the rank is [one lower](../docs/guarantees.md#the-rank-that-pays-for-muting). |
+| A flood or a band of stallers is over within 5 s | **Missed** when last measured: 10 s and 15 s. That was one run of `benchmarks/muting_live.py` on Banking77, just after fc1a6e5, on a 32-core AMD EPYC VM that was full of other work. It has not been measured on a quiet machine. |
+| An hour of unruly but honest traffic makes no epoch | Met, with lists on the three public sets, and in an open synthetic epoch |
+
+The relay fills every set until each pair is muted, which takes 44 simulated seconds in all, and does so again after the
+first term. The added candidates are marked as precautions. Terms double, so its share of the time falls.
+
+The unruly hour has hot questions, an outbreak every other minute, a hostile caller and two stalled nodes:
+
+    python benchmarks/muting.py SCORES --lies none --minutes 60 --rate 40 --hubs 1 --stalled 2 --unruly

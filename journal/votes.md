@@ -113,3 +113,48 @@ consortium by replying late to a fifth of the questions. Unfinished questions ke
 
 **The debt** counts reviews, and not questions. Counting questions, with a limit of 8, would set aside any honest node that
 is paused once while it holds a batch.
+
+**A refused muting still costs a table.** The policy could propose again every 30 s, for as long as a flood that may not be
+muted went on. It now rests, where the cap holds. We looked because one simulated honest hour, on the synthetic set with no list,
+took far longer than the others. That run was still slow after the change, so this was not its cause, and we haven't found it.
+
+## Second designs for the missed targets
+
+Both ran `benchmarks/muting_limit.py` for ten minutes, on the tuning draws. Each is a one-line change.
+
+| Change | Data | Calm | Worst attack |
+|---|---|---|---|
+| None | Large | 9.1 | 16.9 |
+| Mute even where the bound rises | Large | 9.1 | 12.9 |
+| None | Middling | 24.9 | 81 |
+| Let a cap cost 1.8 times | Middling | 31.5 | 54 |
+| None | Banking77 | 7.8 | 14.2 |
+| Let a cap cost 1.8 times | Banking77 | 11.8 | 19.5 |
+| None | CLINC150 | 2.3 | 7.5 |
+| Let a cap cost 1.8 times | CLINC150 | 4.1 | 6.6 |
+
+The first two rows with no change predate the liars' last improvements, which only made them stronger.
+
+We expected muting 8 liars who calibrated with zeros to lower the bound. It raises it, from 19.8 to 22.3, because the rank falls and
+the bound supposes 8 fresh liars. So the rule against raising it costs a quarter of the worst size in large hospitals. It ships all
+the same, since it is what stops liars from getting honest nodes muted. Allowing a rise of a fifth is the next thing to try.
+
+A dearer cap meets the middling target of twice the calm size, but costs 1.5 times on every calm day, and hurts Banking77.
+
+## Time
+
+With the built-in scorer, 700 conditions are named for each question. The bound then decided a million candidates in one call, with
+the GIL held, and the hub stood still for 7 s. It now takes them 8,192 at a time and releases the GIL. The choice took 22 s there, and
+takes 8 s on a thinned sample of the weak candidates.
+
+Against d48cfc5, in three alternated runs on a quiet 32-core machine, at 300 a second with 50,000 synthetic notes a hospital, no list
+and stalls (`benchmarks/cluster.py W open honest liars --slow --seconds 8`):
+
+| | d48cfc5 | With the cap and the audit summaries |
+|---|---|---|
+| p99 in ms, no liars | 28, 28, 21 | 28, 35, 34 |
+| p99 in the liars' first 15 s | 783, 919, 538 | 37, 33, 406 |
+| p99 with 8 liars | 30, 32, 22 | 25, 25, 39 |
+| Cores of the three hubs, no liars | 1.6, 1.7, 1.4 | 2.0, 1.8, 1.9 |
+
+The liars no longer cause an epoch. We have not found out where the hubs' extra third of a core goes.
