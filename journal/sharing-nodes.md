@@ -70,6 +70,10 @@ The other token's median wait is 130 to 190 ms while it shares a queue with the 
 5. **Callers that share a token lost what they had.** Nodes already kept new candidates from delaying familiar ones. With
    weights, one caller's made-up names filled the token's share, and `tests/faults/test_costly_candidates.py` lost 88% of
    the other caller's ordinary questions. A token's costlier questions no longer count against its cheaper ones. The tables above are from before this.
+6. **A lull looked like a queue.** When half the scorers overran on a fifth of the questions, a fault test sometimes got `overloaded`
+   from hubs whose nodes had room. A trace showed each hub cutting its limit from 4,096 to about 24 as the callers stopped, with no slow
+   answer at all. Only prompt answers broke a run of expiries, and in a lull there are none. A slow question now counts only if no later
+   one of its size was prompt. A hub that is sent nothing but such questions still takes them for a queue.
 
 ## What is still missed
 

@@ -2,6 +2,8 @@
 
 import heapq
 
+import pytest
+
 from concordance.hub.nodes.inflight import InflightLimit
 
 
@@ -52,6 +54,17 @@ def test_costly_questions_that_run_out_of_time_narrow_the_door_though_cheap_ones
         window.expire(window.enter(1000), entered_s, entered_s + 0.4, 0.4)
         window.leave(window.enter(), entered_s + 0.4, entered_s + 0.41, 0.4)
     assert 500 <= room_in(window) < 1000
+
+
+@pytest.mark.parametrize("is_overtaken", [True, False])
+def test_questions_that_expire_in_a_lull_are_no_queue_if_a_later_one_was_prompt(is_overtaken):
+    window = InflightLimit(smallest=8, first=1024, largest=1024, queueing_share=0.3)
+    overrunning = {1 + n / 30: window.enter() for n in range(50)}
+    prompt_s = 2.7 if is_overtaken else 0.9
+    window.leave(window.enter(), prompt_s, prompt_s + 0.01, 2.0)
+    for entered_s, stay in overrunning.items():
+        window.expire(stay, entered_s, entered_s + 2.0, 2.0)
+    assert (room_in(window) == 1024) == is_overtaken
 
 
 def test_missing_nodes_do_not_close_the_door():

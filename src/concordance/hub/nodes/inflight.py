@@ -43,6 +43,7 @@ class InflightLimit:
         # The places and the start of each run of slow questions. There is one for each order of
         # size, since cheap questions can be prompt while costly ones queue.
         self._streaks: dict[int, tuple[int, float]] = {}
+        self._prompt_s: dict[int, float] = {}  # when the last prompt one of each order entered
         self.room = Changes()  # notified when a question leaves a full limit
 
     @property
@@ -72,7 +73,8 @@ class InflightLimit:
             self.expire(stay, entered_s, now_s, deadline_s)
             return
         was_full = self.full
-        self._streaks.pop(stay.places.bit_length(), None)
+        self._streaks.pop(order := stay.places.bit_length(), None)
+        self._prompt_s[order] = entered_s
         # Slowly near the limit. Far below it the load has gone, and bursts need room.
         step = 0.05 if 2 * self._inside >= self._limit else 1.0
         self._limit = min(self._largest, self._limit + step * stay.places)
@@ -95,8 +97,11 @@ class InflightLimit:
 
     def _is_standing_queue(self, places: int, entered_s: float, allowed_s: float) -> bool:
         """One stall delays the questions of one moment. A queue also delays those after them."""
-        earlier, since_s = self._streaks.get(places.bit_length(), (0, entered_s))
-        self._streaks[places.bit_length()] = earlier + places, since_s
+        order = places.bit_length()
+        if entered_s < self._prompt_s.get(order, -math.inf):  # overtaken, so it was slow by itself
+            return False
+        earlier, since_s = self._streaks.get(order, (0, entered_s))
+        self._streaks[order] = earlier + places, since_s
         return (
             earlier + places >= _SLOW_STREAK
             and entered_s - since_s >= allowed_s / 4
