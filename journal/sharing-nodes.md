@@ -77,6 +77,11 @@ The other token's median wait is 130 to 190 ms while it shares a queue with the 
 
 ## What is still missed
 
+- The first table's 450 whole answers no longer hold. On the finished 0.3.0 the other token got all 450 under Chinese questions, but only
+  342, 387 and 369 were whole, with median waits of 299 to 328 ms. Just before the sixth fix it was 251 and 264, so that is not the cause.
+  We have not found the change that is.
+- After the sixth fix, that fault test once failed on another count: 8.1% of its answers lacked a sound node, and it allows 5%. Three
+  clusters and the short tests shared the machine. A traced run at a load average of 40 had no such answer, so the cause is unknown.
 - With that plug-in, the other token still lost 11 to 16% of its answers, where it had lost 78 to 100%. A hub can't know
   what a plug-in spends on a question, so it starts with a wide limit and has to narrow it.
 - The limit follows all but the tolerated nodes, so the slowest nodes can still fall behind. In the fifth row above, 167 of
