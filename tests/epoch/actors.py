@@ -32,6 +32,14 @@ DEADLINE_S = 0.4
 TOKENS = tuple(TokenEntry(name, "admin", hash_token(name), 1e9) for name in ("admin", "leaked"))
 
 
+def change_disk(folder, wipe, disk):
+    """Empties a stopped hub's disk, or puts an older copy in its place."""
+    if wipe or disk:
+        shutil.rmtree(folder)
+    if disk:
+        shutil.copytree(disk, folder)
+
+
 class FallibleOrders(StandingOrders):
     def __init__(self, hub):
         super().__init__(hub.folder)
@@ -207,10 +215,7 @@ class Hub:
 
     async def restart(self, wipe=False, disk=None):
         await self.kill()
-        if wipe or disk:
-            shutil.rmtree(self.folder)
-        if disk:
-            shutil.copytree(disk, self.folder)
+        change_disk(self.folder, wipe, disk)
         self.start()
         self._lost_writes |= bool(wipe or disk)
 

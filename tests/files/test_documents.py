@@ -189,20 +189,3 @@ def test_a_padded_header_does_not_hide_a_moved_cell(tmp_path):
         read(tmp_path, "a.csv", padded + "2,fever, HIV,p8,,\n")
     with pytest.raises(UnreadableFile, match="line 2: cell 4 is in a column with no name"):
         read(tmp_path, "a.tsv", "id\ttext\tpatient\t\n1\tBP:\t120/80\tp7\n")
-
-
-@pytest.mark.parametrize(
-    ("folders", "are_patients"),
-    [
-        (["Ward 3", "Maple"], False),
-        (["ward_b", "MICU"], False),
-        (["Cardiology", "Day case"], False),
-        (["Ward_John", "p7"], True),
-    ],
-)
-def test_folders_named_as_wards_name_no_patient(tmp_path, folders, are_patients):
-    for name in folders:
-        (tmp_path / name).mkdir()
-        (tmp_path / name / "a.txt").write_text("Gout")
-    patients = {each.patient for each in read_documents([tmp_path])}
-    assert patients == (set(folders) if are_patients else {""})

@@ -554,9 +554,13 @@ def test_a_partitioned_parquet_table_is_read_with_its_folders_columns(tmp_path):
         (["Jan 2030", "February"], False),
         (["2030", "2200"], True),
         (["May", "Smith_1970-01-02"], True),
+        (["Ward 3", "Maple"], False),
+        (["ward_b", "MICU"], False),
+        (["Cardiology", "Day case"], False),
+        (["Ward_John", "p7"], True),
     ],
 )
-def test_a_folder_that_is_a_date_is_no_patient(tmp_path, folders, are_patients):
+def test_a_folder_that_is_a_date_or_a_ward_is_no_patient(tmp_path, folders, are_patients):
     for name in folders:
         (tmp_path / name).mkdir(parents=True)
         (tmp_path / name / "p7.txt").write_text("Gout")

@@ -21,6 +21,7 @@ from concordance.wire.api import LAST_MS, MAX_CANDIDATES, AuditEntry, Candidate
 from concordance.wire.catalogue import Catalogue, Condition
 from concordance.wire.frames import frames_of
 from concordance.wire.messages import MAX_HUB_FRAME_BYTES
+from tests.epoch.actors import change_disk
 from tests.epoch.builders import make_consortium
 from tests.epoch.clock import SimulatedLoop
 
@@ -85,10 +86,7 @@ class Hub:
 
     async def restart(self, disk=None, wipe=False):
         await self.kill()
-        if wipe or disk:
-            shutil.rmtree(self.folder)
-        if disk:
-            shutil.copytree(disk, self.folder)
+        change_disk(self.folder, wipe, disk)
         self.start()
 
     def answer(self, count=1, at_s=NOW_S, **fields):
