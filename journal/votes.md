@@ -114,6 +114,13 @@ consortium by replying late to a fifth of the questions. Unfinished questions ke
 **The debt** counts reviews, and not questions. Counting questions, with a limit of 8, would set aside any honest node that
 is paused once while it holds a batch.
 
+**A node that is paused for 0.3 s, again and again,** was not muted on a live cluster of 40: 100 pauses left 38 of 22,682
+answers unfinished with a chosen cap, and 24 of 22,862 with none. That passed by luck of scale. An unfinished question was priced
+as if it had waited out the deadline, so 1 in 400 would have been enough, and a slower scorer holds more questions when it
+is paused. The hub gives up on such a node within some 25 ms, so the price now follows the answer's real wait. With 1 question
+in 100 unfinished, the simulated node is muted at the old price and not at the new. Simulated liars always wait out the deadline,
+so their figures stand.
+
 **A refused muting still costs a table.** The policy could propose again every 30 s, for as long as a flood that may not be
 muted went on. It now rests, where the cap holds. We looked because one simulated honest hour, on the synthetic set with no list,
 took far longer than the others. That run was still slow after the change, so this was not its cause, and we haven't found it.

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from concordance.lab.chaos.history import Fault
 from concordance.lab.chaos.silence import short_of_sound_nodes
 from concordance.lab.scoring import score_workload
+from concordance.wire.api import DEFAULT_DEADLINE_MS
 from tests.clusters import PATIENT_DEADLINE_MS
 from tests.faults.scorers import FACTORY, script
 from tests.faults.trials import (
@@ -20,6 +21,7 @@ from tests.faults.trials import (
     load,
     more_calls,
     new_epoch,
+    request,
     spent_no_budget,
     surprises,
 )
@@ -171,3 +173,21 @@ def test_p6_liars_that_only_vary_their_timing_get_nothing_refused(make_rig):
     with load(rig, 150, LIBRARY):
         calls = more_calls(rig, HELDOUT)
     assert {call.code for call in calls} == {"answered"}
+
+
+@pytest.mark.parametrize("cap", [None, 1.0])
+def test_an_honest_node_that_is_paused_again_and_again_is_not_muted(make_rig, cap):
+    rig = make_rig(40, deadline_ms=DEFAULT_DEADLINE_MS, start=False)
+    for hub in rig.cluster.hubs:
+        rig.cluster.configure(hub, automatic_muting=True)
+    rig.cluster.up()
+    epoch = rig.calibrate("hub-0", replace(request(rig, count=CALIBRATION), cap=cap)).epoch
+    paused, draw = rig.cluster.nodes[7], random.Random(0)
+    with load(rig, 300, LIBRARY):
+        for _ in range(100):
+            with rig.during(Fault("pause", (paused,))):
+                time.sleep(0.3)
+            time.sleep(draw.uniform(0.1, 0.5))
+    answers = [answer for _, answer in rig.history.answers()]
+    assert sum(paused in each.missing for each in answers) > len(answers) / 4
+    assert {(each.epoch, *each.muted) for each in answers} == {(epoch,)}

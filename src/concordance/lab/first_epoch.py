@@ -6,9 +6,9 @@ from concordance.epoch.record import Calibration, EpochRecord, Member
 from concordance.hub.muting.tuning import tuned
 from concordance.merge.limits import default_spare
 from concordance.merge.votes import NO_CAP
+from concordance.wire.api import DEFAULT_DEADLINE_MS
 
 ALPHA = 0.05
-DEADLINE_MS = 400
 
 
 def first_epoch(calibration: Calibration, budget: int, cap: float | None = None) -> EpochRecord:
@@ -21,7 +21,7 @@ def first_epoch(calibration: Calibration, budget: int, cap: float | None = None)
         budget=budget,
         alpha=ALPHA,
         rank=0,
-        deadline_ms=DEADLINE_MS,
+        deadline_ms=DEFAULT_DEADLINE_MS,
         strict=False,
         muted=(),
         calibration_digest=b"",

@@ -20,9 +20,10 @@ from concordance.epoch.rule import EpochRule, Responses
 from concordance.hub.muting.evidence import Observation, Sampler
 from concordance.hub.muting.policy import REVIEW_EVERY_S, Basis, Policy, Proposal
 from concordance.hub.muting.terms import Mutes
-from concordance.lab.first_epoch import DEADLINE_MS, first_epoch
+from concordance.lab.first_epoch import first_epoch
 from concordance.lab.liars.band import Band, Replies
 from concordance.measure.support_table import Integers, SupportTable
+from concordance.wire.api import DEFAULT_DEADLINE_MS
 
 _RULES_KEPT = 4
 _HONEST_WAIT_MS = 3.0  # the median
@@ -98,9 +99,9 @@ def observations(
     """As a policy gets them. A node with a wait of NaN is absent, and a late one unfinished."""
     for number, (rows, waits) in enumerate(zip(replies.support, waits_ms, strict=True)):
         names = () if asked.catalogue else asked.questions[number].candidates
-        sent = zip(asked.replies_to(number, rows), waits <= DEADLINE_MS, strict=True)
+        sent = zip(asked.replies_to(number, rows), waits <= DEFAULT_DEADLINE_MS, strict=True)
         on_time = [reply if is_on_time else None for reply, is_on_time in sent]
-        responses = Responses(on_time, np.flatnonzero(waits > DEADLINE_MS).tolist())
+        responses = Responses(on_time, np.flatnonzero(waits > DEFAULT_DEADLINE_MS).tolist())
         choices = len(asked.catalogue or names)
         yield Observation(
             caller, int(asked.keys[number]), names, choices, responses, waits.tolist()
@@ -161,7 +162,7 @@ class Simulation:
         asked, rule = self._heldout.take(drawn), self.rule(self.record)
         replies = self._band.reply(asked, now_s, hub) if self._band else Replies.honest(asked)
         waits_ms = self._generator.lognormal(np.log(_HONEST_WAIT_MS), 0.5, replies.delay.shape)
-        waits_ms += replies.delay * DEADLINE_MS
+        waits_ms += replies.delay * DEFAULT_DEADLINE_MS
         policy, names = self._policies[hub], self._consortium.names
         given_up = np.isin(names, list(policy.not_worth_waiting_for())) & (waits_ms > _GIVE_UP_MS)
         waits_ms[given_up] = math.inf
@@ -188,7 +189,7 @@ class Simulation:
                 policy.withdraw(end_s)
         waits_ms[given_up] = _GIVE_UP_MS
         heard_ms = np.delete(waits_ms, list(self._consortium.muted_in(self.record)), axis=1)
-        slowest_ms = np.nanmax(heard_ms, axis=1).clip(0, DEADLINE_MS)
+        slowest_ms = np.nanmax(heard_ms, axis=1).clip(0, DEFAULT_DEADLINE_MS)
         return fmean(sizes), fmean(covered), float(slowest_ms.mean())
 
     def _draw(self, now_s: float) -> tuple[Integers, NDArray[np.bool_]]:

@@ -286,3 +286,14 @@ def test_where_the_cap_holds_refused_mutings_do_not_keep_a_hub_building_tables()
             proposed_s.append(now_s)
             stage.policy.withdraw(now_s)
     assert proposed_s == [0, 60, 180, 420, 900]
+
+
+@pytest.mark.parametrize(("answer_ms", "muted"), [(25, []), (math.inf, HONEST_NAMES[:1])])
+def test_a_node_that_is_often_paused_is_charged_only_the_wait_that_it_caused(answer_ms, muted):
+    stage = Stage()
+    paused = np.array([math.inf] + [0] * 59 + [3] * 40)  # it holds one question, and is then absent
+    for _ in range(30):
+        batch = stage.observe(reworded(stage.fresh(100), stage.now_s), slow={HONEST[0]: paused})
+        stage.review_all([each._replace(answer_ms=answer_ms) for each in batch])
+        stage.fresh(1)
+    assert stage.muted == muted

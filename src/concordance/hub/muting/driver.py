@@ -192,4 +192,4 @@ def _lineage(record: EpochRecord) -> object:
 def _observation(closed: _Closed) -> Observation:
     _, (caller, question, candidates), served = closed
     scores = candidates, served.candidates, served.with_muted
-    return Observation(caller, hash(question), *scores, served.costs_ms)
+    return Observation(caller, hash(question), *scores, served.costs_ms, served.answer_ms)

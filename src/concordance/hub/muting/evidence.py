@@ -4,6 +4,7 @@ A muting that suits one topic or one caller's questions may be wrong for all oth
 topic is the candidate that most nodes favour, which rewording the question does not change.
 """
 
+import math
 import random
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
@@ -37,6 +38,7 @@ class Observation(NamedTuple):
     choices: int  # how many a full set would hold
     responses: Responses  # of every member, muted or not
     waits_ms: Sequence[float]  # as in `Served.costs_ms`
+    answer_ms: float = math.inf  # less than the deadline if the hub gave up on a stalled node
     served: Sequence[int] = ()  # the set, without its precautions
     precautions: int = 0
 

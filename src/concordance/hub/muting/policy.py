@@ -34,7 +34,7 @@ CLEAR_SAVING = 0.2  # after three standard errors are taken off. Every epoch cos
 _ESTIMATES_ERROR = 1.04
 _STANDS_OUT = 4.0  # robust standard deviations
 _BROKEN_PROMISE = 1.2  # times the size that was expected of a muting
-_HOLDUP_PRICE = 100  # 1% of answers left unfinished set the p99, which is as bad as doubled sets
+_HOLDUP_PRICE = 100  # 1% of answers that wait in vain set the p99, which is as bad as doubled sets
 MOST_GROWTH = 2.5  # no wait is worth sets that are more times as large
 
 

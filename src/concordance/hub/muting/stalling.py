@@ -32,6 +32,7 @@ class _Holdup(NamedTuple):
     nodes: Nodes
     unfinished: Nodes  # among those
     precautions: int
+    was_delayed: bool  # the answer itself. A hub soon gives up on a node that is paused.
 
 
 class Holdups:
@@ -45,9 +46,10 @@ class Holdups:
         self._debts = np.zeros(self._members)  # reviews in which it left questions unfinished
 
     def late(self, batch: Sequence[Observation]) -> NDArray[np.bool_]:
-        """Which members held up which questions, as (questions, members)."""
-        waits = np.nan_to_num(np.clip([e.waits_ms for e in batch], 0, self._deadline_ms))
-        usual = np.sort(waits, axis=1)[:, [-self._tolerated - 1]]
+        """Which members held up each question, and in a last column whether its answer was late."""
+        waits_ms = [(*each.waits_ms, each.answer_ms) for each in batch]
+        waits = np.nan_to_num(np.clip(waits_ms, 0, self._deadline_ms))
+        usual = np.sort(waits[:, :-1], axis=1)[:, [-self._tolerated - 1]]
         # A far node takes twice as long as a usual one, and twice that again to resend a packet.
         most = usual + self._deadline_ms / 8 + (3 * usual).clip(0, self._deadline_ms / 3)
         return np.asarray(waits > most)
@@ -56,10 +58,10 @@ class Holdups:
         """Notes which nodes held up each of one review's questions."""
         holdups = []
         for seen, row in zip(batch, self.late(batch), strict=True):
-            if nodes := frozenset(np.flatnonzero(row).tolist()):
+            if nodes := frozenset(np.flatnonzero(row[:-1]).tolist()):
                 unfinished = nodes.intersection(seen.responses.unfinished), seen.precautions
                 replies = list(map(hash, seen.responses.replies))
-                holdups.append(_Holdup(seen.caller, seen.key, replies, nodes, *unfinished))
+                holdups.append(_Holdup(seen.caller, seen.key, replies, nodes, *unfinished, row[-1]))
         self._debts = (self._debts - len(batch) / _DEBT_LASTS_QUESTIONS).clip(0)
         self._debts[list(set().union(*(each.unfinished for each in holdups)))] += 1
         self._asked.append(Counter(each.caller for each in batch))
@@ -90,11 +92,11 @@ class Holdups:
         ]
 
     def harm(self, nodes: Nodes) -> tuple[float, float]:
-        """The share of questions that they left unfinished, and the mean size that this added."""
+        """For the questions that they left unfinished: the share delayed, and the size added."""
         reviews, asked = self._credible()
         held = [each for holdups in reviews for each in holdups if each.unfinished & nodes]
         filled = sum(each.precautions for each in held)
-        return len(held) / max(asked, 1), filled / max(asked, 1)
+        return sum(each.was_delayed for each in held) / max(asked, 1), filled / max(asked, 1)
 
     def _credible(self) -> tuple[list[list[_Holdup]], int]:
         """Each review's holdups, and the questions that they are of.

@@ -64,6 +64,7 @@ class Served(NamedTuple):
     # By seat, how long each node held the answer up, or would have if it were not muted. It is
     # NaN for a node that was not asked, and infinite for one that was served as unfinished.
     costs_ms: Sequence[float]
+    answer_ms: float  # how long the answer really waited
 
 
 class Tally:
@@ -200,7 +201,8 @@ class Tally:
             costs_ms[panel.seats[name]] = min(costs_ms[panel.seats[name]], most_ms)
         for seat in responses.unfinished if panel.spare else ():
             costs_ms[seat] = math.inf
-        return Served(responses, responses._replace(replies=replies), self.candidates, costs_ms)
+        with_muted = responses._replace(replies=replies)
+        return Served(responses, with_muted, self.candidates, costs_ms, self._settled_ms)
 
     def without_reply(self) -> list[str]:
         """The members that have no valid reply, muted ones too."""
