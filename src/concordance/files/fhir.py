@@ -34,6 +34,7 @@ from concordance.files.visits import (
     hashes,
     label,
     paired,
+    rank_of,
 )
 
 _WITHDRAWN_NOTE = frozenset({"entered-in-error", "cancelled", "deprecated"})
@@ -260,18 +261,17 @@ def _attached(binary: fhir.Binary) -> Attachment:
 
 
 def _listed_diagnoses(visit: fhir.Encounter) -> Iterator[tuple[fhir.Reference, msgspec.Raw, int]]:
-    """Each use, such as admission or discharge, has its own ranks. A final one wins a tie."""
+    """Each use, such as admission or discharge, has its own ranks."""
     for diagnosis in visit.diagnosis:
         concepts = (diagnosis.use,) if isinstance(diagnosis.use, fhir.Concept) else diagnosis.use
         uses = {code for each in (*concepts, diagnosis.role) for code in codes(each)}
-        lateness = 0 if uses & _FINAL_USES else 2 if uses & _LESSER_USES else 1
-        rank = diagnosis.rank if 0 < diagnosis.rank < 1000 else 1000 if lateness else 1
+        is_final = bool(uses & _FINAL_USES)
+        importance = diagnosis.rank if 0 < diagnosis.rank < 1000 else 1 if is_final else 1000
+        rank = rank_of(importance, is_final, bool(uses & _LESSER_USES))
         if isinstance(diagnosis.condition, fhir.Reference):
-            yield diagnosis.condition, fhir.Condition().code, 3 * rank + lateness
+            yield diagnosis.condition, fhir.Condition().code, rank
         else:
-            yield from (
-                (each.reference, each.concept, 3 * rank + lateness) for each in diagnosis.condition
-            )
+            yield from ((each.reference, each.concept, rank) for each in diagnosis.condition)
 
 
 @lru_cache(1 << 16)

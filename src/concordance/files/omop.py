@@ -14,7 +14,7 @@ from concordance.files.plain import Table
 from concordance.files.rows import NULLS, CsvRows
 from concordance.files.spool import Spool
 from concordance.files.streams import error_at
-from concordance.files.visits import Visits, label
+from concordance.files.visits import Visits, label, rank_of
 
 # The concepts of the Condition Status vocabulary that bear on rank or certainty, and older ones.
 _STATUSES = {
@@ -138,9 +138,10 @@ def _standing(status: str, stop_reason: str) -> tuple[bool, bool, int]:
     status, stop_reason = (re.sub(r"[\s_-]+", " ", each.lower()) for each in (status, stop_reason))
     certain = not _UNCERTAIN.search(status)
     status, stop_reason = _NEGATED.sub("", status), _NEGATED.sub("", stop_reason)
-    lateness = 0 if _FINAL.search(status) else 2 if _EARLY.search(status) or not certain else 1
     importance = 0 if _MAIN.search(status) else 2 if "secondary" in status else 1
-    return bool(_DENIED.search(f"{status}; {stop_reason}")), certain, 3 * importance + lateness
+    is_early = bool(_EARLY.search(status)) or not certain
+    rank = rank_of(importance, bool(_FINAL.search(status)), is_early)
+    return bool(_DENIED.search(f"{status}; {stop_reason}")), certain, rank
 
 
 def _spell(

@@ -146,6 +146,11 @@ def label(system: str, code: str, name: str, certain: bool) -> str:
     return spelt if certain or not spelt else f"?{spelt}"
 
 
+def rank_of(importance: int, is_final: bool, is_early: bool) -> int:
+    """Lower goes first. Of equal importance, a diagnosis at discharge beats one at admission."""
+    return 3 * importance + (0 if is_final else 2 if is_early else 1)
+
+
 def hashes(names: Sequence[str]) -> Integers:
     """An empty name's is 0."""
     return np.fromiter(map(hash, names), np.int64, len(names))
