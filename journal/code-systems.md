@@ -38,8 +38,10 @@ only be matched by name. So a code decides only for an entry whose system is nam
 
 - The signs are for a whole note. If one diagnosis has a described ICD-10 code, another that has only a name is ignored
   for entries in ICD-10.
-- A bare `E8490` has a valid shape in both ICD-9 and ICD-10, and some codes, such as `E8411`, are in both lists. So its
-  neighbours decide: the note's other codes, and then those of 200 notes, which keeps the reading a stream. In a table of
-  both systems with no column to name them, it still counts for both. `V` codes are left bare: they are no disease in
-  either, and naming their system would part them from a catalogue's bare `V58.61`.
+- A bare `E8490` has a valid shape in both ICD-9 and ICD-10, and some codes, such as `E8411`, are in both lists. The first
+  rule asked the note's other codes and then those of 200 notes. In a table of both systems it counted for both, in silence,
+  and a rare ICD-9 row among ICD-10 ones was never noticed. Now the whole source must agree, or the run stops. The reading
+  is still a stream: it assumes a system, and stops when a later code contradicts that. Dropping such codes with a report
+  would lose common ones such as `E860`, dehydration. `V` codes follow the same rule, so an ICD-9 catalogue must name its system
+  for its `V58.61` to match. A source with nothing but such codes still counts them for both.
 - SNOMED CT's hierarchy is not known, so a SNOMED entry matches only its own code and those in its synonyms.

@@ -22,8 +22,11 @@ between people. So the dates of birth must match, and over ten sharers mean a pl
 **Plain files** have no records to consult. There the floor counts ids by their loose spelling, so `7` and
 `007` are one. That can only undercount. The stored document keeps its own spelling.
 
-**Folders by date** name no patient. `2030` could be a patient's number, so bare digits count as dates
-only if every folder has them. Folders by ward can't be told from folders by patient, and still pass.
+**Folders.** The first rule listed what is not a patient: dates, and wards such as `ICU`. It took three long patterns,
+and `Maple/` still passed, so a ward was one patient and a patient who moved was two. Asking for a digit would pass `4West`, and
+asking for a long number would pass `20300102`. No name proves anything, unless it says "patient" as the manual's `p7` does.
+So those pass, and for any other the operator sets `folders_are_patients`. It stops the run even at floor 1, since dropping the
+patient there would undo exclusions. The price is one line of configuration for a hospital whose folders are bare record numbers.
 
 ## Exclusions
 

@@ -6,10 +6,11 @@ import json
 import pytest
 
 from concordance.files.documents import read_documents
+from concordance.files.streams import UnreadableFile
 from concordance.wire.catalogue import Catalogue, Condition
 from concordance.wire.codes import read_diagnosis
 
-IDS = ["E84", "H33", "I50", "E11", "K86", "428.0", "E849.0"]
+IDS = ["E84", "H33", "I50", "E11", "K86", "428.0", "E849.0", "V58"]
 CATALOGUE = Catalogue([Condition(f"condition {id}", id) for id in IDS])
 
 
@@ -57,12 +58,40 @@ def test_each_code_of_a_list_is_read(matched, cell):
     [
         (["E8490", "4280", "V5861"], [{"E849.0"}, {"428.0"}, set()]),
         (["E8490|4280", "E840|I509"], [{"E849.0", "428.0"}, {"E84", "I50"}]),
-        (["E8411", "I509", "4280"], [{"E84"}, {"I50"}, {"428.0"}]),
+        (["4280 E8490", "V5861 I509"], [{"E849.0", "428.0"}, {"V58", "I50"}]),
+        (["E8411", "I509"], [{"E84"}, {"I50"}]),
+        (["E8490", "E9320"], [{"E849.0"}, set()]),
+        (["E039", "E84.11", "4280"], [set(), {"E84"}, {"428.0"}]),
         (["E8411", "84114007"], [{"E84"}, set()]),
     ],
 )
 def test_the_codes_around_one_that_fits_both_icds_tell_which(matched, cells, expected):
     assert matched(*({"diagnoses": cell} for cell in cells)) == expected
+
+
+@pytest.mark.parametrize(
+    "cells",
+    [
+        ["E8490", "I509", "4280"],
+        ["V58.61", "I509", "4280"],
+        ["E8490|I509|4280"],
+        ["E8490", *["I509"] * 500, "4280"],
+        ["E8490", *["4280"] * 500, "I509"],
+        ["4280", *["I509"] * 500, "E8490"],
+    ],
+)
+def test_a_code_that_fits_both_icds_is_refused_among_codes_of_both(matched, cells):
+    with pytest.raises(UnreadableFile, match=r"'(E8490|V58.61)', in the note .* ICD-9 or ICD-10"):
+        matched(*({"diagnoses": cell} for cell in cells))
+
+
+def test_a_folder_is_one_table_and_sources_that_are_named_apart_are_not(tmp_path):
+    parts = tmp_path / "1.csv", tmp_path / "2.csv"
+    for path, code in zip(parts, ("4280", "I509"), strict=True):
+        path.write_text(f"id,text,diagnoses\na,seen,{code}\nb,seen,E8411\n")
+    with pytest.raises(UnreadableFile, match="ICD-9 or ICD-10"):
+        list(read_documents([tmp_path]))
+    assert [each.diagnoses for each in read_documents(parts)][1::2] == [("ICD9|E8411",), ("E8411",)]
 
 
 @pytest.mark.parametrize(

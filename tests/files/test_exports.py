@@ -11,7 +11,7 @@ import pyarrow.parquet
 import pytest
 
 from concordance.errors import ConcordanceError
-from concordance.files.documents import Document, read_documents
+from concordance.files.documents import Document, ReadOptions, read_documents
 from concordance.files.exclusions import ExclusionFilter, Exclusions
 from concordance.files.omissions import Omissions
 from concordance.files.streams import UnreadableFile
@@ -544,27 +544,25 @@ def test_a_partitioned_parquet_table_is_read_with_its_folders_columns(tmp_path):
         read(tmp_path)
 
 
-@pytest.mark.parametrize(
-    ("folders", "are_patients"),
-    [
-        (["2030-01-02", "other"], False),
-        (["02.01.2030"], False),
-        (["20300102", "20300103"], False),
-        (["2029/12", "2030/01"], False),
-        (["Jan 2030", "February"], False),
-        (["2030", "2200"], True),
-        (["May", "Smith_1970-01-02"], True),
-        (["Ward 3", "Maple"], False),
-        (["ward_b", "MICU"], False),
-        (["Cardiology", "Day case"], False),
-        (["Ward_John", "p7"], True),
-    ],
-)
-def test_a_folder_that_is_a_date_or_a_ward_is_no_patient(tmp_path, folders, are_patients):
-    for name in folders:
-        (tmp_path / name).mkdir(parents=True)
-        (tmp_path / name / "p7.txt").write_text("Gout")
-    assert {each.patient for each in read(tmp_path)[0]} == (set(folders) if are_patients else {""})
+@pytest.mark.parametrize("name", ["Maple", "Smith", "4West", "Ward 3", "3", "20300102", "PICU2"])
+def test_the_operator_says_what_a_folder_means_unless_its_name_does(tmp_path, name):
+    def patients(said):
+        options = ReadOptions(folders_are_patients=said)
+        return {each.patient for each in read_documents([tmp_path], options)}
+
+    def add(folder):
+        (tmp_path / folder).mkdir()
+        (tmp_path / folder / "visit.txt").write_text("Gout")
+
+    plain = {"p7", "Patient_0012", "MRN 99", "patient=3"}
+    for folder in plain:
+        add(folder)
+    assert patients(None) == plain
+    add(name)
+    with pytest.raises(UnreadableFile, match=f"'{name}' could be .* `folders_are_patients = true`"):
+        patients(None)
+    assert patients(True) == {*plain, name}
+    assert patients(False) == {""}
 
 
 def test_one_patient_in_five_spellings_does_not_pass_the_floor(tmp_path):

@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from concordance.errors import ConcordanceError
+from concordance.files.documents import ReadOptions
 from concordance.files.exclusions import Exclusions
 from concordance.node import snapshots
 from concordance.node.scorer import open_configured
@@ -173,7 +174,7 @@ def test_above_floor_1_a_stored_snapshot_without_patients_does_not_serve(tmp_pat
     good = snapshots.build(tmp_path, [source(tmp_path, "flu")])
     for corpus in (sample, source(tmp_path, "gout")):
         with pytest.raises(ConcordanceError, match="no patient"):
-            snapshots.ensure(tmp_path, corpus, needs_patients=True)
+            snapshots.ensure(tmp_path, corpus, ReadOptions(without_patient="refuse"))
     assert snapshots.listed(tmp_path) == [good]
 
 

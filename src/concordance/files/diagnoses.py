@@ -6,20 +6,22 @@ from functools import lru_cache
 from itertools import islice
 
 from concordance.files.rows import NULLS, split_cell
-from concordance.wire.codes import ICD_9, ICD_10, is_system, read_diagnosis
+from concordance.files.streams import UnreadableFile
+from concordance.wire.codes import ICD_9, ICD_10, Code, is_system, read_diagnosis
 
 Note = tuple[str, str, str, tuple[str, ...]]  # a Document's fields
 SYSTEM_COLUMNS = ("code_system", "vocabulary_id", "icd_version")
 
-_NEIGHBOURS = 200  # notes, which are all in memory at once
+_LOOK_AHEAD = 200  # notes, which are all in memory at once
 _ICDS, _EITHER = {ICD_9, ICD_10}, "either"
 _CODE = r"[A-Za-z]*:?\d[\w.]*"
 _ITEM = rf"""\s*['"]?{_CODE}['"]?\s*"""
 # As PostgreSQL, Python, R and Spark write a list.
 _CODES = re.compile(rf"(?:[\[{{]|(?:c|WrappedArray)?\()?({_ITEM}(?:,{_ITEM})*),?[\]}})]?")
 _BEFORE_NAMED_CODE = re.compile(r", *(?=[A-Z]\d\d[\w.]* - )")
-_ONLY_ICD_9 = re.compile(r"\d{3}\.?\d{0,2}|E\d{3}\.\d")
-_EITHER_ICD = re.compile(r"E(0[0-3]|[89]\d)\d\d?")  # ICD-9's external causes, with no dot
+_ONLY_ICD_9 = re.compile(r"\d{3}\.?\d{0,2}|E\d{3}\.\d|E9\d\d\d?")
+# ICD-9's external causes with no dot, and its reasons for a visit.
+_EITHER_ICD = re.compile(r"E(0[0-2]\d|030|8\d\d)\d?|V\d\d\.?\d{0,2}")
 
 
 def labels(diagnoses: list[str | int] | str | int, system: str = "") -> tuple[str, ...]:
@@ -34,37 +36,58 @@ def labels(diagnoses: list[str | int] | str | int, system: str = "") -> tuple[st
     return tuple(_in_system(label, system) for label in kept) if system else kept
 
 
-def with_icd_9_named(notes: Iterable[Note]) -> Iterator[Note]:
-    """`E8490` may be in either ICD. It is in ICD-9 if the other bare codes show only that.
+class BareCodes:
+    """Tells which ICD a source's codes are in, where they name none and fit both, as `E8490` does.
 
-    The note's own codes decide, or if they show neither, those of the notes around it.
+    The note's other codes decide. Failing that the source's do, and then they must all agree.
     """
-    notes = iter(notes)
-    while run := list(islice(notes, _NEIGHBOURS)):
-        around = set(map(_shown_system, {label for *_, own in run for label in own}))
-        if not around >= {ICD_9, _EITHER}:
+
+    def __init__(self) -> None:
+        self._shown: set[str] = set()
+        self._assumed: dict[str, tuple[object, str, str]] = {}  # an example for each ICD
+
+    def named(self, origin: object, notes: Iterable[Note]) -> Iterator[Note]:
+        """The notes of one of the source's files, with the system before such codes of ICD-9."""
+        notes = iter(notes)
+        while run := list(islice(notes, _LOOK_AHEAD)):
+            shown = _shown_by({label for *_, own in run for label in own})
+            self._shown |= shown & _ICDS
+            if _EITHER in shown:
+                run = [(id, text, who, self._in_icd(origin, id, own)) for id, text, who, own in run]
+            for assumed, (place, id, code) in self._assumed.items():
+                if self._shown - {assumed}:
+                    raise UnreadableFile(
+                        f"{place}: {code!r}, in the note {id!r}, could be ICD-9 or ICD-10, and the "
+                        "other codes don't settle which. Name each row's system in a column "
+                        "`icd_version`, write such codes as ICD9:E8490 or ICD10:E8490, or add "
+                        "OMOP's CONCEPT table"
+                    )
             yield from run
-            continue
-        for id, text, patient, own in run:
-            plain = set(map(_shown_system, own)) & _ICDS or around & _ICDS
-            if plain == {ICD_9}:
-                own = tuple(_in_system(e, ICD_9) if _shown_system(e) == _EITHER else e for e in own)
-            yield id, text, patient, own
+
+    def _in_icd(self, origin: object, id: str, own: tuple[str, ...]) -> tuple[str, ...]:
+        if not (unclear := [label for label in own if _EITHER in _shapes(label)]):
+            return own
+        shown = _shown_by(own) & _ICDS
+        system = ICD_9 if (shown or self._shown) == {ICD_9} else ICD_10
+        if len(shown) != 1:
+            self._assumed.setdefault(system, (origin, id, unclear[0]))
+        return tuple(_in_system(e, ICD_9) if system == ICD_9 and e in unclear else e for e in own)
+
+
+def _shown_by(labels: Iterable[str]) -> set[str]:
+    return set().union(*map(_shapes, labels))
 
 
 @lru_cache(1 << 16)
-def _shown_system(label: str) -> str:
-    """The ICD that a bare code's shape shows, if any."""
-    for code in read_diagnosis(label).codes:
-        if code.system or code.value.startswith("V"):  # which is no disease in either
-            continue
-        if _EITHER_ICD.fullmatch(code.value):
-            return _EITHER
-        if _ONLY_ICD_9.fullmatch(code.value):
-            return ICD_9
-        if code.likely_system == ICD_10:
-            return ICD_10
-    return ""
+def _shapes(label: str) -> frozenset[str]:
+    """For each of its bare codes, the ICD that the code's shape shows, if any."""
+    return frozenset(_shape(code) for code in read_diagnosis(label).codes if not code.system)
+
+
+def _shape(code: Code) -> str:
+    if _EITHER_ICD.fullmatch(code.value):
+        return _EITHER
+    return ICD_9 if _ONLY_ICD_9.fullmatch(code.value) else code.likely_system
 
 
 @lru_cache(1 << 16)

@@ -14,7 +14,7 @@ from typing import IO, TYPE_CHECKING, Literal
 import msgspec
 
 from concordance.files import plain
-from concordance.files.diagnoses import Note, with_icd_9_named
+from concordance.files.diagnoses import BareCodes, Note
 from concordance.files.ids import is_rounded
 from concordance.files.markup import plain_text
 from concordance.files.omissions import Omissions
@@ -63,6 +63,7 @@ class ReadOptions:
     columns: Columns = field(default_factory=Columns)
     quoted: bool | None = None  # as in CsvRows
     without_patient: Literal["keep", "skip", "refuse"] = "keep"
+    folders_are_patients: bool | None = None  # of text files
 
 
 def read_documents(
@@ -81,7 +82,7 @@ def read_documents(
     listed = [(source, source_files(source, omissions)) for source in sources]
     with ExitStack() as spools:
         for origin, notes in _Reader(options, omissions, scratch, spools, known_as).read(listed):
-            for id, written, patient, diagnoses in with_icd_9_named(notes):
+            for id, written, patient, diagnoses in notes:
                 text = plain_text(written)
                 if text.strip() in NULLS:
                     omissions.add("notes with no text", id)
@@ -171,7 +172,7 @@ class _Reader:
             files = [path for path in files if self._is_data(path, folder)]
             is_export = is_folder and any(map(self._belongs_to_export, files))
             texts = () if is_export else {path for path in files if format_suffix(path) == ".txt"}
-            by_patient = plain.may_be_sorted_by_patient(folder, texts)
+            by_patient, codes = self._options.folders_are_patients, BareCodes()
             for path in files:
                 if path in texts:
                     yield path, plain.read_text_file(path, folder, by_patient)
@@ -185,9 +186,9 @@ class _Reader:
                 if opened is None or (is_export and _is_log(opened)):
                     self._omissions.add("files that hold neither notes nor conditions", path)
                 else:
-                    yield path, self._take(path, opened)
+                    yield path, codes.named(path, self._take(path, opened))
         for name, export in self._exports.items():
-            yield name, export.notes()
+            yield name, BareCodes().named(name, export.notes())
 
     def _is_data(self, path: Path, folder: Path) -> bool:
         """Spark and its like leave markers and unfinished parts beside a table's files."""

@@ -20,20 +20,7 @@ KnownAs = Callable[[str, list[str]], None]  # hears of a patient's other names
 Table = CsvRows | ParquetRows
 
 _PATIENT_LIKE = re.compile(r"(?i)\s*(mrn|subject.?id|patient.?(id|no|number)?)\s*")
-_YEAR, _MONTH, _DAY = r"(19|20)\d\d", r"(0?[1-9]|1[0-2])", r"(0?[1-9]|[12]\d|3[01])"
-_MONTH_NAME = r"(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]{0,6}"
-_DATE = re.compile(
-    rf"(?i)(\w+=|(notes?|export|date|day)[ _-]?)?"
-    rf"({_YEAR}[ ._-]{_MONTH}[ ._-]{_DAY}([t _][\d:.z-]+)?|({_DAY}[ ._-]){{2}}{_YEAR})"
-)
-_MAYBE_DATE = re.compile(
-    rf"(?i)(year=)?{_YEAR}([ ._-]?({_MONTH}{_DAY}?|q[1-4]|w\d\d|{_MONTH_NAME}))?"
-    rf"|({_DAY}[ ._-]?)?{_MONTH_NAME}([ ._-]{_DAY},?)?([ ._-]?{_YEAR})?|{_MONTH}[ ._-]{_YEAR}"
-)
-_PLACE = re.compile(
-    r"(?i)(ward|unit|floor|dept|department|clinic)([ _=-]?\d\w*|[ _=-][a-z])?|[a-z]?icu"
-    r"|(\w+(ology|iatrics?|surgery)|emergency|medicine|surgery)([ _-]\w+)?"
-)
+_PATIENT_FOLDER = re.compile(r"(?i)(p|pt|pat|patient|mrn|subject)([ _-]?id)?[ _=-]?\d+")
 
 
 @dataclass(frozen=True)
@@ -104,24 +91,26 @@ def read_table(table: Table, columns: Columns) -> Iterator[Note]:
             raise error_at(table.path, line, error) from None
 
 
-def read_text_file(path: Path, folder: Path, by_patient: bool) -> Iterator[Note]:
-    """The id is the path without its suffix. With `by_patient`, a subfolder names the patient."""
+def read_text_file(path: Path, folder: Path, by_patient: bool | None) -> Iterator[Note]:
+    """The id is the path without its suffix. `by_patient` says if a subfolder names the patient.
+
+    Nothing tells the ward Maple from the patient Smith, so it may be None only for names like p7.
+    """
     relative = path.relative_to(folder)
+    patient = relative.parts[0] if relative.parent.name and by_patient is not False else ""
+    if patient and by_patient is None and not _PATIENT_FOLDER.fullmatch(patient):
+        raise UnreadableFile(
+            f"{folder}: the folder {patient!r} could be a patient's, or a ward's or a day's. If "
+            "each folder here holds one patient's notes, set `folders_are_patients = true` in the "
+            "node's configuration. If not, sort the notes by patient, or set it to false"
+        )
     id = re.sub(r"(?i)\.txt(\.gz)?$", "", relative.as_posix())
     with open_text(path) as file:
         text = file.read(MAX_DOCUMENT_CHARACTERS + 1)
     try:
-        yield _note(id, text, relative.parts[0] if by_patient and relative.parent.name else "")
+        yield _note(id, text, patient)
     except ValueError as error:
         raise UnreadableFile(f"{path}: {error}") from None
-
-
-def may_be_sorted_by_patient(folder: Path, files: Iterable[Path]) -> bool:
-    """Not if a subfolder is named as a date or a ward. 2030 or May counts only if all are such."""
-    names = {parts[0] for path in files if len(parts := path.relative_to(folder).parts) > 1}
-    if any(_DATE.fullmatch(name) or _PLACE.fullmatch(name) for name in names):
-        return False
-    return not all(map(_MAYBE_DATE.fullmatch, names))
 
 
 def _check_patient_column(names: Collection[str]) -> None:

@@ -24,7 +24,7 @@ def read_labelled(
 def newest_scorer(config: NodeConfig, catalogue: Catalogue | None = None) -> OpenScorer:
     """The scorer that this node would calibrate with. It is safe beside the running node."""
     if config.corpus is not None and not snapshots.listed(config.data_dir):
-        snapshots.ensure(config.data_dir, config.corpus, needs_patients=config.needs_patients)
+        snapshots.ensure(config.data_dir, config.corpus, config.reading)
     scorer = open_configured(config, max(snapshots.listed(config.data_dir), default=None))
     return scorer.for_catalogue(catalogue) if catalogue else scorer
 

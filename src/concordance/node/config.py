@@ -6,6 +6,7 @@ from urllib.parse import urlsplit
 
 from msgspec import Meta, Struct
 
+from concordance.files.documents import ReadOptions
 from concordance.wire.api import Name
 from concordance.wire.consortium import Address, Consortium
 from concordance.wire.tls import TlsFiles
@@ -32,6 +33,7 @@ class NodeConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     min_patients: Annotated[int, Meta(ge=1)] = DEFAULT_MIN_PATIENTS
     # The operator vouches that notes with no patient are of different people.
     each_note_is_a_patient: bool = False
+    folders_are_patients: bool | None = None  # of text files; unset, only names like p7 pass
     support_step: Annotated[int, Meta(ge=1, le=16)] = 8  # the largest step of rounding
     proxy: Annotated[str, Meta(pattern=r"^http://.")] | None = None
     metrics_listen: Address | None = None  # plain HTTP, with no token
@@ -56,6 +58,14 @@ class NodeConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     def needs_patients(self) -> bool:
         """Whether a note with no patient could defeat the floor."""
         return self.floor > 1 and not self.each_note_is_a_patient
+
+    @property
+    def reading(self) -> ReadOptions:
+        """What it says about the hospital's notes."""
+        return ReadOptions(
+            without_patient="refuse" if self.needs_patients else "keep",
+            folders_are_patients=self.folders_are_patients,
+        )
 
     @property
     def scoring(self) -> tuple[str, dict[str, Any], int]:

@@ -84,7 +84,7 @@ def build(
     return listed(data_dir)[-1]
 
 
-def ensure(data_dir: Path, corpus: Path, *, needs_patients: bool = False) -> None:
+def ensure(data_dir: Path, corpus: Path, options: ReadOptions | None = None) -> None:
     """Serve this corpus alone, unless the snapshots here already descend from it.
 
     The corpus is a source of documents, or a snapshot that was built elsewhere. If it has
@@ -97,9 +97,8 @@ def ensure(data_dir: Path, corpus: Path, *, needs_patients: bool = False) -> Non
     omissions = Omissions()
     try:
         if _is_snapshot(corpus):
-            _adopt(data_dir, corpus, needs_patients)
+            _adopt(data_dir, corpus, options is not None and options.without_patient == "refuse")
         else:
-            options = ReadOptions(without_patient="refuse" if needs_patients else "keep")
             build(data_dir, [corpus], options=options, omissions=omissions)
     except Collapse as error:
         if not older:

@@ -47,7 +47,7 @@ class ScorerVersions:
     def __init__(self, config: NodeConfig) -> None:
         self._config = config
         if config.corpus is not None:
-            snapshots.ensure(config.data_dir, config.corpus, needs_patients=config.needs_patients)
+            snapshots.ensure(config.data_dir, config.corpus, config.reading)
         self._seen = _on_disk(config.data_dir)
         self._versions = _open_all(config, self._seen)  # oldest first
         self._versions[:0] = _open_former(config, self._seen)

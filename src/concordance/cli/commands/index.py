@@ -1,5 +1,6 @@
 """`concordance node index`."""
 
+from dataclasses import replace
 from pathlib import Path
 from typing import Annotated
 
@@ -58,7 +59,6 @@ def index(
     """Index all of the hospital's documents as a new snapshot. The node may keep running."""
     from rich.console import Console
 
-    from concordance.files.documents import ReadOptions
     from concordance.files.exclusions import Exclusions, read_ids
     from concordance.files.omissions import Omissions
     from concordance.files.plain import Columns
@@ -75,11 +75,10 @@ def index(
         return frozenset().union(*lists.values())
 
     settings = read_settings(config, NodeConfig)
-    options = ReadOptions(
-        Columns(id_column, text_column, patient_column, diagnoses_column),
-        quotes,
-        "skip" if skip_without_patient else "refuse" if settings.needs_patients else "keep",
-    )
+    columns = Columns(id_column, text_column, patient_column, diagnoses_column)
+    options = replace(settings.reading, columns=columns, quoted=quotes)
+    if skip_without_patient:
+        options = replace(options, without_patient="skip")
     exclusions = Exclusions(
         patients=ids(exclude_patients), notes=ids(exclude_notes), either=ids(exclude)
     )
