@@ -3,7 +3,8 @@
     python benchmarks/exports.py 2000000 [FORM...]
 
 The notes are synthetic, of about 45 words. Each has a visit of its own with two conditions. In
-FHIR, ids are UUIDs and each resource is padded to the size that real servers give it.
+FHIR, ids are UUIDs and each resource is padded to the size that real servers give it. The form
+`fhir-whole` adds an Encounter for each note and a Patient for each patient.
 """
 
 import base64
@@ -22,7 +23,7 @@ import msgspec
 from concordance.files.documents import read_documents
 from concordance.node import snapshots
 
-FORMS = ("jsonl", "csv", "omop-csv", "omop-parquet", "fhir", "fhir-gzip")
+FORMS = ("jsonl", "csv", "omop-csv", "omop-parquet", "fhir", "fhir-gzip", "fhir-whole")
 PADDING = [{"system": "http://terminology.hl7.org/CodeSystem/example", "code": "unused"}] * 6
 
 
@@ -75,15 +76,37 @@ def write_omop(folder, count, form):
             path.unlink()
 
 
+def line(kind, number, **fields):
+    common = {"resourceType": kind, "id": str(uuid.UUID(int=number)), "meta": {"tag": PADDING}}
+    return msgspec.json.encode(common | fields) + b"\n"
+
+
+def write_people(folder, count):
+    people = set()
+    with (folder / "Encounter.ndjson").open("wb") as file:
+        for number, note, _ in cases(count):
+            people.add(person := int(note.patient[1:]))
+            fields = {
+                "identifier": [{"system": "urn:visits", "value": str(uuid.UUID(int=number))}],
+                "status": "finished",
+                "type": [{"coding": PADDING}],
+                "subject": {"reference": f"Patient/{uuid.UUID(int=person)}"},
+            }
+            file.write(line("Encounter", number, **fields))
+    with (folder / "Patient.ndjson").open("wb") as file:
+        for person in people:
+            marks = [{"system": f"urn:{kind}", "value": f"{kind}{person}"} for kind in "abcde"]
+            more = [{"valueCoding": each} for each in PADDING * 4]
+            file.write(
+                line("Patient", person, identifier=marks, birthDate="1970-02-03", extension=more)
+            )
+
+
 def write_fhir(folder, count, form):
     def create(name):
-        if form == "fhir":
+        if form != "fhir-gzip":
             return (folder / f"{name}.ndjson").open("wb")
         return gzip.open(folder / f"{name}.ndjson.gz", "wb", compresslevel=1)
-
-    def line(kind, number, **fields):
-        common = {"resourceType": kind, "id": str(uuid.UUID(int=number)), "meta": {"tag": PADDING}}
-        return msgspec.json.encode(common | fields) + b"\n"
 
     with create("DocumentReference") as notes, create("Condition") as others:
         for number, note, conditions in cases(count):
@@ -106,6 +129,8 @@ def write_fhir(folder, count, form):
                     "recordedDate": "2030-01-02T10:00:00Z",
                 }
                 others.write(line("Condition", 2 * number + place, subject=subject, **fields))
+    if form == "fhir-whole":
+        write_people(folder, count)
 
 
 def measure(step, folder):
