@@ -166,3 +166,22 @@ now taken as text.
 
 Only the first run is a fair test. The rest are ambiguous (`Epilepsy: 0`, `-epilepsy`, `○`, which is also a bullet), or need
 more than a line's tokens: a style sheet, a table's columns, or choices that come before their label.
+
+## Blanks, zeros, RTF and labels in tables
+
+**Blanks.** Taking `N/A`, `-` and `unknown` for a "no" would reach back over the whole label, and lose the stroke in
+"Stroke onset: unknown". "Stroke NIHSS: 0" had that fault already, and a list of five words such as "score" had patched it.
+Scales can't all be listed. So a blank or a zero marks only its label's last word, which is where a name takes its later
+context from, and the list is gone. The price is that "Stroke this year: 0" is now present. "Cause of stroke" ends with the
+name, and still needs a cue.
+
+**Labels.** A label that covers several rows is written again on each. Making it a heading was considered and not built: its
+colon, or the blank line after its rows, would end an outer "Family history" section. Repeating would affirm a condition
+that has "No" on one row and a remark on the next, so such a label is not repeated. Nor is a label repeated on each line of
+one cell, where it would break up that cell's own headings.
+
+**RTF.** striprtf has no dependencies. It keeps struck-out and hidden text, and drops whatever follows the last brace, so such
+notes are left out and reported. Cutting struck-out runs beforehand would have needed a second parser.
+
+**Titles in a catalogue.** No strict rule tells "Cardiology" from a condition. A first line is refused if it has a sign of a
+title that no other line has, so that a list of "Prion diseases" and "Liver diseases" still loads.

@@ -110,6 +110,20 @@ def test_a_row_keeps_its_code_and_its_system(saved, content, expected):
     assert read_catalogue(saved(content)) == [Condition("heart failure", *expected)]
 
 
+@pytest.mark.parametrize(
+    "names",
+    [
+        ["Hospital-acquired pneumonia", "gout"],
+        ["Coronavirus disease 2019", "gout"],
+        ["HIV", "gout"],
+        ["HEART FAILURE", "GOUT"],
+        ["Prion diseases", "Liver diseases"],
+    ],
+)
+def test_a_first_condition_is_not_taken_for_a_title(saved, names):
+    assert [each.text for each in read_catalogue(saved("\n".join(names)))] == names
+
+
 def test_a_published_lists_repeated_names_are_told_apart(saved):
     conditions = read_catalogue(saved("code,description\nA01.8,Other\nB01.8,Other\nM10,Gout\n"))
     assert [each.text for each in conditions] == ["Other (A01.8)", "Other (B01.8)", "Gout"]
@@ -120,6 +134,13 @@ def test_a_published_lists_repeated_names_are_told_apart(saved):
     [
         ("id,text\n1.09024E+15,gout\n", None, "line 2: a spreadsheet has rounded"),
         ("Our catalogue, March\nflu\ngout\n", None, "line 1: .*title"),
+        *(
+            (f"{title}\nflu\ngout\n", None, "line 1: .*title")
+            for title in (
+                *("Common conditions", "Rare diseases", "St Mary's Hospital", "Cardiology 2026"),
+                *("Problem list", "Sheet1", "Shortlist v2.1", "ACUTE MEDICINE", "Ours\n===="),
+            )
+        ),
         ("St Mary's\n\nflu\ngout\n", None, "line 1: .*title"),
         ("St Mary's\ntext\nflu\ngout\n", None, "line 1: .*title"),
         (FORMS["order file"] + "00005 I11\n", None, "line 5: .*columns"),

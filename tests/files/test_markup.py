@@ -1,14 +1,20 @@
-"""Notes in HTML, or as a database dumps them. They and their labels are model-written."""
+"""Notes in HTML or RTF, or as a database dumps them. They and their labels are model-written."""
 
 import csv
+import json
 
 import pytest
 
 from concordance.files.documents import read_documents
 from concordance.files.markup import plain_text
+from concordance.files.omissions import Omissions
+from tests.files.test_exports import attached
+from tests.files.test_exports import note as fhir_note
 from tests.reading.notes import weights
 
 FAMILY = "<h3>Family history:</h3>"
+RTF = r"{\rtf1\ansi{\fonttbl{\f0\fcharset0 Asthma Sans;}}\f0 "
+OWN = "<tr><td>Diagnosis<td>Gout</table>"
 
 
 @pytest.mark.parametrize(
@@ -43,6 +49,23 @@ FAMILY = "<h3>Family history:</h3>"
         "<p>No asthma</p><p><a href='x Gout",
         "<pre>No asthma\nGout</pre>",
         "No <b>asthma</b>\nGout",
+        f"<table><tr><td>Family history</td><td>Stroke</td></tr><tr><td></td><td>Asthma</td>{OWN}",
+        f"<table><tr><th>Family history:<td>Acne<tr><td>&nbsp;<td>Flu<tr><td><td>asthma{OWN}",
+        f"<table><tr><th rowspan=3><b>Family</b> history<td>Acne<tr><td>Flu<tr><td>Asthma{OWN}",
+        f"<table><tr><td>1<td rowspan='2'>Mother<td>Acne<tr><td>2<td><p>Asthma</p>{OWN}",
+        f"<table><tr><td>2020<td>Father<td>Acne<tr><td colspan=2><td>Asthma{OWN}",
+        "<table><tr><td>Denies<td>flu<tr><td><td>asthma<tr><td>Has<td>Acne<tr><td><td>Gout</table>",
+        "<table><tr><td rowspan=2>Mother<td>Acne<tr><td>Asthma<tr><td>Gout</table>",
+        "<table><tr><td>Asthma<td>No<tr><td><td>Asked twice<tr><td>Gout<td>Yes</table>",
+        "<table><tr><td>Mother<td>Flu<td>No<tr><td><td>Asthma<td>Yes</table>Gout",
+        "<table><tr><th>Family history<th>Own<tr><td><td>Gout</table>",
+        "<table><tr><td>Mother<td>Asthma</table><table><tr><td><td>Gout</table>",
+        "<table><tr><td>Asthma</td><td>-</td></tr><tr><td>Gout</td><td>Yes</td></tr></table>",
+        RTF + r"No asthma\par Gout\par}",
+        RTF + r"{\b Family history:}\par Stroke\par Asthma\par\par G\'6fut \u-10179?\u-8704?}",
+        RTF + r"\trowd Family history\cell Asthma\cell\row Gout\cell Yes\cell\row}",
+        f"Seen today {RTF}No asthma}}\n{RTF}Gout}}\0",
+        (RTF + r"No asthma\par Gout}").replace("\\", "\\\\"),
         r"Gout.\nNo asthma.",
         r"No asthma\r\nGout",
         r"\"Sore\" gout.\nNo asthma",
@@ -72,6 +95,30 @@ def test_plain_text_is_left_as_it_is(note):
 @pytest.mark.parametrize("header", [["id", "text"], ["note_id", "note_text"]])
 def test_a_tables_notes_lose_their_markup(tmp_path, header):
     rows = [header, [1, "<p>No fever</p><p>Gout</p>"], [2, r"No fever\nGout"], [3, "<p> </p>"]]
+    rows.append([4, RTF + r"No fever\par Gout\par}"])
     with (tmp_path / "a.tsv").open("w", newline="") as file:
         csv.writer(file, delimiter="\t").writerows(rows)
-    assert [each.text for each in read_documents([tmp_path])] == ["No fever\nGout"] * 2
+    assert [each.text for each in read_documents([tmp_path])] == ["No fever\nGout"] * 3
+
+
+@pytest.mark.parametrize("media_type", ["text/rtf", "application/rtf", "text/plain"])
+def test_an_attachment_in_rtf_is_read(tmp_path, media_type):
+    content = [attached(RTF + r"No fever\par Gout}", media_type)]
+    (tmp_path / "a.ndjson").write_text(json.dumps(fhir_note("a", content=content)))
+    assert [each.text for each in read_documents([tmp_path])] == ["No fever\nGout"]
+
+
+@pytest.mark.parametrize(
+    ("rest", "cause"),
+    [
+        (r"\strike Asthma\strike0 Gout}", "struck-out"),
+        (r"{\v Asthma}Gout}", "hidden"),
+        (r"Asthma was rul", "cut short"),
+        (r"Gout \'81 \uc }", "damaged"),
+    ],
+)
+def test_rtf_that_would_be_misread_is_left_out_with_its_cause(tmp_path, rest, cause):
+    (tmp_path / "a.tsv").write_text(f"id\ttext\n1\t{RTF}{rest}\n2\tFlu\n")
+    omissions = Omissions()
+    assert [each.text for each in read_documents([tmp_path], omissions=omissions)] == ["Flu"]
+    assert [cause in reason for reason in omissions.counts] == [True]

@@ -67,6 +67,26 @@ from tests.reading.notes import weights
         "FH (+) asthma. Gout",
         "Denies: ☒ asthma. Gout",
         "Family history: Yes, asthma. Gout",
+        "Asthma: - Gout: Yes",
+        "Asthma: --\nGout: +",
+        "Gout: Y, Asthma: —",
+        "Asthma: ?\nGout",
+        "Asthma? -\nGout",
+        "Asthma: N/A Gout: Yes",
+        "asthma: n/a gout: yes",
+        "Asthma\tNA\nGout\tY",
+        "Asthma: not assessed\nGout",
+        "Asthma - Not yet evaluated. Gout",
+        "Asthma not assessed today. Gout",
+        "Asthma: Not applicable Gout: left toe",
+        "Asthma status: unknown; gout",
+        "Asthma or hay fever: N/A\nGout",
+        "Asthma/COPD: 0\nGout",
+        "Have you had asthma attacks?\nDon't know\nGout",
+        "| Asthma | - |\n| Gout | Yes |",
+        "Family history:\nStroke: unknown\nAcne: -\nAsthma: Yes\n\nGout",
+        "Family history: N/A Gout: Yes Asthma: No",
+        "Family history:-\nAsthma\n\nGout:-\nColchicine",
     ],
 )
 def test_a_form_supports_only_what_is_ticked_or_answered_yes(note: str) -> None:
@@ -77,6 +97,15 @@ def test_a_form_supports_only_what_is_ticked_or_answered_yes(note: str) -> None:
     "note",
     [
         "Gout: no asthma",
+        "Gout: unknown trigger",
+        "Gout: - colchicine",
+        "Gout: - (left toe)",
+        "Gout:\n- Colchicine",
+        "Gout -- Plan: rest",
+        "Gout onset: unknown",
+        "Cause of gout: unknown",
+        "Gout, cause unknown.",
+        "Gout. Not assessed for asthma",
         "Gout: No asthma Smoker: Yes",
         "Gout: no asthma - good",
         "Gout: N/V, no asthma",
@@ -93,3 +122,11 @@ def test_a_form_supports_only_what_is_ticked_or_answered_yes(note: str) -> None:
 )
 def test_what_only_looks_like_a_form_is_read_as_prose(note: str) -> None:
     assert weights(note, "asthma", "gout") == [0, 1]
+
+
+@pytest.mark.parametrize(
+    "score",
+    ["NIHSS: 0", "nihss=0", "Rankin - 0", "mRS score: 0", "performance status: 0", "NIHSS: N/A"],
+)
+def test_a_score_of_zero_after_a_name_leaves_the_condition(score: str) -> None:
+    assert weights(f"Stroke {score}\nHeart failure: 0", "stroke", "heart failure") == [1, 0]

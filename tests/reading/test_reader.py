@@ -39,7 +39,7 @@ def test_the_rules_are_renumbered_when_a_reading_changes() -> None:
     reader, numbers = new_reader()
     terms, marks, _ = reader.read(sample)
     digest = hashlib.sha256(repr((list(numbers), terms.tolist(), marks.tolist())).encode())
-    assert (RULES.split()[0], digest.hexdigest()[:16]) == ("reading-2", "7101463dea624671")
+    assert (RULES.split()[0], digest.hexdigest()[:16]) == ("reading-3", "1eb44242828727ae")
 
 
 def test_what_a_text_denies_can_be_taken_out() -> None:

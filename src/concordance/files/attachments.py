@@ -6,10 +6,12 @@ from functools import lru_cache
 
 import msgspec
 
+from concordance.files.markup import NoText as NoText
 from concordance.files.markup import html_text
 
 _PLAIN_TYPES = frozenset({"text/plain", "text/markdown"})
 _HTML_TYPES = frozenset({"text/html", "application/xhtml+xml"})
+_RTF_TYPES = frozenset({"text/rtf", "application/rtf", "application/x-rtf", "text/richtext"})
 
 
 class Attachment(msgspec.Struct, rename="camel", frozen=True, gc=False):
@@ -20,14 +22,10 @@ class Attachment(msgspec.Struct, rename="camel", frozen=True, gc=False):
     url: str = ""
 
 
-class NoText(Exception):
-    """Its message completes "Left out notes ..."."""
-
-
 def text_of(attachments: list[Attachment]) -> str:
     """A note's attachments are one document in several forms, so only the plainest is read."""
     held = [(each.data, *_media_type(each.content_type)) for each in attachments if each.data]
-    for wanted in (_PLAIN_TYPES, _HTML_TYPES):
+    for wanted in (_PLAIN_TYPES, _HTML_TYPES, _RTF_TYPES):
         for data, media_type, charset in held:
             if media_type in wanted:
                 try:
@@ -35,9 +33,9 @@ def text_of(attachments: list[Attachment]) -> str:
                     text.encode()  # some character sets can spell half a character
                 except (ValueError, LookupError):
                     raise NoText("whose base64 or character set is wrong") from None
-                return text if wanted is _PLAIN_TYPES else html_text(text)
+                return html_text(text) if wanted is _HTML_TYPES else text  # RTF announces itself
     if held:
-        raise NoText("that are neither plain text nor HTML, such as PDF and RTF")
+        raise NoText("that are not plain text, HTML or RTF, such as PDF")
     if any(each.url for each in attachments):
         raise NoText("whose text is at a URL and not in the export")
     return ""

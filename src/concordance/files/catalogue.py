@@ -43,6 +43,15 @@ _ICD_CODE = re.compile(r"[A-Z\d]\d\w[\w.]*")
 _TITLE = re.compile(
     r"(?i)#.*|.*:|.*\b(catalog(ue)?|export(ed)?|list of|(condition|diagnos[ie]|code)s? list)\b.*"
 )
+# These make a title of the first line, unless another line has the same.
+_TITLE_SIGNS = [
+    r"(?i)\b(lists?|conditions|diagnoses|candidates|differentials?|codes|names|terms|icd)\b",
+    r"(?i)\bdiseases\W*$",
+    r"(?i)\b(hospital(?!.(acq|ass|ons))|clinic|department|dept|ward|registry|consortium|nhs)\b",
+    r"(?i)\b(version|draft|updated|revised|edition|v\d+\.\d+|(sheet|table|page|appendix) ?\d+)\b",
+    r"(?i)(?<!disease )(?<![\w-])(19|20)\d\d\b(?!.(ncov|novel|h1n1))",
+    r"^[=*_~<-]{2}",
+]
 
 
 def read_catalogue(path: Path, level: int | None = None, system: str = "") -> list[Condition]:
@@ -152,12 +161,21 @@ def _entry(named: dict[str, object], synonym_cells: list[object]) -> Entry:
 def _listed(path: Path, text: str) -> list[tuple[int, Entry]]:
     items = list_items(path, text, ", or add a header row that names the columns id and text")
     if len(items) > 2 and not re.match(r'(?i)[\s"]*text[\s",;]*\n', text):
-        (first, title), (second, header), (third, _) = items[:3]
+        (first, title), (second, _), (third, _) = items[:3]
         is_set_off = first == 1 and second > 2 and third == second + 1
-        if is_set_off or _TITLE.fullmatch(title) or as_name(header) in _TEXTS:
+        if is_set_off or _is_title(title, [item for _, item in items[1:]]):
             cause = 'seems to be a title; delete it, or else put the header "text" above it'
             raise error_at(path, first, f"{title[:80]!r} {cause}")
     return [(number, Entry(item)) for number, item in items]
+
+
+def _is_title(line: str, below: list[str]) -> bool:
+    if _TITLE.fullmatch(line) or as_name(below[0]) in _TEXTS or not below[0].strip("=-_*~ "):
+        return True
+    signs = [sign for sign in map(re.compile, _TITLE_SIGNS) if sign.search(line)]
+    if line.isupper() and re.search("[A-Z]{4} [A-Z]{4}", line) and not any(map(str.isupper, below)):
+        return True
+    return any(not any(map(sign.search, below)) for sign in signs)
 
 
 def _is_chapter(code: Code | None) -> bool:

@@ -1,10 +1,14 @@
-"""A note as its writer saw it, without HTML's tags or a database's backslashes."""
+"""A note as its writer saw it, without HTML's tags, RTF's controls or a database's escapes."""
 
 import re
 from collections import Counter
 from html import unescape
 from html.parser import HTMLParser
 from typing import NamedTuple
+
+from striprtf.striprtf import rtf_to_text
+
+from concordance.files.label_cells import LabelCells
 
 _HEADINGS = {"h1", "h2", "h3", "h4", "h5", "h6", "dt", "hr"}
 _LISTS = {"ul", "ol", "dl", "table"}
@@ -26,13 +30,23 @@ _LAID_OUT = re.compile(rf"(?i)\A\s*<([!?]|(html|head|body|{'|'.join(sorted(_BLOC
 _ESCAPES = dict(zip("nrtfvb\\\"'", "\n\r\t\f\v\b\\\"'", strict=True))
 _ESCAPE = re.compile(r"(?s)\\(.)")
 _SURE_ESCAPE = re.compile(r"\\[nrt](?![a-z])|(?<!\b[A-Z]:)\\n")  # not "fever\rash" or "C:\notes"
+_RTF_START = re.compile(r"(?=\{\\rtf)")
+_UNSEEN_RTF = re.compile(r"(?<!\\)\\(strike|striked|deleted|v)1?(?![a-z\d])")
+
+
+class NoText(Exception):
+    """Its message completes "Left out notes ..."."""
 
 
 def plain_text(note: str) -> str:
     """For a note whose source doesn't say how it is written. Plain text comes back as it is."""
     note = note.replace("_x000D_", "")  # a carriage return, as it comes out of an Excel file
-    if "\\" in note and _is_escaped(note):
-        note = _ESCAPE.sub(lambda found: _ESCAPES[found[1]], note)
+    if "\\" in note:
+        if _is_escaped(note):
+            note = _ESCAPE.sub(lambda found: _ESCAPES[found[1]], note)
+        before, *documents = _RTF_START.split(note)
+        if documents:
+            return "\n".join([before, *map(_rtf_text, documents)]).strip()
     if "<" in note and _HTML.search(note):
         return html_text(note if _LAID_OUT.search(note) else f"<pre>{note}")
     return note
@@ -41,7 +55,22 @@ def plain_text(note: str) -> str:
 def _is_escaped(note: str) -> bool:
     """PostgreSQL's COPY, like other databases' dumps, leaves no line break or backslash bare."""
     only_escapes = _ESCAPES.keys() >= set(_ESCAPE.findall(note))
-    return only_escapes and "\n" not in note.rstrip() and bool(_SURE_ESCAPE.search(note))
+    is_sure = r"{\\rtf" in note or bool(_SURE_ESCAPE.search(note))
+    return only_escapes and "\n" not in note.rstrip() and is_sure
+
+
+def _rtf_text(rtf: str) -> str:
+    """The library would keep what is struck out, and drop what follows the last brace."""
+    if _UNSEEN_RTF.search(rtf):
+        raise NoText("in RTF with struck-out or hidden text")
+    if not rtf.rstrip("\0 \t\r\n").endswith("}"):
+        raise NoText("whose RTF is cut short, or followed by other text")
+    try:
+        text: str = rtf_to_text(rtf)  # type: ignore[no-untyped-call]
+        text = text.encode("utf-16", "surrogatepass").decode("utf-16")  # an emoji comes in halves
+    except (ValueError, LookupError, TypeError, OverflowError):
+        raise NoText("whose RTF is damaged") from None
+    return text.replace("|\n", _LINE).replace("|", _CELL)
 
 
 def html_text(html: str) -> str:
@@ -71,6 +100,7 @@ class _Page(HTMLParser):
         self.pieces: list[str] = []
         self._open = [_Element("", True, False, 0)]
         self._open_tags = Counter[str]()
+        self._tables = [LabelCells()]  # the first is for rows outside any table
         self._gap = _NOTHING  # the widest that is due before the next text
         self._may_wrap = False  # whether that gap is no more than a `br`
         self._line_start = 0  # of the latest line, in the pieces
@@ -91,6 +121,12 @@ class _Page(HTMLParser):
             self.handle_data(" ☑ " if "checked" in given else " ☐ ")
         elif is_seen and tag in _BLOCKS | _CELLS:
             self._widen(_BLANK_LINE if tag in _HEADINGS else _CELL if tag in _CELLS else _LINE)
+        if tag == "table":
+            self._tables.append(LabelCells())
+        elif is_seen and tag == "tr":
+            self._tables[-1].start_row()
+        elif is_seen and tag in _CELLS:
+            self._tables[-1].start_cell(tag == "th", given.get("rowspan"), given.get("colspan"))
         if tag not in _EMPTY:
             keeps_lines = (
                 parent.keeps_lines or tag == "pre" or bool(_KEPT_LINES_STYLE.search(style))
@@ -102,6 +138,8 @@ class _Page(HTMLParser):
         while self._open_tags[tag]:
             ended = self._open.pop()
             self._open_tags[ended.tag] -= 1
+            if ended.tag == "table":
+                self._tables.pop()
             if ended.is_seen:
                 self._widen(self._gap_after(ended))
             if ended.tag == tag:
@@ -120,6 +158,10 @@ class _Page(HTMLParser):
             if line[:1].isspace():
                 self._widen(_SPACE)
             if words := " ".join(line.split()):
+                for table in self._tables[-2:]:  # a labelled cell may hold a table
+                    for label in table.labels_before(words):
+                        self._write(label)
+                        self._gap = _CELL
                 self._write(words)
                 self._gap = _SPACE if line[-1].isspace() else _NOTHING
 

@@ -36,6 +36,9 @@ class Trait(IntEnum):
     CLOSE_BRACKET = 1 << 13
     JOINS = 1 << 14  # a name may span its punctuation, as in "diabetes, type 2"
     PROMPTS = 1 << 15  # on a form, an answer may follow it
+    BLANK = 1 << 16  # on a form, it may stand where no answer was given
+    DETAIL = 1 << 17  # a label with it asks about a condition that is there: "cause of"
+    ASKS = 1 << 18  # at a label's end, it adds nothing to the word before: "asthma status"
 
 
 class Cue(NamedTuple):
@@ -70,6 +73,10 @@ _WHOSE = "|a|the|his|her|their|my|both|one|two|patient's|the_patient's"
 _SIDE = "|maternal|paternal|older|younger|twin|first-degree"
 _HAVING = "has|have|had|with|is|was|were|died|suffers|suffered|diagnosed"
 _SUBJECT = "he_has|he_is|she_has|she_is|it_is|this_is|there_is|the_patient_has|the_patient_is"
+_ASSESSED = (
+    "assessed|evaluated|examined|tested|checked|screened|asked|answered|done|recorded|documented|"
+    "stated"
+)
 _SPAN = "hour|hours|day|days|week|weeks|month|months"
 _TEST = "test|tests|testing|workup|work_up|screen|pcr|swab|serology|antigen"
 
@@ -169,8 +176,21 @@ _CLOSERS = {
         apart|aside from, other than, besides, which|who, because|since|so|therefore,
         positive for, significant|notable|remarkable for, diagnosed|treated|started|endorses|admits,
         confirms|confirmed|shows|showed|reveals|revealed, in the setting of, secondary|due to,
-        cause|causes|source|etiology|aetiology|reason|explanation of|for,
         and|, he|she|they|i|it|there|has|had|is|was|does|only|just|likely|known|consistent_with""",
+    Cue(closes=_DOUBTS, traits=Trait.FENCE | Trait.DETAIL): """
+        cause|causes|source|etiology|aetiology|reason|explanation of|for""",
+}
+_FORMS = {
+    Cue(traits=Trait.BLANK): """
+        n/a|na|n/k|nk|n/d|unknown|unk|unsure|uncertain|unanswered|unassessed|unrecorded|tbd|null,
+        declined|refused|unable to answer|say|assess""",
+    Cue(opens=_NEGATED, traits=Trait.BLANK | Trait.BRIEF | Trait.FENCE): f"""
+        not |yet {_ASSESSED} |today|this_visit, not applicable|available|known, don't|do_not know,
+        prefer|prefers not to say|answer""",
+    Cue(opens=_NEGATED, traits=Trait.BLANK | Trait.FENCE): "no data|information|answer",
+    Cue(traits=Trait.DETAIL | Trait.CONTINUES): """
+        type|date|onset|duration|severity|stage|grade|site|origin|trigger of|for""",
+    Cue(traits=Trait.ASKS): "status|history|diagnosis|present",
 }
 # These open and close nothing. Most are here to keep a shorter cue within them from acting.
 _INERT = {
@@ -180,7 +200,7 @@ _INERT = {
         with or|and without, whether or not, no doubt, without difficulty|delay, gram negative,
         {_SPAN} history|hx |of, history of |the present|presenting illness|complaint, prior to,
         as soon as possible, by|with|per|to {_WHOSE} {_RELATIVE}|{_OTHER_PERSON}, mother|father of,
-        free fluid|air, with|on, stage|grade|class|score|ecog :|=|- 0""",
+        free fluid|air, with|on""",
     # They may stand between an opener and a closer that it disarms: "never been diagnosed".
     Cue(): "been|being|ever|formally|clinical|current|real|strong",
     Cue(traits=Trait.CONTINUES): "of|for|and|the|to|any",
@@ -195,16 +215,16 @@ _PUNCTUATION = {
     Cue(traits=Trait.PROMPTS): "=",
     Cue(traits=Trait.SEMICOLON): ";",
     Cue(traits=Trait.FULL_STOP): ".!\0",
-    Cue(traits=Trait.FULL_STOP | Trait.PROMPTS): "?",
+    Cue(traits=Trait.FULL_STOP | Trait.PROMPTS | Trait.BLANK): "?",
     Cue(traits=Trait.OPEN_BRACKET): "(",
     Cue(traits=Trait.CLOSE_BRACKET): ")",
-    Cue(closes=_DOUBTS, traits=Trait.COMMA | Trait.PROMPTS): "-",
+    Cue(closes=_DOUBTS, traits=Trait.COMMA | Trait.PROMPTS | Trait.BLANK): "-",
 }
 
 
 def cues() -> Iterator[tuple[Cue, list[str]]]:
     """Each cue, with every phrase that gives it."""
-    for cue, patterns in chain.from_iterable(group.items() for group in _GROUPS):
+    for cue, patterns in chain.from_iterable(group.items() for group in [*_GROUPS, _FORMS]):
         yield (
             cue,
             [phrase for each in re.split(r"(?<!\|),\s", patterns) for phrase in _choices(each)],

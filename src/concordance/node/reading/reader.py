@@ -26,7 +26,7 @@ from concordance.node.reading.words import (
 )
 
 # Part of every fingerprint. Change the number with any change that could alter a reading.
-RULES = f"reading-2 {stems.VERSION}"
+RULES = f"reading-3 {stems.VERSION}"
 UNKNOWN = 2**32 - 1
 
 _CACHED_TERMS = 20_000

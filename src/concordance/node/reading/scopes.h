@@ -46,7 +46,7 @@ static int in_section(const Text *text, size_t at, uint8_t section)
     size_t length;
     return section && at < text->count &&
            (cue_at(text, at, 1, &length)->opens & section & 1 << FAMILY ||
-            (shape_at(text, at) & PLAIN && answer_at(text, at).end));
+            ((shape_at(text, at) & PLAIN || blank_end(text, at)) && answer_at(text, at).end));
 }
 
 static void close_scopes(Scopes *scopes, const Text *text, size_t at, const Cue *cue)
@@ -104,24 +104,24 @@ static size_t read_form(Scopes *scopes, Boxes *boxes, Text *text, size_t at, con
 {
     Answer answer = answer_at(text, at);
     int shape = shape_at(text, at), follows = answer.end > 0;
-    if (!follows && shape & WORD)
+    if (!follows && !is_box(text, at))
         return at;
     if (!follows) {
         if (at >= boxes->end)
             boxes->follow = boxes_follow(text, at, &boxes->end);
-        answer = (Answer){at + 1, shape & YES};
+        answer = (Answer){at + 1, shape & YES, 0};
         follows = boxes->follow || shape_at(text, at - 1) & ~shape_at(text, at + 1) & WORD;
     }
     /* An answer ends every scope, and a box only a negation: "FH (+) gout" is a relative's. */
     uint8_t ended = follows ? 0xFF : 1 << NEGATED;
     scopes->brief &= ~ended, scopes->clause &= ~ended, scopes->unticked = 0;
     if (follows && !answer.yes)
-        deny_label(text, at, cue->reach ? cue->reach : LABEL_SPAN);
+        deny_label(text, at, cue->reach ? cue->reach : LABEL_SPAN, answer.blank);
     else if (!answer.yes)
         *(shape & PLAIN ? &scopes->unticked : &scopes->brief) |= scopes->unused = 1 << NEGATED;
     for (; at < answer.end; at++)
         text->traits[at] = SEMICOLON, text->marks[at] = context_in(*scopes);
-    if (shape & WORD && is_label(text, at))
+    if ((shape & WORD || answer.blank) && is_label(text, at))
         scopes->sentence = 0;
     return at;
 }
@@ -132,7 +132,7 @@ static void mark_text(Text *text)
     Boxes boxes = {0};
     for (size_t start = 0, end, length; start < text->count; start = end) {
         const Cue *cue = cue_at(text, start, text->count - start, &length);
-        if (text->tokens[start].shape & ANSWER &&
+        if ((text->tokens[start].shape & ANSWER || cue->traits & BLANK) &&
             (end = read_form(&scopes, &boxes, text, start, cue)) > start)
             continue;
         if (cue == &NO_CUE)

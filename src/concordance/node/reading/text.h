@@ -9,7 +9,7 @@ typedef struct {
 
 /* `Shape` in words.py */
 enum { WORD = 1, UPPER = 2, LOWER = 4, OPENER = 8, ARTICLE = 16, NEWLINE = 32, INITIAL_DOT = 64 };
-enum { YES = 256, NO = 512, PLAIN = 1024, ANSWER = YES | NO };
+enum { YES = 256, NO = 512, PLAIN = 1024, ZERO = 2048, ANSWER = YES | NO };
 
 /* `Cue` and `Trait` in cues.py */
 typedef struct {
@@ -34,10 +34,13 @@ enum {
     CLOSE_BRACKET = 1 << 13,
     JOINS = 1 << 14,
     PROMPTS = 1 << 15,
+    BLANK = 1 << 16,
+    DETAIL = 1 << 17,
+    ASKS = 1 << 18,
     BREAKS = COLON | SEMICOLON | FULL_STOP,
 };
 
-enum { FAMILY = 4, NEGATED = 5 }; /* `Context` in marks.py */
+enum { HYPOTHETICAL = 3, FAMILY = 4, NEGATED = 5 }; /* `Context` in marks.py */
 enum { SHORT_LINE = 6, SHOUTING_SPAN = 4, LIST_SPAN = 40 }; /* in tokens */
 
 typedef struct {

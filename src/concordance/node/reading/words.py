@@ -25,6 +25,7 @@ class Shape:
     YES = 256  # a box, or a word that could be the answer on a form
     NO = 512
     PLAIN = 1024  # it is seldom anything but an answer, unlike "denies" or "(-)"
+    ZERO = 2048  # it may be a score
 
 
 class Token(NamedTuple):
@@ -54,7 +55,7 @@ _TOKEN = re.compile(
        | (?P<box>[{_BOXES}])
        | (?P<unspaced>[{UNSPACED}])
        | (?P<leader>\.{{4,}})  # from a label to its answer
-       | (?P<dash>-(?!\w))
+       | (?P<dash>(?<!:)-(?!\w))  # not that of "Plan:-"
        | (?P<query>^\(?\?+(?=\w))
        | (?P<punctuation>[\0.,;()/?!=]|(?<!\d):|:(?!\w))  # not the colon of 2:1""",
     re.VERBOSE,
@@ -68,7 +69,8 @@ _ANSWERS = {
         Shape.YES | Shape.PLAIN: "☑ yes y true",
         Shape.NO | Shape.PLAIN: "☐ no n false",
         Shape.YES: "⊕ present positive pos",
-        Shape.NO: "⊖ absent negative neg none nil never denies denied 0",
+        Shape.NO: "⊖ absent negative neg none nil never denies denied",
+        Shape.NO | Shape.ZERO: "0",
     }.items()
     for answer in answers.split()
 }

@@ -1,0 +1,70 @@
+"""Follows a table's cells, to repeat a label such as "Family history" on each row it covers."""
+
+from typing import NamedTuple
+
+_LABEL_COLUMNS = 3
+_LONGEST_LABEL = 80
+_DENIALS = {"no", "n", "0", "false", "negative", "absent", "denied", "n/a"}
+
+
+class _Cell(NamedTuple):
+    words: list[str]
+    last_row: int  # that it spans
+
+
+class LabelCells:
+    """A label covers the rows that it spans, and those that start with empty cells below it."""
+
+    def __init__(self) -> None:
+        self._above = [_Cell([], -1)] * _LABEL_COLUMNS  # the latest of each column
+        self._row = self._column = 0
+        self._is_header = False  # whether the row has only `th`, which name columns and not rows
+        self._has_text = False  # of the row
+        self._cell = self._left = _Cell([], -1)
+        self._unwritten = range(0)  # the columns of that cell, while it and its row are empty
+        self._due: list[_Cell] = []
+
+    def start_row(self) -> None:
+        """Call it at a `tr`."""
+        if self._is_header:
+            self._above = [c if c.last_row > self._row else _Cell([], -1) for c in self._above]
+        self._row += 1
+        self._column, self._unwritten, self._due = 0, range(0), []
+        self._is_header, self._has_text = True, False
+
+    def start_cell(self, is_header: bool, rowspan: str | None, colspan: str | None) -> None:
+        """Call it at a `th` or a `td`."""
+        self._is_header &= is_header
+        self._due += [self._above[column] for column in self._unwritten]
+        while self._column < _LABEL_COLUMNS and self._above[self._column].last_row >= self._row:
+            self._due.append(self._above[self._column])
+            self._column += 1
+        self._left, self._cell = self._cell, _Cell([], self._row + _span(rowspan) - 1)
+        first, self._column = self._column, self._column + _span(colspan)
+        self._unwritten = range(first, min(self._column, _LABEL_COLUMNS))
+        if self._has_text:
+            self._replace_labels()
+        for column in self._unwritten:
+            self._above[column] = self._above[column]._replace(last_row=self._cell.last_row)
+
+    def labels_before(self, words: str) -> list[str]:
+        """Takes in the next words of the cell, and gives the labels to write before them."""
+        if self._has_text and not self._cell.words and words.casefold() in _DENIALS:
+            self._left.words.clear()  # it is a question, which a remark below must not affirm
+        self._replace_labels()
+        self._has_text = True
+        if len(self._cell.words) <= _LONGEST_LABEL:
+            self._cell.words.append(words[: _LONGEST_LABEL + 1])
+        labels, self._due = dict.fromkeys(" ".join(cell.words) for cell in self._due), []
+        return [label for label in labels if 0 < len(label) <= _LONGEST_LABEL]
+
+    def _replace_labels(self) -> None:
+        for column in self._unwritten:
+            self._above[column] = self._cell
+        self._unwritten = range(0)
+
+
+def _span(written: str | None) -> int:
+    """A span of 0 reaches to the table's end."""
+    digits = (written or "").strip()[:5]
+    return (int(digits) or 65_534) if digits.isdecimal() else 1
