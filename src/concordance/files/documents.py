@@ -16,7 +16,7 @@ import msgspec
 from concordance.files import plain
 from concordance.files.diagnoses import BareCodes, Note
 from concordance.files.ids import is_rounded
-from concordance.files.markup import plain_text
+from concordance.files.markup import NoText, plain_text
 from concordance.files.omissions import Omissions
 from concordance.files.parquet import ParquetRows
 from concordance.files.plain import MAX_DOCUMENT_CHARACTERS as MAX_DOCUMENT_CHARACTERS
@@ -83,7 +83,11 @@ def read_documents(
     with ExitStack() as spools:
         for origin, notes in _Reader(options, omissions, scratch, spools, known_as).read(listed):
             for id, written, patient, diagnoses in notes:
-                text = plain_text(written)
+                try:
+                    text = plain_text(written)
+                except NoText as reason:
+                    omissions.add(f"notes {reason}", id)
+                    continue
                 if text.strip() in NULLS:
                     omissions.add("notes with no text", id)
                 elif len(text) > MAX_DOCUMENT_CHARACTERS:
