@@ -74,7 +74,7 @@ That misses the target of 90 s. A profile at a quarter of the size found no hot 
 quarter of the time, and resolving patients a twentieth. One waste was that an identifier which many records share
 kept all their ids, and was looked for to the end. Dropping it at the eleventh cut that step from 3.5 s to under 0.1 s
 at 300,000 Patients. A new export with the full counts, 14 GB with five identifiers a patient, then read in 109 s and
-920 MB on an overloaded machine. Parsing files in several processes is still the next thing to try.
+920 MB on an overloaded machine. [exports.md](exports.md#reading-in-several-processes) tries several processes.
 
 One visit with 3,000 notes and 3,000 conditions took 52 s and 1,600 MB to index, and now takes 1.6 s and
 234 MB. A visit's diagnoses are gathered once, and a note keeps 500. Without that limit the snapshot itself

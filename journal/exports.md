@@ -62,8 +62,37 @@ The first plan was to read conditions first and then stream the notes. Deletions
 come after the note that they withdraw, and standard input can't be read twice, so notes are spooled.
 
 FHIR takes 42 s to read, or 53 s gzipped, where JSON Lines takes 4. A profile is flat: reading and
-decoding the JSON is a third, and the rest is spread over small Python steps. Parsing files in several
-processes is the next thing to try.
+decoding the JSON is a third, and the rest is spread over small Python steps.
+
+## Reading in several processes
+
+FHIR misses the target of 90 s for 2 million notes. In a profile of reading 200,000, taking in the lines is 82% and the
+join the rest. Decoding JSON is only 6%, and splitting lines 8%. So decoding a block at once could win little, and was not built.
+Nor was sending each parsed line to the parent, which would still fill the arrays and the spool: about a quarter of the profile.
+
+`experiments/exports/processes.py` gives blocks of 4 MB to four processes. Each runs the whole shipped reader on its block,
+and the parent joins their arrays in order and renumbers the rows. On 200,000 notes it gives the same documents. These are single
+runs of reading and indexing 2 million, on a shared machine:
+
+| | One process, machine overloaded | One process, machine busy | Four processes | Their CPU |
+|---|---|---|---|---|
+| FHIR | 112 s | 106 s | 85 s | 131 s |
+| Gzipped | 126 s | 107 s | 82 s | 144 s |
+| With Patient and Encounter files | 131 s | 117 s | 75 s | 138 s |
+
+The load fell during the four-process runs, which is why the largest export looks fastest. An earlier commit on a quieter machine
+took 92 s and 101 s for the first two rows. The parent's peak memory grew by 12 to 32 MB, and the workers' was not measured.
+
+It wins by 20 to 35% and meets the target, but it is not shipped, because it is not plain:
+
+- The merge must know every field of six classes. A field that is added later and not merged would lose withdrawals or links
+  between patients in silence, and only in files of over one block.
+- Rows hold Python's `hash` of ids, which only a forked process shares. Indexing runs beside a progress thread, where forking
+  is unsafe, and a forked worker inherits the lock on the snapshots, which it could hold after its parent is killed.
+- It still lacks errors' line numbers, pipes, the skipping of other resources' files, and unique ids for a visit's own conditions.
+
+That is a high price for under a minute of a nightly job. Return to it at several times this size, and begin with a hash
+that is the same in every process, so that workers can be spawned.
 
 ## Notes with no patient
 
