@@ -50,24 +50,6 @@ async def test_questions_spread_evenly(client, three, patient):
 
 
 @with_hubs
-async def test_quiet_hubs_leave_questions_to_the_first_that_answers(client, three, patient):
-    async def spread_of_30():
-        await client.ask("q", ["a"])
-        before = calls(three)
-        for _ in range(30):
-            await client.ask("q", ["a"])
-        return [now - then for now, then in zip(calls(three), before, strict=True)]
-
-    for each in three:
-        each.reply.quiet_hub = True
-    assert await spread_of_30() == [30, 0, 0]
-    three[0].reply = problem("overloaded")
-    assert (await spread_of_30())[1:] == [30, 0]
-    three[1].reply.quiet_hub = False
-    assert (await spread_of_30())[2] >= 10
-
-
-@with_hubs
 async def test_no_question_is_lost_when_hubs_die_with_it_in_hand(client, three):
     for each in three[:2]:
         each.reply = lambda body: asyncio.sleep(60)

@@ -117,9 +117,7 @@ class AsyncClient:
         started_s = time.monotonic()
         body = await self._hubs.any(request, hedge_after_s=1 + 2 * self._slowest_answer_s)
         self._slowest_answer_s = max(time.monotonic() - started_s, 0.98 * self._slowest_answer_s)
-        answer = _decode(body, api.Answer)
-        self._hubs.note_load(is_quiet=answer.quiet_hub)
-        return answer
+        return _decode(body, api.Answer)
 
     async def status(self) -> api.Status:
         """One hub's view."""

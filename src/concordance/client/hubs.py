@@ -1,9 +1,7 @@
 """A profile's hubs, and the three ways to reach them: any one, exactly one, or all."""
 
 import asyncio
-import math
 import random
-import time
 from collections.abc import Callable, Mapping
 from dataclasses import replace
 from typing import TypeVar
@@ -20,7 +18,6 @@ Body = TypeVar("Body")
 _SILENCE_S = 10.0  # how long a call outlasts a hub that answers no probe, with no other to ask
 _BRIEF_SILENCE_S = 2.0  # the same, when other hubs have their own replies to give
 _HEDGE_AFTER_S = 5.0
-_TAKE_TURNS_S = 5.0  # after any hub has said that it is not quiet
 _CALL_LIMIT_S = 120.0
 _NEVER_S = 365 * 86_400.0
 _FAILED_FAILOVERS_PER_S = 2.0
@@ -28,25 +25,13 @@ _FAILED_FAILOVERS_AT_ONCE = 20.0
 
 
 class Hubs:
-    """Keeps the hubs in order of health, and chooses among the healthiest.
-
-    While the hubs are quiet, every client favours the first, so that its batches are larger.
-    Otherwise they take turns.
-    """
+    """Keeps the hubs in order of health. The healthiest take turns."""
 
     def __init__(self, profile: Profile) -> None:
         self.transport = Transport(profile.ca_file)
         self._hubs = [WatchedHub(url, self.transport) for url in dict.fromkeys(profile.hubs)]
         self._failovers = Bucket(_FAILED_FAILOVERS_PER_S, _FAILED_FAILOVERS_AT_ONCE)
         self._turn = random.randrange(len(self._hubs))  # or short-lived clients share one hub
-        self._favour_from_s = math.inf  # from when to favour the first hub
-        self._not_quiet_s = -math.inf
-
-    def note_load(self, *, is_quiet: bool) -> None:
-        """Takes in what an answer said of its hub's load."""
-        if not is_quiet:
-            self._not_quiet_s = time.monotonic()
-        self._favour_from_s = self._not_quiet_s + _TAKE_TURNS_S if is_quiet else math.inf
 
     async def close(self) -> None:
         """Stops every hub's watch, and then closes the connections."""
@@ -57,8 +42,6 @@ class Hubs:
     def _in_order(self) -> list[WatchedHub]:
         standings = [hub.standing() for hub in self._hubs]
         ranked = [self._hubs[i] for i in sorted(range(len(standings)), key=standings.__getitem__)]
-        if time.monotonic() >= self._favour_from_s:
-            return ranked
         best = standings.count(min(standings))
         self._turn += 1
         first = self._turn % best

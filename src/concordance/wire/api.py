@@ -144,7 +144,6 @@ class Answer(Struct, omit_defaults=True):
     liars_tolerated: int | None = None  # among the nodes counted. None only from a 0.1.0 hub.
     # Its words are unlike the calibration's. That changes nothing in the set.
     unusual: bool = field(default_factory=_always_sent_false)
-    quiet_hub: bool = False  # the hub has time to spare, so callers need not spread theirs
 
     def holds(self, candidate: str) -> bool:
         """Whether the set has a candidate with this text or id."""

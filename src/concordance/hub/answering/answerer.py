@@ -21,7 +21,6 @@ from concordance.hub.answering.candidates import (
 )
 from concordance.hub.answering.reading import ReadRequest, RequestReader
 from concordance.hub.answering.set_sizes import SetSizes
-from concordance.hub.answering.spare_time import SpareTime
 from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.epochs.prepared import PreparedEpoch
 from concordance.hub.nodes.fanout import Fanout
@@ -57,7 +56,6 @@ class Answerer:
         self._audit = audit
         self.admission = Admission(fanout)
         self._in_progress = 0
-        self._spare_time = SpareTime(time.monotonic(), time.process_time())
         self._suggestions = Suggestions()
         self._reader: RequestReader | None = None
         self._observers = observers  # each is told of every question that was answered
@@ -202,7 +200,6 @@ class Answerer:
             [epoch.panel.names[seat] for seat in responses.unfinished],
             decision.liars_tolerated,
             reading.is_unusual,
-            self._spare_time.is_quiet(time.monotonic(), time.process_time()),
         )
 
 
