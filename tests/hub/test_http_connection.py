@@ -335,8 +335,8 @@ def test_a_caller_that_stops_reading_a_reply_is_dropped(impatient, monkeypatch, 
 
     with serve(large) as stage, stage.connect() as connection:
         connection.sendall(request(head=HEAD + b"Prefer: processing\r\n"))
-        eventually(lambda: stage.server.connections.open)
-        eventually(lambda: not stage.server.connections.open)
+        eventually(lambda: stage.server._connections)
+        eventually(lambda: not stage.server._connections)
         assert b"Processing" not in connection.makefile("rb").read().partition(b"200 OK")[2]
 
 

@@ -14,7 +14,7 @@ import keeping
 import msgspec
 import upgrade
 from episodes import EPISODES, YES
-from rig import FRONTS, HUBS, NODES, Rig, command, digest, fronts_of, now
+from rig import HUBS, NODES, Rig, command, digest, now
 
 EXPLAINED_PER_EPOCH = 30
 TOKENS = 13
@@ -135,8 +135,6 @@ def run(rig):
         rig.lie("flood", rig.liars)
         rig.calibrate(HUBS[0], YES).join()
     rig.settle()
-    for hub in HUBS if rig.mode == "lists" else []:
-        rig.expect(f"the fronts of {hub}", fronts_of(rig.pids[hub]), [FRONTS])
     rig.note("phase", lie="flood")
     stop = threading.Event()
     for hub in HUBS:

@@ -27,7 +27,6 @@ HERE = Path(__file__).parent
 HUBS = [f"hub-{i}" for i in range(3)]
 NODES = [f"hospital-{i:02}" for i in range(40)]
 CALIBRATION_QUESTIONS = 1200
-FRONTS = 2  # for each hub in the lists mode. This load is too light to start any.
 SETTLE_LIMIT_S = 30
 REMARKS = ("too few nodes", "not saved")  # in the message, before replies had a `remark`
 now = time.monotonic
@@ -57,16 +56,6 @@ def thread_states(pid):
         return {(task / "stat").read_text().rpartition(") ")[2][0] for task in tasks}
     except OSError:
         return {"?"} if Path(f"/proc/{pid}").exists() else set()
-
-
-def fronts_of(pid):
-    """How many of this hub's child processes speak HTTP for it."""
-    count = 0
-    for process in Path("/proc").glob("[0-9]*"):
-        with contextlib.suppress(OSError):
-            if (process / "stat").read_text().rpartition(") ")[2].split()[1] == str(pid):
-                count += b".front\0" in (process / "cmdline").read_bytes()
-    return count
 
 
 def digest(data):
@@ -133,8 +122,6 @@ class Rig:
             self.configure(name, redirect)
         for name in NODES:
             self.configure(name, lambda config: config.update(min_patients=5, support_step=8))
-        for hub in HUBS if self.mode == "lists" else []:
-            self.configure(hub, lambda config: config.update(fronts=FRONTS))
         self.start(HUBS + NODES)
 
     def start_load(self):

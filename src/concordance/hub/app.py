@@ -24,11 +24,10 @@ from concordance.hub.consensus.peers import Peers
 from concordance.hub.consensus.replication import Replication
 from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.epochs.tables import Tables
-from concordance.hub.fronts.pool import Fronts
 from concordance.hub.http.routes import Routes
 from concordance.hub.http.server import Server, is_loopback
 from concordance.hub.http.services import Services
-from concordance.hub.http.tls import CERTIFICATE_POLL_S, HttpsCertificate
+from concordance.hub.http.tls import HttpsCertificate
 from concordance.hub.keys import read_secret, read_signing_key
 from concordance.hub.listening import LinkListener
 from concordance.hub.muting.driver import Muting
@@ -54,6 +53,7 @@ log = logging.getLogger(__name__)
 _SWITCH_INTERVAL_S = 0.00005
 # More than a busy hub's questions in flight hold, so that the collector doesn't keep walking them.
 _OBJECTS_PER_COLLECTION = 100_000
+_CERTIFICATE_POLL_S = 1.0
 
 Duty = Callable[[], Coroutine[Any, Any, object]]  # runs until it is cancelled
 
@@ -114,14 +114,6 @@ class Hub:
         self.server = Server(
             config.http_listen, None if is_plain else https_certificate, routes.respond
         )
-        self._fronts = Fronts(
-            self.server,
-            None if is_plain else config.https_files,
-            config.fronts,
-            lambda: fanout.room.admitted,
-            routes.count_shed,
-            lambda: answerer.reader,
-        )
         self._audit = audit
         self._duties: list[Duty] = [
             listener.run,
@@ -147,7 +139,7 @@ class Hub:
         """Serves and runs every part's duty until `stopping`, then saves the audit record."""
         async with asyncio.TaskGroup() as group:
             tasks = [group.create_task(duty()) for duty in self._duties]
-            await self._fronts.serve_until(stopping)
+            await self.server.serve_until(stopping)
             if self._audit is not None:
                 await self._audit.close()
             for task in tasks:
@@ -188,6 +180,6 @@ def _lag(hub: Services) -> str | None:
 
 async def _follow_certificates(credentials: Credentials, https: HttpsCertificate) -> None:
     while True:
-        await asyncio.sleep(CERTIFICATE_POLL_S)
+        await asyncio.sleep(_CERTIFICATE_POLL_S)
         credentials.refresh()
         https.refresh()

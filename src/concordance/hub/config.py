@@ -44,8 +44,6 @@ class HubConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     data_dir: Path
     link_listen: Address
     http_listen: Address  # plain HTTP on a loopback address, TLS on any other
-    # Child processes that speak HTTP for the hub. None: a few, and only while it is busy.
-    fronts: Annotated[int, Meta(ge=0, le=64)] | None = None
     # For HTTPS, if clients should see another certificate than the link's.
     http_certificate: Path | None = None
     http_key: Path | None = None
@@ -62,6 +60,14 @@ class HubConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     tokens: tuple[TokenEntry, ...] = ()
     audit: AuditConfig | None = None
     spot_checks: SpotCheckConfig | None = None
+    fronts: int | None = None  # only so that it is refused with its upgrade step
+
+    def __post_init__(self) -> None:
+        if self.fronts is not None:
+            raise ValueError(
+                "hubs no longer have fronts: delete the line `fronts`. To use more cores, add "
+                "answering-only hubs with `concordance hub add`"
+            )
 
     @property
     def https_files(self) -> tuple[Path, Path]:

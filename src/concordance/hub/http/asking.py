@@ -27,14 +27,13 @@ class Asking:
     async def answer(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """POST /v1/answers. An overloaded hub refuses before it reads the body."""
         started_s = time.monotonic()
-        answerer, reading = self._hub.answerer, request.caller.reading
+        answerer = self._hub.answerer
         is_short = (request.head.length or 0) <= _SHORT_REQUEST_BYTES
         answerer.admission.check(caller.name, may_be_cheap=is_short)
-        asked = reader.request_in(reading) if reading and (reader := answerer.reader) else None
-        asked = asked or await read_body(request, AskRequest)
+        asked = await read_body(request, AskRequest)
         if asked.trace:
             require_admin(caller)
-        answer = await answerer.answer(asked, caller.name, reading)
+        answer = await answerer.answer(asked, caller.name)
         self._hub.tokens.check_again(caller)
         self._metrics.wait.observe(time.monotonic() - started_s)
         self._metrics.set_size.observe(len(answer.answers))

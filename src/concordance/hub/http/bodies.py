@@ -8,7 +8,6 @@ from urllib.parse import parse_qsl
 
 import msgspec
 
-from concordance.hub.answering.reading import ReadRequest
 from concordance.hub.http.parsing import Head
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import MAX_REQUEST_BYTES
@@ -20,9 +19,6 @@ _encode = msgspec.json.Encoder().encode
 
 class Caller(Protocol):
     """The connection that a request came on."""
-
-    address: str
-    reading: ReadRequest | None  # of the question in its body, if a front has made one
 
     async def read_body(self, limit_bytes: int) -> bytearray:
         """Waits for the whole body. Refuses one that is over the limit or too slow."""
@@ -68,11 +64,7 @@ async def read_body(
     request: ReceivedRequest, kind: type[Body], limit_bytes: int = MAX_REQUEST_BYTES
 ) -> Body:
     """Reads the body as JSON of this type, or refuses with `invalid_request`."""
-    return decode_body(await request.caller.read_body(limit_bytes), kind)
-
-
-def decode_body(body: bytearray, kind: type[Body]) -> Body:
-    """The JSON as this type, or a refusal with `invalid_request`."""
+    body = await request.caller.read_body(limit_bytes)
     try:
         return msgspec.json.decode(body, type=kind)
     except msgspec.ValidationError as error:

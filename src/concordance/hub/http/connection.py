@@ -22,7 +22,6 @@ from functools import lru_cache, partial
 from http import HTTPStatus
 from typing import cast
 
-from concordance.hub.answering.reading import ReadRequest
 from concordance.hub.http.bodies import Caller, Response, as_problem
 from concordance.hub.http.parsing import BodyParser, Head, HeadParser
 from concordance.hub.http.sharing import ConnectionBudget, HandshakeQueue, WorkQueue
@@ -67,11 +66,9 @@ class Shared:
 class Connection(asyncio.BufferedProtocol):
     """Serves one caller's requests in order. `context` is None for plain HTTP."""
 
-    reading: ReadRequest | None = None
-
     def __init__(self, shared: Shared, address: str, context: ssl.SSLContext | None) -> None:
         self._shared = shared
-        self.address = address
+        self._address = address
         self._context = context
         self._loop = asyncio.get_running_loop()
         self._token_name: str | None = None
@@ -92,7 +89,6 @@ class Connection(asyncio.BufferedProtocol):
         self._has_hung_up = False  # nothing more will be received
         self._is_ending = False  # nothing more will be sent
         self._deadline_s = time.monotonic() + PATIENCE_S
-        self.is_kept = True  # after its next reply
         self.closed: asyncio.Future[None] = self._loop.create_future()
 
     # What the server and the application call.
@@ -153,7 +149,7 @@ class Connection(asyncio.BufferedProtocol):
             self._queued_s = time.monotonic()
             self._set_reading(False)
             self._account()
-            self._shared.handshakes.add(self.address, self._begin_tls)
+            self._shared.handshakes.add(self._address, self._begin_tls)
         else:
             self._step_soon()
 
@@ -314,9 +310,7 @@ class Connection(asyncio.BufferedProtocol):
             and self._unread <= MAX_REQUEST_BYTES
             and "expect" not in head.headers
         )
-        keep_alive = (
-            head.keep_alive and can_skip_body and self.is_kept and not self._is_last_request
-        )
+        keep_alive = head.keep_alive and can_skip_body and not self._is_last_request
         body = b"" if head.method == "HEAD" else response.body
         self._write(_encode_head(response, keep_alive) + body[:_REPLY_PIECE_BYTES])
         if len(body) > _REPLY_PIECE_BYTES or self._backed_up:
@@ -422,7 +416,7 @@ class Connection(asyncio.BufferedProtocol):
 
     @property
     def _owner(self) -> str:
-        return self._token_name or self.address
+        return self._token_name or self._address
 
     @property
     def _budget(self) -> ConnectionBudget:

@@ -82,10 +82,6 @@ class Routes:
         response = await self._respond(head, caller)
         return replace(response, headers={**(response.headers or {}), **allowed})
 
-    def count_shed(self, count: int) -> None:
-        """Counts questions that a front refused as `overloaded`."""
-        self._metrics.refusals.labels("overloaded").inc(count)
-
     async def _respond(self, head: Head, caller: Caller) -> Response:
         for route in self._routes:
             if match := route.path.fullmatch(head.path):

@@ -128,41 +128,29 @@ class WorkQueue(_Turns):
             self._wake()
 
 
-class PlacesQueue(_Turns):
-    """Runs a step whenever a place is free. The step may then call `take_place` once."""
-
-    def __init__(self, places: int) -> None:
-        super().__init__()
-        self._free = places
-
-    def take_place(self) -> None:
-        """Holds a place until `free_place`."""
-        self._free -= 1
-
-    def free_place(self) -> None:
-        """Gives a place back, and lets the next step have it."""
-        self._free += 1
-        self._wake()
-
-    def _wake(self) -> None:
-        while self._waiting and self._free:
-            self._take()()
-
-
-class HandshakeQueue(PlacesQueue):
+class HandshakeQueue(_Turns):
     """Keeps the costly part of TLS handshakes off the event loop. OpenSSL needs no GIL for it.
 
     A step runs when the threads have room, and may then call `in_thread` once.
     """
 
     def __init__(self) -> None:
+        super().__init__()
         threads = min(max((os.cpu_count() or 1) // 2, 1), _MOST_HANDSHAKE_THREADS)
-        super().__init__(threads * _HANDSHAKES_PER_THREAD)
         self._threads = ThreadPoolExecutor(threads, "handshakes")
+        self._room = threads * _HANDSHAKES_PER_THREAD
 
     def in_thread(self, work: Callable[[], object]) -> asyncio.Future[object]:
         """Runs a handshake's computing in a thread, which takes one place until it ends."""
-        self.take_place()
+        self._room -= 1
         done = asyncio.get_running_loop().run_in_executor(self._threads, work)
-        done.add_done_callback(lambda _: self.free_place())
+        done.add_done_callback(self._finished)
         return done
+
+    def _finished(self, done: asyncio.Future[object]) -> None:
+        self._room += 1
+        self._wake()
+
+    def _wake(self) -> None:
+        while self._waiting and self._room:
+            self._take()()

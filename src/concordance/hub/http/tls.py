@@ -11,8 +11,6 @@ from concordance.wire.tls import NO_PASSWORD, stamp_of
 
 log = logging.getLogger(__name__)
 
-CERTIFICATE_POLL_S = 1.0
-
 _RECORD_BYTES = 16 << 10
 
 
