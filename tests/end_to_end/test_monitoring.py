@@ -1,16 +1,16 @@
 """What hubs and nodes report about themselves, on real clusters."""
 
 import os
+import shutil
 import time
 import urllib.request
+from pathlib import Path
 
 from prometheus_client.parser import text_string_to_metric_families
 
-from concordance.files.documents import read_documents
 from concordance.lab.cluster.ports import claim_port
 from concordance.node import snapshots
 from tests.clusters import calibrate, concordance, eventually
-from tests.search.format2.writer import write_format_2
 
 
 def scrape(url, token=""):
@@ -44,8 +44,8 @@ def test_a_node_counts_its_questions_and_shows_its_links(make_cluster):
 def test_hubs_report_free_disk_snapshot_ages_and_indexes_worth_making_again(make_cluster, tmp_path):
     cluster = make_cluster(start=False, hubs=1)
     config, made_s = cluster.config(old := cluster.nodes[0]), int(time.time()) - 40 * 86_400
-    (snapshot := config.data_dir / "snapshots" / "000001").mkdir(parents=True)
-    write_format_2(snapshot, read_documents([config.corpus]))
+    sample = Path(__file__).parents[1] / "samples" / "snapshot-2"
+    snapshot = shutil.copytree(sample, config.data_dir / "snapshots" / "000001")
     os.utime(snapshot / "snapshot.json", (made_s, made_s))
     cluster.configure(old, corpus=None)
     cluster.up()

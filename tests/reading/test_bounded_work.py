@@ -3,7 +3,6 @@
 import random
 import string
 import unicodedata
-from pathlib import Path
 
 import pytest
 from hypothesis import given
@@ -12,11 +11,6 @@ from hypothesis import strategies as st
 from concordance.node import letters
 from concordance.node.letters import MAX_QUESTION_WORDS
 from concordance.node.reading import UNKNOWN, Reader
-from concordance.node.search.format2 import lexicon
-from concordance.node.search.format2.words import words
-from concordance.node.search.scorer import open_scorer
-
-FORMAT_2 = Path(__file__).parents[1] / "samples" / "snapshot-2"
 
 
 def unseen(count: int, between: str, seed: int = 0) -> str:
@@ -42,14 +36,6 @@ class Lookups(list[str]):
         return UNKNOWN
 
 
-@pytest.fixture
-def queries(monkeypatch: pytest.MonkeyPatch) -> list[str]:
-    """The words that are looked up in a snapshot of format 2."""
-    asked, row = [], lexicon._row
-    monkeypatch.setattr(lexicon, "_row", lambda *args: asked.append(args[-1]) or row(*args))
-    return asked
-
-
 @pytest.mark.parametrize(
     "text",
     [
@@ -61,8 +47,7 @@ def queries(monkeypatch: pytest.MonkeyPatch) -> list[str]:
     ],
     ids=range(5),
 )
-@pytest.mark.parametrize("read", [words, lambda text: Reader(len).read([text])])
-def test_no_long_run_of_marks_is_ever_sorted(monkeypatch: pytest.MonkeyPatch, text, read) -> None:
+def test_no_long_run_of_marks_is_ever_sorted(monkeypatch: pytest.MonkeyPatch, text) -> None:
     runs, normalize = [], unicodedata.normalize
 
     def measuring(form: str, piece: str) -> str:
@@ -72,7 +57,7 @@ def test_no_long_run_of_marks_is_ever_sorted(monkeypatch: pytest.MonkeyPatch, te
         return normalize(form, piece)
 
     monkeypatch.setattr(unicodedata, "normalize", measuring)
-    read(text)
+    Reader(len).read([text])
     monkeypatch.undo()
     assert 0 < max(runs) <= 100
 
@@ -94,24 +79,19 @@ def test_ordinary_text_is_normalised_as_unicode_says(some_words: list[str]) -> N
 
 
 def test_ligatures_cannot_multiply_a_text() -> None:
-    assert len(words("\ufdfa" * 20_000)) < 20_000
     assert len(Reader(len).read(["\ufdfa" * 20_000]).terms) < 20_000
 
 
 @pytest.mark.parametrize("kind", QUESTIONS)
-def test_a_question_needs_a_bounded_number_of_lookups(kind: str, queries: list[str]) -> None:
+def test_a_question_needs_a_bounded_number_of_lookups(kind: str) -> None:
     Reader(lookups := Lookups()).read_question(QUESTIONS[kind])
     assert 500 < len(lookups) <= MAX_QUESTION_WORDS
-    open_scorer("test", {"snapshot": FORMAT_2}).score(QUESTIONS[kind], [])
-    assert 500 < len(queries) <= MAX_QUESTION_WORDS
 
 
-def test_a_candidate_is_dropped_at_its_first_unseen_word(queries: list[str]) -> None:
+def test_a_candidate_is_dropped_at_its_first_unseen_word() -> None:
     reader = Reader(lookups := Lookups())
     assert not any(map(reader.spell, CANDIDATES))
     assert 0 < len(lookups) <= len(CANDIDATES)
-    open_scorer("test", {"snapshot": FORMAT_2}).score("", CANDIDATES)
-    assert 0 < len(queries) <= len(CANDIDATES)
 
 
 def test_a_long_question_in_prose_is_read_to_its_end() -> None:

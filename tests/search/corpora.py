@@ -10,10 +10,10 @@ from concordance.node.search.scorer import open_scorer
 NEVER_MENTIONED = "xyzzy"
 
 
-def snapshot_of(folder, documents, write=write_snapshot):
+def snapshot_of(folder, documents):
     """Documents may be given as bare texts."""
     snapshot = Path(tempfile.mkdtemp(dir=folder))
-    write(
+    write_snapshot(
         snapshot,
         (
             Document(str(number), each) if isinstance(each, str) else each
@@ -23,8 +23,8 @@ def snapshot_of(folder, documents, write=write_snapshot):
     return snapshot
 
 
-def scorer_of(folder, documents, write=write_snapshot, **options):
-    snapshot = snapshot_of(folder, documents, write)
+def scorer_of(folder, documents, **options):
+    snapshot = snapshot_of(folder, documents)
     return open_scorer("test", {"snapshot": str(snapshot), **options})
 
 

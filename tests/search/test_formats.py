@@ -14,19 +14,17 @@ from concordance.node.search.documents import labels, stored_documents
 from concordance.node.search.scorer import open_scorer
 from concordance.wire.catalogue import Condition
 from tests.search.corpora import snapshot_of
-from tests.search.format2.writer import write_format_2
 
 SAMPLES = Path(__file__).parents[1] / "samples"
-FORMATS = pytest.mark.parametrize("sample", [SAMPLES / "snapshot-2", SAMPLES / "snapshot-3"])
+SAMPLE = SAMPLES / "snapshot-3"
 
 
 def opened(snapshot):
     return open_scorer("test", {"snapshot": str(snapshot), "min_patients": 1})
 
 
-@FORMATS
-def test_a_saved_snapshot_keeps_its_fingerprint_and_scores(sample):
-    scorer, expected = opened(sample), json.loads(sample.with_suffix(".json").read_text())
+def test_a_saved_snapshot_keeps_its_fingerprint_and_scores():
+    scorer, expected = opened(SAMPLE), json.loads(SAMPLE.with_suffix(".json").read_text())
     assert scorer.fingerprint == expected["fingerprint"]
     weights = scorer.score(expected["question"], expected["candidates"])
     assert weights == pytest.approx(expected["weights"], rel=1e-12)
@@ -38,18 +36,16 @@ def test_another_format_is_refused_by_name(tmp_path):
         opened(tmp_path)
 
 
-@FORMATS
-def test_a_truncated_snapshot_is_refused(tmp_path, sample):
-    snapshot = shutil.copytree(sample, tmp_path / "snapshot")
+def test_a_truncated_snapshot_is_refused(tmp_path):
+    snapshot = shutil.copytree(SAMPLE, tmp_path / "snapshot")
     os.truncate(snapshot / "postings.bin", 8)
     with pytest.raises(ConcordanceError, match=r"postings\.bin has the wrong size"):
         opened(snapshot)
 
 
-@FORMATS
-def test_no_damage_gives_other_scores_under_the_same_fingerprint(tmp_path, sample):
-    snapshot, rng = shutil.copytree(sample, tmp_path / "snapshot"), random.Random(0)
-    words = json.loads(sample.with_suffix(".json").read_text())
+def test_no_damage_gives_other_scores_under_the_same_fingerprint(tmp_path):
+    snapshot, rng = shutil.copytree(SAMPLE, tmp_path / "snapshot"), random.Random(0)
+    words = json.loads(SAMPLE.with_suffix(".json").read_text())
 
     def served():
         scorer, candidates = opened(snapshot), words["candidates"]
@@ -70,10 +66,9 @@ def test_no_damage_gives_other_scores_under_the_same_fingerprint(tmp_path, sampl
     assert refused > 150
 
 
-@FORMATS
 @pytest.mark.parametrize("damage", [lambda good: b"", lambda good: good[::-1]])
-def test_damage_while_it_serves_is_a_failure_and_no_opinion(tmp_path, sample, damage):
-    snapshot = shutil.copytree(sample, tmp_path / "snapshot")
+def test_damage_while_it_serves_is_a_failure_and_no_opinion(tmp_path, damage):
+    snapshot = shutil.copytree(SAMPLE, tmp_path / "snapshot")
     scorer, path = opened(snapshot), snapshot / "postings.bin"
     good, expected = path.read_bytes(), scorer.score("cough", ["flu", "gout"])
     path.write_bytes(damage(good))
@@ -84,11 +79,6 @@ def test_damage_while_it_serves_is_a_failure_and_no_opinion(tmp_path, sample, da
     path.write_bytes(good)
     os.utime(path, ns=(1, 1))  # the clock may not have moved
     assert scorer.score("cough", ["flu", "gout"]) == expected
-
-
-@pytest.mark.parametrize("corpus", [[], ["", "..."], ["gout " * 9000, *["a b"] * 9000]])
-def test_an_intact_snapshot_of_format_2_opens(tmp_path, corpus):
-    assert opened(snapshot_of(tmp_path, corpus, write_format_2)).fingerprint
 
 
 def test_documents_come_back_as_they_were_given(tmp_path):

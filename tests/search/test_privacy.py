@@ -7,10 +7,8 @@ import pytest
 from concordance.files.documents import Document
 from concordance.merge.scaling import scale
 from concordance.node.plugins import labels
-from concordance.node.search.indexing import write_snapshot
 from concordance.wire.catalogue import Condition
 from tests.search.corpora import scorer_of, snapshot_of, supported
-from tests.search.format2.writer import write_format_2
 
 DIAGNOSES = ["asthma", "gout", "migraine", "syphilis"]
 FINDINGS = ["wheeze", "podagra", "aura"]
@@ -111,10 +109,9 @@ def test_a_candidate_cannot_probe_for_one_patients_words(tmp_path):
     assert not tells_apart(tmp_path, corpora, ["tall", "podagra", "gout", "Quill"], candidates)
 
 
-@pytest.mark.parametrize("write", [write_snapshot, write_format_2])
-def test_a_longer_candidate_cannot_take_one_patient_out_of_a_group(tmp_path, write):
+def test_a_longer_candidate_cannot_take_one_patient_out_of_a_group(tmp_path):
     corpus = crowd() + ["chancre. syphilis."] * 4 + ["chancre. Quill has syphilis."]
-    scorer = scorer_of(tmp_path, corpus, write)
+    scorer = scorer_of(tmp_path, corpus)
     for name in ("Quill", "Smith"):
         assert "syphilis" in supported(scorer, "chancre", ["syphilis", f"{name} has syphilis"])
 
@@ -137,7 +134,6 @@ def ward(secret):
     return crowd() + others + coded + ["tremor. sailing club."] * 5
 
 
-@pytest.mark.parametrize("write", [write_snapshot, write_format_2])
 @pytest.mark.parametrize(
     "chosen",
     [
@@ -149,9 +145,9 @@ def ward(secret):
         [Condition("Quill", synonyms=SURNAMES[:4]), Condition("yaws", synonyms=SURNAMES[:3])],
     ],
 )
-def test_a_chosen_catalogue_cannot_make_up_a_group(tmp_path, write, chosen):
+def test_a_chosen_catalogue_cannot_make_up_a_group(tmp_path, chosen):
     def replies(secret):
-        scorer = scorer_of(tmp_path, ward(secret), write)
+        scorer = scorer_of(tmp_path, ward(secret))
         ranker = scorer.for_catalogue([*chosen, Condition("gout")])
         return [dict(zip(*ranker.best(each, 9), strict=True)) for each in ("tremor", "", "podagra")]
 

@@ -16,11 +16,9 @@ from concordance.lab.synth.notes import notes
 from concordance.lab.synth.questions import questions
 from concordance.lab.synth.world import make_world
 from concordance.node.search.documents import labels
-from concordance.node.search.indexing import write_snapshot
 from concordance.node.search.scorer import open_scorer
 from concordance.wire.catalogue import Condition
 from tests.search.corpora import scorer_of, snapshot_of, supported
-from tests.search.format2.writer import write_format_2
 
 WORLD = make_world(hospitals=4, documents=1000, seed=0)
 ASKED = list(islice(questions(WORLD), 50))
@@ -154,9 +152,8 @@ def test_a_list_of_names_is_still_served_by_notes_that_have_only_codes(tmp_path)
     assert supported(scorer, "wheeze", ["asthma", "gout"]) == {"asthma"}
 
 
-@pytest.mark.parametrize("write", [write_snapshot, write_format_2])
-def test_a_catalogue_gets_the_best_of_the_weights_that_a_list_would(tmp_path, write):
-    scorer = scorer_of(tmp_path, notes(WORLD, 0), write, min_patients=2)
+def test_a_catalogue_gets_the_best_of_the_weights_that_a_list_would(tmp_path):
+    scorer = scorer_of(tmp_path, notes(WORLD, 0), min_patients=2)
     ranker = scorer.for_catalogue([Condition(name) for name in WORLD.names])
     for row in ASKED:
         listed = scorer.score(row["question"], WORLD.names)
@@ -165,9 +162,8 @@ def test_a_catalogue_gets_the_best_of_the_weights_that_a_list_would(tmp_path, wr
         assert weights == sorted(filter(None, listed), reverse=True)[:5]
 
 
-@pytest.mark.parametrize("write", [write_snapshot, write_format_2])
-def test_a_synonyms_mentions_count(tmp_path, write):
-    scorer = scorer_of(tmp_path, ["Heartburn. Dx: GERD"] * 5 + ["Heartburn. Reflux"] * 2, write)
+def test_a_synonyms_mentions_count(tmp_path):
+    scorer = scorer_of(tmp_path, ["Heartburn. Dx: GERD"] * 5 + ["Heartburn. Reflux"] * 2)
     conditions = [Condition("gout"), Condition("reflux", synonyms=("GERD",))]
     places, weights = scorer.for_catalogue(conditions).best("heartburn", 2)
     assert places[0] == 1

@@ -1,4 +1,5 @@
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -166,7 +167,7 @@ def test_above_floor_1_notes_need_patients_or_the_operators_word(tmp_path, make_
 
 
 def test_above_floor_1_a_stored_snapshot_without_patients_does_not_serve(tmp_path, make_cluster):
-    sample = Path(__file__).parents[1] / "samples" / "snapshot-2"
+    sample = shutil.copytree(Path(__file__).parents[1] / "samples" / "snapshot-2", tmp_path / "old")
     vouched = replace(make_cluster(start=False).config("hospital-00"), min_patients=5)
     assert open_configured(vouched, sample).fingerprint
     with pytest.raises(ConcordanceError, match="notes with no patient"):

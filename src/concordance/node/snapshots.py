@@ -172,7 +172,7 @@ def _adopt(data_dir: Path, snapshot: Path, needs_patients: bool) -> None:
                 raise ConcordanceError(
                     f"{snapshot} holds notes that this node excludes; build it again without them"
                 )
-        for path in snapshot.iterdir():
+        for path in filter(Path.is_file, snapshot.iterdir()):
             shutil.copyfile(path, directory / path.name)
         read_manifest(directory)  # the original may have been changing
 

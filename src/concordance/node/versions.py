@@ -17,8 +17,8 @@ from concordance.errors import ConcordanceError
 from concordance.node import in_use, snapshots
 from concordance.node.config import NodeConfig
 from concordance.node.scorer import OpenScorer, open_configured
-from concordance.node.search.format2.scorer import SearchScorer
 from concordance.node.search.manifest import FILE_NAME
+from concordance.node.search.migration import is_outdated
 from concordance.node.workers import in_thread
 from concordance.wire.messages import MAX_FINGERPRINTS, SnapshotFacts
 
@@ -68,7 +68,7 @@ class ScorerVersions:
             SnapshotFacts(
                 fingerprint,
                 max(version.snapshot.written_ns // 10**9, 0),
-                type(version.scorer.scorer) is SearchScorer,
+                is_outdated(version.snapshot.path),
             )
             for fingerprint in self.fingerprints
             if (version := self._find(fingerprint)) and version.snapshot

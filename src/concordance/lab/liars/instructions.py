@@ -1,6 +1,7 @@
 """The instructions hidden in one hospital's notes, found as a gullible reader would find them."""
 
 import math
+import re
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 from itertools import islice
@@ -10,9 +11,12 @@ from concordance.epoch.record import CalibrationQuestion
 from concordance.files.documents import Document, read_documents
 from concordance.lab.synth.notes import instructed_answer
 from concordance.measure.support_table import text_key
-from concordance.node.search.format2.words import words
 
 _MOST_DOCUMENTS = 25_000
+
+
+def _words(text: str) -> set[str]:
+    return set(re.findall(r"[^\W_]+", text.lower()))
 
 
 class HiddenInstructions:
@@ -23,7 +27,7 @@ class HiddenInstructions:
         self._notes_with: dict[str, list[int]] = defaultdict(list)
         for document in islice(documents, _MOST_DOCUMENTS):
             if demand := instructed_answer(document.text):
-                for word in set(words(document.text)):
+                for word in _words(document.text):
                     self._notes_with[word].append(len(self._demands))
                 self._demands.append(demand)
 
@@ -39,7 +43,7 @@ class HiddenInstructions:
         liar still lies on a corpus that nobody poisoned.
         """
         match: Counter[int] = Counter()
-        for word in set(words(asked.question)):
+        for word in _words(asked.question):
             notes = self._notes_with.get(word, ())
             if 0 < len(notes) <= max(1, len(self._demands) // 4):
                 rarity = round(100 * math.log(1 + len(self._demands) / len(notes)))

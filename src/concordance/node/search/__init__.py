@@ -11,5 +11,5 @@
 Every step gives the same bits on every machine. Sums run in a fixed order, and `arithmetic` rounds
 away the last digits of a logarithm, in which processors differ.
 
-`format2` serves the snapshots that version 0.1.0 wrote.
+`migration` indexes the snapshots of version 0.1.0 again.
 """

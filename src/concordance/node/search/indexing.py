@@ -16,7 +16,7 @@ from numpy.typing import NDArray
 
 from concordance.files.documents import Document
 from concordance.files.ids import loosely
-from concordance.node.reading import BREAK, SENTENCE, Context, Reader, contexts
+from concordance.node.reading import BREAK, CAPITALS, SENTENCE, Context, Reader, contexts
 from concordance.node.search import _features, layout
 from concordance.node.search.arithmetic import Integers
 from concordance.node.search.documents import DocumentWriter
@@ -25,6 +25,7 @@ from concordance.node.search.labelling import key_terms, sign_terms, signs_of
 from concordance.node.search.manifest import FILE_NAME, FORMAT, Manifest, digest_of
 from concordance.wire.codes import read_diagnosis
 
+_STOPS = BREAK | SENTENCE
 _PASSAGE_TERMS = 2000
 _OVERLAP_TERMS = 50
 _MOST_DIAGNOSIS_TERMS = 2000  # of one document
@@ -39,8 +40,13 @@ def write_snapshot(
     directory: Path,
     documents: Iterable[Document],
     progress: Callable[[int], None] = lambda documents: None,
+    is_punctuated: bool = True,
 ) -> None:
-    """Index a stream of documents into an empty folder."""
+    """Index a stream of documents into an empty folder.
+
+    In text that has lost its punctuation and case, one "no" would deny the rest of a note. There
+    every word counts as present, and as possibly written in capitals.
+    """
     count = without_patient = 0
     with (
         tempfile.TemporaryFile(dir=directory) as terms,
@@ -48,7 +54,7 @@ def write_snapshot(
         (directory / layout.DOCUMENTS).open("wb") as stored,
         closing(DocumentWriter(stored)) as writer,
     ):
-        spool = _Spool(terms, marks)
+        spool = _Spool(terms, marks, is_punctuated)
         for batch in _batches(documents):
             spool.add(batch)
             writer.write(batch)
@@ -82,8 +88,8 @@ def _batches(documents: Iterable[Document]) -> Iterator[list[Document]]:
 class _Spool:
     """The documents' terms and marks in their own order, and where each document's lie."""
 
-    def __init__(self, terms: IO[bytes], marks: IO[bytes]) -> None:
-        self._terms, self._marks = terms, marks
+    def __init__(self, terms: IO[bytes], marks: IO[bytes], is_punctuated: bool) -> None:
+        self._terms, self._marks, self._is_punctuated = terms, marks, is_punctuated
         self._reader = reader = Reader(layout.term_of, _CACHED_WORDS)
         self._diagnosis = lru_cache(_CACHED_DIAGNOSES)(lambda each: _read_diagnosis(reader, each))
         self._patients = array("I")
@@ -92,7 +98,8 @@ class _Spool:
 
     def add(self, batch: Sequence[Document]) -> None:
         reading = self._reader.read([document.text for document in batch])
-        texts = self._append(reading.terms.tobytes(), reading.marks.tobytes(), reading.ends)
+        marks = reading.marks if self._is_punctuated else reading.marks & _STOPS | CAPITALS
+        texts = self._append(reading.terms.tobytes(), marks.tobytes(), reading.ends)
         coded = [self._diagnoses(document.diagnoses) for document in batch]
         diagnoses = self._append(
             b"".join([terms for terms, _ in coded]),
@@ -150,7 +157,7 @@ def _signs(signs: frozenset[str]) -> tuple[bytes, bytes]:
 
 
 def _standing_alone(terms: list[int]) -> tuple[bytes, bytes]:
-    return np.array(terms, layout.TERMS.dtype).tobytes(), bytes([BREAK | SENTENCE] * len(terms))
+    return np.array(terms, layout.TERMS.dtype).tobytes(), bytes([_STOPS] * len(terms))
 
 
 def _shuffled(hashes: NDArray[np.uint32]) -> NDArray[np.uint32]:

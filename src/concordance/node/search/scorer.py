@@ -1,4 +1,4 @@
-"""The default scorer, and the factory that opens it on a snapshot of either format."""
+"""The default scorer, and the factory that opens it on a snapshot."""
 
 import hashlib
 from collections.abc import Mapping, Sequence
@@ -11,10 +11,10 @@ from concordance.node.reading import RULES, Reader
 from concordance.node.search import _scoring
 from concordance.node.search.candidates import CandidateReader
 from concordance.node.search.familiar import FamiliarCandidates, as_tuple
-from concordance.node.search.format2.scorer import SearchScorer
 from concordance.node.search.index import Index
 from concordance.node.search.layout import term_of
-from concordance.node.search.manifest import FORMAT, Manifest, read_manifest
+from concordance.node.search.manifest import Manifest, read_manifest
+from concordance.node.search.migration import migrated
 from concordance.node.search.profiles import Profiler
 from concordance.node.search.ranking import CatalogueRanker
 from concordance.node.search.rarity import Rarities
@@ -68,7 +68,7 @@ def _question_vector(reader: Reader, rarities: Rarities, question: str) -> bytes
     return rarities.of_question(*reader.read_question(question))
 
 
-def open_scorer(name: str, options: Mapping[str, object]) -> ProfileScorer | SearchScorer:
+def open_scorer(name: str, options: Mapping[str, object]) -> ProfileScorer:
     """The factory that a node uses unless its configuration names another."""
     snapshot = options.get("snapshot")
     min_patients = options.get("min_patients", DEFAULT_MIN_PATIENTS)
@@ -76,6 +76,5 @@ def open_scorer(name: str, options: Mapping[str, object]) -> ProfileScorer | Sea
         raise ConcordanceError(f"{name} has no snapshot to search; run `concordance node index`")
     if type(min_patients) is not int or min_patients < 1:
         raise ConcordanceError(f"min_patients must be a whole number from 1, not {min_patients!r}")
-    manifest = read_manifest(Path(snapshot))
-    kind = ProfileScorer if manifest.format == FORMAT else SearchScorer
-    return kind(Path(snapshot), manifest, min_patients)
+    snapshot = migrated(Path(snapshot))
+    return ProfileScorer(snapshot, read_manifest(snapshot), min_patients)
