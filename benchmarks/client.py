@@ -1,9 +1,10 @@
 """The Python client's processor time for one question, at a steady rate.
 
-    python benchmarks/client.py [--rate 300] [--seconds 10] [CASE...]
+    python benchmarks/client.py [--rate 300] [--seconds 10] [--hubs 3] [CASE...]
 
-Three stand-in hubs run in another process and reply over HTTPS after 5 ms, so only the client is
-timed. Arrivals are Poisson. The time that pacing takes by itself is measured first, and taken off.
+Stand-in hubs run in another process and reply over HTTPS after 5 ms, so only the client is timed.
+Arrivals are Poisson. The time that pacing takes by itself is measured first, and taken off.
+In `no-epoch` the hubs refuse for the first half of the run. In `dead` and `paused` none replies.
 """
 
 import argparse
@@ -16,15 +17,16 @@ import socket
 import ssl
 import subprocess
 import tempfile
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import uvloop
 
 from concordance import AsyncClient, Client
-from concordance.client.errors import EpochNotReady
+from concordance.client.errors import EpochNotReady, Unreachable
 from concordance.client.profile import Profile
 
 QUESTION = "fever, productive cough and pleuritic chest pain for three days " * 3
@@ -104,7 +106,7 @@ def pace_threads(ask, count, rate_per_s):
 
 async def with_async_client(profile, count, rate_per_s, candidates, ready_s=None):
     async def ask():
-        with suppress(EpochNotReady):
+        with suppress(EpochNotReady, Unreachable):
             return await client.ask(QUESTION, candidates)
 
     async with AsyncClient(profile) as client:
@@ -124,11 +126,35 @@ def with_blocking_client(profile, count, rate_per_s):
     return cpu_s - 4 * pacing_s, answers
 
 
+def in_outage(profile, count, rate_per_s, is_listening):
+    with ExitStack() as stack:
+        ports = [stack.enter_context(socket.socket()) for _ in profile.hubs]
+        for each in ports:
+            each.bind(("127.0.0.1", 0))
+            if is_listening:
+                each.listen(4096)
+        profile = Profile(urls_of(ports), "token", None, profile.ca_file)
+        return asyncio.run(with_async_client(profile, count, rate_per_s, None))
+
+
+def urls_of(listeners):
+    return [f"https://127.0.0.1:{each.getsockname()[1]}" for each in listeners]
+
+
+def note_busiest(cores):
+    while True:
+        before_s = time.process_time()
+        time.sleep(1)
+        cores.append(time.process_time() - before_s)
+
+
 CASES = {
     "async": lambda terms, _: asyncio.run(with_async_client(*terms, None)),
     "uvloop": lambda terms, _: uvloop.run(with_async_client(*terms, None)),
     "list": lambda terms, _: asyncio.run(with_async_client(*terms, LIST)),
     "no-epoch": lambda terms, ready_s: asyncio.run(with_async_client(*terms, None, ready_s)),
+    "dead": lambda terms, _: in_outage(*terms, is_listening=False),
+    "paused": lambda terms, _: in_outage(*terms, is_listening=True),
     "blocking": lambda terms, _: with_blocking_client(*terms),
 }
 
@@ -138,6 +164,7 @@ def main():
     parser.add_argument("cases", nargs="*", default=list(CASES), help=", ".join(CASES))
     parser.add_argument("--rate", type=float, default=300)
     parser.add_argument("--seconds", type=float, default=10)
+    parser.add_argument("--hubs", type=int, default=3)
     options = parser.parse_args()
     count = int(options.rate * options.seconds)
     with tempfile.TemporaryDirectory() as folder:
@@ -147,16 +174,18 @@ def main():
         )
         names = ["-addext", "subjectAltName=IP:127.0.0.1", "-keyout", pem, "-out", pem]
         subprocess.run([*command.split(), *names], check=True, capture_output=True)
-        listeners = [socket.create_server(("127.0.0.1", 0)) for _ in range(3)]
+        listeners = [socket.create_server(("127.0.0.1", 0)) for _ in range(options.hubs)]
         ready_s = multiprocessing.Value("d", 0.0, lock=False)
         multiprocessing.Process(target=serve, args=[listeners, pem, ready_s], daemon=True).start()
-        urls = [f"https://127.0.0.1:{each.getsockname()[1]}" for each in listeners]
+        threading.Thread(target=note_busiest, args=[cores := []], daemon=True).start()
         for case in options.cases:
-            terms = Profile(urls, "token", None, pem), count, options.rate
+            cores.clear()
+            terms = Profile(urls_of(listeners), "token", None, pem), count, options.rate
             cpu_s, answers = CASES[case](terms, ready_s)
             answered = sum(each is not None and len(each.answers) == 3 for each in answers)
             print(
-                f"{case}: {1e6 * cpu_s / count:.0f} µs a question, {answered} of {count} answered"
+                f"{case}: {1e6 * cpu_s / count:.0f} µs a question, {answered} of {count} answered, "
+                f"{max(cores):.2f} cores in the busiest second"
             )
 
 

@@ -74,10 +74,10 @@ class ScriptedHub:
 
 
 @asynccontextmanager
-async def scripted(tls=None, ca_file=None):
+async def scripted(tls=None, ca_file=None, count=3):
     """Gives a client and its hubs."""
     async with AsyncExitStack() as stack:
-        hubs = [ScriptedHub() for _ in range(3)]
+        hubs = [ScriptedHub() for _ in range(count)]
         for hub in hubs:
             await hub.start(tls)
             stack.push_async_callback(hub.kill)

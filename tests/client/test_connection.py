@@ -53,6 +53,7 @@ CHUNKED = b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n2\r\non\r\n"
         ([b"HTTP/1.1 102 Processing\r\n\r\n", 0.01, ok(b"one")], True),
         ([ok(b"one", b"Connection: close\r\n")], False),
         ([ok(b"one"), 0.01, b"HTTP/1.1 408 Timeout\r\nContent-Length: 0\r\n\r\n"], False),
+        ([ok(b"one") + ok(b"no")], False),
         ([ok(b"one"), 0.01, None], False),
         ([b"HTTP/1.0 200 OK\r\n\r\non", 0.01, b"e", None], False),
     ],
@@ -71,7 +72,7 @@ def test_each_question_gets_its_own_reply(script, is_reused):
 
 @pytest.mark.parametrize(
     "script",
-    [[None], [ok(b"one")[:-1], None], [CHUNKED, None], [b"SSH-2.0\r\n"], [ok(b"one") + ok(b"no")]],
+    [[None], [ok(b"one")[:-1], None], [CHUNKED, None], [b"SSH-2.0\r\n"]],
 )
 def test_a_broken_reply_is_a_failure_and_the_question_is_not_sent_again(script):
     async def run():
@@ -113,7 +114,7 @@ def test_a_hub_given_by_number_is_reached_while_the_programs_own_threads_are_all
 def test_a_connection_that_cannot_even_be_tried_is_a_failure_at_once(monkeypatch):
     """As when no thread can be started to look a name up."""
 
-    async def no_thread(*_):
+    async def no_thread(*_, **__):
         raise RuntimeError("can't start new thread")
 
     async def run():
@@ -121,5 +122,5 @@ def test_a_connection_that_cannot_even_be_tried_is_a_failure_at_once(monkeypatch
             with pytest.raises(NotSent, match="can't start new thread"):
                 await ask()
 
-    monkeypatch.setattr("concordance.client.transport.open_socket", no_thread)
+    monkeypatch.setattr("aiohappyeyeballs.start_connection", no_thread)
     asyncio.run(run())

@@ -1,12 +1,13 @@
 """A client must not answer a busy pool with a storm of TLS handshakes."""
 
 import asyncio
+from contextlib import asynccontextmanager
+from types import SimpleNamespace
 
 import pytest
 
-from concordance.client import pool as pool_module
-from concordance.client import transport as transport_module
-from concordance.client.pool import FIRST_CONNECTIONS
+from concordance.client import pacing
+from concordance.client.pacing import FIRST_CONNECTIONS
 from concordance.client.transport import Request, Transport
 
 QUESTION, PROBE = Request("POST", "/v1/answers"), Request("GET", "/health/live")
@@ -22,59 +23,42 @@ class Held(Transport):
         self.inside = self.most = 0
         self.status = 200
         self.let_go, self.all_inside = asyncio.Event(), asyncio.Event()
-        monkeypatch.setattr(transport_module, "_connect", self.connect)
+        monkeypatch.setattr("aiohttp.ClientSession.request", self.request)
 
-    async def connect(self, url, tls, proxy, connection):
-        connection.connection_made(Wire(self, connection))
-
-    async def reply(self, connection, message):
-        if message.startswith(b"POST") and self.status == 200:
+    @asynccontextmanager
+    async def request(self, method, *_, **__):
+        if method == "POST" and self.status == 200:
             self.inside += 1
             self.most = max(self.most, self.inside)
             if self.inside == CALLS:
                 self.all_inside.set()
             await self.let_go.wait()
             self.inside -= 1
-        connection.data_received(b"HTTP/1.1 %d \r\nContent-Length: 0\r\n\r\n" % self.status)
+        yield SimpleNamespace(status=self.status, read=lambda: asyncio.sleep(0, b""))
 
     async def burst(self):
         calls = asyncio.gather(*(self.exchange(URL, QUESTION) for _ in range(CALLS)))
-        for _ in range(3):  # to ask, to connect, and to write
-            await asyncio.sleep(0)
+        await asyncio.sleep(0)
         return calls
 
 
-class Wire:
-    def __init__(self, held, connection):
-        self.held, self.connection = held, connection
-
-    def write(self, message):
-        self.replying = asyncio.create_task(self.held.reply(self.connection, message))
-
-    def is_closing(self):
-        return False
-
-    def abort(self):
-        self.replying.cancel()
-
-
 def test_a_burst_shares_the_first_connections_and_a_probe_passes_it(monkeypatch):
-    monkeypatch.setattr(pool_module, "NEW_CONNECTION_EVERY_S", 3600)
+    monkeypatch.setattr(pacing, "NEW_CONNECTION_EVERY_S", 3600)
 
     async def scenario():
         transport = Held(monkeypatch)
         calls = await transport.burst()
         assert await asyncio.wait_for(transport.exchange(URL, PROBE), 30) == (200, b"")
-        assert transport.most == FIRST_CONNECTIONS + 1  # the probe's connection is used again
+        assert transport.most == FIRST_CONNECTIONS
         transport.let_go.set()
         assert len(await calls) == CALLS
-        assert transport.most == FIRST_CONNECTIONS + 1
+        assert transport.most == FIRST_CONNECTIONS
 
     asyncio.run(scenario())
 
 
 def test_slow_answers_get_a_connection_each_in_time(monkeypatch):
-    monkeypatch.setattr(pool_module, "NEW_CONNECTION_EVERY_S", 0.001)
+    monkeypatch.setattr(pacing, "NEW_CONNECTION_EVERY_S", 0.001)
 
     async def scenario():
         transport = Held(monkeypatch)
@@ -90,12 +74,12 @@ def test_slow_answers_get_a_connection_each_in_time(monkeypatch):
 def test_the_limit_falls_again_when_its_connections_are_gone(monkeypatch, ending):
     async def scenario():
         transport = Held(monkeypatch)
-        monkeypatch.setattr(pool_module, "NEW_CONNECTION_EVERY_S", 0.001)
+        monkeypatch.setattr(pacing, "NEW_CONNECTION_EVERY_S", 0.001)
         calls = await transport.burst()
         await asyncio.wait_for(transport.all_inside.wait(), 30)
-        monkeypatch.setattr(pool_module, "NEW_CONNECTION_EVERY_S", 3600)
+        monkeypatch.setattr(pacing, "NEW_CONNECTION_EVERY_S", 3600)
         if ending == "idle":
-            monkeypatch.setattr(pool_module, "KEEP_ALIVE_S", 0)
+            monkeypatch.setattr(pacing, "KEEP_ALIVE_S", 0)
             transport.let_go.set()
         else:
             calls.cancel()
@@ -109,8 +93,8 @@ def test_the_limit_falls_again_when_its_connections_are_gone(monkeypatch, ending
 
 
 def test_no_connection_is_added_just_after_a_refusal(monkeypatch):
-    monkeypatch.setattr(pool_module, "NEW_CONNECTION_EVERY_S", 0.001)
-    monkeypatch.setattr(pool_module, "PAUSE_AFTER_OVERLOAD_S", 3600)
+    monkeypatch.setattr(pacing, "NEW_CONNECTION_EVERY_S", 0.001)
+    monkeypatch.setattr(pacing, "PAUSE_AFTER_OVERLOAD_S", 3600)
 
     async def scenario():
         transport = Held(monkeypatch)

@@ -2,6 +2,7 @@ import asyncio
 import time
 
 from concordance.client.epoch_queue import EpochQueue
+from tests.client.scripted_hub import problem
 
 
 def released(prepare, epoch=1):
@@ -9,10 +10,11 @@ def released(prepare, epoch=1):
 
     async def run():
         queue, give_up_s = EpochQueue(), time.monotonic() + 1
-        calls = asyncio.gather(*(queue.wait(epoch, give_up_s) for _ in range(200)))
+        waits = [queue.wait(epoch, give_up_s, problem("epoch_not_ready")) for _ in range(200)]
+        calls = asyncio.gather(*waits, return_exceptions=True)
         await asyncio.sleep(0.001)
         prepare(queue)
-        return sum(await calls)
+        return (await calls).count(None)
 
     return asyncio.run(run())
 

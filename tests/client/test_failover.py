@@ -7,7 +7,7 @@ import inspect
 import pytest
 
 import concordance
-from concordance.client import errors, hubs, liveness
+from concordance.client import asynchronous, errors, hubs, liveness
 from concordance.wire import api
 from tests.client.scripted_hub import answer, problem, scripted, status
 
@@ -279,3 +279,65 @@ async def test_questions_for_an_epoch_that_never_comes_hold_up_no_others(client,
     assert sum(calls(three)) - before < len(hopeless)
     for task in hopeless:
         task.cancel()
+
+
+@with_hubs
+async def test_a_question_that_waited_out_its_time_is_not_sent(client, three, patient, monkeypatch):
+    for each in three:
+        each.reply = problem("epoch_not_ready")
+    first = [asyncio.create_task(client.ask("first", ["a"])) for _ in range(200)]
+    while sum(calls(three)) < 3 * len(first) + 3:
+        await asyncio.sleep(0.01)
+    monkeypatch.setattr(asynchronous, "_EPOCH_WAIT_S", 0.01)
+    with pytest.raises(errors.EpochNotReady, match="why"):
+        await client.ask("later", ["a"])
+    assert {body["question"] for each in three for body in each.calls} == {"first"}
+    for task in first:
+        task.cancel()
+
+
+@with_hubs
+async def test_questions_are_held_back_while_every_hub_hangs(client, three):
+    sent, exchange = [], client._hubs.transport.exchange
+    client._hubs.transport.exchange = lambda url, call: sent.append(call) or exchange(url, call)
+    for each in three:
+        each.running.clear()
+    asked = [asyncio.create_task(client.ask("first", ["a"]))]
+    while not all(hub.silent for hub in client._hubs._hubs):
+        await asyncio.sleep(0.01)
+    asked += [asyncio.create_task(client.ask("later", ["a"])) for _ in range(50)]
+    await asyncio.sleep(0.1)
+    assert not [call for call in sent if b"later" in (call.body or b"")]
+    three[2].running.set()
+    assert await asyncio.gather(*asked) == [answer()] * 51
+
+
+@with_hubs
+async def test_dead_hubs_are_not_dialled_for_every_question(client, three, patient, monkeypatch):
+    monkeypatch.setattr(liveness, "_RECONNECT_AFTER_S", 60)
+    sent, exchange = [], client._hubs.transport.exchange
+    client._hubs.transport.exchange = lambda url, call: sent.append(call) or exchange(url, call)
+    for each in three:
+        await each.kill()
+    for _ in range(20):
+        with pytest.raises(errors.Unreachable, match="connection refused"):
+            await client.ask("q", ["a"])
+    assert [call.method for call in sent].count("POST") == 3
+
+
+def test_a_dozen_hubs_share_questions_and_few_are_asked_for_a_missing_epoch(patient, monkeypatch):
+    async def run():
+        async with scripted(count=12) as (client, dozen):
+            for _ in range(24):
+                await client.ask("q", ["a"])
+            assert calls(dozen) == [2] * 12
+            for each in dozen:
+                each.reply = problem("epoch_not_ready")
+            with monkeypatch.context() as patch, pytest.raises(errors.EpochNotReady):
+                patch.setattr(asynchronous, "_EPOCH_WAIT_S", 0)
+                await client.ask("q", ["a"])
+            assert sum(calls(dozen)) == 24 + 3
+            dozen[0].reply = answer()
+            assert await client.ask("q", ["a"]) == answer()
+
+    asyncio.run(run())

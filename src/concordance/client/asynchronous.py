@@ -37,6 +37,7 @@ Body = TypeVar("Body")
 Candidates = Iterable[str | api.Candidate | Mapping[str, str]]
 
 _EPOCH_WAIT_S = 10.0  # for some hub to build the table of an epoch that the nodes have pinned
+_MOST_UNREADY_HUBS = 3  # that a question asks before it joins the queue
 _PROGRESS_EVERY_S = 0.5
 _CALIBRATION_LIMIT_S = 7 * 86_400.0
 
@@ -93,9 +94,8 @@ class AsyncClient:
             body = {"question": question, "candidates": listed, "min_epoch": wanted, "trace": trace}
             try:
                 answer = await self._answer(Request("POST", "/v1/answers", token, _encode(body)))
-            except EpochNotReady:
-                if not await self._epoch_queue.wait(wanted, give_up_s):
-                    raise
+            except EpochNotReady as refusal:
+                await self._epoch_queue.wait(wanted, give_up_s, refusal.problem)
                 continue
             except ConnectionBroke:
                 if not may_drop:
@@ -115,7 +115,7 @@ class AsyncClient:
 
     async def _answer(self, request: Request) -> api.Answer:
         started_s = time.monotonic()
-        body = await self._hubs.any(request, hedge_after_s=1 + 2 * self._slowest_answer_s)
+        body = await self._hubs.any(request, 1 + 2 * self._slowest_answer_s, _MOST_UNREADY_HUBS)
         self._slowest_answer_s = max(time.monotonic() - started_s, 0.98 * self._slowest_answer_s)
         return _decode(body, api.Answer)
 

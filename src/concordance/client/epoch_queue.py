@@ -7,6 +7,9 @@ saturate the caller. So one question at a time asks again, and the rest follow o
 import asyncio
 import time
 
+from concordance.client.errors import EpochNotReady
+from concordance.wire.api import Problem
+
 _RETRY_EVERY_S = 0.05
 _SPACING_S = 0.002  # between the questions that follow
 _LONGEST_SPREAD_S = 2.0
@@ -18,25 +21,29 @@ class EpochQueue:
     def __init__(self) -> None:
         self._waiting: dict[asyncio.Event, int] = {}
         self._timer: asyncio.TimerHandle | None = None
+        self._refusal: Problem | None = None  # the latest
 
-    async def wait(self, epoch: int, give_up_s: float) -> bool:
-        """Returns True when the question may be asked again, or False at `give_up_s`."""
+    async def wait(self, epoch: int, give_up_s: float, refusal: Problem) -> None:
+        """Returns when the question may be asked again. At `give_up_s` it raises the refusal."""
         if not self._waiting:
             self._schedule_retry()
         released = asyncio.Event()
-        self._waiting[released] = epoch
+        self._waiting[released], self._refusal = epoch, refusal
         try:
             async with asyncio.timeout(give_up_s - time.monotonic()):
-                return await released.wait()
+                await released.wait()
         except TimeoutError:
-            return False
+            if (
+                released in self._waiting
+            ):  # or else a hub has answered, and only its turn is to come
+                raise EpochNotReady(refusal) from None
         finally:
             self._waiting.pop(released, None)
 
     async def wait_behind_others(self, epoch: int, give_up_s: float) -> None:
         """For a new question. It would be refused too, if one that asks no more is waiting."""
-        if self._waiting and any(wanted <= epoch for wanted in self._waiting.values()):
-            await self.wait(epoch, give_up_s)
+        if self._refusal and any(wanted <= epoch for wanted in self._waiting.values()):
+            await self.wait(epoch, give_up_s, self._refusal)
 
     def release(self, epoch: int) -> None:
         """The wait for this epoch is over, so the questions that accept it may follow."""

@@ -1,6 +1,7 @@
 """A profile's hubs, and the three ways to reach them: any one, exactly one, or all."""
 
 import asyncio
+import math
 import random
 from collections.abc import Callable, Mapping
 from dataclasses import replace
@@ -47,9 +48,15 @@ class Hubs:
         first = self._turn % best
         return ranked[first:best] + ranked[:first] + ranked[best:]
 
-    async def any(self, request: Request, hedge_after_s: float = _HEDGE_AFTER_S) -> bytes:
+    async def any(
+        self,
+        request: Request,
+        hedge_after_s: float = _HEDGE_AFTER_S,
+        most_unready: float = math.inf,
+    ) -> bytes:
         """For a request that is safe to repeat."""
-        race = Race(self._in_order(), request, _SILENCE_S, hedge_after_s, self._failovers)
+        hubs = self._in_order()
+        race = Race(hubs, request, _SILENCE_S, hedge_after_s, self._failovers, most_unready)
         return (await race.run(_CALL_LIMIT_S))[1]
 
     async def choose(self, request: Request, suits: Callable[[bytes], bool]) -> WatchedHub:
@@ -77,9 +84,9 @@ class Hubs:
         request = replace(request, is_long=True)
         try:
             return (await Race([hub], request, _SILENCE_S, _NEVER_S).run(limit_s))[1]
-        except NotSent:
-            raise
         except Unreachable as error:
+            if isinstance(error, NotSent) and request.method == "POST":  # others may be resends
+                raise
             raise Unreachable(f"{error}; it may still have acted, so check `status`") from error
 
     async def every(self, request: Request) -> dict[str, bytes | Failure]:

@@ -4,17 +4,17 @@ A slow answer says nothing about a hub: one stalling node makes every answer tak
 So while calls wait and the hub says nothing at all, the watch sends it a liveness probe, which a
 running hub answers at once. A hub that leaves the probe unanswered is *silent* until it next
 replies to anything. Its waiting callers are woken, and decide for themselves what to do.
+
+In an outage every call comes to every hub, and a connection for each would saturate the caller. So
+new calls to a hub that hangs are held back, and a failure to connect stands for a moment.
 """
 
 import asyncio
 import time
-from collections.abc import Callable
 from contextlib import suppress
 
-from concordance.client.connection import Reply
-from concordance.client.errors import Unreachable
-from concordance.client.pool import Exchange
-from concordance.client.transport import Request, Transport
+from concordance.client.errors import NotSent, Unreachable
+from concordance.client.transport import Reply, Request, Transport
 
 _PROBE = Request("GET", "/health/live")
 _FIRST_QUIET_S = 0.02  # how long a hub may say nothing before it is probed
@@ -23,6 +23,7 @@ _PROBE_PATIENCE_S = 0.04  # on top of two round trips
 _TICK_S = 0.01
 _PROBE_LIMIT_S = 2.0  # a new connection may succeed where an old one is stuck
 _DEMOTION_S = 1.0
+_RECONNECT_AFTER_S = 0.05
 
 
 class WatchedHub:
@@ -35,9 +36,10 @@ class WatchedHub:
         self._replies = 0
         self._silent_since_s: float | None = None
         self._demoted_until_s = 0.0
+        self._not_sent = "", 0.0  # why no connection could be made, and until when that stands
+        self._unblocked: asyncio.Event | None = None  # None unless a probe hangs
         self._callers: set[asyncio.Event] = set()
-        self._timer: asyncio.TimerHandle | None = None  # only while there are callers
-        self._probing: asyncio.Task[None] | None = None
+        self._watching: asyncio.Task[None] | None = None
 
     @property
     def silent(self) -> bool:
@@ -52,8 +54,7 @@ class WatchedHub:
     def standing(self) -> int:
         """Lower is better: answering, then lately failing, then silent."""
         if self.silent:
-            if not self._is_watched:  # nothing else would notice its return
-                self._probing = asyncio.create_task(self._probe_later())
+            self._keep_watch()  # nothing else would notice its return
             return 2
         return time.monotonic() < self._demoted_until_s
 
@@ -61,66 +62,62 @@ class WatchedHub:
         """It failed where another hub succeeded, so it goes last for a while."""
         self._demoted_until_s = time.monotonic() + _DEMOTION_S
 
-    def start(
-        self, request: Request, wake: asyncio.Event, done: Callable[[Reply | Unreachable], None]
-    ) -> Exchange:
-        """Sends one request. Until `leave`, `wake` is set if the hub falls silent."""
-
-        def finish(outcome: Reply | Unreachable) -> None:
-            if not isinstance(outcome, Unreachable):
-                self._note_reply()
-            done(outcome)
-
-        exchange = self._transport.start(self.url, request, finish)
+    async def exchange(self, request: Request, wake: asyncio.Event) -> Reply:
+        """Sends one request. Until it ends, `wake` is set if the hub falls silent."""
         self._callers.add(wake)
-        if not self._is_watched:
-            self._look_after(_LONGEST_QUIET_S if self.silent else _FIRST_QUIET_S)
-        return exchange
-
-    def leave(self, wake: asyncio.Event) -> None:
-        """The caller waits no longer."""
-        self._callers.discard(wake)
-        if not self._callers:
-            self._stop_timer()
+        self._keep_watch()
+        try:
+            if self._unblocked:
+                await self._unblocked.wait()
+            cause, until_s = self._not_sent
+            if time.monotonic() < until_s:
+                raise NotSent(cause)
+            return await self._send(request)
+        finally:
+            self._callers.discard(wake)
 
     async def close(self) -> None:
         """Cancels the watch, and waits for it to end."""
-        self._stop_timer()
-        if self._probing and self._probing.cancel():
-            await asyncio.wait([self._probing])
+        if self._watching and self._watching.cancel():
+            await asyncio.wait([self._watching])
 
-    def _note_reply(self) -> None:
+    async def _send(self, request: Request) -> Reply:
+        try:
+            reply = await self._transport.exchange(self.url, request)
+        except NotSent as failure:
+            self._not_sent = str(failure), time.monotonic() + _RECONNECT_AFTER_S
+            self._unblock()
+            raise
         self._replies += 1
         self._silent_since_s = None
+        self._unblock()
+        return reply
 
-    @property
-    def _is_watched(self) -> bool:
-        return bool(self._timer or (self._probing and not self._probing.done()))
+    def _unblock(self) -> None:
+        if self._unblocked:
+            self._unblocked.set()
+            self._unblocked = None
 
-    def _look_after(self, quiet_s: float) -> None:
-        later = asyncio.get_running_loop().call_later
-        self._timer = later(quiet_s, self._look, quiet_s, self._replies)
+    def _keep_watch(self) -> None:
+        if not self._watching or self._watching.done():
+            self._watching = asyncio.create_task(self._watch())
 
-    def _stop_timer(self) -> None:
-        if self._timer:
-            self._timer.cancel()
-            self._timer = None
-
-    def _look(self, quiet_s: float, replies: int) -> None:
-        self._timer = None
-        if self._replies == replies:
-            self._probing = asyncio.create_task(self._probe_and_watch(quiet_s))
-        else:
-            self._look_after(_FIRST_QUIET_S)
-
-    async def _probe_later(self) -> None:
-        await asyncio.sleep(_LONGEST_QUIET_S)
-        await self._probe_and_watch(_LONGEST_QUIET_S)
-
-    async def _probe_and_watch(self, quiet_s: float) -> None:
-        await self._probe()
-        if self._callers:
-            self._look_after(min(2 * quiet_s, _LONGEST_QUIET_S))
+    async def _watch(self) -> None:
+        """Ends when it finds nobody waiting."""
+        quiet_s = _LONGEST_QUIET_S if self.silent else _FIRST_QUIET_S
+        try:
+            while True:
+                replies = self._replies
+                await asyncio.sleep(quiet_s)
+                if self._replies == replies and (self._callers or self.silent):
+                    await self._probe()
+                    quiet_s = min(2 * quiet_s, _LONGEST_QUIET_S)
+                else:
+                    quiet_s = _FIRST_QUIET_S
+                if not self._callers:
+                    return
+        finally:
+            self._unblock()  # what it saw goes out of date
 
     async def _probe(self) -> None:
         replies = self._replies
@@ -130,8 +127,10 @@ class WatchedHub:
             for _ in range(round((_PROBE_PATIENCE_S + 2 * self._round_trip_s) / _TICK_S)):
                 if not probe.done():
                     await asyncio.wait([probe], timeout=_TICK_S)
-            if self._replies == replies:
-                self._silent_since_s = self._silent_since_s or time.monotonic()
+            if self._replies == replies and not probe.done():
+                self._unblocked = self._unblocked or asyncio.Event()
+            if self._replies == replies and not self.silent:
+                self._silent_since_s = time.monotonic()
                 for caller in self._callers:
                     caller.set()
             await probe
@@ -142,8 +141,7 @@ class WatchedHub:
         started_s = time.monotonic()
         with suppress(Unreachable, TimeoutError):
             async with asyncio.timeout(_PROBE_LIMIT_S):
-                await self._transport.exchange(self.url, _PROBE)
-            self._note_reply()
+                await self._send(_PROBE)
             # It at most doubles, or one probe that sat through a pause would hide the next pause.
             # It falls slowly, so that a hub that is short of CPU isn't often taken for paused.
             sample_s = min(time.monotonic() - started_s, 2 * self._round_trip_s + 0.005)

@@ -4,13 +4,10 @@ import asyncio
 import math
 import time
 from collections.abc import Sequence
-from functools import partial
 
-from concordance.client.connection import Reply
-from concordance.client.errors import ConnectionBroke, Refusal, Unreachable
+from concordance.client.errors import ConnectionBroke, EpochNotReady, Refusal, Unreachable
 from concordance.client.liveness import WatchedHub
-from concordance.client.pool import Exchange
-from concordance.client.transport import Request, body_of, reply_or_raise
+from concordance.client.transport import Request, body_of
 from concordance.wire.bucket import Bucket
 
 Failure = Refusal | Unreachable
@@ -41,6 +38,7 @@ class Race:
 
     `failovers` keeps a struggling consortium from being asked everything three times. A request
     that several hubs refuse for strain takes one, and with none left the first refusal stands.
+    So does the refusal of `most_unready` hubs for want of an epoch.
     """
 
     def __init__(
@@ -50,6 +48,7 @@ class Race:
         silence_s: float,
         hedge_after_s: float,
         failovers: Bucket | None = None,
+        most_unready: float = math.inf,
     ) -> None:
         self._started_s = time.monotonic()
         self._untried = list(hubs)
@@ -57,8 +56,8 @@ class Race:
         self._silence_s = silence_s
         self._hedge_after_s = hedge_after_s
         self._failovers = failovers or Bucket(rate_per_s=1, burst=1)
-        self._running: dict[WatchedHub, Exchange] = {}
-        self._finished: list[tuple[WatchedHub, Reply | Unreachable]] = []
+        self._most_unready = most_unready
+        self._running: dict[WatchedHub, asyncio.Task[bytes | Exception]] = {}
         self._failures: dict[WatchedHub, Failure] = {}
         self._wake = asyncio.Event()
 
@@ -68,7 +67,8 @@ class Race:
         try:
             while (now_s := time.monotonic()) < end_s:
                 while self._untried and (now_s >= hedge_s or self._all_silent()):
-                    self._try_next()
+                    hub = self._untried.pop(0)
+                    self._running[hub] = asyncio.create_task(self._attempt(hub))
                     hedge_s = now_s + self._hedge_after_s
                 wait_s = hedge_s - now_s if self._untried else self._patience_s()
                 if wait_s <= 0:
@@ -78,20 +78,19 @@ class Race:
                     return won
             raise Unreachable(f"no hub replied within {limit_s:.0f} s")
         finally:
-            for hub, exchange in self._running.items():
-                hub.leave(self._wake)
-                exchange.cancel()
+            for attempt in self._running.values():
+                attempt.cancel()
 
     def _all_silent(self) -> bool:
         return all(hub.silent for hub in self._running)
 
-    def _try_next(self) -> None:
-        hub = self._untried.pop(0)
-        self._running[hub] = hub.start(self._request, self._wake, partial(self._finish, hub))
-
-    def _finish(self, hub: WatchedHub, outcome: Reply | Unreachable) -> None:
-        self._finished.append((hub, outcome))
-        self._wake.set()
+    async def _attempt(self, hub: WatchedHub) -> bytes | Exception:
+        try:
+            return body_of(hub.url, *await hub.exchange(self._request, self._wake))
+        except Exception as failure:  # returned, since a race that is over would not collect it
+            return failure
+        finally:
+            self._wake.set()
 
     async def _wait(self, most_s: float) -> None:
         timer = asyncio.get_running_loop().call_later(most_s, self._wake.set)
@@ -102,23 +101,23 @@ class Race:
         self._wake.clear()
 
     def _collect(self) -> tuple[WatchedHub, bytes] | None:
-        while self._finished:
-            hub, outcome = self._finished.pop(0)
-            hub.leave(self._wake)
-            del self._running[hub]
-            try:
-                body = body_of(hub.url, *reply_or_raise(outcome))
-            except (Refusal, Unreachable) as failure:
-                if isinstance(failure, Refusal) and not _is_local(failure):
-                    raise
-                self._failures[hub] = failure
-                if failure.code in _STRAIN_CODES and self._failovers.wait_s(time.monotonic()):
-                    self._untried.clear()
-            else:
+        for hub in [hub for hub, attempt in self._running.items() if attempt.done()]:
+            outcome = self._running.pop(hub).result()
+            if isinstance(outcome, bytes):
                 self._failovers.add(_FAILOVERS_PER_SUCCESS)
                 for failed in self._failures:
                     failed.demote()
-                return hub, body
+                return hub, outcome
+            if not isinstance(outcome, Failure) or not _is_local(outcome):
+                raise outcome
+            self._failures[hub] = outcome
+            if outcome.code in _STRAIN_CODES and self._failovers.wait_s(time.monotonic()):
+                self._untried.clear()
+            unready = [h for h, each in self._failures.items() if isinstance(each, EpochNotReady)]
+            if self._untried and len(unready) >= self._most_unready:
+                self._untried.clear()
+                for each in unready:
+                    each.demote()
         return None
 
     def _patience_s(self) -> float:
@@ -154,8 +153,8 @@ def most_telling(failures: Sequence[Failure]) -> Failure:
     return kind("no hub replied: " + "; ".join(sorted(map(str, failures))))
 
 
-def _is_local(refusal: Refusal) -> bool:
-    return refusal.code in _LOCAL_CODES or refusal.status >= 500
+def _is_local(failure: Failure) -> bool:
+    return isinstance(failure, Unreachable) or failure.code in _LOCAL_CODES or failure.status >= 500
 
 
 def _precedence(refusal: Refusal) -> int:

@@ -1,27 +1,28 @@
-"""One HTTP exchange with one hub, over pools of connections that close themselves."""
+"""One HTTP exchange with one hub, on an aiohttp session that closes itself."""
 
 import asyncio
 import secrets
+import socket
 import ssl
-from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
-from functools import cache, partial
 from pathlib import Path
-from urllib.parse import quote, urlsplit
+from typing import Any
+from urllib.parse import unquote, urlsplit
 from urllib.request import getproxies, proxy_bypass
 
+import aiohttp
 import msgspec
+from aiohttp import ClientResponseError
+from aiohttp.connector import Connection
 
-from concordance.client.connection import ClientConnection, Reply
-from concordance.client.errors import NotSent, Unreachable, refusal_for
-from concordance.client.pool import Exchange, Pool
+from concordance.client.errors import ConnectionBroke, NotSent, Unreachable, refusal_for
+from concordance.client.pacing import KEEP_ALIVE_S, Pacer
 from concordance.client.profile import ProfileError
 from concordance.wire.api import PREFER_PROCESSING, Problem
 from concordance.wire.keepalive import keep_alive
-from concordance.wire.sockets import ProxyRefused, open_socket
 
-_CONNECT_LIMIT_S = 60.0  # callers give up sooner, if the hub is silent
+Reply = tuple[int, bytes]  # the status and the body
 
 # The event loop holds its tasks only weakly.
 _keepers: set[asyncio.Task[None]] = set()
@@ -39,33 +40,48 @@ class Request:
 
 
 class Transport:
-    """Serves one event loop at a time. The pools close with that loop, or on `close`."""
+    """Serves one event loop at a time. The connections close with that loop, or on `close`."""
 
     def __init__(self, ca_file: Path | None) -> None:
         try:
-            self._tls = ssl.create_default_context(cafile=ca_file) if ca_file else None
+            self._tls = ssl.create_default_context(cafile=ca_file) if ca_file else True
         except OSError as error:
             raise ProfileError(f"can't use ca_file {ca_file}: {error.strerror}") from None
-        self._pools: dict[str, Pool] = {}
         self._keeper: asyncio.Task[None] | None = None
 
-    def start(
-        self, url: str, request: Request, done: Callable[[Reply | Unreachable], None]
-    ) -> Exchange:
-        """Sends the request. It sets no time limit: callers watch the hub instead."""
-        may_queue = request.method != "GET" and url.startswith("https:")  # never a probe
-        exchange = Exchange(_message(url, request), done, may_queue, request.method != "POST")
-        self._pool(url).start(exchange)
-        return exchange
-
     async def exchange(self, url: str, request: Request) -> Reply:
-        """The reply's status and body."""
-        outcome: asyncio.Future[Reply | Unreachable] = asyncio.Future()
-        exchange = self.start(url, request, outcome.set_result)
+        """The reply's status and body. It sets no time limit: callers watch the hub instead."""
+        session = self._session()
+        if url not in self._routes:
+            self._routes[url] = _proxy_options(url), Pacer()
+        proxy, pacer = self._routes[url]
+        is_paced = request.method != "GET" and url.startswith("https:")  # never a probe
+        if is_paced:
+            await pacer.enter()
+        status = None
         try:
-            return reply_or_raise(await asyncio.shield(outcome))
+            if session.closed:
+                raise NotSent
+            async with session.request(
+                request.method,
+                url + request.path,
+                data=request.body,
+                headers=_headers(request),
+                allow_redirects=False,
+                **proxy,
+            ) as response:
+                body, status = await response.read(), response.status
+                return status, body
+        except NotSent as error:
+            if session.closed:  # which says nothing of the hub
+                raise Unreachable(f"{url}: the client has closed") from None
+            raise NotSent(f"{url}{' through HTTPS_PROXY' if proxy else ''}: {error}") from None
+        except aiohttp.ClientError as error:
+            cause = "the reply is not HTTP" if isinstance(error, ClientResponseError) else error
+            raise ConnectionBroke(f"{url}: the connection broke ({cause})") from None
         finally:
-            exchange.cancel()
+            if is_paced:
+                pacer.leave(status)
 
     async def close(self) -> None:
         """Closes the connections. A later call opens new ones."""
@@ -78,23 +94,33 @@ class Transport:
             with suppress(RuntimeError):
                 self._keeper.get_loop().call_soon_threadsafe(self._keeper.cancel)
 
-    def _pool(self, url: str) -> Pool:
+    def _session(self) -> aiohttp.ClientSession:
         if self._keeper is None or self._keeper.cancelling():
-            self._pools = {}
-            self._keeper = asyncio.create_task(_keep(self._pools))
+            self._routes: dict[str, tuple[dict[str, Any], Pacer]] = {}
+            self._open = aiohttp.ClientSession(
+                connector=_Connector(
+                    limit=0, ssl=self._tls, keepalive_timeout=KEEP_ALIVE_S, socket_factory=_socket
+                ),
+                timeout=aiohttp.ClientTimeout(),
+                cookie_jar=aiohttp.DummyCookieJar(),
+            )
+            self._keeper = asyncio.create_task(_keep(self._open))
             _keepers.add(self._keeper)
             self._keeper.add_done_callback(_keepers.discard)
-        if url not in self._pools:
-            tls = (self._tls or _systems_authorities()) if url.startswith("https:") else None
-            self._pools[url] = Pool(url, partial(_connect, url, tls, _proxy_for(url)))
-        return self._pools[url]
+        return self._open
 
 
-def reply_or_raise(outcome: Reply | Unreachable) -> Reply:
-    """Raises an exchange's failure."""
-    if isinstance(outcome, Unreachable):
-        raise outcome
-    return outcome
+class _Connector(aiohttp.TCPConnector):
+    async def connect(self, *arguments: Any, **options: Any) -> Connection:
+        """Passes over a connection on which something came unasked: it would pass for the reply."""
+        while True:
+            try:
+                connection = await super().connect(*arguments, **options)
+            except Exception as error:  # not only ClientError: a look-up may find no thread
+                raise NotSent(_cause(error)) from None
+            if not len(connection.protocol or ()):  # the replies that it holds unread
+                return connection
+            connection.close()
 
 
 def body_of(url: str, status: int, body: bytes) -> bytes:
@@ -108,72 +134,48 @@ def body_of(url: str, status: int, body: bytes) -> bytes:
     raise refusal_for(problem)
 
 
-def _message(url: str, request: Request) -> bytes:
-    host, prefix = _host_and_prefix(url)
-    body = request.body or b""
-    head = (
-        f"{request.method} {prefix}{request.path} HTTP/1.1\r\nHost: {host}\r\n"
-        f"Content-Type: application/json\r\nContent-Length: {len(body)}\r\n"
-    )
+def _headers(request: Request) -> dict[str, str]:
+    headers = {"Content-Type": "application/json"}
     if request.token:
-        head += f"Authorization: Bearer {request.token}\r\n"
-    if request.method in ("PUT", "DELETE"):  # if it is sent again, this gets the first one's reply
-        head += f"Idempotency-Key: {secrets.token_hex(16)}\r\n"
+        headers["Authorization"] = f"Bearer {request.token}"
+    if request.method in ("PUT", "DELETE"):  # aiohttp sends these again if the connection breaks
+        headers["Idempotency-Key"] = secrets.token_hex(16)
     if request.is_long:
-        head += f"Prefer: {PREFER_PROCESSING}\r\n"
-    return f"{head}\r\n".encode() + body
+        headers["Prefer"] = PREFER_PROCESSING
+    return headers
 
 
-@cache
-def _host_and_prefix(url: str) -> tuple[str, str]:
-    parts = urlsplit(url)
-    return parts.netloc.encode("idna").decode(), quote(parts.path, safe="/%")
-
-
-@cache
-def _systems_authorities() -> ssl.SSLContext:
-    return ssl.create_default_context()
-
-
-def _proxy_for(url: str) -> str | None:
+def _proxy_options(url: str) -> dict[str, Any]:
     """As HTTPS_PROXY and NO_PROXY say. Plain HTTP would show a proxy the token, so goes direct."""
     parts, proxy = urlsplit(url), getproxies().get("https")
     if not proxy or parts.scheme != "https" or proxy_bypass(parts.netloc):
-        return None
-    proxy = proxy if "://" in proxy else f"http://{proxy}"
+        return {}
     with suppress(ValueError):
-        if (via := urlsplit(proxy)).scheme == "http" and via.hostname and via.port != 0:
-            return proxy
+        via = urlsplit(proxy if "://" in proxy else f"http://{proxy}")
+        if via.scheme == "http" and via.hostname and via.port != 0:
+            user, password = unquote(via.username or ""), unquote(via.password or "")
+            login = {"Proxy-Authorization": aiohttp.encode_basic_auth(user, password)}
+            address = via.netloc.rpartition("@")[2]  # so that no message can show the password
+            return {"proxy": f"http://{address}", "proxy_headers": login if user else None}
     raise ProfileError("HTTPS_PROXY is not a URL such as http://proxy.example.org:3128")
 
 
-async def _connect(
-    url: str, tls: ssl.SSLContext | None, proxy: str | None, connection: ClientConnection
-) -> None:
-    parts, host = urlsplit(url), _host_and_prefix(url)[0]
-    address = host if parts.port else f"{host}:{443 if tls else 80}"
-    try:
-        sock = await open_socket(address, proxy, _CONNECT_LIMIT_S)
-        keep_alive(sock)
-        name = (parts.hostname or "").rstrip(".") if tls else None
-        create = asyncio.get_running_loop().create_connection
-        await create(lambda: connection, sock=sock, ssl=tls, server_hostname=name)
-    except ProxyRefused as error:
-        raise NotSent(f"{url}: HTTPS_PROXY refused it with status {error.status}") from None
-    except Exception as error:  # not only OSError, and no other task would ever see it
-        way = " through HTTPS_PROXY" if proxy else ""
-        raise NotSent(f"{url}{way}: {_cause(error)}") from error
+def _socket(address: aiohttp.AddrInfoType) -> socket.socket:
+    keep_alive(connection := socket.socket(*address[:3]))
+    return connection
 
 
-async def _keep(pools: dict[str, Pool]) -> None:
-    """`asyncio.run` cancels every task as it ends, which closes the pools that a user forgot."""
-    try:
+async def _keep(session: aiohttp.ClientSession) -> None:
+    """`asyncio.run` cancels every task as it ends, which closes a session that a user forgot."""
+    async with session:
         await asyncio.Event().wait()
-    finally:
-        await asyncio.gather(*(pool.close() for pool in pools.values()))
 
 
-def _cause(error: Exception) -> str:
+def _cause(error: BaseException) -> str:
+    if isinstance(error, aiohttp.ClientHttpProxyError):
+        return f"HTTPS_PROXY refused it with status {error.status}"
+    if isinstance(error, aiohttp.ClientConnectorError):
+        error = error.os_error
     if isinstance(error, ssl.SSLCertVerificationError):
         return f"its certificate is not trusted ({error.verify_message}); check ca_file"
     if isinstance(error, ConnectionRefusedError):
