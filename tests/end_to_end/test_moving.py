@@ -12,7 +12,7 @@ from concordance.client.errors import Refusal
 from concordance.lab.cluster.ports import claim_port
 from concordance.provision import certificates
 from concordance.provision.authority import Authority
-from concordance.wire.addresses import AddressBook, sign_addresses
+from concordance.wire.addresses import AddressBook, Place, sign_addresses
 from tests.clusters import calibrate, concordance, eventually, labelled
 
 
@@ -56,15 +56,16 @@ def test_every_process_follows_a_hub_that_moves_even_if_it_was_away(make_cluster
 def test_only_the_authoritys_newest_word_moves_a_hub(shared_cluster, tmp_path):
     config = shared_cluster.config("hub-0")
     known = config.consortium
-    elsewhere = replace(known, hubs=tuple(replace(h, link_address="x.test:1") for h in known.hubs))
-    forged = sign_addresses(elsewhere, 5, certificates.new_key())
+    here = [Place(hub.name, hub.link_address, hub.url) for hub in known.hubs]
+    elsewhere = [replace(place, link_address="x.test:1") for place in here]
+    forged = sign_addresses(known, 5, elsewhere, certificates.new_key())
     with Client.from_profile(shared_cluster.profile) as client:
         with pytest.raises(Refusal, match="authority did not sign"):
             client.move_hubs(forged)
         assert client.ask((case := labelled(shared_cluster)[0]).question, case.candidates)
 
     shutil.copytree(shared_cluster.directory / "authority", tmp_path / "authority")
-    older, newer = map(Authority(tmp_path).readdress, (elsewhere, known))
+    older, newer = map(Authority(tmp_path).readdress, (elsewhere, here))
     book = AddressBook(known, config.tls.authority, tmp_path)
     for addresses in (newer, older, replace(older, number=newer.number + 1), forged):
         book.take(msgspec.json.encode(addresses))

@@ -23,6 +23,8 @@ one.
 A hub confirms once before it trusts anyone, and again for each admin request. A question needs no
 round of its own: its answer takes 2A + 1 confirmed replies, and each node shows its mark first.
 
+An answering-only hub gives no orders, and confirms in the same two ways.
+
 Nodes can't show that a hub has an order which is saved but not acknowledged. So a hub calls a token
 unknown only after the first way.
 
@@ -102,10 +104,14 @@ class Access:
         if self._exchange.disk_error:
             return str(self._exchange.disk_error)
         if self._pins.is_behind:
-            return "nodes have seen standing orders that this replica has yet to copy"
-        if not self.voting:
+            return "nodes have seen standing orders that this hub has yet to copy"
+        if self._peers.is_replica and not self.voting:
             return f"recovering: waiting to hear from {', '.join(self._exchange.unmatched())}"
         return None
+
+    def voters(self) -> list[str]:
+        """The other replicas that are linked, and vote on orders."""
+        return self._exchange.voters()
 
     async def run(self) -> None:
         """Exchanges orders with the other replicas, and keeps them confirmed, until cancelled."""

@@ -36,7 +36,7 @@ from concordance.hub.nodes.drift import DriftCheck
 from concordance.hub.nodes.fanout import Fanout
 from concordance.hub.nodes.flights import Flights
 from concordance.hub.nodes.links import NodeLinks
-from concordance.hub.orders.addresses import follow_moves
+from concordance.hub.orders.addresses import follow_addresses
 from concordance.hub.orders.pins import OrderPins
 from concordance.hub.orders.standing import StandingOrders
 from concordance.hub.orders.tokens import Tokens
@@ -90,7 +90,7 @@ class Hub:
             SpotChecks(config.spot_checks, epochs, answerer) if config.spot_checks else None
         )
         listener = LinkListener(
-            config.link_listen, credentials, partial(_route, config, links, peers)
+            config.link_listen, credentials, partial(_route, links, peers, pins)
         )
         self.services = Services(
             config=config,
@@ -122,16 +122,16 @@ class Hub:
             access.run,
             drift.run,
             muting.run,
-            partial(follow_moves, orders, addresses),
+            partial(follow_addresses, orders, addresses, peers.admit),
             partial(_follow_certificates, credentials, https_certificate),
             partial(keep_note, config.data_dir, orders, partial(_lag, self.services)),
             *(part.run for part in (audit, spot_checks) if part is not None),
             *([partial(summarise_old_entries, audit.summaries, epochs)] if audit else []),
-            # Of each pair of replicas, the one with the lower name dials.
+            # An answering-only hub dials every replica. Of two replicas, the lower name dials.
             *(
                 partial(keep_linked, peer, addresses.hubs, credentials, peers)
-                for peer in addresses.hubs
-                if config.name < peer
+                for peer in peers.names
+                if config.name < peer or not peers.is_replica
             ),
         ]
 
@@ -159,19 +159,22 @@ async def run(config: HubConfig, stopping: asyncio.Event) -> None:
     log.info("stopped")
 
 
-def _route(config: HubConfig, links: NodeLinks, peers: Peers, peer: Identity) -> Handler:
+def _route(links: NodeLinks, peers: Peers, pins: OrderPins, peer: Identity) -> Handler:
     """Any node that the authority signed may link. Only an epoch's members are asked."""
     if peer.role == "node":
         links.check_revocation(peer)
         return links
-    replicas = {hub.name for hub in config.consortium.hubs} - {config.name}
-    if peer.role == "hub" and peer.name in replicas:
+    # Until its orders are current, a replica may list an answering-only hub that was removed.
+    is_listed = peer.name in peers.answering and pins.may_ask and not pins.is_behind
+    if peer.role == "hub" and (peer.name in peers.names or is_listed):
         return peers
-    raise Violation("is neither a node nor another replica")
+    raise Violation("is neither a node nor a hub that links to this one")
 
 
 def _lag(hub: Services) -> str | None:
-    """Why this replica may lack what the others hold."""
+    """Why this hub may lack what the replicas hold."""
+    if not hub.peers.is_replica:
+        return "it only answers, and holds no other hub's summaries"
     if not hub.peers.reach_majority:
         return f"it could not reach {', '.join(hub.peers.away())}"
     audit_lag = hub.audit.exchange.lag if hub.audit else None

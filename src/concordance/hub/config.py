@@ -1,4 +1,4 @@
-"""A hub replica's configuration file."""
+"""A hub's configuration file."""
 
 from pathlib import Path
 from typing import Annotated
@@ -47,8 +47,8 @@ class HubConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     # For HTTPS, if clients should see another certificate than the link's.
     http_certificate: Path | None = None
     http_key: Path | None = None
-    signing_key: Path  # Ed25519, PEM
-    # The same bytes on every replica. They key the audit hashes.
+    signing_key: Path | None = None  # Ed25519, PEM. An answering-only hub has none.
+    # The same bytes on every hub. They key the audit hashes.
     secret: Path
     members: tuple[Name, ...] = ()  # before any `member add` or `member remove`
     budget: Annotated[int, Meta(ge=0)] | None = None  # None: a fifth of the members
@@ -68,6 +68,13 @@ class HubConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
                 "hubs no longer have fronts: delete the line `fronts`. To use more cores, add "
                 "answering-only hubs with `concordance hub add`"
             )
+        if self.is_replica and self.signing_key is None:
+            raise ValueError(f"[consortium] lists {self.name}, so it needs a `signing_key`")
+
+    @property
+    def is_replica(self) -> bool:
+        """Whether it takes part in majorities. If not, it is an answering-only hub."""
+        return self.consortium.has_replica(self.name)
 
     @property
     def https_files(self) -> tuple[Path, Path]:

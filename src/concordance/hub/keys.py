@@ -9,9 +9,10 @@ from concordance.hub.config import HubConfig
 _SHORTEST_SECRET_BYTES = 16
 
 
-def read_signing_key(config: HubConfig) -> Ed25519PrivateKey:
-    """The replica's key. Refuses one that `[consortium]` doesn't list under its name."""
-    path = config.signing_key
+def read_signing_key(config: HubConfig) -> Ed25519PrivateKey | None:
+    """A replica's key. Refuses one that `[consortium]` doesn't list under its name."""
+    if (path := config.signing_key) is None:
+        return None
     try:
         key = load_pem_private_key(path.read_bytes(), password=None)
     except (ValueError, TypeError) as error:
@@ -27,7 +28,7 @@ def read_signing_key(config: HubConfig) -> Ed25519PrivateKey:
 
 
 def read_secret(config: HubConfig) -> bytes:
-    """The secret that all replicas share. Refuses one that is too short."""
+    """The secret that all hubs share. Refuses one that is too short."""
     secret = config.secret.read_bytes()
     if len(secret) < _SHORTEST_SECRET_BYTES:
         raise ConcordanceError(f"{config.secret} needs {_SHORTEST_SECRET_BYTES} bytes or more")

@@ -5,10 +5,11 @@ from typing import Annotated, Any
 from urllib.parse import urlsplit
 
 from msgspec import Meta, Struct
+from msgspec.structs import replace
 
 from concordance.files.documents import ReadOptions
 from concordance.wire.api import Name
-from concordance.wire.consortium import Address, Consortium
+from concordance.wire.consortium import Address, Consortium, HubEntry
 from concordance.wire.tls import TlsFiles
 
 BUILT_IN_SCORER = "concordance.node.search.scorer:open_scorer"
@@ -36,6 +37,7 @@ class NodeConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     folders_are_patients: bool | None = None  # of text files; unset, only names like p7 pass
     support_step: Annotated[int, Meta(ge=1, le=16)] = 8  # the largest step of rounding
     proxy: Annotated[str, Meta(pattern=r"^http://.")] | None = None
+    routes: dict[Name, Address] | None = None  # by hub: where this node dials it instead
     metrics_listen: Address | None = None  # plain HTTP, with no token
     scorer: ScorerConfig = ScorerConfig()
     tls: TlsFiles
@@ -47,6 +49,10 @@ class NodeConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
             raise ValueError("`proxy` must look like http://HOST:PORT")
         if type(self.floor) is not int or self.floor < 1:
             raise ValueError("`scorer.options.min_patients` must be a whole number from 1")
+
+    def routed(self, hub: HubEntry) -> HubEntry:
+        """The hub, at the address that this node is to dial."""
+        return replace(hub, link_address=(self.routes or {}).get(hub.name, hub.link_address))
 
     @property
     def floor(self) -> int:

@@ -108,6 +108,11 @@ class HubLinks:
         """The names of the hubs that have a link now."""
         return {channel.peer.name for channel in list(self._links)}
 
+    @property
+    def hubs(self) -> list[str]:
+        """The names of all the hubs that this node knows of."""
+        return list(self._addresses.hubs)
+
     def opened(self, channel: Channel) -> None:
         """Starts to follow a link, and tells the hub where this node stands."""
         log.info("linked to %s, version %s", channel.peer.name, channel.version)
@@ -189,9 +194,9 @@ class HubLinks:
             self._links[channel].addresses = announcement.addresses
             self._addresses.take(announcement.addresses)
         before = self.standing()
-        self._pin.take(
-            channel.peer.name, activation, announcement.vouches, announcement.orders_mark
-        )
+        name = channel.peer.name
+        vouches = announcement.vouches and self._consortium.has_replica(name)
+        self._pin.take(name, activation, vouches, announcement.orders_mark)
         self._links[channel].orders_probe = announcement.orders_probe
         self._links[channel].digest = activation.digest if activation else None
         if announcement.fingerprint and self._agrees(channel):

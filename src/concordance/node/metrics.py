@@ -54,8 +54,8 @@ class NodeMetrics(Collector):
     def collect(self) -> Iterator[Metric]:
         """Every metric's present value."""
         linked = GaugeMetricFamily(f"{_PREFIX}hub_linked", "1 while linked.", labels=["hub"])
-        for hub in self._config.consortium.hubs:
-            linked.add_metric([hub.name], hub.name in self._links.linked)
+        for hub in self._links.hubs:
+            linked.add_metric([hub], hub in self._links.linked)
         yield linked
         for name, summary, value in self._gauges():
             yield GaugeMetricFamily(_PREFIX + name, summary, value=value)

@@ -12,6 +12,7 @@ from concordance.node.versions import ScorerVersions
 from concordance.node.workers import Workers
 from concordance.wire.addresses import AddressBook
 from concordance.wire.channel import Handler
+from concordance.wire.consortium import HubEntry
 from concordance.wire.dialling import keep_linked
 from concordance.wire.messages import Capacity
 from concordance.wire.tls import Credentials
@@ -61,14 +62,10 @@ class Node:
         return NodeMetrics(self._config, self._credentials, links, self._workers).served_at(address)
 
     async def _serve(self, links: HubLinks, book: AddressBook, stopping: asyncio.Event) -> None:
-        handler = self.wrap(links)
         duties = [
             self._versions.run(links.versions_changed),
             self._follow_certificate(links),
-            *(
-                keep_linked(hub, book.hubs, self._credentials, handler, self._config.proxy)
-                for hub in book.hubs
-            ),
+            self._dial_every_hub(book, self.wrap(links)),
         ]
         async with asyncio.TaskGroup() as group:
             tasks = list(map(group.create_task, duties))
@@ -78,6 +75,22 @@ class Node:
                 await workers.drain()
             for task in tasks:
                 task.cancel()
+
+    async def _dial_every_hub(self, book: AddressBook, handler: Handler) -> None:
+        """Links come and go with the answering-only hubs."""
+        config, hubs = self._config, dict[str, HubEntry]()
+        dialling: dict[str, asyncio.Task[None]] = {}
+        async with asyncio.TaskGroup() as group:
+            while True:
+                book.changed.clear()
+                for name in dialling.keys() - book.hubs.keys():
+                    dialling.pop(name).cancel()
+                for name, hub in book.hubs.items():
+                    hubs[name] = config.routed(hub)
+                    if name not in dialling:
+                        linking = keep_linked(name, hubs, self._credentials, handler, config.proxy)
+                        dialling[name] = group.create_task(linking)
+                await book.changed.wait()
 
     def _workers_for(self, scorer: OpenScorer) -> Workers:
         config = scorer.config

@@ -2,13 +2,14 @@
 
 authority/consortium.toml            the public facts
 authority/authority.crt, .key
-authority/addresses.json             the last move of a hub, signed
+authority/addresses.json             the hubs that have moved or only answer, signed
 authority/issued/NAME/SERIAL.crt     every certificate, so that it can be renewed or revoked
 authority/revoked/NAME/SERIAL.crt    its key is never signed again
 kits/NAME/                           what is sent to a hub's or a hospital's host
 """
 
 import time
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Literal
 from urllib.parse import urlsplit
@@ -17,6 +18,7 @@ from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric import ec, rsa
 from cryptography.hazmat.primitives.asymmetric.types import PublicKeyTypes
 from msgspec import Struct, json
+from msgspec.structs import replace
 
 from concordance.durable import make_folder, sync_path
 from concordance.errors import ConcordanceError
@@ -24,7 +26,7 @@ from concordance.files.settings import read_settings
 from concordance.provision import certificates
 from concordance.provision.plan import check_name
 from concordance.provision.storage import read_certificate, read_key, write_file, write_settings
-from concordance.wire.addresses import AddressBook, Addresses, sign_addresses
+from concordance.wire.addresses import FILE_NAME, AddressBook, Addresses, Place, sign_addresses
 from concordance.wire.consortium import Consortium
 from concordance.wire.tls import TlsFiles
 
@@ -47,6 +49,7 @@ class Authority:
             raise ConcordanceError(f"{directory} is not a folder that `consortium init` made")
         self.consortium = read_settings(self._folder / "consortium.toml", _Facts).consortium
         self.certificate_path = self._folder / "authority.crt"
+        self.book = AddressBook(self.consortium, self.certificate_path, self._folder)
 
     @classmethod
     def create(cls, directory: Path, consortium: Consortium) -> "Authority":
@@ -67,8 +70,8 @@ class Authority:
         return self.directory / "kits" / check_name(name)
 
     def role(self, name: str) -> str:
-        """`hub` if the consortium lists a hub of this name, and otherwise `node`."""
-        return "hub" if any(hub.name == name for hub in self.consortium.hubs) else "node"
+        """`hub` if there is a hub of this name, and otherwise `node`."""
+        return "hub" if name in self.book.hubs else "node"
 
     def issue(self, name: str, key: PublicKeyTypes, days: int) -> x509.Certificate:
         """Sign a key, enter the certificate in the ledger, and put it in the kit."""
@@ -79,7 +82,7 @@ class Authority:
         if any(revoked.public_key() == key for revoked in self.revoked("*")):
             raise ConcordanceError(f"this key was revoked; {name} must make a new one")
         authority = read_certificate(self.certificate_path)
-        urls = [urlsplit(hub.url) for hub in self.consortium.hubs if hub.name == name]
+        urls = [urlsplit(hub.url) for hub in self.book.hubs.values() if hub.name == name]
         certificate = certificates.new_certificate(
             authority,
             self._read_key(),
@@ -105,15 +108,16 @@ class Authority:
             raise ConcordanceError(f"{name} has no certificate to renew, or it was revoked")
         return self.issue(name, issued[-1].public_key(), days)
 
-    def readdress(self, consortium: Consortium) -> Addresses:
-        """Record and sign the hubs' new addresses."""
-        book = AddressBook(self.consortium, self.certificate_path, self._folder)
+    def readdress(self, places: Iterable[Place]) -> Addresses:
+        """Record and sign a new statement of the hubs' addresses."""
         # The clock keeps the number rising even after this folder is restored from a backup.
-        number = max(book.number + 1, int(time.time()))
-        addresses = sign_addresses(consortium, number, self._read_key())
-        book.take(json.encode(addresses))
-        write_settings(self._folder / "consortium.toml", _Facts(1, consortium))
-        self.consortium = consortium
+        number = max(self.book.number + 1, int(time.time()))
+        addresses = sign_addresses(self.consortium, number, places, self._read_key())
+        write_file(self._folder / FILE_NAME, json.encode(addresses))
+        self.book = AddressBook(self.consortium, self.certificate_path, self._folder)
+        replicas = tuple(self.book.hubs[hub.name] for hub in self.consortium.hubs)
+        self.consortium = replace(self.consortium, hubs=replicas)
+        write_settings(self._folder / "consortium.toml", _Facts(1, self.consortium))
         return addresses
 
     def revoke(self, name: str) -> list[x509.Certificate]:

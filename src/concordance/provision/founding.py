@@ -20,6 +20,8 @@ from concordance.wire.consortium import Consortium, HubEntry
 PROFILE = "client.toml"
 HUB_CONFIG = "hub.toml"
 SECRET = Path("secret")
+DATA = Path("data")
+AUDIT = DATA / "audit"
 MAX_HUBS = 9
 _SIGNING_KEY = Path("signing.key")
 _AUDIT_KEEP_BYTES = 10 << 30
@@ -36,13 +38,19 @@ def found(
     tokens = _write_profile(authority)
     secret = secrets.token_hex(32).encode()
     for hub in hubs:
-        kit, key = authority.kit(hub.name), certificates.new_key()
-        authority.issue(hub.name, key.public_key(), days)
-        write_file(kit / KIT_FILES.key, certificates.key_pem(key), private=True)
+        kit = authority.kit(hub.name)
+        write_hub_keys(authority, hub.name, secret, days)
         write_file(kit / _SIGNING_KEY, certificates.key_pem(signing_keys[hub.name]), private=True)
-        write_file(kit / SECRET, secret, private=True)
         write_settings(kit / HUB_CONFIG, _config(hub, authority.consortium, tokens))
     return authority
+
+
+def write_hub_keys(authority: Authority, name: str, secret: bytes, days: int) -> None:
+    """Puts a new key, its certificate and the hubs' secret in a hub's kit."""
+    kit, key = authority.kit(name), certificates.new_key()
+    authority.issue(name, key.public_key(), days)
+    write_file(kit / KIT_FILES.key, certificates.key_pem(key), private=True)
+    write_file(kit / SECRET, secret, private=True)
 
 
 def _check(directory: Path, hubs: Sequence[HubPlan]) -> None:
@@ -74,7 +82,7 @@ def _write_profile(authority: Authority) -> tuple[TokenEntry, ...]:
 def _config(hub: HubPlan, consortium: Consortium, tokens: tuple[TokenEntry, ...]) -> HubConfig:
     return HubConfig(
         name=hub.name,
-        data_dir=Path("data"),
+        data_dir=DATA,
         link_listen=hub.link_listen,
         http_listen=hub.http_listen,
         signing_key=_SIGNING_KEY,
@@ -82,5 +90,5 @@ def _config(hub: HubPlan, consortium: Consortium, tokens: tuple[TokenEntry, ...]
         tls=KIT_FILES,
         consortium=consortium,
         tokens=tokens,
-        audit=AuditConfig(Path("data/audit"), keep_bytes=_AUDIT_KEEP_BYTES),
+        audit=AuditConfig(AUDIT, keep_bytes=_AUDIT_KEEP_BYTES),
     )

@@ -1,31 +1,39 @@
-"""Moving a hub, as far as the operator's own folder goes."""
+"""Moving, adding and removing hubs, as far as the operator's own files go."""
+
+from pathlib import Path
 
 from msgspec.structs import replace
 
+from concordance.client.blocking import Client
+from concordance.client.hubs import successes
 from concordance.client.profile import Profile
 from concordance.errors import ConcordanceError
 from concordance.files.settings import read_settings
 from concordance.hub.config import HubConfig
+from concordance.hub.keys import read_secret
 from concordance.node.config import NodeConfig
-from concordance.provision.authority import Authority
-from concordance.provision.founding import HUB_CONFIG, PROFILE
+from concordance.provision.authority import KIT_FILES, Authority
+from concordance.provision.certificates import name_and_role
+from concordance.provision.founding import AUDIT, DATA, HUB_CONFIG, SECRET, write_hub_keys
 from concordance.provision.joining import NODE_CONFIG
-from concordance.provision.plan import HubPlan
+from concordance.provision.plan import HubPlan, check_name
 from concordance.provision.storage import write_settings
-from concordance.wire.addresses import Addresses
+from concordance.wire.addresses import Addresses, Place
+from concordance.wire.consortium import HubEntry
+
+_WITHOUT_ANSWERING_HUBS = ("0.1.", "0.2.")
 
 
 def move_hub(authority: Authority, plan: HubPlan, days: int) -> Addresses:
     """Sign the move and a certificate for the new host, and bring every kit up to date."""
-    hubs = {hub.name: hub for hub in authority.consortium.hubs}
+    hubs = authority.book.hubs
     if plan.name not in hubs:
         raise ConcordanceError(f"{plan.name} is not one of the hubs: {', '.join(hubs)}")
-    for hub in hubs.values():
-        if hub.name != plan.name and (hub.link_address == plan.link_address or hub.url == plan.url):
-            raise ConcordanceError(f"{hub.name} has that address")
-    hubs[plan.name] = replace(hubs[plan.name], link_address=plan.link_address, url=plan.url)
-    consortium = replace(authority.consortium, hubs=tuple(hubs.values()))
-    addresses = authority.readdress(consortium)
+    _check_free(authority, plan)
+    addresses = authority.readdress(
+        _place(plan if name == plan.name else hub) for name, hub in hubs.items()
+    )
+    consortium = authority.consortium
     authority.renew(plan.name, days)
     for path in authority.directory.glob(f"kits/*/{NODE_CONFIG}"):
         write_settings(path, replace(read_settings(path, NodeConfig), consortium=consortium))
@@ -37,13 +45,99 @@ def move_hub(authority: Authority, plan: HubPlan, days: int) -> Addresses:
     return addresses
 
 
-def update_profile(authority: Authority) -> None:
-    """Have the operator's own profile name the hubs' present URLs."""
-    path, urls = authority.directory / PROFILE, [hub.url for hub in authority.consortium.hubs]
-    if path.exists():
-        profile = read_settings(path, Profile)
-        if all(url.startswith("http:") for url in profile.hubs):  # it needed no authority so far
-            needs_one = any(url.startswith("https:") for url in urls)
-            ca_file = authority.certificate_path.resolve() if needs_one else profile.ca_file
-            profile = replace(profile, ca_file=ca_file)
-        write_settings(path, replace(profile, hubs=urls), private=True)
+def add_hub(authority: Authority, plan: HubPlan, days: int, like: Path | None = None) -> Addresses:
+    """Sign an answering-only hub in, and write its kit. Doing it again changes nothing.
+
+    It gets the secret, the tokens and the settings of the replica whose hub.toml is `like`.
+    """
+    name, book, kit = plan.name, authority.book, authority.kit(plan.name)
+    if name in book.answering:
+        if _place(book.hubs[name]) != _place(plan):
+            raise ConcordanceError(f"{name} is at another address; use `concordance hub move`")
+    elif name in book.hubs or authority.issued(name) or authority.revoked(name):
+        # Links know a hub by its name alone, so an old certificate would work again.
+        raise ConcordanceError(f"the name {name} is or was in use; choose another")
+    _check_free(authority, plan)
+    like = like or authority.kit(authority.consortium.hubs[0].name) / HUB_CONFIG
+    if not like.exists():
+        raise ConcordanceError(f"there is no {like}; name a replica's {HUB_CONFIG} with --like")
+    model = read_settings(like, HubConfig)
+    if model.consortium.id != authority.consortium.id:
+        raise ConcordanceError(f"{like} belongs to another consortium")
+    secret = read_secret(model)
+    addresses = authority.readdress([*_places_without(authority, name), _place(plan)])
+    if not (kit / HUB_CONFIG).exists():
+        write_hub_keys(authority, name, secret, days)
+        config = replace(
+            model,
+            name=name,
+            data_dir=DATA,
+            link_listen=plan.link_listen,
+            http_listen=plan.http_listen,
+            http_certificate=None,
+            http_key=None,
+            signing_key=None,
+            secret=SECRET,
+            tls=KIT_FILES,
+            consortium=authority.consortium,
+            audit=model.audit and replace(model.audit, folder=AUDIT),
+            spot_checks=None,
+        )
+        write_settings(kit / HUB_CONFIG, config)
+    return addresses
+
+
+def require_upgraded(client: Client) -> None:
+    """An older replica would refuse an answering-only hub, and an older node not dial it."""
+    versions: dict[str, str] = {}
+    for view in successes(client.statuses()).values():
+        versions |= {each.name: each.version for each in view.replicas if each.version}
+        versions |= {each.name: each.version for each in view.nodes if each.version}
+    old = [name for name, each in versions.items() if each.startswith(_WITHOUT_ANSWERING_HUBS)]
+    if old:
+        raise ConcordanceError(
+            f"upgrade {', '.join(sorted(old))} first: before version 0.3.0, replicas and nodes "
+            "do not link to answering-only hubs"
+        )
+
+
+def remove_hub(authority: Authority, name: str) -> Addresses:
+    """Sign an answering-only hub out, for good. Doing it again changes nothing."""
+    if authority.consortium.has_replica(check_name(name)):
+        raise ConcordanceError(f"{name} is a replica; only an answering-only hub can be removed")
+    signed = authority.issued(name) + authority.revoked(name)
+    if name not in authority.book.hubs and (name, "hub") not in map(name_and_role, signed):
+        raise ConcordanceError(f"{name} is not one of the hubs: {', '.join(authority.book.hubs)}")
+    addresses = authority.readdress(_places_without(authority, name))
+    if signed:
+        authority.revoke(name)
+    return addresses
+
+
+def update_profile(authority: Authority, path: Path) -> None:
+    """Have a profile name every hub's present URL."""
+    profile, urls = read_settings(path, Profile), [hub.url for hub in authority.book.hubs.values()]
+    if all(url.startswith("http:") for url in profile.hubs):  # it needed no authority so far
+        needs_one = any(url.startswith("https:") for url in urls)
+        ca_file = authority.certificate_path.resolve() if needs_one else profile.ca_file
+        profile = replace(profile, ca_file=ca_file)
+    write_settings(path, replace(profile, hubs=urls), private=True)
+
+
+def _check_free(authority: Authority, plan: HubPlan) -> None:
+    for hub in authority.book.hubs.values():
+        if hub.name != plan.name and (hub.link_address == plan.link_address or hub.url == plan.url):
+            raise ConcordanceError(
+                f"{hub.name} has that address; to share its machine, append other ports, as in "
+                "NAME=HOST,link_listen=0.0.0.0:7401,http_listen=0.0.0.0:7444"
+            )
+
+
+def _place(hub: HubEntry | HubPlan) -> Place:
+    return Place(hub.name, hub.link_address, hub.url)
+
+
+def _places_without(authority: Authority, name: str) -> list[Place]:
+    """A replica that never moved is left out, so a site's own address for it stands."""
+    statement = authority.book.statement
+    return [place for place in statement.hubs if place.name != name] if statement else []

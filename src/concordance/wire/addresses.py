@@ -1,10 +1,13 @@
-"""Where the hubs are now, after any moves.
+"""Where the hubs are now, after any moves, and which answering-only hubs there are.
 
-The authority signs each move, so that no token, hub or node can send anyone to another address.
-Every process keeps the newest on its disk, where it overrides the configuration's addresses.
+The authority signs each change, so that no token, hub or node can send anyone to another address.
+Every process keeps the newest statement on its disk. It overrides the configured addresses of the
+replicas that it names. Any other hub that it names is an answering-only hub.
 """
 
+import asyncio
 import logging
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Annotated, Literal
 
@@ -13,7 +16,6 @@ from cryptography import x509
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives import hashes
 from cryptography.hazmat.primitives.asymmetric import ec
-from msgspec.structs import replace
 
 from concordance.durable import make_folder, write_durably
 from concordance.errors import ConcordanceError
@@ -39,7 +41,7 @@ class Place(msgspec.Struct, frozen=True):
 
 
 class Addresses(msgspec.Struct, frozen=True):
-    """Every hub's addresses. Of two such statements, the one with the higher number stands."""
+    """All that differs from the configuration. Of two, the one with the higher number stands."""
 
     format: Literal[1]
     number: Annotated[int, msgspec.Meta(ge=1, le=1 << 62)]
@@ -48,21 +50,22 @@ class Addresses(msgspec.Struct, frozen=True):
 
 
 def sign_addresses(
-    consortium: Consortium, number: int, key: ec.EllipticCurvePrivateKey
+    consortium: Consortium, number: int, places: Iterable[Place], key: ec.EllipticCurvePrivateKey
 ) -> Addresses:
-    """State that the hubs are where `consortium` says. `key` is the authority's."""
-    hubs = tuple(Place(hub.name, hub.link_address, hub.url) for hub in consortium.hubs)
+    """State that these hubs are at these addresses. `key` is the authority's."""
+    hubs = tuple(places)
     return Addresses(1, number, hubs, key.sign(_statement(consortium, number, hubs), _SCHEME))
 
 
 class AddressBook:
-    """The configured hubs, at the addresses of the newest move that this process has heard of."""
+    """Every hub, as of the newest statement that this process has heard of."""
 
     def __init__(self, consortium: Consortium, authority: Path, folder: Path) -> None:
         self._consortium = consortium
         self._authority = authority
         self._path = folder / FILE_NAME
-        self.number = 0
+        self.statement: Addresses | None = None
+        self.changed = asyncio.Event()  # for its one reader to clear
         self.hubs: dict[str, HubEntry] = {hub.name: hub for hub in consortium.hubs}
         try:
             self._adopt(self.verified(self._path.read_bytes()))
@@ -70,6 +73,16 @@ class AddressBook:
             pass
         except (BadAddresses, OSError) as error:
             log.warning("%s is ignored until a hub sends it again: %s", self._path, error)
+
+    @property
+    def number(self) -> int:
+        """The number of the newest statement, or 0."""
+        return self.statement.number if self.statement else 0
+
+    @property
+    def answering(self) -> list[str]:
+        """The names of the answering-only hubs."""
+        return sorted(self.hubs.keys() - {hub.name for hub in self._consortium.hubs})
 
     def verified(self, encoded: bytes | str) -> Addresses:
         """Decode a statement, or raise `BadAddresses`."""
@@ -95,17 +108,20 @@ class AddressBook:
                 make_folder(self._path.parent)
                 write_durably(self._path, msgspec.json.encode(addresses))
         except (BadAddresses, OSError) as error:
-            log.warning("a hub's move was not stored: %s", error)
+            log.warning("the hubs' addresses were not stored: %s", error)
 
     def _adopt(self, addresses: Addresses) -> None:
-        self.number = addresses.number
+        self.statement = addresses
+        for name in set(self.answering) - {place.name for place in addresses.hubs}:
+            log.info("%s is no longer a hub", name)
+            del self.hubs[name]
         for place in addresses.hubs:
-            if (known := self.hubs.get(place.name)) is not None:
-                if known.link_address != place.link_address:
-                    log.info("%s has moved to %s", place.name, place.link_address)
-                self.hubs[place.name] = replace(
-                    known, link_address=place.link_address, url=place.url
-                )
+            known = self.hubs.get(place.name)
+            if known and known.link_address != place.link_address:
+                log.info("%s has moved to %s", place.name, place.link_address)
+            signing_key = known.signing_key if known else ""
+            self.hubs[place.name] = HubEntry(place.name, place.link_address, place.url, signing_key)
+        self.changed.set()
 
 
 def _statement(consortium: Consortium, number: int, hubs: tuple[Place, ...]) -> bytes:

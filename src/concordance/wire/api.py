@@ -32,6 +32,7 @@ ResponseStatus = Literal["replied", "absent", "unfinished", "quarantined"]
 
 # Each problem code, with its HTTP status.
 STATUSES = {
+    "not_a_replica": 307,
     "bad_request": 400,
     "unauthorized": 401,
     "forbidden": 403,
@@ -282,7 +283,7 @@ class NodeStatus(Struct, kw_only=True):
 
 
 class ReplicaStatus(Struct):
-    """One hub replica as a hub sees it now."""
+    """Another hub as a hub sees it now."""
 
     name: str
     connected: bool
@@ -315,6 +316,8 @@ class Status(Struct, kw_only=True):
     disk_free_bytes: int | None = None  # under `data_dir`
     unrecorded_answers: int = 0  # that the audit record lost since this hub began
     to_do: list[str] = []  # the steps that are left after an upgrade
+    answering_only: bool = False  # such a hub never votes
+    answering_hubs: list[ReplicaStatus] = []  # at a replica: the answering-only hubs
 
 
 class Done(Struct, omit_defaults=True):

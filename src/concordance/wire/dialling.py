@@ -94,7 +94,7 @@ async def _hold(channel: Channel) -> None:
     except TimeoutError:
         channel.close("is being dialled again, as its certificate will soon expire")
     finally:
-        channel.close("is no longer dialled, as this process is stopping")
+        channel.close("is no longer dialled: it was removed, or this process is stopping")
 
 
 def server_name(address: str) -> str:

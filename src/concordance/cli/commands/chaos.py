@@ -32,7 +32,8 @@ def chaos(
             "--slack", help="Test P6: stalls, failures and a whole budget of tricky liars."
         ),
     ] = False,
-    hubs: Annotated[int, typer.Option(min=2, max=9)] = 3,
+    hubs: Annotated[int, typer.Option(min=2, max=9, help="Replicas.")] = 3,
+    answering_hubs: Annotated[int, typer.Option(min=0, max=32, help="Answering-only hubs.")] = 0,
     budget: Annotated[int | None, typer.Option(help="[default: a fifth of the hospitals]")] = None,
     liars: Annotated[
         int | None,
@@ -59,7 +60,7 @@ def chaos(
 
     if workload:
         interrupt_on_signals()
-        recipe = Recipe(workload, hubs, budget, deadline_ms, min_patients=min_patients)
+        recipe = Recipe(workload, hubs, budget, deadline_ms, None, min_patients, answering_hubs)
         conditions = Catalogue(read_catalogue(catalogue)) if catalogue else None
         settings = Settings(seed, duration, rate, lie, liars, catalogue=conditions, slack=slack)
         history = run_chaos(directory, recipe, settings, warn)

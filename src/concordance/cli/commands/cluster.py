@@ -33,7 +33,8 @@ cluster_app.info.epilog = _LIES
 def up(
     directory: Directory,
     workload: Annotated[Path, typer.Option(help="A folder of hospital-*.jsonl files.")],
-    hubs: Annotated[int, typer.Option(min=1, max=9)] = 3,
+    hubs: Annotated[int, typer.Option(min=1, max=9, help="Replicas.")] = 3,
+    answering_hubs: Annotated[int, typer.Option(min=0, max=32, help="Answering-only hubs.")] = 0,
     budget: Annotated[int | None, typer.Option(help="[default: a fifth of the hospitals]")] = None,
     deadline_ms: Annotated[int, typer.Option(min=5, max=60_000)] = 400,
     scorer: Annotated[
@@ -49,7 +50,8 @@ def up(
     from concordance.lab.cluster.layout import Recipe
 
     interrupt_on_signals()
-    cluster = bring_up(directory, Recipe(workload, hubs, budget, deadline_ms, scorer, min_patients))
+    recipe = Recipe(workload, hubs, budget, deadline_ms, scorer, min_patients, answering_hubs)
+    cluster = bring_up(directory, recipe)
     say(f"Hubs ready: {len(cluster.hubs)}. Nodes ready: {len(cluster.nodes)}.")
     say(f"Client commands take --profile {cluster.profile}")
 

@@ -1,17 +1,29 @@
-"""`concordance consortium`, `node request` and `hub move`: all that the authority signs."""
+"""`concordance consortium`, `node request`, and `hub move`, `add` and `remove`."""
 
+from collections.abc import Callable
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
 from concordance.cli.app import ProfileOption, group, hub_app, node_app
 from concordance.cli.terminal import say, say_orders
 
+if TYPE_CHECKING:
+    from concordance.client.blocking import Client
+    from concordance.provision.authority import Authority
+    from concordance.wire.addresses import Addresses
+    from concordance.wire.api import Done
+
 consortium_app = group("consortium", "Found a consortium, and sign and renew its certificates.")
 
 Directory = Annotated[Path, typer.Argument(metavar="DIR", help="The operator's folder.")]
 Days = Annotated[int, typer.Option(min=1, max=3650, help="How long a certificate lasts.")]
+Hub = Annotated[str, typer.Argument(metavar="NAME=HOST", help="As for `consortium init --hub`.")]
+Callers = Annotated[
+    list[Path] | None,
+    typer.Option(metavar="FILE", help="A caller's profile, to list every hub. May be repeated."),
+]
 
 
 @consortium_app.command()
@@ -96,26 +108,88 @@ def renew(
 @hub_app.command()
 def move(
     directory: Directory,
-    hub: Annotated[
-        str, typer.Argument(metavar="NAME=HOST", help="As for `consortium init --hub`.")
-    ],
+    hub: Hub,
     days: Days = 365,
+    caller: Callers = None,
     profile: ProfileOption = None,
 ) -> None:
     """Give a hub a new address. The other hubs and the nodes follow, with no edit or restart."""
-    from concordance.client.blocking import Client
     from concordance.provision.authority import Authority
-    from concordance.provision.founding import PROFILE
-    from concordance.provision.moving import move_hub, update_profile
+    from concordance.provision.moving import move_hub
     from concordance.provision.plan import parse_hub
 
     authority, plan = Authority(directory), parse_hub(hub)
-    own_profile = directory / PROFILE if (directory / PROFILE).exists() else None
-    with Client.from_profile(profile or own_profile) as client:
-        moved = client.move_hubs(move_hub(authority, plan, days))
-    update_profile(authority)
+    moved = _change(authority, lambda _: move_hub(authority, plan, days), caller, profile)
     kit = authority.kit(plan.name)
     say(f"Start {plan.name} at {plan.link_address} with its own folder and {kit}/tls.crt.")
     say(f"If its ports have changed, copy `link_listen` and `http_listen` from {kit}/hub.toml.")
     say(f"Callers should now ask it at {plan.url}. Until they do, they use the other hubs.")
     say_orders([moved])
+
+
+@hub_app.command()
+def add(
+    directory: Directory,
+    hub: Hub,
+    like: Annotated[
+        Path | None,
+        typer.Option(
+            metavar="FILE", help="The hub.toml to take settings from. [default: the first kit's]"
+        ),
+    ] = None,
+    days: Days = 365,
+    caller: Callers = None,
+    profile: ProfileOption = None,
+) -> None:
+    """Add a hub that only answers questions. The replicas and nodes link to it by themselves."""
+    from concordance.provision.authority import Authority
+    from concordance.provision.moving import add_hub, require_upgraded
+    from concordance.provision.plan import parse_hub
+
+    authority, plan = Authority(directory), parse_hub(hub)
+
+    def sign_in(client: "Client") -> "Addresses":
+        require_upgraded(client)
+        return add_hub(authority, plan, days, like)
+
+    added = _change(authority, sign_in, caller, profile)
+    say(f"Copy {authority.kit(plan.name)} to its host, and run `concordance hub run hub.toml`.")
+    say(f"Hospitals must be able to dial {plan.link_address}. Callers can ask at {plan.url}.")
+    say_orders([added])
+
+
+@hub_app.command()
+def remove(
+    directory: Directory, name: str, caller: Callers = None, profile: ProfileOption = None
+) -> None:
+    """Remove an answering-only hub for good. No replica or node links to it again."""
+    from concordance.provision.authority import Authority
+    from concordance.provision.moving import remove_hub
+
+    authority = Authority(directory)
+    removed = _change(authority, lambda _: remove_hub(authority, name), caller, profile)
+    say(f"Stop {name}, and delete {authority.kit(name)} and its copy, which hold the hubs' secret.")
+    say_orders([removed])
+
+
+def _change(
+    authority: "Authority",
+    sign: Callable[["Client"], "Addresses"],
+    callers: list[Path] | None,
+    profile: Path | None,
+) -> "Done":
+    """Signs a change to the hubs, tells the replicas, and then updates the profiles."""
+    from concordance.client.blocking import Client
+    from concordance.client.profile import read_profile
+    from concordance.provision.founding import PROFILE
+    from concordance.provision.moving import update_profile
+
+    own = [path for path in [authority.directory / PROFILE] if path.exists()]
+    paths = [*own, *(callers or ())]
+    for path in paths:
+        read_profile(path)  # a wrong one must stop this before anything is signed
+    with Client.from_profile(profile or next(iter(own), None)) as client:
+        done = client.move_hubs(sign(client))
+    for path in paths:
+        update_profile(authority, path)
+    return done

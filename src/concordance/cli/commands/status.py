@@ -78,10 +78,10 @@ def _say_epoch(view: "Status") -> None:
 
 
 def _hub_row(url: str, view: "Status") -> tuple[str, ...]:
-    state = "voting" if view.voting else "recovering"
+    state = "voting" if view.voting else "answering only" if view.answering_only else "recovering"
     if view.calibrating:
         state += f", calibrating {view.calibrating.done:,} of {view.calibrating.total:,}"
-    if apart := [replica.name for replica in view.replicas if not replica.connected]:
+    if apart := [hub.name for hub in view.replicas + view.answering_hubs if not hub.connected]:
         state += f", no link to {', '.join(apart)}"
     connected = f"{sum(node.connected for node in view.nodes)} of {len(view.nodes)}"
     expiry = _expiry(view.certificate_expires_s)

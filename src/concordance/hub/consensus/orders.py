@@ -12,6 +12,9 @@ From the reports a replica learns three things, on which hub/access.py builds:
 
 A report counts only while its link lasts. A replica that restarts must hear from this one on a new
 link before it votes again, so a report from a disk that is now lost is never counted after that.
+
+An answering-only hub passes orders on like any other, but its reports are never counted. No replica
+waits for it when recovering, so it can't tell what is saved, and takes marks only from others.
 """
 
 import asyncio
@@ -65,9 +68,13 @@ class OrderExchange:
     @property
     def reaches_majority(self) -> bool:
         """Whether enough replicas are linked, and vote or soon will."""
-        linked = self._peers.linked()
-        voters = sum(each.voting for name, each in self._reports().items() if name in linked)
-        return not self._peers.away() or voters + self.is_recovered >= self._peers.majority
+        voters = len(self.voters()) + self.is_recovered
+        return not self._peers.away() or voters >= self._peers.majority
+
+    def voters(self) -> list[str]:
+        """The other replicas that are linked, and vote."""
+        reports = self._reports()
+        return [name for name in self._peers.linked() if name in reports and reports[name].voting]
 
     def unmatched(self) -> list[str]:
         """The replicas that aren't known to have on disk just what this one has."""
@@ -83,7 +90,8 @@ class OrderExchange:
 
     def is_answered(self, number: int) -> bool:
         """Whether a majority of voters has sent all its orders since that round began."""
-        others = sum(link.answered >= number for link in self._links.values())
+        links = (self._links.get(name) for name in self._peers.names)
+        others = sum(link.answered >= number for link in links if link)
         return others + self.is_recovered >= self._peers.majority
 
     def is_mark_saved(self, mark: bytes) -> bool:
@@ -181,6 +189,8 @@ class OrderExchange:
         return {key: self._orders.entries[key] for key in keys}
 
     def _count(self) -> None:
+        if not self._peers.is_replica:
+            return
         orders, on_disk = self._orders, self._orders.on_disk
         if not self.is_recovered and on_disk == orders.holdings and not self.unmatched():
             self.is_recovered = True
@@ -209,12 +219,12 @@ class OrderExchange:
                 orders.changes.notify()
 
     def _reports(self) -> dict[str, OrdersReport]:
-        """The last report on each open link. Version 0.1.0 keeps no mark, so ours stands in."""
+        """Each linked replica's last report. Version 0.1.0 keeps no mark, so ours stands in."""
         mark = self._orders.on_disk.mark
         return {
             name: replace(link.theirs, mark=mark) if link.is_legacy else link.theirs
             for name, link in self._links.items()
-            if link.theirs
+            if link.theirs and name in self._peers.names
         }
 
     def _has_majority(self, holds: Callable[[OrdersReport], bool], holds_here: bool) -> bool:

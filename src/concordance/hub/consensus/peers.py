@@ -1,4 +1,8 @@
-"""Links between hub replicas. They carry the majority protocol, orders and audit summaries."""
+"""Links between hubs. They carry the majority protocol, orders and audit summaries.
+
+Each replica links to every other hub. An answering-only hub links to the replicas alone, and is in
+nobody's `names`, so it counts towards no majority.
+"""
 
 import asyncio
 import logging
@@ -8,6 +12,7 @@ from concordance.hub.refusal import HubRefusal
 from concordance.version import FIRST_VERSION
 from concordance.wire.channel import BETWEEN_HUBS, Channel
 from concordance.wire.consortium import Consortium
+from concordance.wire.frames import Violation
 from concordance.wire.messages import (
     AuditBlocks,
     AuditHeld,
@@ -20,17 +25,20 @@ from concordance.wire.messages import (
 log = logging.getLogger(__name__)
 
 MAJORITY_S = 10.0  # the wait for a majority that is out of reach, or does not vote
+_HAND_IN_S = 2.0
 
 
 class Peers:
-    """The other replicas, and the link to each. What they send is queued for its one reader."""
+    """The other hubs, and the link to each. What they send is queued for its one reader."""
 
     terms = BETWEEN_HUBS
 
     def __init__(self, own_name: str, consortium: Consortium, keeps_audit: bool = False) -> None:
         self.own_name = own_name
+        self.is_replica = consortium.has_replica(own_name)
         self.names = sorted(hub.name for hub in consortium.hubs if hub.name != own_name)
         self.majority = len(consortium.hubs) // 2 + 1
+        self.answering: list[str] = []  # the answering-only hubs that may link to this one
         self.channels: dict[str, Channel] = {}
         # Each sender with its message, or with None when its link has just opened.
         self.epoch_messages: asyncio.Queue[tuple[str, bytes | None]] = asyncio.Queue()
@@ -57,8 +65,19 @@ class Peers:
 
     @property
     def reach_majority(self) -> bool:
-        """Whether this replica and those that are connected make a majority."""
-        return 1 + len(self.linked()) >= self.majority
+        """Whether the connected replicas make a majority, with this hub if it is one."""
+        return self.is_replica + len(self.linked()) >= self.majority
+
+    def admit(self, answering: Iterable[str]) -> None:
+        """Lets these answering-only hubs link. A removed one may still hand in its summaries."""
+        before, self.answering = self.answering, list(answering) if self.is_replica else []
+        for name in (self.channels.keys() & before) - set(self.answering):
+            closing = self.channels[name].close
+            asyncio.get_running_loop().call_later(_HAND_IN_S, closing, "was removed")
+
+    def is_known(self, name: str) -> bool:
+        """Whether a hub of this name may link to this one."""
+        return name in self.names or name in self.answering
 
     def require_upgraded(self, reason: str) -> None:
         """Refuses while a linked replica runs version 0.1.0. `reason` ends the message."""
@@ -85,9 +104,11 @@ class Peers:
     def opened(self, channel: Channel) -> None:
         """Takes a new link in place of any older one, and has both protocols greet the peer."""
         name = channel.peer.name
+        if not self.is_known(name):  # again: it may have held back its hello
+            raise Violation("was removed")
         if name in self.channels:
             self.channels[name].close("connected again")
-        log.info("linked to replica %s, version %s", name, channel.version)
+        log.info("linked to hub %s, version %s", name, channel.version)
         self.channels[name] = channel
         self.keeping_audit.discard(name)
         self.order_messages.put_nowait((channel, None))
@@ -96,6 +117,8 @@ class Peers:
     def received(self, channel: Channel, batch: list[BetweenHubs]) -> None:
         """Sorts a replica's messages into the queues for epochs, orders and the audit record."""
         name = channel.peer.name
+        if not self.is_known(name):
+            batch = [message for message in batch if type(message) is AuditBlocks]
         for message in batch:
             if type(message) is Consensus:
                 self.epoch_messages.put_nowait((name, message.payload))
@@ -108,10 +131,13 @@ class Peers:
                 self.audit_messages.put_nowait((name, message))
             elif type(message) is Heartbeat:
                 self.on_silenced(message.silenced)
+                if message.silenced and name in self.answering:  # it has no link to the others
+                    for other in (self.channels.keys() & self.answering) - {name}:
+                        self.channels[other].send(message)
 
     def closed(self, channel: Channel) -> None:
         """Forgets the link, unless a newer one has replaced it."""
-        log.warning("replica %s %s", channel.peer.name, channel.close_reason)
+        log.warning("hub %s %s", channel.peer.name, channel.close_reason)
         if self.channels.get(channel.peer.name) is channel:
             del self.channels[channel.peer.name]
             self.order_messages.put_nowait((channel, None))

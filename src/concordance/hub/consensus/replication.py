@@ -1,9 +1,13 @@
 """Runs the majority protocol of epoch/protocol.py against a real disk and network.
 
 It says two things about an epoch: that its record is *saved* on a majority of disks, and that its
-activation is *settled* on a majority. hub/epochs.active.py decides when to ask for each.
+activation is *settled* on a majority. hub/epochs/lifecycle.py decides when to ask for each.
 
 One rule keeps the votes sound: fsync first, then send.
+
+An answering-only hub only listens. It merges the states that replicas send, and copies the epochs
+that they name. It gives and gets no votes, so it never recovers or vouches, and no replica merges
+its state. A replica takes from it only which table it has built.
 """
 
 import asyncio
@@ -11,6 +15,7 @@ import logging
 import os
 import random
 import secrets
+from collections import Counter
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
 from pathlib import Path
@@ -56,12 +61,13 @@ class Replication:
     def __init__(
         self,
         consortium: Consortium,
-        signing_key: Ed25519PrivateKey,
+        signing_key: Ed25519PrivateKey | None,
         data_dir: Path,
         peers: Peers,
         orders: StandingOrders,
     ) -> None:
         self.voting = False  # recovered, and all that it recovered is on disk
+        self.is_replica = peers.is_replica
         self.changes = Changes()  # notified at least every `_RESEND_S`
         self._consortium_id = consortium.id
         self._signing_key = signing_key
@@ -77,10 +83,16 @@ class Replication:
         self._mirror = Mirror(self._replica, self._blobs, self.archive, self.changes)
         self._recovered = False
         self._disk_error: DiskError | None = None
-        self._tables = dict.fromkeys(replicas, 0)  # each replica's highest epoch with a table
+        self._tables = Counter[str]()  # each hub's highest epoch with a table
         self._unanswered: dict[str, VoteRequest] = {}
         self._held_back: dict[str, dict[type, Gossip]] = {peer: {} for peer in peers.names}
         self._ask_at_s = 0.0
+
+    @property
+    def is_informed(self) -> bool:
+        """Whether, if it knows of no epoch, it has heard enough to say that there is none."""
+        without_table = sum(self._tables.get(peer) == 0 for peer in self._peers.names)
+        return self.voting if self.is_replica else without_table >= self._peers.majority
 
     @property
     def state(self) -> State:
@@ -117,17 +129,19 @@ class Replication:
         """Why this replica does not vote or lags behind, in plain words."""
         if error := self.disk_error:
             return str(error)
-        if unheard := self._replica.unheard:
-            return f"recovering: waiting to hear from {', '.join(sorted(unheard))}"
-        if not self.voting and (differing := self._mirror.differing()):
-            return f"recovering: exchanging past epochs with {', '.join(differing)}"
+        if self.is_replica and not self.voting:
+            if unheard := self._replica.unheard:
+                return f"recovering: waiting to hear from {', '.join(sorted(unheard))}"
+            if differing := self._mirror.differing():
+                return f"recovering: exchanging past epochs with {', '.join(differing)}"
         if self.settled.number and not self.archive.holds(self.settled):
             return f"this replica has no sound copy of epoch {self.settled.number}"
         return None
 
     def peers_have_table(self, number: int) -> bool:
-        """Whether every linked replica has built its table for this epoch or a later one."""
-        return all(self._tables[peer] >= number for peer in self._peers.linked())
+        """Whether every linked hub has built its table for this epoch or a later one."""
+        linked = filter(self._peers.is_connected, self._peers.channels)
+        return all(self._tables[peer] >= number for peer in linked)
 
     def jitter(self, wait_s: float) -> float:
         """A wait that differs between replicas, so that they don't act at the same moment."""
@@ -147,6 +161,8 @@ class Replication:
 
         With a number in hand, `state.written` is at least every record that was ever saved.
         """
+        if not self.is_replica:
+            raise HubRefusal("not_saved", "an answering-only hub proposes no epochs")
         replica = self._replica
         replica.reserve()
         self.changes.notify()
@@ -188,6 +204,7 @@ class Replication:
 
     def activate(self) -> None:
         """Sign the saved record's activation, and ask for votes on it."""
+        assert self._signing_key  # only a replica learns that a record is saved before that
         saved, name = self.saved, self._peers.own_name
         self._replica.activate(
             sign(self._consortium_id, saved.number, saved.digest, name, self._signing_key)
@@ -281,6 +298,9 @@ class Replication:
 
     def _take_gossip(self, peer: str, gossip: Gossip) -> None:
         self._tables[peer] = gossip.prepared
+        if peer not in self._peers.names:  # an answering-only hub, which is told and not heeded
+            self.changes.notify()
+            return
         self._mirror.note_inventory(peer, gossip.inventory)
         if self._lacking(gossip):
             # A state is merged only with the records that it names. Otherwise a replica could
@@ -330,7 +350,7 @@ class Replication:
 
     def _merge(self, sender: str, message: VoteRequest | VoteReply) -> None:
         self._replica.receive(sender, message)
-        if isinstance(message, VoteRequest):
+        if isinstance(message, VoteRequest) and self.is_replica:
             self._unanswered[sender] = message
 
     def _ask_soon(self) -> None:
@@ -338,8 +358,10 @@ class Replication:
         self.changes.notify()
 
     def _ask(self) -> None:
-        request = self._unanswered[self._peers.own_name] = self._replica.ask()
-        for peer in self._peers.names:
+        request = self._replica.ask()
+        if self.is_replica:
+            self._unanswered[self._peers.own_name] = request
+        for peer in (*self._peers.names, *self._peers.answering):
             self._send(peer, request)
 
     def _answer(self) -> None:

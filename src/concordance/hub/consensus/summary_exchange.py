@@ -6,6 +6,9 @@ repeated does no harm. That one exchange copies new answers, and refills a lost 
 Another hub's blocks are passed on only after a second, by when their writer has usually sent them.
 
 The request also carries the asker's date and retention, so that one wrong clock deletes nothing.
+
+An answering-only hub is asked like any other, but never asks. So it keeps only its own summaries,
+and is never counted as holding a copy or as a clock.
 """
 
 import asyncio
@@ -60,7 +63,8 @@ class SummaryExchange:
             owed = {volume: min(count, now.get(volume, 0)) for volume, count in first.items()}
             return bool(self._beyond(owed, self._store.on_disk))
 
-        return [p for p in self._peers.linked() if p in self._peers.keeping_audit and is_owed(p)]
+        linked = self._peers.linked() if self._peers.is_replica else []
+        return [peer for peer in linked if peer in self._peers.keeping_audit and is_owed(peer)]
 
     @property
     def lag(self) -> str | None:
@@ -91,9 +95,8 @@ class SummaryExchange:
     async def run(self) -> None:
         """Exchanges blocks with every replica, and deletes old ones, until cancelled."""
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self._receive())
+            tasks.create_task(self._receive(tasks))
             for peer in self._peers.names:
-                tasks.create_task(self._follow(peer))
                 tasks.create_task(self._supply(peer))
             while True:
                 await asyncio.sleep(1)
@@ -108,7 +111,7 @@ class SummaryExchange:
         """Older volumes are too old for every replica in reach, and those are a majority."""
         others = [self._held[peer] for peer in self._peers.linked() if peer in self._held]
         days = [self._own_day() - self._keep_days, *(e.today - e.keep_days for e in others)]
-        return min(days) if len(days) >= self._peers.majority else 0
+        return min(days) if self._peers.is_replica + len(others) >= self._peers.majority else 0
 
     def _beyond(self, counts: Counts, others: Counts) -> dict[int, int]:
         """The volumes still worth keeping in which `counts` go further, and where `others` end."""
@@ -119,18 +122,24 @@ class SummaryExchange:
             if count > others.get(volume, 0) and day_of(volume) >= first_day
         }
 
-    async def _receive(self) -> None:
+    async def _receive(self, tasks: asyncio.TaskGroup) -> None:
+        followed: set[str] = set()
         while True:
             peer, message = await self._peers.audit_messages.get()
             if isinstance(message, AuditHeld):
-                self._held[peer] = message
-                self._first_held.setdefault(peer, message.counts)
-                self._unanswered.add(peer)
+                if peer in self._peers.names:
+                    self._held[peer] = message
+                    self._first_held.setdefault(peer, message.counts)
+                    self._unanswered.add(peer)
             elif message is not None:
                 self._replies[peer] = message
             else:
                 self._counts_by_second += [self._store.counts] * 2  # a new link gets all at once
-                self._ask(peer)
+                if self._peers.is_replica:
+                    self._ask(peer)
+                    if peer not in followed:
+                        followed.add(peer)
+                        tasks.create_task(self._follow(peer))
             self.changes.notify()
 
     def _ask(self, peer: str) -> None:
@@ -143,7 +152,7 @@ class SummaryExchange:
                 if not await self._try("copy", self._store.add, self._replies.pop(peer).blocks):
                     await asyncio.sleep(_ASK_AGAIN_S)
                 # Every replica is told, so that no other sends the same blocks.
-                for each in self._peers.names:
+                for each in dict.fromkeys([*self._peers.names, peer]):
                     self._ask(each)
                 self.changes.notify()
             else:

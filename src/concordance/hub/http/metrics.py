@@ -40,10 +40,11 @@ class Metrics(Collector):
             ("epoch", "The active epoch, or 0.", epoch.number if epoch else 0),
             ("budget", "Nodes that may lie or be missing.", epoch.budget if epoch else 0),
             ("budget_in_use", "Members that would give no reply now.", status.budget_in_use),
-            ("voting", "1 if this replica votes.", status.voting),
             ("disk_free_bytes", "On the disk of `data_dir`.", status.disk_free_bytes or 0),
         ):
             yield GaugeMetricFamily(f"concordance_{name}", summary, value=value)
+        if not status.answering_only:
+            yield GaugeMetricFamily("concordance_voting", "1 if this replica votes.", status.voting)
         expiries = expiries_of(self._hub, status)
         gauges: list[tuple[str, str, str, dict[str, int]]] = [
             (

@@ -122,9 +122,11 @@ def document() -> dict[str, Any]:
 
 def _describe(operation: _Operation, schema_of: dict[Any, Any]) -> dict[str, Any]:
     names = re.findall(r"{(\w+)}", operation.path)
+    is_write = operation.role == "admin" and operation.method != "get"
     codes = [*_EVERY_CALL, "epoch_not_ready", *operation.codes, *(_NAMED if names else ())]
     codes += ["forbidden"] if operation.role == "admin" or operation.body else []
-    codes += ["not_saved"] if operation.role == "admin" and operation.method != "get" else []
+    codes += ["not_saved"] if is_write else []
+    codes += ["not_a_replica"] if is_write and operation.path != "/v1/explanations" else []
     codes += ["too_large", "invalid_request", "request_timeout"] if operation.body else []
     media_type = _JSON if operation.reply else "application/vnd.msgpack"
     described: dict[str, Any] = {

@@ -106,9 +106,14 @@ class Operating:
         except msgspec.ValidationError as error:
             raise HubRefusal("invalid_request", str(error)) from None
         hub, audit = self._hub, self._audit()
-        ahead = [hub.addresses.hubs[name] for name in hub.peers.away() + audit.exchange.unrecovered]
+        peers = hub.peers
+        apart = [name for name in peers.answering if not peers.is_connected(name)]
+        ahead = (
+            peers.away() + audit.exchange.unrecovered + apart if peers.is_replica else peers.names
+        )
+        urls = [hub.addresses.hubs[name].url for name in ahead]
         page = await audit.search(query.since_ms, query.until_ms, query.caller)
-        page.unread_hubs = {each.url: f"{hub.config.name} is behind it" for each in ahead}
+        page.unread_hubs = dict.fromkeys(urls, f"{hub.config.name} is behind it")
         return as_json(page)
 
     async def explain(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
@@ -185,7 +190,7 @@ class Operating:
         addresses = await read_body(request, Addresses)
         self._hub.peers.require_upgraded("can't follow a hub that moves")
         remark = await self._access.give(lambda: moving(self._hub.addresses, addresses), caller)
-        outcome = "the hubs have saved the new address, and told the nodes"
+        outcome = "the hubs have saved the new addresses, and told the nodes"
         nodes = status_of(self._hub).nodes
         if away := [node.name for node in nodes if not node.connected]:
             outcome += f"; not connected, and told when they next reach a hub: {', '.join(away)}"

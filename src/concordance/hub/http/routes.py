@@ -5,6 +5,7 @@ import re
 import time
 from collections.abc import Awaitable, Callable, Mapping
 from dataclasses import dataclass, replace
+from urllib.parse import quote
 
 from concordance.hub.config import TokenEntry
 from concordance.hub.http.actions import Endpoint, RepeatedActions
@@ -25,6 +26,7 @@ log = logging.getLogger(__name__)
 PublicEndpoint = Callable[[ReceivedRequest], Awaitable[Response]]
 
 _CHALLENGE = 'Bearer realm="concordance"'
+_SAVING_NOTHING = ("/v1/answers", "/v1/explanations")  # though they are POSTs
 
 
 @dataclass(frozen=True)
@@ -38,6 +40,7 @@ class Routes:
     """Finds each request's endpoint, checks its token, and turns every failure into a reply."""
 
     def __init__(self, hub: Services) -> None:
+        self._hub = hub
         self._access = hub.access
         self._actions = RepeatedActions()
         self._metrics = Metrics(hub)
@@ -107,6 +110,8 @@ class Routes:
                 writes = request.method not in ("GET", "HEAD")
                 token = await self._access.authorize(shown, role, writes=writes)
                 request.caller.identified(token.name)
+                if writes and not (self._hub.peers.is_replica or path in _SAVING_NOTHING):
+                    return self._to_replica(request.head)
                 return await self._actions.run(endpoint, request, token)
             except HubRefusal as refusal:
                 # A token that is over its rate waits its turn like a caller with none.
@@ -116,6 +121,15 @@ class Routes:
                 raise
 
         return _route(methods, path, guarded)
+
+    def _to_replica(self, head: Head) -> Response:
+        """Only a replica changes anything. One that votes is best, and then one that is linked."""
+        hub = self._hub
+        name = next(iter(hub.access.voters() or hub.peers.linked() or hub.peers.names))
+        url = hub.addresses.hubs[name].url.rstrip("/")
+        refusal = HubRefusal("not_a_replica", f"{hub.config.name} only answers; send this to {url}")
+        target = quote(f"{head.path}?{head.query}".removesuffix("?"), safe="/?=&")
+        return as_problem(refusal, {"Location": url + target})
 
 
 def _route(methods: str, path: str, endpoint: PublicEndpoint) -> _Route:

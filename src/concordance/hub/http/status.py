@@ -41,6 +41,8 @@ def status_of(hub: Services) -> Status:
         alerts=[],
         disk_free_bytes=_free_bytes(hub),
         unrecorded_answers=hub.audit.lost if hub.audit else 0,
+        answering_only=not hub.peers.is_replica,
+        answering_hubs=[_replica(hub, name) for name in hub.peers.answering],
     )
     is_old_epoch = epoch is not None and epoch.record.format_version < FORMAT_VERSION
     status.to_do = steps_after_upgrade(status, is_old_epoch=is_old_epoch)
@@ -71,6 +73,9 @@ def alerts_of(hub: Services, status: Status) -> dict[str, str | None]:
         "budget_spent": spent
         and f"{status.budget_in_use} nodes are missing, and one more means refusals",
         "replica_unreachable": away and ", ".join(away),
+        "answering_hub_unreachable": ", ".join(
+            each.name for each in status.answering_hubs if not each.connected
+        ),
         "replication": "; ".join(dict.fromkeys(filter(None, lagging))),
         "muting": hub.muting.problem,
         "certificate_expiring": expiring

@@ -1,5 +1,7 @@
 """The standing order that says where the hubs are. wire/addresses.py says what it holds."""
 
+from collections.abc import Callable
+
 import msgspec
 
 from concordance.hub.orders.standing import StandingOrders, Values, key_of
@@ -10,7 +12,7 @@ _SWITCH = "addresses"
 
 
 def ordered_addresses(orders: StandingOrders) -> str:
-    """The signed statement, or nothing if no hub has ever moved."""
+    """The signed statement, or nothing if no hub was ever moved or added."""
     return orders.of("switch").get(_SWITCH) or ""
 
 
@@ -23,15 +25,18 @@ def moving(book: AddressBook, addresses: Addresses) -> Values:
         raise HubRefusal("invalid_request", str(error)) from error
     if addresses.number < book.number:
         raise HubRefusal(
-            "conflict", "the hubs know of a later move; is the authority's clock slow?"
+            "conflict", "the hubs know of a later change; is the authority's clock slow?"
         )
     return {key_of("switch", _SWITCH): encoded}
 
 
-async def follow_moves(orders: StandingOrders, book: AddressBook) -> None:
-    """Keep the book in step with the orders, until cancelled."""
+async def follow_addresses(
+    orders: StandingOrders, book: AddressBook, admit: Callable[[list[str]], None]
+) -> None:
+    """Keeps the book in step with the orders, and tells `admit` of the answering-only hubs."""
     taken = ""
     while True:
         if (ordered := ordered_addresses(orders)) != taken:
             book.take(taken := ordered)
+        admit(book.answering)
         await orders.changes.next()

@@ -141,6 +141,7 @@ class History(Struct, kw_only=True):
 
     format_version: Literal[1, 2] = 2  # format 2 only adds fields
     hubs: list[str]
+    answering: list[str] = []  # those of the hubs that only answer
     lies: dict[str, str] = {}
     questions: list[LabelledQuestion] = []
     catalogue: list[Condition] = []  # of every epoch, if they are open

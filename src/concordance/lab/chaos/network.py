@@ -11,6 +11,7 @@ from concordance.lab.chaos.history import Cut
 from concordance.lab.cluster.cluster import Cluster
 from concordance.lab.cluster.ports import HOST, claim_port
 from concordance.measure.child_process import ChildProcess
+from concordance.provision.authority import Authority
 
 
 class Network:
@@ -20,7 +21,7 @@ class Network:
         """Takes effect from each process's next start. The relays end with `stack`."""
         self._cuts: Counter[Cut] = Counter()  # overlapping partitions may share a cut
         self._relays: dict[str, ChildProcess] = {}
-        for hub in cluster.config(cluster.hubs[0]).consortium.hubs:
+        for hub in Authority(cluster.directory).book.hubs.values():
             diallers = [name for name in cluster.processes if name != hub.name]
             ports = {name: stack.enter_context(claim_port()).getsockname()[1] for name in diallers}
             self._relays[hub.name] = ChildProcess(

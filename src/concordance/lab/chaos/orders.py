@@ -49,10 +49,10 @@ class Operator:
         return True
 
     def _play_round(self, token: str, number: int, tell: Callable[[str], None]) -> bool:
-        rig, draw, hubs = self._rig, self._random, self._cluster.hubs
-        lost = tuple(draw.sample(hubs, (len(hubs) - 1) // 2))
+        rig, draw, hubs = self._rig, self._random, self._cluster.replicas
+        lost = (*draw.sample(hubs, (len(hubs) - 1) // 2), *self._cluster.answering)
         loss = Fault("wipe" if number % 2 else "rollback", lost)
-        apart = Fault("partition", cuts=two_way(lost, hubs))
+        apart = Fault("partition", cuts=two_way(lost, self._cluster.hubs))
         misses_orders, suspect = draw.random() < 0.5, draw.choice(self._suspects)
         hub = draw.choice([name for name in hubs if not (misses_orders and name in lost)])
         tell(f"revoke a token and quarantine {suspect} on {hub}; {loss.kind} {', '.join(lost)}")

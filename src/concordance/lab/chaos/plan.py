@@ -1,7 +1,7 @@
 """Draws the episodes of a run. A seed fixes them all; only their timing depends on the machine.
 
 An episode is a few overlapping faults, often with a recalibration among them. The cluster is
-repaired between episodes, and no episode loses more than a minority of the hubs' disks.
+repaired between episodes, and no episode loses more than a minority of the replicas' disks.
 """
 
 import itertools
@@ -47,9 +47,12 @@ class Planner:
         nodes: Sequence[str],
         liars: Collection[str],
         budget: int,
+        answering: Sequence[str] = (),
     ) -> None:
+        """`answering` are those of the hubs that only answer."""
         self._random = random.Random(seed)
         self._hubs, self._nodes, self._budget = list(hubs), list(nodes), budget
+        self._answering, self._replicas = answering, [h for h in hubs if h not in answering]
         self._liars = [name for name in nodes if name in liars]
         self._honest = [name for name in nodes if name not in liars]
         self._deck: list[tuple[FaultKind, Side]] = []
@@ -57,7 +60,7 @@ class Planner:
     def episodes(self) -> Iterator[Episode]:
         """Yields episodes without end. At fixed turns, one makes some hubs miss an epoch."""
         for number in itertools.count():
-            is_due = number % _STALE_HUB_EVERY == 1 and len(self._hubs) > 2
+            is_due = number % _STALE_HUB_EVERY == 1 and len(self._replicas) > 2
             episode = self._stale_hub() if is_due else self._at_random()
             reindexed = self._random.randint(0, self._spare) if episode.calibrating else 0
             yield replace(
@@ -75,7 +78,7 @@ class Planner:
             faults,
             tuple(gaps_s),
             mending_order=tuple(draw.sample(range(len(faults)), len(faults))),
-            calibrating=self._some(self._hubs, draw.choice((0, 1, 1, 2))),
+            calibrating=self._some(self._replicas, draw.choice((0, 1, 1, 2))),
             faults_before=draw.choice((0, 0, len(faults))),
             lead=1 - draw.random() ** 2,  # mostly late, where the epoch is saved and activated
         )
@@ -85,7 +88,7 @@ class Planner:
 
         Half of the time, every node also forgets its pin and can reach only those hubs.
         """
-        stale = self._few(self._hubs, (len(self._hubs) - 1) // 2)
+        stale = (*self._few(self._replicas, (len(self._replicas) - 1) // 2), *self._answering)
         rest = [name for name in self._hubs if name not in stale]
         apart, calibrating = Fault("partition", cuts=two_way(stale, rest)), self._some(rest, 1)
         if self._random.random() < 0.5:
@@ -108,7 +111,7 @@ class Planner:
         """No process is killed or paused twice over."""
         faults: list[Fault] = []
         stopped: set[str] = set()
-        spare_disks = (len(self._hubs) - 1) // 2
+        spare_disks = (len(self._replicas) - 1) // 2
         # One group for the whole episode, so that its faults together often stay within budget.
         nodes = self._group()
         for _ in range(count):

@@ -54,7 +54,7 @@ class Rig:
             self._network = Network(cluster, stack)
             stack.enter_context(cluster)
             self._stack = stack.pop_all()
-        self.history = History(hubs=cluster.hubs)
+        self.history = History(hubs=cluster.hubs, answering=cluster.answering)
 
     def __enter__(self) -> Self:
         return self
@@ -149,7 +149,8 @@ class Rig:
     def settle(self, excused: Collection[str] = ()) -> Calm:
         """Wait, with every fault mended and plain callers running, until service is whole again.
 
-        Every hub must vote and answer, in one epoch, and count each honest node but the `excused`.
+        Every replica must vote. Every hub must answer, in one epoch, and count each honest node
+        but the `excused`.
         """
         started_s, first_call = time.monotonic(), len(self.history.calls)
         while (obstacle := next(self._obstacles(first_call, started_s, excused), None)) and (
@@ -177,7 +178,7 @@ class Rig:
                 yield f"{hub} gives no status: {error}"
                 continue
             epochs.add(status.epoch and status.epoch.number)
-            if not status.voting:
+            if not (status.voting or status.answering_only):
                 yield f"{hub} does not vote"
             for node in status.nodes:
                 if node.name not in {*self.history.lies, *excused} and node.missing:

@@ -102,7 +102,8 @@ class _Run:
         if settings.slack:
             studied = slack.study_evidence(rig, self._liars, self._spare, settings.catalogue)
             rig.history.evidence += studied
-        rounds = math.ceil(settings.duration_s / _ORDERS_EVERY_S) if len(cluster.hubs) > 2 else 0
+        can_lose_disk = len(cluster.replicas) > 2
+        rounds = math.ceil(settings.duration_s / _ORDERS_EVERY_S) if can_lose_disk else 0
         operator = Operator(rig, self._liars or cluster.nodes, rounds, settings.seed)
         rig.copy_disks(*cluster.processes)
         first = rig.calibrate(cluster.hubs[0], self._request(settings.seed))
@@ -111,7 +112,9 @@ class _Run:
         self._calibration_s = first.returned_s - first.started_s
         cast = settings.seed, cluster.hubs, cluster.nodes, self._liars
         planner = (
-            SlackPlanner(*cast, self._spare) if settings.slack else Planner(*cast, self._budget)
+            SlackPlanner(*cast, self._spare)
+            if settings.slack
+            else Planner(*cast, self._budget, cluster.answering)
         )
         with (
             watching_replicas(cluster, rig.history),
@@ -171,7 +174,9 @@ class _Run:
         with ThreadPoolExecutor(1) as thread:
             playing = thread.submit(slack.play, self._rig, episode)
             if episode.upset == "calibration":
-                self._rig.calibrate(episode.hub, self._request(episode.seed))
+                replicas = self._cluster.replicas
+                hub = episode.hub if episode.hub in replicas else replicas[0]
+                self._rig.calibrate(hub, self._request(episode.seed))
             playing.result()
         return self._rig.settle().obstacle is None
 
@@ -200,7 +205,7 @@ class _Run:
         return whole
 
     def _recalibrate(self) -> None:
-        hub = self._random.choice(self._cluster.hubs)
+        hub = self._random.choice(self._cluster.replicas)
         self._rig.calibrate(hub, self._request(self._random.getrandbits(32)))
 
 

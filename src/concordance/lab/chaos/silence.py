@@ -43,11 +43,12 @@ class Silences:
     def excuse_refusal(self, call: Call, budget: int) -> bool:
         """Whether every hub had a fault of its own, or more bad nodes than the budget."""
         hubs = self._history.hubs
+        replicas = [hub for hub in hubs if hub not in self._history.answering]
         faults = [each.fault for _, each in self._met(call)]
         struck = {name for fault in faults for name in fault.names}
         for hub in hubs:
             bad = self._nodes(call, hub, _meets) | self._history.lies.keys() | struck - set(hubs)
-            if hub not in struck and len(bad) <= budget and not _is_cut_off(hub, hubs, faults):
+            if hub not in struck and len(bad) <= budget and not _is_cut_off(hub, replicas, faults):
                 return False
         return True
 
@@ -82,12 +83,12 @@ def _meets(injection: Injection, call: Call) -> bool:
     return injection.started_s < _returned_s(call) and call.sent_s < ended_s
 
 
-def _is_cut_off(hub: str, hubs: list[str], faults: list[Fault]) -> bool:
+def _is_cut_off(hub: str, replicas: list[str], faults: list[Fault]) -> bool:
     """Whether cuts may keep it from the newest epoch. Any sound majority holds a copy of that."""
     cuts = [cut for fault in faults for cut in fault.cuts if hub in cut]
-    apart = {name for cut in cuts for name in cut if name in hubs} - {hub}
-    in_reach = set(hubs) - apart - {name for fault in faults for name in fault.names}
-    return bool(apart) and 2 * len(in_reach) <= len(hubs)
+    apart = {name for cut in cuts for name in cut if name in replicas} - {hub}
+    in_reach = set(replicas) - apart - {name for fault in faults for name in fault.names}
+    return bool(apart) and 2 * len(in_reach) <= len(replicas)
 
 
 def _silenced(injection: Injection, hub: str, hubs: list[str]) -> set[str]:

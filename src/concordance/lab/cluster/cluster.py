@@ -39,6 +39,7 @@ from concordance.lab.liars import launch
 from concordance.lab.liars.lies import parse
 from concordance.lab.workload import CATALOGUE
 from concordance.node.config import NodeConfig
+from concordance.provision.authority import Authority
 from concordance.provision.founding import HUB_CONFIG, PROFILE
 from concordance.provision.joining import NODE_CONFIG
 from concordance.provision.storage import write_file, write_settings
@@ -64,10 +65,12 @@ class Cluster:
         self._layout = read_layout(self.directory)
         self.workload = self._layout.recipe.workload
         self.hubs, self.nodes = self._layout.hubs, self._layout.nodes
+        replicas = self._layout.recipe.hubs
+        self.replicas, self.answering = self.hubs[:replicas], self.hubs[replicas:]
         self.processes = {name: Process(self.directory, name) for name in self.hubs + self.nodes}
         self.profile = self.directory / PROFILE
         profile = tomllib.loads(self.profile.read_text())
-        self.urls: dict[str, str] = dict(zip(self.hubs, profile["hubs"], strict=True))
+        self.urls = {name: hub.url for name, hub in Authority(self.directory).book.hubs.items()}
         self.token: str = profile["token"]
         self.admin_token: str = profile["admin_token"]
         self._environments: dict[str, dict[str, str]] = {}
@@ -77,7 +80,7 @@ class Cluster:
     @classmethod
     def create(cls, directory: Path, recipe: Recipe) -> Self:
         """Write the files and start nothing, so that `configure` and `route` can come first."""
-        markers = [claim_port() for _ in range(2 * recipe.hubs)]
+        markers = [claim_port() for _ in range(2 * (recipe.hubs + recipe.answering_hubs))]
         recipe = replace(recipe, workload=recipe.workload.resolve())
         write_cluster(directory.resolve(), recipe, [each.getsockname()[1] for each in markers])
         cluster = cls(directory)
@@ -115,7 +118,11 @@ class Cluster:
 
     def route(self, name: str, hub: str, address: str) -> None:
         """Make `name` dial `hub` at another address, such as a relay's, from its next start."""
-        consortium = self.config(name).consortium
+        config = self.config(name)
+        if isinstance(config, NodeConfig):
+            self.configure(name, routes={**(config.routes or {}), hub: address})
+            return
+        consortium = config.consortium
         hubs = [
             replace(each, link_address=address) if each.name == hub else each
             for each in consortium.hubs
@@ -126,6 +133,7 @@ class Cluster:
         """Start every process and wait until all are ready, or leave none running."""
         try:
             self.restart(*self.processes, wait=False)
+            self._announce_answering_hubs()
             self.wait_ready(*self.processes, limit_s=_UP_LIMIT_S)
         except BaseException:
             self.down()
@@ -217,12 +225,19 @@ class Cluster:
         if hubs:
             running = [name for name in self.nodes if self.processes[name].running]
             _poll(lambda: unmet(running), min(deadline_s, time.monotonic() + _BYSTANDER_WAIT_S))
-        _poll(lambda: readiness.unsettled(look(), len(self.hubs)), deadline_s)
+        _poll(lambda: readiness.unsettled(look(), len(self.replicas)), deadline_s)
+
+    def _announce_answering_hubs(self) -> None:
+        book = Authority(self.directory).book
+        if book.statement and book.answering:
+            self.wait_ready(*self.replicas, limit_s=_UP_LIMIT_S)
+            with Client.from_profile(self.profile) as client:
+                client.move_hubs(book.statement)
 
     def _statuses(self, started: Collection[str], silent: set[str]) -> dict[str, Status]:
         """A hub that was not just started and times out is taken as paused, and joins `silent`."""
         statuses = {}
-        for hub in self.hubs:
+        for hub in filter(self.urls.__contains__, self.hubs):  # less any that were removed
             try:
                 if hub not in silent:
                     statuses[hub] = self.status(hub)

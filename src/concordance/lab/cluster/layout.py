@@ -16,8 +16,10 @@ from concordance.lab.cluster.ports import HOST
 from concordance.lab.workload import find_corpora
 from concordance.node.config import NodeConfig, ScorerConfig
 from concordance.provision.authority import Authority
+from concordance.provision.certificates import DEFAULT_DAYS
 from concordance.provision.founding import HUB_CONFIG, PROFILE, SECRET, found
 from concordance.provision.joining import NODE_CONFIG, make_request, sign_request
+from concordance.provision.moving import add_hub, update_profile
 from concordance.provision.plan import check_name, parse_hub
 from concordance.provision.storage import write_file, write_settings
 from concordance.wire.api import DEFAULT_DEADLINE_MS
@@ -39,13 +41,14 @@ class Recipe(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     deadline_ms: int = DEFAULT_DEADLINE_MS
     scorer: str | None = None
     min_patients: int = 1
+    answering_hubs: int = 0  # beside the `hubs`, which are replicas
 
 
 class Layout(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """What a later command needs to know of a cluster, as saved in its folder."""
 
     format: Literal[1]
-    hubs: list[str]
+    hubs: list[str]  # the replicas first
     nodes: list[str]
     folder: str  # where `cluster up` ran, and so where every restart runs
     import_path: list[str]
@@ -56,11 +59,16 @@ def write_cluster(directory: Path, recipe: Recipe, ports: Sequence[int]) -> None
     """`ports` holds two for each hub."""
     corpora = {check_name(path.stem): path for path in find_corpora(recipe.workload)}
     _check(directory, recipe, len(corpora))
+    names = [f"hub-{index}" for index in range(recipe.hubs)]
+    names += [f"answering-{index}" for index in range(recipe.answering_hubs)]
     plans = [
-        parse_hub(f"hub-{index}={HOST},link_listen={HOST}:{link},http_listen={HOST}:{http}")
-        for index, (link, http) in enumerate(zip(ports[::2], ports[1::2], strict=True))
+        parse_hub(f"{name}={HOST},link_listen={HOST}:{link},http_listen={HOST}:{http}")
+        for name, link, http in zip(names, ports[::2], ports[1::2], strict=True)
     ]
-    authority = found(directory, plans)
+    authority = found(directory, plans[: recipe.hubs])
+    for plan in plans[recipe.hubs :]:
+        add_hub(authority, plan, DEFAULT_DAYS)
+    update_profile(authority, directory / PROFILE)
     for plan in plans:
         _adapt_hub(authority, plan.name, recipe, tuple(corpora))
     for name, corpus in corpora.items():
@@ -70,7 +78,7 @@ def write_cluster(directory: Path, recipe: Recipe, ports: Sequence[int]) -> None
         import_path.insert(0, ".")
     layout = Layout(
         format=1,
-        hubs=[plan.name for plan in plans],
+        hubs=names,
         nodes=list(corpora),
         folder=str(Path.cwd()),
         import_path=[str(Path(entry).resolve()) for entry in import_path],

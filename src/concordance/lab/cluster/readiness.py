@@ -13,7 +13,7 @@ def unmet(
     for hub in hubs:
         if hub not in statuses:
             yield f"{hub} does not reply"
-        elif not statuses[hub].voting:
+        elif not (statuses[hub].voting or statuses[hub].answering_only):
             yield f"{hub} does not vote: it has not heard from every other hub"
     if not statuses:
         yield "no hub replies"

@@ -46,7 +46,7 @@ class Liar(Node):
         super().__init__(config)
         self._name, self._lie_name, self._lie = config.name, lie, parse(lie)
         self._shared = LiarsFolder(cluster_dir)
-        self._hubs = [hub.name for hub in config.consortium.hubs]
+        self._hubs = read_layout(cluster_dir).hubs
         self._nodes = sorted(read_layout(cluster_dir).nodes)
         self._index = self._nodes.index(config.name)
         recorded = [
@@ -74,9 +74,13 @@ class Liar(Node):
             await super().run(stopping)
             adapting.cancel()
 
+    def _place_of(self, hub: str) -> int:
+        """A hub that was added after the cluster was made is taken for the first."""
+        return self._hubs.index(hub) if hub in self._hubs else 0
+
     def handle(self, job: Job) -> None:
         """Repeats its calibration on a replay, and otherwise answers as its lie says."""
-        hub = self._hubs.index(job.hub)
+        hub = self._place_of(job.hub)
         if job.epoch < CALIBRATION:
             self._tasks.create_task(self._repeat(job, hub))
         elif job.epoch == CALIBRATION and self._lie.calibration == "honest":
@@ -114,7 +118,7 @@ class Liar(Node):
             send_garbage(job, next(self._garbage_turns))
             return
         strategy = band.calibration if calibrating else band.strategy
-        rows = strategy(band.turn(asked, time.time(), self._hubs.index(job.hub)))
+        rows = strategy(band.turn(asked, time.time(), self._place_of(job.hub)))
         reply = asked.replies_to(0, rows[0])[band.liars.index(self._index)]
         if delay:
             wait_s = min(delay, _MOST_DELAY) * job.time_left_s()

@@ -28,7 +28,12 @@ def examine(path: Path) -> Iterator[CheckResult]:
 
 
 def _hubs(config: HubConfig | NodeConfig) -> list[HubEntry]:
-    return [*AddressBook(config.consortium, config.tls.authority, config.data_dir).hubs.values()]
+    """Those that it must reach. No hub dials an answering-only one."""
+    book = AddressBook(config.consortium, config.tls.authority, config.data_dir)
+    if isinstance(config, NodeConfig):
+        return list(map(config.routed, book.hubs.values()))
+    others = set(book.answering) - {config.name}
+    return [hub for hub in book.hubs.values() if hub.name not in others]
 
 
 def _common_checks(config: HubConfig | NodeConfig, role: str) -> Checks:

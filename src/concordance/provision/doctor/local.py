@@ -61,9 +61,11 @@ def permissions(path: Path) -> Verdicts:
 
 def hub_keys(config: HubConfig) -> Verdicts:
     """Checks the hub's signing key and secret, as its start would."""
-    read_signing_key(config)
     read_secret(config)
-    yield "ok", "the signing key is the one that nodes expect"
+    if read_signing_key(config):
+        yield "ok", "the signing key is the one that nodes expect"
+    else:
+        yield "ok", "this hub only answers, so it has no signing key"
 
 
 def https_certificate(certificate: Path, key: Path) -> Verdicts:
