@@ -8,8 +8,7 @@ from concordance.client.errors import Unreachable
 from concordance.measure.evaluation.pacing import InFlightLimit
 from concordance.measure.evaluation.report import render
 from concordance.measure.evaluation.totals import AnswerTotals
-from concordance.measure.figures import wilson_interval
-from concordance.merge.binomial import binomial_at_most
+from concordance.merge.binomial import binomial_at_most, wilson_interval
 from concordance.wire.api import LabelledQuestion, NotExcluded, Trace
 from concordance.wire.catalogue import Condition
 from tests.client.scripted_hub import answer

@@ -3,6 +3,7 @@
 import math
 from collections.abc import Iterator
 from itertools import accumulate, islice
+from statistics import NormalDist
 
 
 def running_chances(trials: int, chance: float) -> Iterator[float]:
@@ -18,3 +19,13 @@ def running_chances(trials: int, chance: float) -> Iterator[float]:
 def binomial_at_most(hits: int, trials: int, chance: float) -> float:
     """The probability of `hits` or fewer in `trials`, each with this chance."""
     return next(islice(running_chances(trials, chance), hits, None))
+
+
+def wilson_interval(hits: int, trials: int) -> tuple[float, float]:
+    """At 95% confidence."""
+    if not trials:
+        return 0.0, 1.0
+    z = NormalDist().inv_cdf(0.975)
+    centre, total = hits + z * z / 2, trials + z * z
+    spread = z * math.sqrt(hits * (trials - hits) / trials + z * z / 4)
+    return max(0, (centre - spread) / total), min(1, (centre + spread) / total)

@@ -19,7 +19,7 @@ File = Annotated[Path, typer.Argument(help="The backup, a ZIP file.")]
 
 @hub_app.command("backup")
 def back_up_hub(config: Config, file: File) -> None:
-    """Copy this replica's epochs, orders and audit summaries into one file. It may be running."""
+    """Copy this replica's epochs, orders, confirmations and summaries to a file. It may run on."""
     from concordance.hub.consensus.backup import back_up
 
     store, summaries = _stores(config)

@@ -70,7 +70,7 @@ def questions_for(
     if request.extra_questions and not has_strata:
         raise HubRefusal("invalid_request", "extra cases need a catalogue that has a stratum")
     given, given_extra = (
-        _without_copies(all_as_asked(labelled or (), default, catalogue, noun), catalogue)
+        without_copies(all_as_asked(labelled or (), default, catalogue, noun), catalogue)
         for labelled, noun in (
             (request.questions, "question"),
             (request.extra_questions, "extra case"),
@@ -88,8 +88,8 @@ def questions_for(
         for each in (old, old_extra)
     )
     newer, older = (given, kept) if adds else (kept, given)
-    questions = newer + _not_in(older, newer, catalogue)
-    extras = _not_in(given_extra + kept_extra, questions, catalogue)
+    questions = newer + not_in(older, newer, catalogue)
+    extras = not_in(given_extra + kept_extra, questions, catalogue)
 
     objection = _objection_to(catalogue, given, questions, extras)
     if objection and not request.allow_named_diagnoses:
@@ -136,17 +136,19 @@ def _objection_to(catalogue: Catalogue | None, *parts: Sequence[CalibrationQuest
     return next(filter(None, found), None)
 
 
-def _without_copies(
+def without_copies(
     questions: Sequence[CalibrationQuestion], catalogue: Catalogue | None
 ) -> list[CalibrationQuestion]:
+    """Each patient's case, once."""
     return [questions[at] for at in dict.fromkeys(originals(cases_of(questions, catalogue)))]
 
 
-def _not_in(
+def not_in(
     questions: Sequence[CalibrationQuestion],
     others: Sequence[CalibrationQuestion],
     catalogue: Catalogue | None,
 ) -> list[CalibrationQuestion]:
+    """Those of the questions whose patients are not among the others."""
     found = also_in(cases_of(questions, catalogue), cases_of(others, catalogue))
     return [each for each, is_there in zip(questions, found, strict=True) if not is_there]
 

@@ -1,4 +1,4 @@
-"""A replica's epochs, standing orders and audit summaries as one ZIP file, and merging it back.
+"""A replica's epochs, orders, confirmations and audit summaries as a ZIP file, and merging it back.
 
 A restore only merges, so it neither takes the epoch backwards nor undoes a later order. The replica
 then recovers from the others, as after any start.
@@ -23,7 +23,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from concordance.durable import write_durably
+from concordance.durable import make_folder, write_durably
 from concordance.epoch.record import EpochRecord
 from concordance.epoch.state import Entry, Promise, State, entry_of, merge, named_in
 from concordance.epoch.store import (
@@ -45,11 +45,12 @@ from concordance.hub.consensus.blobs import MAX_BLOB_BYTES
 from concordance.hub.consensus.summary_blocks import summaries_in
 from concordance.hub.consensus.summary_store import SummaryStore
 from concordance.hub.orders import standing
-from concordance.hub.orders.standing import StandingOrders
+from concordance.hub.orders.standing import CONFIRMATIONS_FOLDER, StandingOrders
 from concordance.wire.messages import AuditBlock, Order
 
 _ORDERS_FILE = "orders.json"
 _GAPS_FILE = "gaps.json"  # from format 2, like the summaries
+_CONFIRMATIONS_FILE = "confirmations.json"
 _SUMMARIES = "summaries-"
 _NOTE_FILE = "behind"  # in `data_dir`
 _NOTE_EVERY_S = 0.1
@@ -59,6 +60,7 @@ _FILES_AT_ONCE = 16  # so that their fsyncs share the disk's flushes
 _LIMITS_BYTES = {
     STATE_FILE: 64 << 10,
     _ORDERS_FILE: 256 << 20,  # over a million tokens
+    _CONFIRMATIONS_FILE: 1 << 30,
     _GAPS_FILE: 16 << 20,
     "summaries": 16 << 20,
     "record": 16 << 20,
@@ -75,6 +77,7 @@ _UNREADABLE = (
     UnicodeError,
 )
 
+_decode_orders = msgspec.json.Decoder(dict[str, Order]).decode
 _decode_blocks = msgspec.msgpack.Decoder(list[AuditBlock]).decode
 
 
@@ -131,6 +134,8 @@ def back_up(store: Store, target: Path, summaries: SummaryStore | None = None) -
     ):
         archive.writestr(STATE_FILE, encode_state(state, store.consortium_id))
         archive.writestr(_ORDERS_FILE, msgspec.json.encode(orders.entries))
+        confirmations = StandingOrders(data_dir / CONFIRMATIONS_FOLDER).entries
+        archive.writestr(_CONFIRMATIONS_FILE, msgspec.json.encode(confirmations))
         for name in sorted(names := store.names()):
             if (data := store.read(name)) is not None:
                 archive.writestr(name, data)
@@ -152,7 +157,9 @@ def restore(
         with zipfile.ZipFile(source) as archive:
             _check_listing(archive)
             theirs = decode_state(_read(archive, STATE_FILE), store.consortium_id, source)
-            orders = msgspec.json.decode(_read(archive, _ORDERS_FILE), type=dict[str, Order])
+            orders, confirmations = _decode_orders(_read(archive, _ORDERS_FILE)), {}
+            if _CONFIRMATIONS_FILE in archive.namelist():
+                confirmations = _decode_orders(_read(archive, _CONFIRMATIONS_FILE))
             gaps = [_FORMAT_1_GAP]
             if _GAPS_FILE in archive.namelist():
                 gaps = msgspec.json.decode(_read(archive, _GAPS_FILE), type=list[str])
@@ -160,9 +167,8 @@ def restore(
             names = filter(BLOB_NAME.fullmatch, archive.namelist())
             with ThreadPoolExecutor(_FILES_AT_ONCE) as threads:
                 list(threads.map(partial(_unpack, archive, store), names))
-        held = StandingOrders(store.folder.parent)
-        held.merge(orders)
-        held.write(*held.unwritten())
+        _merge_into(store.folder.parent, orders)
+        _merge_into(store.folder.parent / CONFIRMATIONS_FOLDER, confirmations)
         ours = store.read_state()
         state = merge(ours, theirs)
         if entry_of(ours.settled) < entry_of(theirs.settled):
@@ -178,6 +184,13 @@ def restore(
         os.close(lock)
     backup = Backup(entry_of(theirs.settled).number, len(orders), answers, gaps)
     return backup, entry_of(state.settled).number
+
+
+def _merge_into(folder: Path, entries: dict[str, Order]) -> None:
+    make_folder(folder, 0o700)
+    held = StandingOrders(folder)
+    held.merge(entries)
+    held.write(*held.unwritten())
 
 
 def _has_orders_file(data_dir: Path) -> bool:

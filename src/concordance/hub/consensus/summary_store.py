@@ -50,6 +50,8 @@ _LAST_BEFORE = """
 
 Counts = Mapping[int, int]  # of blocks, by volume
 
+_by_second = attrgetter("second")
+
 
 class SummaryStore:
     """Every method blocks, and raises `DiskError`. Any thread may call them.
@@ -129,12 +131,9 @@ class SummaryStore:
 
     def search(self, since_ms: int, until_ms: int, caller: str | None = None) -> AuditPage:
         """The first summaries from `since_ms` up to, but not at, `until_ms`."""
-        first, last, by_second = since_ms // 1000, (until_ms - 1) // 1000, attrgetter("second")
-        unsaved = sorted((b for b in self.unsaved if first <= b.second <= last), key=by_second)
-        saved = self._select("second BETWEEN ? AND ? ORDER BY second", first, last)
         found: list[AuditSummary] = []
         names, items, last_ms = cache(self._names), 0, -1
-        for _, blocks in groupby(heapq.merge(saved, unsaved, key=by_second), by_second):
+        for _, blocks in groupby(self._between(since_ms, until_ms), _by_second):
             once = {(s.time_ms, s.answer_id): (s, b) for b in blocks for s in summaries_in(b)}
             for (time_ms, _), (summary, block) in sorted(once.items()):
                 if not since_ms <= time_ms < until_ms:
@@ -146,6 +145,23 @@ class SummaryStore:
                     found.append(summary.named(names(block.volume)))
                     items += len(summary.answers) + len(summary.not_excluded or ())
         return AuditPage(found, None)
+
+    def has_earlier(self, summary: AuditSummary, within_ms: int) -> bool:
+        """Whether its caller and its question are on record in that time before it."""
+        hashed, since_ms = bytes.fromhex(summary.question_hash), summary.time_ms - within_ms
+        return any(
+            (each.question_hash, each.caller) == (hashed, summary.caller)
+            and since_ms <= each.time_ms < summary.time_ms
+            for block in self._between(since_ms, summary.time_ms)
+            if hashed in zlib.decompress(block.data)  # far quicker than decoding it
+            for each in summaries_in(block)
+        )
+
+    def _between(self, since_ms: int, until_ms: int) -> Iterator[AuditBlock]:
+        first, last = since_ms // 1000, (until_ms - 1) // 1000
+        unsaved = sorted((b for b in self.unsaved if first <= b.second <= last), key=_by_second)
+        saved = self._select("second BETWEEN ? AND ? ORDER BY second", first, last)
+        return heapq.merge(saved, unsaved, key=_by_second)
 
     def _names(self, volume: int) -> list[Candidate]:
         first = takewhile(lambda block: block.second == NAMES, self.blocks_of(volume))

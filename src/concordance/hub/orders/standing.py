@@ -24,8 +24,12 @@ from concordance.wire.messages import Order
 FORMAT_VERSION = 2
 FILE = "orders.sqlite"
 FORMAT_1_FILE = "directives.json"
+CONFIRMATIONS_FOLDER = "confirmations"  # holds a second map: see hub/answering/confirmations.py
 
-Kind = Literal["quarantine", "hold", "member", "revocation", "token", "expiring-token", "switch"]
+Kind = (
+    Literal["quarantine", "hold", "member", "revocation", "token", "expiring-token", "switch"]
+    | Literal["sampled", "confirmed"]
+)
 Values = Mapping[str, str | None]  # by key. None withdraws the order.
 
 _ERA = "switch/era"
@@ -172,6 +176,7 @@ class StandingOrders:
         try:
             with closing(sqlite3.connect(self._path)) as database, database:
                 database.execute("PRAGMA synchronous = EXTRA")
+                database.execute("PRAGMA secure_delete = ON")  # zeroes what is replaced
                 if _is_empty(database):
                     database.executescript(_SCHEMA)
                 database.executemany("REPLACE INTO orders VALUES (?, ?, ?)", rows)

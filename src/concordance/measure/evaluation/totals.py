@@ -9,8 +9,8 @@ from msgspec import Struct
 from msgspec.structs import astuple
 
 from concordance.client.racing import Failure
-from concordance.measure.figures import mean, percentile, wilson_interval
-from concordance.merge.binomial import binomial_at_most
+from concordance.measure.figures import mean, percentile
+from concordance.merge.binomial import binomial_at_most, wilson_interval
 from concordance.merge.scaling import UNIT
 from concordance.wire.api import Answer, LabelledQuestion, Trace
 from concordance.wire.catalogue import Condition
