@@ -1,6 +1,5 @@
 """A CDS Hooks service that shows Concordance's set when a clinician opens a patient's chart.
 
-    pip install aiohttp
     python examples/cds_hooks.py client.toml 8090 [--origin https://ehr.example.org]
 
 It sends no candidates, so the consortium needs an open epoch (`concordance calibrate --catalogue

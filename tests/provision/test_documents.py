@@ -1,15 +1,19 @@
 """The reference page and the deployment examples keep up with the code."""
 
 import re
+import shlex
+import tomllib
 import urllib.request
 from pathlib import Path
 
 import pytest
 from msgspec import inspect
 
+from concordance import __version__
 from concordance.client.profile import Profile
 from concordance.hub.config import HubConfig
 from concordance.node.config import NodeConfig
+from tests.clusters import concordance
 
 ROOT = Path(__file__).parents[2]
 
@@ -52,3 +56,34 @@ def test_the_example_alerts_use_metrics_that_a_hub_serves(shared_cluster):
     assert set("|".join(re.findall(r'kind(?:=|!~)"(.*?)"', alerts)).split("|")) <= kinds
     manual = (ROOT / "docs" / "monitoring.md").read_text()
     assert [kind for kind in kinds if f"`{kind}`" not in manual] == []
+
+
+def test_the_version_is_printed():
+    assert concordance("--version").stdout == f"concordance {__version__}\n"
+
+
+def test_deploy_is_installed_with_the_package():
+    project = tomllib.loads((ROOT / "pyproject.toml").read_text())
+    patterns = project["tool"]["setuptools"]["data-files"]["share/concordance"]
+    assert {file for each in patterns for file in ROOT.glob(each)} == set(ROOT.glob("deploy/**/*"))
+
+
+def test_the_nightly_commands_run(shared_cluster, make_cluster, tmp_path):
+    (tmp_path / "notes.csv").write_text("id,patient,text\nn1,p1,A cough.\n")
+    places = {
+        "/etc/concordance/node/node.toml": make_cluster(start=False).config_path("hospital-00"),
+        "/srv/concordance/export": tmp_path,
+        "/etc/concordance/client.toml": shared_cluster.profile,
+    }
+    for job, outcome in [("index", "holds 1 document"), ("calibrate", "stays")]:
+        unit = (ROOT / "deploy" / f"concordance-{job}.service").read_text()
+        _, *words = shlex.split(re.search("^ExecStart=(.*)", unit, re.MULTILINE)[1])
+        assert outcome in concordance(*(places.get(each, each) for each in words)).stdout
+
+
+def test_nothing_suggests_installing_the_package_by_name():
+    """The name on PyPI belongs to another project."""
+    files = [*ROOT.glob("*.md"), *ROOT.glob("docs/*.md"), *ROOT.glob("deploy/*")]
+    files += [*ROOT.glob("src/**/*.py"), *ROOT.glob("examples/**/*.py")]
+    by_name = re.compile(r"""pip install( -\S+)* ['"]?concordance(?![\w/-])""")
+    assert [each for each in files if by_name.search(each.read_text())] == []

@@ -5,6 +5,8 @@ from typing import Annotated
 
 import typer
 
+from concordance.version import __version__
+
 app = typer.Typer(
     help="Small answer sets with a coverage guarantee, from hospitals that cannot pool records.",
     no_args_is_help=True,
@@ -12,6 +14,21 @@ app = typer.Typer(
     pretty_exceptions_enable=False,
     rich_markup_mode=None,
 )
+
+
+def _say_version(is_wanted: bool) -> None:
+    if is_wanted:
+        typer.echo(f"concordance {__version__}")
+        raise typer.Exit
+
+
+@app.callback()
+def _options(
+    version: Annotated[
+        bool, typer.Option("--version", callback=_say_version, help="Print the version.")
+    ] = False,
+) -> None:
+    pass
 
 
 def group(name: str, summary: str) -> typer.Typer:

@@ -19,9 +19,7 @@ class ParquetRows:
         try:
             import pyarrow.parquet
         except ImportError:
-            raise UnreadableFile(
-                f"{path}: Parquet needs an extra; run `pip install 'concordance[parquet]'`"
-            ) from None
+            raise UnreadableFile(f"{path}: Parquet needs PyArrow: pip install pyarrow") from None
         self.path = path
         try:
             self._file = pyarrow.parquet.ParquetFile(path, buffer_size=1 << 20, pre_buffer=False)

@@ -76,7 +76,7 @@ def compare(
 def _check_plot(plot: Path) -> None:
     """Finds out before the minutes of work, not after them."""
     if find_spec("matplotlib") is None:
-        raise ConcordanceError("--plot needs Matplotlib: pip install 'concordance[plots]'")
+        raise ConcordanceError("--plot needs Matplotlib: pip install matplotlib")
     if plot.suffix.lower() not in _PICTURES:
         raise ConcordanceError(f"{plot}: expected one of {', '.join(_PICTURES)}")
     if not plot.parent.is_dir():
