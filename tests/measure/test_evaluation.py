@@ -1,6 +1,7 @@
 """An evaluation's statistics, its page and its pacing."""
 
 import math
+import re
 
 import pytest
 
@@ -9,7 +10,7 @@ from concordance.measure.evaluation.pacing import InFlightLimit
 from concordance.measure.evaluation.report import render
 from concordance.measure.evaluation.totals import AnswerTotals
 from concordance.merge.binomial import binomial_at_most, wilson_interval
-from concordance.wire.api import LabelledQuestion, NotExcluded, Trace
+from concordance.wire.api import KeptCandidate, LabelledQuestion, NotExcluded, Trace
 from concordance.wire.catalogue import Condition
 from tests.client.scripted_hub import answer
 
@@ -58,6 +59,28 @@ def test_each_group_gets_a_verdict_and_refused_and_ungrouped_questions_keep_thei
     page = render(found, "cases.csv")
     assert "Coverage holds" in page and "3 questions were refused" in page
     assert "nan" not in page and "calibration used" not in page
+
+
+@pytest.mark.parametrize("source", ["catalogue", "default list", "own list"])
+@pytest.mark.parametrize(("wide", "shown"), [(500, "holds"), (501, "wide")])
+def test_coverage_is_not_called_a_success_if_most_sets_rule_little_out(source, wide, shown):
+    totals = AnswerTotals(
+        [],
+        [Condition(text) for text in "abcd"] if source == "catalogue" else [],
+        default_candidates=[*"abcd"] if source == "default list" else [],
+    )
+    for number in range(1000):
+        served = answer()
+        served.answers = [KeptCandidate(text, 0) for text in ("abc" if number < wide else "ab")]
+        listed = [*"abcd"] if source == "own list" else None
+        totals.add(LabelledQuestion("q", "a", listed, "adult"), served)
+    found = totals.conclude(1000)
+    assert (found.verdict, found.wide_sets) == ("holds", wide)
+    page = render(found, "cases.csv")
+    assert re.findall(r'class="(?:verdict )?(holds|wide)"', page) == [shown] * 3
+    assert (
+        ("501 of 1,000 hold over half" in page) == ("Coverage holds:" not in page) == (wide > 500)
+    )
 
 
 def test_the_calibrations_own_questions_are_warned_of_and_prove_nothing():

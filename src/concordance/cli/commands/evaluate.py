@@ -56,7 +56,6 @@ def evaluate(
 def _say_findings(found: "Evaluation") -> None:
     from concordance.measure.evaluation import verdicts
 
-    words = verdicts.VERDICT_WORDS
     low, high = found.coverage_interval
     rows = [
         ("Answered", f"{found.answered:,} of {found.questions:,} questions"),
@@ -72,7 +71,7 @@ def _say_findings(found: "Evaluation") -> None:
     rows += [
         (
             f"Stratum {each.name}",
-            f"{words[each.verdict]}: {each.coverage:.1%} of {each.answered:,} with not_excluded, "
+            f"{verdicts.words(each)}: {each.coverage:.1%} of {each.answered:,} with not_excluded, "
             f"{each.coverage_of_backed:.1%} with the backed, {each.coverage_of_answers:.1%} alone"
             if each.answered
             else f"all {each.refused:,} refused",
@@ -85,7 +84,7 @@ def _say_findings(found: "Evaluation") -> None:
     groups = [
         (
             each.name,
-            words[each.verdict],
+            verdicts.words(each),
             f"{each.answered:,}",
             f"{each.refused:,}",
             f"{each.coverage:.1%}" if each.answered else "-",

@@ -42,8 +42,10 @@ def evaluate(
             window = InFlightLimit(epoch.deadline_ms if epoch else DEFAULT_DEADLINE_MS)
             catalogue = await client.catalogue() if epoch and epoch.conditions else []
             seen = await _seen(client, epoch.number, questions) if epoch else None
-            members = epoch.members if epoch else []
-            totals = AnswerTotals(members, catalogue, checks_seen=seen is not None)
+            members, listed = (epoch.members, epoch.default_candidates) if epoch else ([], [])
+            totals = AnswerTotals(
+                members, catalogue, default_candidates=listed, checks_seen=seen is not None
+            )
             asker = _Asker(client, window, totals, on_answer)
             await asker.ask_all(questions, seen or [False] * len(questions), progress)
             return totals.conclude(len(questions), repeats)

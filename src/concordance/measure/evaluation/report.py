@@ -25,7 +25,7 @@ def render(found: Evaluation, source: str) -> str:
 <style>{style}</style>
 <h1>Concordance evaluation</h1>
 <p class="soft">{escape(source)} · epoch {", ".join(map(str, found.epochs))}</p>
-<p class="verdict {found.verdict}">{escape(verdicts.overall(found))}</p>
+<p class="verdict {verdicts.shown(found)}">{escape(verdicts.overall(found))}</p>
 {_headline(found)}
 {_call_outs(found)}
 {_coverage(found)}
@@ -67,6 +67,7 @@ def _coverage(found: Evaluation) -> str:
         found.clearly_under,
         found.verdict,
         sum(found.refusals.values()),
+        found.wide_sets,
     )
     groups = [overall, *found.groups]
     lowest = min(
@@ -88,13 +89,14 @@ def _coverage(found: Evaluation) -> str:
         "<h2>Coverage</h2>"
         f'<p class="soft">The dashed line is the promised {found.target * 100:g}%. Coverage '
         "holds if the whole interval is above it, and fails if an exact binomial test, corrected "
-        "for the number of groups, puts it under. Otherwise the questions are too few to tell.</p>"
+        "for the number of groups, puts it under. Otherwise the questions are too few to tell. "
+        "With <i>wide sets</i> it holds, but most sets have over half of the candidates.</p>"
         + _table(("Group", *_LEADING_HEADS, "Mean size", "Coverage", "95% interval", axis), rows)
     )
 
 
 def _leading_cells(group: GroupFigures) -> tuple[str, ...]:
-    verdict = f'<b class="{group.verdict}">{verdicts.VERDICT_WORDS[group.verdict]}</b>'
+    verdict = f'<b class="{verdicts.shown(group)}">{verdicts.words(group)}</b>'
     return escape(group.name), verdict, f"{group.answered:,}", f"{group.refused:,}"
 
 

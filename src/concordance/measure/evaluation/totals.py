@@ -35,6 +35,7 @@ class GroupFigures(Struct):
     clearly_under: bool
     verdict: Verdict
     refused: int
+    wide_sets: int  # those that hold over half of the candidates, and so cover with little effort
 
 
 class StratumFigures(GroupFigures):
@@ -66,6 +67,7 @@ class Evaluation(Struct, kw_only=True):
     target: float
     clearly_under: bool
     verdict: Verdict
+    wide_sets: int
     seen_in_calibration: int | None  # of the answered. None: that could not be checked.
     set_sizes: dict[int, int]
     epochs: list[int]
@@ -88,8 +90,10 @@ class _Sets:
     sizes: list[int] = field(default_factory=list)
     unseen: list[bool] = field(default_factory=list)  # whether each new question was covered
     refused: int = 0
+    wide: int = 0
 
-    def add(self, answer: Answer, covered: bool, is_seen: bool) -> None:
+    def add(self, answer: Answer, covered: bool, is_seen: bool, candidates: int) -> None:
+        self.wide += 0 < candidates < 2 * len(answer.answers)
         self.covered += covered
         self.sizes.append(len(answer.answers))
         if not is_seen:
@@ -108,6 +112,7 @@ class _Sets:
             fails,
             "fails" if fails else "holds" if holds else "unclear",
             self.refused,
+            self.wide,
         )
 
 
@@ -117,10 +122,10 @@ class _Stratum:
     in_answers: int = 0
     backed: int = 0
 
-    def add(self, right: str, answer: Answer, is_seen: bool) -> None:
+    def add(self, right: str, answer: Answer, is_seen: bool, candidates: int) -> None:
         in_answers = answer.holds(right)
         flags = [each.backed for each in answer.not_excluded if right in (each.text, each.id)]
-        self.sets.add(answer, in_answers or bool(flags), is_seen)
+        self.sets.add(answer, in_answers or bool(flags), is_seen, candidates)
         self.in_answers += in_answers
         self.backed += in_answers or any(flags)
 
@@ -147,10 +152,12 @@ class AnswerTotals:
         members: Sequence[str],
         catalogue: Sequence[Condition] = (),
         *,
+        default_candidates: Sequence[str] = (),
         checks_seen: bool = False,
     ) -> None:
         self._checks_seen = checks_seen  # whether `add` is told which the calibration used
         self._is_open = bool(catalogue)
+        self._without_list = len(catalogue or default_candidates)  # candidates of such a question
         self._stratum_of = {
             name: each.stratum for each in catalogue for name in (each.id, each.text)
         }
@@ -184,10 +191,11 @@ class AnswerTotals:
     def add(self, question: LabelledQuestion, answer: Answer, is_seen: bool = False) -> None:
         """Counts an answer's coverage and size, and each node's part in it."""
         covered = answer.holds(question.answer)
+        candidates = len(question.candidates or ()) or self._without_list
         for sets in self._sets_of(question):
-            sets.add(answer, covered, is_seen)
+            sets.add(answer, covered, is_seen, candidates)
         if stratum := self._stratum_of.get(question.answer):
-            self._strata[stratum].add(question.answer, answer, is_seen)
+            self._strata[stratum].add(question.answer, answer, is_seen, candidates)
         self._filtered += self._is_open and bool(question.candidates)
         self._not_excluded.append(len(answer.not_excluded))
         self._backed.append(sum(each.backed for each in answer.not_excluded))
@@ -230,6 +238,7 @@ class AnswerTotals:
             target=self._target,
             clearly_under=overall.clearly_under,
             verdict=overall.verdict,
+            wide_sets=overall.wide_sets,
             seen_in_calibration=seen if self._checks_seen else None,
             set_sizes=dict(sorted(Counter(self._all.sizes).items())),
             epochs=sorted(self._epochs),

@@ -1,13 +1,29 @@
 """An evaluation's findings in words, for the terminal and the report alike."""
 
-from concordance.measure.evaluation.totals import Evaluation
+from concordance.measure.evaluation.totals import Evaluation, GroupFigures
 
-VERDICT_WORDS = {"holds": "holds", "fails": "fails", "unclear": "can't tell"}
+_WORDS = {"holds": "holds", "wide": "wide sets", "fails": "fails", "unclear": "can't tell"}
+
+
+def shown(figures: Evaluation | GroupFigures) -> str:
+    """The verdict as people are told it. Coverage is no success if most sets rule little out."""
+    is_wide = 2 * figures.wide_sets > figures.answered
+    return "wide" if is_wide and figures.verdict == "holds" else figures.verdict
+
+
+def words(group: GroupFigures) -> str:
+    """The verdict, for a table's cell."""
+    return _WORDS[shown(group)]
 
 
 def overall(found: Evaluation) -> str:
     """A sentence that says whether coverage holds, fails or can't be told."""
     target = f"the promised {found.target * 100:g}%"
+    if shown(found) == "wide":
+        return (
+            f"The sets rule little out: {found.wide_sets:,} of {found.answered:,} hold over half "
+            f"of the candidates. That coverage reaches {target} therefore shows little."
+        )
     if found.verdict == "holds":
         return f"Coverage holds: it is clearly at or above {target}."
     if found.verdict == "fails":
