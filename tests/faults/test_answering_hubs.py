@@ -109,8 +109,9 @@ def test_p4_one_that_missed_an_epoch_never_answers_in_the_old_one(make_rig, kind
 
         # Two miss an epoch. Every node then forgets its pin, and hears from them alone.
         with rig.during(cut_from_replicas(X)), rig.during(cut_from_replicas(Y)):
-            apart = [rig.inject(isolate(rig, hub)) for hub in (X, Y)]
+            apart = []
             for hub in (X, Y):
+                apart.append(rig.inject(isolate(rig, hub)))
                 nodes_give_up_on(rig, hub)
             third = new_epoch(rig, A, draw=2)
             first = len(rig.history.calls)

@@ -9,7 +9,7 @@ from typing import TypeVar
 
 from concordance.client.errors import NotSent, Refusal, Unreachable
 from concordance.client.liveness import WatchedHub
-from concordance.client.profile import Profile
+from concordance.client.profile import Profile, check_url
 from concordance.client.racing import Failure, Race, most_telling
 from concordance.client.transport import Request, Transport
 from concordance.wire.bucket import Bucket
@@ -31,12 +31,13 @@ class Hubs:
     def __init__(self, profile: Profile) -> None:
         self.transport = Transport(profile.ca_file)
         self._hubs = [WatchedHub(url, self.transport) for url in dict.fromkeys(profile.hubs)]
+        self._by_url = {hub.url: hub for hub in self._hubs}  # and any replica that one has named
         self._failovers = Bucket(_FAILED_FAILOVERS_PER_S, _FAILED_FAILOVERS_AT_ONCE)
         self._turn = random.randrange(len(self._hubs))  # or short-lived clients share one hub
 
     async def close(self) -> None:
         """Stops every hub's watch, and then closes the connections."""
-        for hub in self._hubs:
+        for hub in {*self._hubs, *self._by_url.values()}:
             await hub.close()
         await self.transport.close()
 
@@ -83,7 +84,7 @@ class Hubs:
         """For a request that must not run twice: it goes to no second hub."""
         request = replace(request, is_long=True)
         try:
-            return (await Race([hub], request, _SILENCE_S, _NEVER_S).run(limit_s))[1]
+            return await self._at(hub, request, _SILENCE_S, limit_s)
         except Unreachable as error:
             if isinstance(error, NotSent) and request.method == "POST":  # others may be resends
                 raise
@@ -91,8 +92,27 @@ class Hubs:
 
     async def every(self, request: Request) -> dict[str, bytes | Failure]:
         """Each hub's reply or failure, by URL."""
-        outcomes = await asyncio.gather(*(_outcome(hub, request) for hub in self._hubs))
+        outcomes = await asyncio.gather(*(self._outcome(hub, request) for hub in self._hubs))
         return {hub.url: outcome for hub, outcome in zip(self._hubs, outcomes, strict=True)}
+
+    async def _outcome(self, hub: WatchedHub, request: Request) -> bytes | Failure:
+        try:
+            return await self._at(hub, request, _BRIEF_SILENCE_S, _CALL_LIMIT_S)
+        except (Refusal, Unreachable) as failure:
+            return failure
+
+    async def _at(
+        self, hub: WatchedHub, request: Request, silence_s: float, limit_s: float
+    ) -> bytes:
+        """An answering-only hub does nothing with a change, and names the replica to send it to."""
+        try:
+            return (await Race([hub], request, silence_s, _NEVER_S).run(limit_s))[1]
+        except Refusal as refusal:
+            if (url := refusal.problem.replica) is None:
+                raise
+        check_url(url)
+        replica = self._by_url.setdefault(url, WatchedHub(url, self.transport))
+        return (await Race([replica], request, silence_s, _NEVER_S).run(limit_s))[1]
 
 
 def successes(outcomes: Mapping[str, Body | Failure]) -> dict[str, Body]:
@@ -101,10 +121,3 @@ def successes(outcomes: Mapping[str, Body | Failure]) -> dict[str, Body]:
     if not replies:
         raise most_telling([each for each in outcomes.values() if isinstance(each, Failure)])
     return replies
-
-
-async def _outcome(hub: WatchedHub, request: Request) -> bytes | Failure:
-    try:
-        return (await Race([hub], request, _BRIEF_SILENCE_S, _NEVER_S).run(_CALL_LIMIT_S))[1]
-    except (Refusal, Unreachable) as failure:
-        return failure

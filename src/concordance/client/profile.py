@@ -29,7 +29,7 @@ class Profile(Struct, frozen=True, forbid_unknown_fields=True):
         if not self.hubs:
             raise ProfileError("`hubs` must list at least one URL")
         for url in self.hubs:
-            _check_url(url)
+            check_url(url)
         tokens = [token for token in (self.token, self.admin_token) if token]
         if not tokens:
             raise ProfileError("a profile needs `token` or `admin_token`")
@@ -52,7 +52,8 @@ def read_profile(path: str | os.PathLike[str] | None = None) -> Profile:
         raise ProfileError(f"can't read the profile {path}: {error.strerror}") from None
 
 
-def _check_url(url: str) -> None:
+def check_url(url: str) -> None:
+    """Refuses a URL that is no hub's, or that would carry a token unencrypted."""
     try:
         parts = urlsplit(url)
         parts.netloc.encode("idna")

@@ -66,6 +66,7 @@ class Problem(Struct, omit_defaults=True):
     epoch: int | None = None
     missing: list[str] | None = None
     identifiers: list[str] | None = None  # the kinds that the request held, such as "a name"
+    replica: str | None = None  # with `not_a_replica`: the URL of the hub to ask instead
 
 
 class Candidate(Struct, forbid_unknown_fields=True, omit_defaults=True):

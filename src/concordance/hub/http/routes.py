@@ -128,6 +128,7 @@ class Routes:
         name = next(iter(hub.access.voters() or hub.peers.linked() or hub.peers.names))
         url = hub.addresses.hubs[name].url.rstrip("/")
         refusal = HubRefusal("not_a_replica", f"{hub.config.name} only answers; send this to {url}")
+        refusal.problem.replica = url
         target = quote(f"{head.path}?{head.query}".removesuffix("?"), safe="/?=&")
         return as_problem(refusal, {"Location": url + target})
 

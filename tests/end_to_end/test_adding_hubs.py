@@ -1,0 +1,136 @@
+"""`hub add` and `hub remove`, on a real cluster in which nothing else gets an edit or a restart."""
+
+import shutil
+import subprocess
+import sys
+from contextlib import contextmanager
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from concordance import Client
+from concordance.client.errors import Refusal
+from concordance.client.profile import read_profile
+from concordance.errors import ConcordanceError
+from concordance.lab.cluster.ports import claim_port
+from concordance.provision.authority import Authority
+from concordance.provision.founding import found
+from concordance.provision.moving import add_hub, move_hub, remove_hub, require_upgraded
+from concordance.provision.plan import parse_hub
+from concordance.provision.storage import read_certificate
+from concordance.wire.api import TokenRequest
+from tests.clusters import calibrate, concordance, eventually, labelled
+
+
+@contextmanager
+def running(config, log):
+    command = [sys.executable, "-P", "-m", "concordance", "hub", "run", config]
+    with log.open("ab") as file, subprocess.Popen(command, stderr=file) as process:
+        try:
+            yield
+        finally:
+            process.terminate()
+
+
+def test_one_command_adds_a_hub_and_one_makes_its_certificate_useless(make_cluster, tmp_path):
+    cluster = make_cluster()
+    calibrate(cluster, 200)
+    operator, case, log = cluster.directory, labelled(cluster)[0], tmp_path / "log"
+    caller = shutil.copy(cluster.profile, tmp_path / "caller.toml")
+    with claim_port() as first, claim_port() as second:
+        link, http = (f"127.0.0.1:{each.getsockname()[1]}" for each in (first, second))
+        place = f"extra=127.0.0.1,link_listen={link},http_listen={http}"
+        concordance("hub", "add", operator, place, "--caller", caller)
+        config, url = operator / "kits/extra/hub.toml", f"http://{http}"
+        assert read_profile(caller).hubs == [*cluster.urls.values(), url]
+        with Client(replace(read_profile(caller), hubs=[url])) as client:
+
+            def answer():
+                try:
+                    return client.ask(case.question, case.candidates)
+                except ConcordanceError:
+                    return None
+
+            with running(config, log):
+                eventually(answer)
+                assert "answering only" in concordance("status", "--profile", caller).stdout
+                assert "only answers" in concordance("doctor", config).stdout
+                checked = concordance("doctor", cluster.config_path(cluster.nodes[0])).stdout
+                assert f"extra at {link} accepts this certificate" in checked
+                assert client.issue_token(TokenRequest("through-extra")).remark is None
+                before = shutil.copytree(config.parent / "data", tmp_path / "before")
+
+                last = answer()
+                concordance("hub", "remove", operator, "extra", "--caller", caller)
+                assert read_profile(caller).hubs == [*cluster.urls.values()]
+                with pytest.raises(Refusal):
+                    client.ask(case.question, case.candidates)
+                eventually(lambda: log.read_text().count("hung up before its hello") == 3)
+            with Client.from_profile(caller) as others:
+                assert others.audit_summary(last.answer_id)
+
+            shutil.rmtree(config.parent / "data")  # so that it knows nothing of its removal
+            before.rename(config.parent / "data")
+            log.unlink()
+            with running(config, log):
+                eventually(lambda: log.read_text().count("hung up before its hello") == 3)
+                assert (
+                    "turns this certificate away"
+                    in concordance("doctor", config, check=False).stdout
+                )
+                assert " connected, version" not in log.read_text()
+    assert not cluster.status("hub-0").answering_hubs
+    again = concordance("hub", "add", operator, place, check=False)
+    assert "the name extra is or was in use" in again.stderr
+
+
+@pytest.fixture
+def founded(tmp_path):
+    return found(tmp_path, [parse_hub("hub-0=a.test")])
+
+
+def test_a_statement_names_only_the_hubs_that_have_moved_or_only_answer(founded):
+    def named(addresses):
+        return [(place.name, place.link_address) for place in addresses.hubs]
+
+    plan = parse_hub("extra=b.test")
+    assert named(add_hub(founded, plan, 1)) == [("extra", "b.test:7400")]
+    certificate = read_certificate(founded.kit("extra") / "tls.crt")
+    assert named(add_hub(founded, plan, 1)) == [("extra", "b.test:7400")]
+    assert read_certificate(founded.kit("extra") / "tls.crt") == certificate
+    moved = move_hub(Authority(founded.directory), parse_hub("hub-0=c.test"), 1)
+    assert named(moved) == [("hub-0", "c.test:7400"), ("extra", "b.test:7400")]
+    moved = move_hub(Authority(founded.directory), parse_hub("extra=d.test"), 1)
+    assert named(moved) == [("hub-0", "c.test:7400"), ("extra", "d.test:7400")]
+    for _ in range(2):
+        assert named(remove_hub(Authority(founded.directory), "extra")) == [
+            ("hub-0", "c.test:7400")
+        ]
+    with pytest.raises(ConcordanceError, match="revoked"):
+        Authority(founded.directory).renew("extra", 1)
+
+
+@pytest.mark.parametrize(
+    ("change", "cause"),
+    [
+        (lambda at: add_hub(at, parse_hub("hub-0=b.test"), 1), "is or was in use"),
+        (lambda at: add_hub(at, parse_hub("extra=a.test"), 1), "hub-0 has that address"),
+        (lambda at: add_hub(at, parse_hub("extra=b.test"), 1, at.directory / "no"), "--like"),
+        (lambda at: remove_hub(at, "hub-0"), "is a replica"),
+        (lambda at: remove_hub(at, "north"), "not one of the hubs"),
+    ],
+)
+def test_a_mistaken_change_signs_nothing(founded, change, cause):
+    with pytest.raises(ConcordanceError, match=cause):
+        change(founded)
+    assert Authority(founded.directory).book.statement is None
+
+
+def test_older_replicas_and_nodes_are_named_before_a_hub_is_added(shared_cluster):
+    status = shared_cluster.status("hub-0")
+    client = SimpleNamespace(statuses=lambda: {"url": status})
+    require_upgraded(client)
+    status.replicas[1].version = status.nodes[2].version = "0.2.0"
+    with pytest.raises(ConcordanceError, match=f"upgrade {status.nodes[2].name}, hub-1 first"):
+        require_upgraded(client)
