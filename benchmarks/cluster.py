@@ -72,6 +72,7 @@ class Bench:
     @contextmanager
     def running(self, scorer=None):
         recipe = Recipe(self.options.workload, deadline_ms=self.options.deadline_ms, scorer=scorer)
+        recipe = replace(recipe, answering_hubs=self.options.answering_hubs)
         folder = tempfile.TemporaryDirectory(dir=self.options.workload.parent)
         with folder, Cluster.create(Path(folder.name) / "cluster", recipe) as self.cluster:
             for name in self.cluster.hubs:
@@ -232,7 +233,7 @@ def memory(bench):
 CASES = {
     "honest": (lambda bench: bench.run("no liars"), None),
     "open": (open_epoch, None),
-    "ladder": (lambda bench: bench.ladder("3 hubs"), None),
+    "ladder": (lambda bench: bench.ladder(f"{len(bench.cluster.hubs)} hubs"), None),
     "hub-killed": (hub_killed, None),
     "hub-paused": (hub_paused, None),
     "recalibration": (recalibration, None),
@@ -250,6 +251,7 @@ def main():
     parser.add_argument("cases", nargs="+", choices=CASES)
     parser.add_argument("--seconds", type=float, default=30)
     parser.add_argument("--deadline-ms", type=int, default=DEFAULT_DEADLINE_MS)
+    parser.add_argument("--answering-hubs", type=int, default=0, help="beside the 3 replicas")
     parser.add_argument("--seed", type=int, default=int(time.time()))
     parser.add_argument("--slow", action="store_true")
     parser.add_argument("--muting", action=argparse.BooleanOptionalAction, default=True)

@@ -3,9 +3,11 @@
     python benchmarks/hosts.py kits FOLDER --hub hub-0=HOST ...     # once; copy FOLDER to each host
     python benchmarks/hosts.py questions FOLDER --documents 2000000 # on each host that needs them
     python benchmarks/hosts.py index FOLDER 7 --documents 2000000   # on hospital 7's host
+    python benchmarks/hosts.py announce FOLDER                      # once the replicas run
 
-Then `hub run` or `node run` each kit in FOLDER/kits. Every host gets every key, so this is only for
-tests. A liar runs as `python -m concordance.lab.liars FOLDER FOLDER CONFIG hide`, with
+`hub run` or `node run` each kit in FOLDER/kits. Only a consortium with `--answering` hubs needs
+`announce`. Every host gets every key, so this is only for tests.
+A liar runs as `python -m concordance.lab.liars FOLDER FOLDER CONFIG hide`, with
 SSL_CERT_FILE naming FOLDER/authority/authority.crt.
 """
 
@@ -17,6 +19,7 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
+from concordance import Client
 from concordance.files.settings import read_settings
 from concordance.hub.config import HubConfig
 from concordance.lab.cluster.layout import LAYOUT_FILE, Layout, Recipe
@@ -27,8 +30,11 @@ from concordance.lab.synth.sizes import CALIBRATION_QUESTIONS, DEFAULT_DOCUMENTS
 from concordance.lab.synth.world import make_world
 from concordance.node import snapshots
 from concordance.node.config import BUILT_IN_SCORER, NodeConfig, ScorerConfig
-from concordance.provision.founding import HUB_CONFIG, found
+from concordance.provision.authority import Authority
+from concordance.provision.certificates import DEFAULT_DAYS
+from concordance.provision.founding import HUB_CONFIG, PROFILE, found
 from concordance.provision.joining import NODE_CONFIG, make_request, sign_request
+from concordance.provision.moving import add_hub, update_profile
 from concordance.provision.plan import parse_hub
 from concordance.provision.storage import write_settings
 
@@ -40,7 +46,10 @@ def hospital(number):
 def write_kits(options):
     plans = [parse_hub(each) for each in options.hub]
     authority = found(options.folder, plans)
-    hubs, nodes = [plan.name for plan in plans], list(map(hospital, range(options.hospitals)))
+    for each in options.answering:
+        add_hub(authority, parse_hub(each), DEFAULT_DAYS)
+    update_profile(authority, options.folder / PROFILE)
+    hubs, nodes = list(authority.book.hubs), list(map(hospital, range(options.hospitals)))
     for name in hubs:
         path = authority.kit(name) / HUB_CONFIG
         config = read_settings(path, HubConfig)
@@ -51,7 +60,7 @@ def write_kits(options):
         path = authority.kit(name) / NODE_CONFIG
         changes = {"scorer": ScorerConfig(options.scorer), "min_patients": options.min_patients}
         write_settings(path, replace(read_settings(path, NodeConfig), **changes))
-    layout = Layout(1, hubs, nodes, ".", [], Recipe(options.folder))  # liars read it
+    layout = Layout(1, hubs, nodes, ".", [], Recipe(options.folder, len(plans)))  # liars read it
     write_settings(options.folder / LAYOUT_FILE, layout)
     for name in nodes[: options.liars]:
         LiarsFolder(options.folder).enlist(name, "hide")
@@ -73,8 +82,18 @@ def write_indexes(options):
             snapshots.ensure(kit / "data", Path(snapshot))
 
 
+def announce(options):
+    with Client.from_profile(options.folder / PROFILE) as client:
+        print(client.move_hubs(Authority(options.folder).book.statement).message)
+
+
 def main():
-    steps = {"kits": write_kits, "questions": write_questions, "index": write_indexes}
+    steps = {
+        "kits": write_kits,
+        "questions": write_questions,
+        "index": write_indexes,
+        "announce": announce,
+    }
     parser = argparse.ArgumentParser(description=__doc__.partition("\n")[0])
     parser.add_argument("step", choices=steps)
     parser.add_argument("folder", type=Path)
@@ -83,6 +102,7 @@ def main():
     parser.add_argument("--documents", type=int, default=DEFAULT_DOCUMENTS)
     parser.add_argument("--heldout", type=int, default=DEFAULT_HELDOUT)
     parser.add_argument("--hub", action="append", help="as for `consortium init`")
+    parser.add_argument("--answering", action="append", default=[], help="as for `hub add`")
     parser.add_argument("--scorer", default=BUILT_IN_SCORER)
     parser.add_argument("--min-patients", type=int, default=5)
     parser.add_argument("--liars", type=int, default=0, help="the first N will collude")

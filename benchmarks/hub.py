@@ -1,11 +1,12 @@
-"""Offers one hub a series of rates from another host, and prints one line for each.
+"""Offers some hubs a series of rates from another host, and prints one line for each.
 
-    python benchmarks/hub.py FOLDER --hub 0 --rates 6000 8000 10000
+    python benchmarks/hub.py FOLDER --hub 0 3 4 --rates 6000 8000 10000
 
 FOLDER is from hosts.py, with `--scorer scorers:Free` so that the nodes are not the limit. Load is
 open loop and timed from the intended send time, and a refusal is an infinite wait. It goes over
 connections that are opened beforehand, with far less work for each question than the client does.
-To load several hubs, run it on a host for each, with the same `--start-at`.
+`--hub` gives places in the profile, where the answering-only hubs follow the replicas. They share
+the rate. To load several machines, run it on a host for each, with the same `--start-at`.
 """
 
 import argparse
@@ -16,6 +17,7 @@ import ssl
 import time
 from collections import deque
 from concurrent.futures import ProcessPoolExecutor
+from itertools import cycle, islice
 from multiprocessing import get_context
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -42,8 +44,8 @@ SETS_CHECKED = 5  # by each process, at each rate
 
 
 class Connection(asyncio.Protocol):
-    def __init__(self, sender):
-        self.sender, self.parser = sender, httptools.HttpResponseParser(self)
+    def __init__(self, sender, url):
+        self.sender, self.url, self.parser = sender, url, httptools.HttpResponseParser(self)
         self.body, self.asked = b"", None
 
     def connection_made(self, transport):
@@ -73,7 +75,7 @@ class Connection(asyncio.Protocol):
     def connection_lost(self, error):
         if self in self.sender.free:
             self.sender.free.remove(self)
-        self.sender.reopen()
+        self.sender.reopen(self.url)
 
 
 class Sender:
@@ -84,23 +86,23 @@ class Sender:
         self.handshakes = asyncio.Semaphore(8)
         self.decode = msgspec.json.Decoder(Answer).decode
 
-    async def open(self):
+    async def open(self, url):
         host, port = urlsplit(url).hostname, urlsplit(url).port
         loop = asyncio.get_running_loop()
         context = tls if url.startswith("https:") else None
-        opened = Connection(self)
+        opened = Connection(self, url)
         try:
             async with self.handshakes:
                 await loop.create_connection(lambda: opened, host, port, ssl=context)
         except OSError:
             await asyncio.sleep(0.1)
-            self.reopen()
+            self.reopen(url)
             return
         opened.asked = 0, None, False
         opened.transport.write(request(profile.token, b"{}"))  # shows the token, and is refused
 
-    def reopen(self):
-        self.opening.add(task := asyncio.create_task(self.open()))
+    def reopen(self, url):
+        self.opening.add(task := asyncio.create_task(self.open(url)))
         task.add_done_callback(self.opening.discard)
 
     def send_waiting(self):
@@ -162,11 +164,11 @@ def send(seed):
         sender, count = Sender(), options.connections // options.processes
         # Servers close a connection that stays idle, so all are opened just in time.
         await asyncio.sleep(first_s - OPENING_S / 2 - time.monotonic())
-        for _ in range(count):
-            sender.reopen()
+        for url in islice(cycle(urls), count):
+            sender.reopen(url)
             await asyncio.sleep(OPENING_S / 3 / count)
         steps = [await sender.offer(each, step_start_s(at)) for at, each in enumerate(schedules)]
-        sender.reopen = lambda: None
+        sender.reopen = lambda url: None
         return steps
 
     duration_s, rates = options.warm_s + options.seconds, options.rates
@@ -176,9 +178,13 @@ def send(seed):
     return msgspec.msgpack.encode(uvloop.run(run()))
 
 
-def hub_cpu_s(at_s):
-    """Of the hub's own process, without its children."""
+def hubs_cpu_s(at_s):
+    """Of the hubs' own processes, without their children."""
     time.sleep(max(at_s - time.monotonic(), 0))
+    return sum(map(cpu_s_of, urls))
+
+
+def cpu_s_of(url):
     asked = Request(f"{url}/metrics", headers={"Authorization": f"Bearer {profile.token}"})
     try:
         with urlopen(asked, context=tls, timeout=2) as reply:
@@ -204,7 +210,7 @@ def report(rate, outcomes, cpu_s):
 
 parser = argparse.ArgumentParser(description=__doc__.partition("\n")[0])
 parser.add_argument("folder", type=Path)
-parser.add_argument("--hub", type=int, default=0)
+parser.add_argument("--hub", type=int, nargs="+", default=[0])
 parser.add_argument("--rates", type=int, nargs="+", required=True)
 parser.add_argument("--open", action="store_true", help="send no lists")
 parser.add_argument("--seconds", type=int, default=6, help="measured, at each rate")
@@ -216,7 +222,8 @@ options = parser.parse_args()
 
 raise_descriptor_limit()
 profile = read_profile(options.folder / "client.toml")
-url, tls = profile.hubs[options.hub], ssl.create_default_context(cafile=profile.ca_file)
+urls = [profile.hubs[place] for place in options.hub]
+tls = ssl.create_default_context(cafile=profile.ca_file)
 tls.set_ecdh_curve("prime256v1")  # some hosts prefer a curve that takes ten times as long
 cases = read_questions(options.folder / "heldout.jsonl").questions
 first_s = time.monotonic() + (options.start_at - time.time() if options.start_at else OPENING_S)
@@ -224,8 +231,8 @@ with ProcessPoolExecutor(options.processes, get_context("fork")) as processes:
     seeds = [time.time_ns() + (number << 40) for number in range(options.processes)]
     running, cpus_s = processes.map(send, seeds), []
     for step in range(len(options.rates)):
-        before_s = hub_cpu_s(measured_s := step_start_s(step) + options.warm_s)
-        cpus_s.append(hub_cpu_s(measured_s + options.seconds) - before_s)
+        before_s = hubs_cpu_s(measured_s := step_start_s(step) + options.warm_s)
+        cpus_s.append(hubs_cpu_s(measured_s + options.seconds) - before_s)
     shares = [msgspec.msgpack.decode(each, type=list[list[Outcome]]) for each in running]
 for step, rate in enumerate(options.rates):
     report(rate, [outcome for share in shares for outcome in share[step]], cpus_s[step])
