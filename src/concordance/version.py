@@ -1,4 +1,4 @@
-"""The version of this release, and of the oldest that it can link to."""
+"""The version of this release, and of the first."""
 
 __version__ = "0.3.0"
-FIRST_VERSION = "0.1.0"  # hubs and nodes that run it still link to those that run this one
+FIRST_VERSION = "0.1.0"  # what it stored still opens, but its hubs and nodes can't link to these

@@ -18,7 +18,7 @@ from concordance.hub.consensus.orders import OrderExchange
 from concordance.hub.consensus.peers import Peers
 from concordance.hub.consensus.replication import Replication
 from concordance.hub.epochs.lifecycle import Epochs, successor_of
-from concordance.hub.orders.pins import EVERY_PROBE, OrderPins
+from concordance.hub.orders.pins import OrderPins
 from concordance.hub.orders.standing import StandingOrders
 from concordance.hub.orders.tokens import Tokens, hash_token
 from concordance.hub.refusal import HubRefusal
@@ -93,7 +93,7 @@ class Node:
         life, probe = self.probes.get(hub, (None, 0))
         pin = self.pin.show_orders(probe)
         if self.lies:
-            pin = OrdersPin(b"", EVERY_PROBE, hub.replication.settled.number, True)
+            pin = OrdersPin(b"", 2**62, hub.replication.settled.number, True)
         if life == hub.life and self.orders_shown.get(hub) != (life, pin):
             self.orders_shown[hub] = life, pin
             self.world.post(self, hub, lambda: hub.order_pins.take(self.name, pin))

@@ -8,7 +8,6 @@ import msgspec
 
 from concordance.hub.nodes.doubts import Doubts
 from concordance.hub.nodes.fanout import Fanout
-from concordance.hub.nodes.flights import Flights
 from concordance.hub.nodes.links import NodeLinks
 from concordance.hub.orders.pins import OrderPins
 from concordance.hub.orders.standing import StandingOrders
@@ -72,23 +71,22 @@ class PlayedNode:
 
 def make_bench(folder):
     consortium, keys = make_consortium(1)
-    flights = Flights(Doubts(lambda names: None))
     orders = StandingOrders(folder)
     pins = OrderPins(orders, b"secret")
     pins.allow_asking()
-    links = NodeLinks(consortium, orders, pins, flights)
+    links = NodeLinks(consortium, orders, pins)
 
-    def connect(name, support=lambda question: bytes(2 * len(question.candidates)), receipts=False):
+    def connect(name, support=lambda question: bytes(2 * len(question.candidates))):
         node = PlayedNode(links, name, support)
         links.opened(node)
-        links.received(node, [Standing(None, True, ("fingerprint",), sends_receipts=receipts)])
+        links.received(node, [Standing(None, True, ("fingerprint",))])
         return node
 
     return SimpleNamespace(
         links=links,
         orders=orders,
         pins=pins,
-        fanout=Fanout(links, flights),
+        fanout=Fanout(links, Doubts(lambda names: None)),
         connect=connect,
         consortium=consortium,
         keys=keys,

@@ -11,7 +11,7 @@ import pytest
 
 from concordance.hub.answering.answerer import Answerer
 from concordance.hub.http.asking import Asking
-from concordance.hub.nodes.tally import Panel
+from concordance.hub.nodes.outcome import Panel
 from concordance.hub.refusal import HubRefusal
 from concordance.merge.rule import Decision
 from concordance.wire.api import AskRequest
@@ -57,10 +57,10 @@ def scenario(test):
     return run
 
 
-async def with_receipts(bench, deadline_ms=4_000):
+async def with_timed_links(bench, deadline_ms=4_000):
     """Nodes whose links have been timed, in an epoch with a spare place."""
     bench.epoch = make_epoch(deadline_ms=deadline_ms, spare=1)
-    nodes = [bench.connect(name, receipts=True) for name in NAMES]
+    nodes = [bench.connect(name) for name in NAMES]
     for link in bench.links.by_name.values():
         link.activation = SimpleNamespace(number=1)
     await bench.ask()
@@ -113,7 +113,7 @@ async def test_p4_a_question_caught_by_a_switch_is_asked_again_in_the_new_epoch(
 
 @scenario
 async def test_p6_a_stalled_node_is_absent_until_it_has_caught_up(bench):
-    *_, last = await with_receipts(bench)
+    *_, last = await with_timed_links(bench)
     last.stalled, started_s = [], time.monotonic()
     for _ in range(50):  # only the first waits for the timer, and none for the deadline
         answer = await bench.ask()
@@ -126,7 +126,7 @@ async def test_p6_a_stalled_node_is_absent_until_it_has_caught_up(bench):
 
 @scenario
 async def test_p6_a_node_that_stalls_after_its_receipt_is_probed_and_called_unfinished(bench):
-    *_, last = await with_receipts(bench, deadline_ms=8_000)
+    *_, last = await with_timed_links(bench, deadline_ms=8_000)
     last.support, started_s = lambda question: setattr(last, "stalled", []), time.monotonic()
     assert (await bench.ask()).unfinished == ["d"]
     assert time.monotonic() - started_s < 8
@@ -136,7 +136,7 @@ async def test_p6_a_node_that_stalls_after_its_receipt_is_probed_and_called_unfi
 @scenario
 async def test_a_node_that_is_a_little_slower_on_a_batch_that_slows_them_all_is_awaited(bench):
     """Its next receipt is overdue after 0.2 s. The others reply after 0.4 s, and it after 0.55."""
-    *others, last = await with_receipts(bench, deadline_ms=8_000)
+    *others, last = await with_timed_links(bench, deadline_ms=8_000)
     later = asyncio.get_running_loop().call_later
     for node in (*others, last):
         node.reply = partial(later, 0.55 if node is last else 0.4, node.reply)
@@ -150,8 +150,8 @@ async def test_a_node_that_is_a_little_slower_on_a_batch_that_slows_them_all_is_
 @scenario
 async def test_a_distant_node_whose_reply_is_sent_again_is_not_called_unfinished(bench):
     """The probe behind the lost packet is overdue after 1.2 s, and the packet comes after 1.4."""
-    await with_receipts(bench, deadline_ms=4_000)
-    far, later = bench.connect("d", receipts=True), asyncio.get_running_loop().call_later
+    await with_timed_links(bench, deadline_ms=4_000)
+    far, later = bench.connect("d"), asyncio.get_running_loop().call_later
     deliver, scores, held = far.send_now, far.support, []
     far.send_now = lambda message: later(0.5, deliver, message)
     assert (await bench.ask()).missing == []
@@ -168,23 +168,16 @@ async def test_a_distant_node_whose_reply_is_sent_again_is_not_called_unfinished
 
 @scenario
 async def test_p1_a_slow_scorer_that_answers_probes_is_awaited_until_the_deadline(bench):
-    *_, last = await with_receipts(bench, deadline_ms=400)
+    *_, last = await with_timed_links(bench, deadline_ms=400)
     last.support, started_s = lambda question: None, time.monotonic()
     assert (await bench.ask()).unfinished == ["d"]
     assert time.monotonic() - started_s >= 0.4
 
 
 @scenario
-async def test_p6_a_silent_node_that_sends_no_receipts_is_unfinished_and_never_absent(bench):
-    await with_receipts(bench, deadline_ms=100)
-    bench.connect("d").stalled = []
-    assert (await bench.ask()).unfinished == ["d"]
-
-
-@scenario
 async def test_p1_a_batch_that_left_late_because_the_hub_stood_still_is_sent_again(bench):
     bench.epoch = make_epoch(deadline_ms=200)
-    *_, last = [bench.connect(name, receipts=True) for name in NAMES]
+    *_, last = [bench.connect(name) for name in NAMES]
     last.stalled, answer = [], bench.ask()
     await until(lambda: last.stalled)
     last.stalled = None  # as a node drops what has expired
@@ -194,7 +187,7 @@ async def test_p1_a_batch_that_left_late_because_the_hub_stood_still_is_sent_aga
 
 @scenario
 async def test_p1_a_hub_that_stands_still_between_two_writes_sends_the_batch_again(bench):
-    nodes = await with_receipts(bench, deadline_ms=200)
+    nodes = await with_timed_links(bench, deadline_ms=200)
     deliver = nodes[1].send_now
 
     def stand_still(message):
@@ -210,7 +203,7 @@ async def test_p1_a_hub_that_stands_still_between_two_writes_sends_the_batch_aga
 
 @scenario
 async def test_p6_an_older_node_that_declines_for_its_scorer_is_unfinished(bench):
-    *_, last = await with_receipts(bench)
+    *_, last = await with_timed_links(bench)
     last.support = lambda question: "failed"
     for last.intake in ("declined", "busy"):
         assert (await bench.ask()).unfinished == ["d"]
@@ -218,7 +211,7 @@ async def test_p6_an_older_node_that_declines_for_its_scorer_is_unfinished(bench
 
 @scenario
 async def test_p6_a_node_that_declines_for_another_epoch_is_absent(bench):
-    *_, last = await with_receipts(bench)
+    *_, last = await with_timed_links(bench)
     last.intake, last.support = "declined", lambda question: "failed"
     bench.links.by_name["d"].activation = SimpleNamespace(number=2)
     answer = await bench.ask()
@@ -227,7 +220,7 @@ async def test_p6_a_node_that_declines_for_another_epoch_is_absent(bench):
 
 @scenario
 async def test_p6_a_node_that_a_question_has_blocked_is_unfinished_until_it_scores_again(bench):
-    *_, last = await with_receipts(bench, deadline_ms=2_000)
+    *_, last = await with_timed_links(bench, deadline_ms=2_000)
     truth, last.support = last.support, lambda question: setattr(last, "stalled", [])
     assert (await bench.ask("hard")).unfinished == ["d"]
     started_s = time.monotonic()
@@ -245,10 +238,10 @@ async def test_p6_a_node_that_a_question_has_blocked_is_unfinished_until_it_scor
 
 @scenario
 async def test_p6_a_crash_on_a_question_is_put_down_to_it_if_the_node_runs_a_plugin(bench):
-    await with_receipts(bench)
+    await with_timed_links(bench)
     for runs_plugin in (True, False):
         node = bench.connect("d")
-        standing = Standing(None, True, ("fingerprint",), None, True, runs_plugin=runs_plugin)
+        standing = Standing(None, True, ("fingerprint",), runs_plugin=runs_plugin)
         bench.links.received(node, [standing])
         assert (await bench.ask()).missing == []
         node.support = lambda question, node=node: node.close()
@@ -259,7 +252,7 @@ async def test_p6_a_crash_on_a_question_is_put_down_to_it_if_the_node_runs_a_plu
 
 @scenario
 async def test_load_on_slow_scorers_is_shed_before_any_node_sees_it(bench):
-    nodes = await with_receipts(bench, deadline_ms=20_000)
+    nodes = await with_timed_links(bench, deadline_ms=20_000)
     for node in nodes:
         node.capacity = Capacity(0, 1, 2_000_000)
     await bench.ask()
@@ -273,7 +266,7 @@ async def test_load_on_slow_scorers_is_shed_before_any_node_sees_it(bench):
 
 @scenario
 async def test_p2_too_many_busy_nodes_mean_overloaded_and_too_many_down_do_not(bench):
-    nodes = await with_receipts(bench)
+    nodes = await with_timed_links(bench)
     for intake, is_busy, code in (
         ("taken", True, "overloaded"),
         ("busy", False, "overloaded"),
@@ -322,7 +315,7 @@ async def test_candidates_cost_nothing_more_once_they_have_been_answered(bench):
 
 @scenario
 async def test_tokens_share_slow_scorers_and_many_tokens_cannot_swamp_them(bench):
-    nodes = await with_receipts(bench, deadline_ms=60_000)
+    nodes = await with_timed_links(bench, deadline_ms=60_000)
     for node in nodes:
         node.capacity = Capacity(0, 8, 6_000_000)  # room for 36, and for one more each 0.75 s
     for tokens, least, most in ((["clinic"], 17, 25), (list(map(str, range(100))), 1, 50)):
@@ -378,21 +371,21 @@ async def observed_after_a_late_reply(bench, liar):
 
 @scenario
 async def test_observers_see_a_node_as_it_was_served_though_its_scores_came_just_after(bench):
-    *_, liar = await with_receipts(bench)
+    *_, liar = await with_timed_links(bench)
     answer, served = await observed_after_a_late_reply(bench, liar)
     assert answer.unfinished == ["d"]
-    for responses in (served.responses, served.with_muted):
+    for responses in (served.responses, served.with_muted()):
         assert (responses.replies[3], responses.unfinished) == (None, [3])
-    assert served.costs_ms[3] == math.inf
+    assert served.costs_ms()[3] == math.inf
     assert bench.answering.unanswered == {"d": 1}
 
 
 @scenario
 async def test_observers_also_get_what_a_muted_node_sent_after_the_answer(bench):
-    *_, muted = await with_receipts(bench)
+    *_, muted = await with_timed_links(bench)
     bench.epoch.panel.muted = frozenset("d")
     _, served = await observed_after_a_late_reply(bench, muted)
-    assert (served.responses.replies[3], served.with_muted.replies[3]) == (None, bytes(4))
+    assert (served.responses.replies[3], served.with_muted().replies[3]) == (None, bytes(4))
     assert not bench.answering.unanswered
 
 

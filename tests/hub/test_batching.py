@@ -7,7 +7,7 @@ from random import Random
 
 import pytest
 
-from concordance.hub.nodes.tally import Panel
+from concordance.hub.nodes.outcome import Panel
 from tests.epoch.clock import SimulatedLoop
 from tests.hub.benches import NAMES, make_bench
 

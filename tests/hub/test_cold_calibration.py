@@ -9,7 +9,7 @@ import pytest
 from concordance.epoch.record import CalibrationQuestion
 from concordance.hub.calibration.panel import members_of, panel_of
 from concordance.hub.calibration.scoring import Scoring
-from concordance.hub.nodes.tally import Panel
+from concordance.hub.nodes.outcome import Panel
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import Progress
 from concordance.wire.messages import CALIBRATION

@@ -15,7 +15,7 @@ def offer(rate_per_s, capacity_per_s, distance_s, seconds=30, places=1):
         now_s = number / rate_per_s
         while inside and inside[0][0] <= now_s:
             done_s, entered_s, stay = heapq.heappop(inside)
-            window.leave(stay, entered_s, done_s, 0.4)
+            window.leave(stay, "replied", entered_s, done_s, 0.4)
         if not window.full:
             free_s = max(free_s, now_s) + 1 / capacity_per_s
             heapq.heappush(inside, (free_s + distance_s, now_s, window.enter(places)))
@@ -51,8 +51,8 @@ def test_costly_questions_are_shed_before_replies_run_late():
 def test_costly_questions_that_run_out_of_time_narrow_the_door_though_cheap_ones_are_prompt():
     window = InflightLimit(smallest=8, first=4096, largest=4096, queueing_share=0.3)
     for entered_s in (1.0, 1.1):
-        window.expire(window.enter(1000), entered_s, entered_s + 0.4, 0.4)
-        window.leave(window.enter(), entered_s + 0.4, entered_s + 0.41, 0.4)
+        window.leave(window.enter(1000), "expired", entered_s, entered_s + 0.4, 0.4)
+        window.leave(window.enter(), "replied", entered_s + 0.4, entered_s + 0.41, 0.4)
     assert 500 <= room_in(window) < 1000
 
 
@@ -61,16 +61,16 @@ def test_questions_that_expire_in_a_lull_are_no_queue_if_a_later_one_was_prompt(
     window = InflightLimit(smallest=8, first=1024, largest=1024, queueing_share=0.3)
     overrunning = {1 + n / 30: window.enter() for n in range(50)}
     prompt_s = 2.7 if is_overtaken else 0.9
-    window.leave(window.enter(), prompt_s, prompt_s + 0.01, 2.0)
+    window.leave(window.enter(), "replied", prompt_s, prompt_s + 0.01, 2.0)
     for entered_s, stay in overrunning.items():
-        window.expire(stay, entered_s, entered_s + 2.0, 2.0)
+        window.leave(stay, "expired", entered_s, entered_s + 2.0, 2.0)
     assert (room_in(window) == 1024) == is_overtaken
 
 
 def test_missing_nodes_do_not_close_the_door():
     window = InflightLimit(smallest=1, first=10, largest=10, queueing_share=0.3)
-    for _ in range(100):
-        window.abandon(window.enter())
+    for number in range(100):
+        window.leave(window.enter(), "abandoned", number, number + 0.4, 0.4)
     for _ in range(10):
         assert not window.full
         window.enter()
@@ -81,7 +81,7 @@ def test_one_stall_leaves_the_door_open_but_a_growing_queue_narrows_it():
     def room_after(entries):
         window = InflightLimit(smallest=8, first=1024, largest=1024, queueing_share=0.3)
         for entered_s, done_s in [(0, 0.01), *entries]:
-            window.leave(window.enter(), entered_s, done_s, 0.4)
+            window.leave(window.enter(), "replied", entered_s, done_s, 0.4)
         return room_in(window)
 
     assert room_after([(1 + n / 10_000, 1.3) for n in range(50)]) == 1024

@@ -9,11 +9,11 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from concordance.hub.nodes.tally import Panel
+from concordance.hub.nodes.outcome import Panel
 from concordance.wire.api import Candidate
 from concordance.wire.catalogue import without_respellings
 from concordance.wire.frames import Violation
-from concordance.wire.messages import NumberedTexts, Question, Questions, Standing
+from concordance.wire.messages import NumberedTexts, Question, Questions
 from concordance.wire.numbering import Numbering, unpack
 from tests.epoch.clock import SimulatedLoop
 from tests.hub.benches import make_bench
@@ -49,7 +49,7 @@ def test_a_number_that_stands_for_nothing_breaks_the_protocol(numbers):
         unpack(numbers, ["gout"])
 
 
-def test_a_node_is_told_each_numbering_once_and_an_older_node_gets_texts(tmp_path, monkeypatch):
+def test_a_node_is_told_each_numbering_once(tmp_path, monkeypatch):
     def as_read(message):
         if type(message) is NumberedTexts:
             return tuple(message.texts)
@@ -58,19 +58,14 @@ def test_a_node_is_told_each_numbering_once_and_an_older_node_gets_texts(tmp_pat
 
     async def run():
         bench = make_bench(tmp_path)
-        old, new = bench.connect("old"), bench.connect("new")
-        bench.links.received(new, [Standing(None, True, ("fingerprint",), takes_numbers=True)])
-        old.stalled, new.stalled = [], []
+        node = bench.connect("a")
+        node.stalled = []
         for numbered, asked in (("ab", "b"), ("ab", "ac"), ("bc", "b")):
-            panel = Panel(1, ["old", "new"], ["", ""], 0, 400, numbering=Numbering([numbered]))
+            panel = Panel(1, ["a"], [""], 0, 400, numbering=Numbering([numbered]))
             await bench.fanout.ask(panel, "why", list(asked))
-        return [
-            [as_read(each) for each in node.stalled if type(each) in (Questions, NumberedTexts)]
-            for node in (old, new)
-        ]
+        return [as_read(each) for each in node.stalled if type(each) in (Questions, NumberedTexts)]
 
     with asyncio.Runner(loop_factory=lambda: SimulatedLoop(Random(0))) as runner:
         monkeypatch.setattr(time, "monotonic", runner.get_loop().time)
-        to_old, to_new = runner.run(run())
-    assert to_old == [["b"], ["a", "c"], ["b"]]
-    assert to_new == [("a", "b"), b"\1\0", ["a", "c"], ("b", "c"), b"\0\0"]
+        sent = runner.run(run())
+    assert sent == [("a", "b"), b"\1\0", ["a", "c"], ("b", "c"), b"\0\0"]

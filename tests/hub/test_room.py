@@ -1,5 +1,10 @@
-from concordance.hub.nodes.room import Room
-from concordance.hub.nodes.tally import Panel
+"""The room that slow scorers report, as one token meets it."""
+
+from contextlib import suppress
+
+from concordance.hub.nodes.admission import Admission
+from concordance.hub.nodes.outcome import Panel
+from concordance.hub.refusal import HubRefusal
 from concordance.wire.messages import Capacity
 
 NAMES = [f"node-{number}" for number in range(40)]
@@ -7,32 +12,32 @@ PANEL = Panel(1, NAMES, [""] * 40, 8, 400, spare=3)
 
 
 def room_with(capacities):
-    room = Room()
+    room = Admission()
     for name, capacity in zip(NAMES, capacities, strict=False):
-        room.report(name, capacity, 0, 0)
+        room.note_capacity(name, capacity, 0, 0)
     return room
 
 
 def admitted(room, now_s):
-    room.refresh(now_s, PANEL)
     before = room.admitted
-    while not room.is_full(now_s) and room.admitted < before + 1_000:
-        room.take(now_s)
+    with suppress(HubRefusal):
+        for _ in range(1_000):
+            room.enter("ward", now_s, PANEL, "why")
     return room.admitted - before
 
 
 def test_a_burst_is_admitted_only_as_far_as_slow_scorers_can_finish_it_in_good_time():
     room = room_with([Capacity(0, 1, 10_000)] * 40)
     assert admitted(room, 0) == 16
-    assert room.is_full(0)
+    assert admitted(room, 0) == 0
     assert admitted(room, 0.1) == 10
 
 
 def test_questions_that_go_with_no_room_are_paid_for_before_any_more():
     room = room_with([Capacity(0, 1, 10_000)] * 40)
     admitted(room, 0)
-    for _ in range(8):
-        room.take(0)
+    for number in range(8):
+        room.enter(f"clinic {number}", 0, PANEL, "why")
     assert admitted(room, 0.1) == 2
 
 

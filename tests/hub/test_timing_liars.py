@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from concordance.hub.nodes.tally import Panel
+from concordance.hub.nodes.outcome import Panel
 from concordance.hub.orders.standing import key_of
 from concordance.wire.messages import Order, Probe, Receipt
 from tests.hub.benches import make_bench, until
@@ -16,7 +16,7 @@ LIARS, SLOW = NAMES[:8], NAMES[-3:]
 
 async def timed_links(bench, deadline_ms):
     panel = Panel(1, NAMES, ["fingerprint"] * 40, 8, deadline_ms, spare=3)
-    nodes = {name: bench.connect(name, receipts=True) for name in NAMES}
+    nodes = {name: bench.connect(name) for name in NAMES}
     await bench.fanout.ask(panel, "why", ["x"])
     await asyncio.sleep(0.11)  # until the timers are next refreshed
     return panel, nodes

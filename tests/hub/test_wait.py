@@ -6,8 +6,11 @@ from dataclasses import dataclass
 
 import pytest
 
-from concordance.hub.nodes.roll_call import RollCall
-from concordance.hub.nodes.tally import Panel, Tally
+from concordance.hub.nodes import batch as batches
+from concordance.hub.nodes.batch import Batch, Lost, Moment, Receipted, Responded, Roll
+from concordance.hub.nodes.outcome import Panel
+from concordance.hub.nodes.receipt_timers import ReceiptTimers
+from concordance.wire.messages import Decline, Reply
 
 DEADLINE, NEVER, SUPPORT = 400, math.inf, bytes(2)
 
@@ -21,7 +24,8 @@ class Node:
     response: float
     scores: bool = True  # else its response is a failure
     declines: bool = False  # its receipt says that it has left the epoch
-    given_up: float = NEVER  # when the hub sees that it has stalled
+    stalls: float = NEVER  # when it misses a later receipt
+    lost: float = NEVER  # when its link closes
     asked: bool = True
     in_doubt: bool = False  # it left an earlier question unfinished
 
@@ -40,7 +44,7 @@ def any_node(dice, trouble):
     response = dice.uniform(receipt, dice.choice([receipt + 2, 399]))
     node = Node(dice.choice([0, 10, 10, 10, 10, 60]), receipt, response)
     if dice.random() < 0.15:
-        node.given_up = dice.uniform(receipt, DEADLINE)
+        node.stalls = dice.uniform(receipt, DEADLINE)
     match trouble and dice.randrange(5):
         case False:
             pass
@@ -53,36 +57,42 @@ def any_node(dice, trouble):
         case 3:
             node.scores = False
         case 4:
-            node.response = NEVER
+            node.response, node.lost = NEVER, dice.choice([NEVER, response])
     return node
 
 
-def play(panel, nodes, roll_call=RollCall):
-    """Returns the tally and the time at which it settled."""
-    unmuted = {name: node for name, node in nodes.items() if name not in panel.muted}
+def play(panel, nodes):
+    """Drives a batch of one question, as a hub would. Returns its outcome and when it settled."""
     asked = [name for name, node in nodes.items() if node.asked]
     in_doubt = {name for name, node in nodes.items() if node.in_doubt}
-    roll = roll_call(panel.spare, unmuted.keys() & asked, unmuted.keys() - asked, in_doubt)
-    tally, events = Tally(panel, 1), []
-    tally.ask(asked, roll)
+    timers, events = ReceiptTimers(), [(DEADLINE + 1, None)]
+    timers.timers_s = lambda *terms: {name: nodes[name].timer / 1000 for name in asked}
     for name in asked:
         node = nodes[name]
+        response = Reply(1, True, SUPPORT) if node.scores else Decline(1, "failed")
         events += [
-            (node.timer, roll.mark_overdue, (name,)),
-            (node.receipt, roll.mark_gone if node.declines else roll.take_receipt, (name,)),
-            (node.response, tally.take, (name, SUPPORT if node.scores else None, True, 0)),
-            (node.given_up, tally.stop_waiting_for, (name,)),
+            (node.receipt, Receipted(name, has_left=node.declines)),
+            (node.response, Responded(name, [response])),
+            (node.stalls, name),
+            (node.lost, Lost(name)),
         ]
-    for at, act, arguments in sorted(events, key=lambda event: event[0]):
-        if at < DEADLINE:
-            act(*arguments)
-            if tally.settled:
-                tally.freeze(at)
-                return tally, at
-    roll.pass_deadline()
-    tally.expire()
-    tally.freeze(DEADLINE)
-    return tally, DEADLINE
+        if not node.timer:
+            timers.miss(name, 0)
+    batch = Batch(1, panel, {1: 1}, timers, asked, in_doubt)
+    if settled := batch.handle(Moment.DUE, 0).settled:
+        return settled[0][1], 0
+    wake_at_s = batch.handle(Moment.SENT, 0).wake_at_s
+    for at, event in sorted(events, key=lambda event: event[0]):
+        while wake_at_s < at / 1000:
+            step = batch.handle(Moment.WOKE, wake_at_s)
+            if step.settled:
+                return step.settled[0][1], round(1000 * wake_at_s)
+            wake_at_s = step.wake_at_s
+        if isinstance(event, str):
+            timers.miss(event, 2)
+        elif settled := batch.handle(event, at / 1000).settled:
+            return settled[0][1], at
+    raise AssertionError("the question outlived its deadline")
 
 
 def honest_group(panel, honest):
@@ -95,9 +105,9 @@ def honest_group(panel, honest):
     return unmuted.keys() - never - set(last_first[: max(panel.spare - len(never), 0)])
 
 
-def has_group(panel, tally, group):
+def has_group(panel, outcome, group):
     """Whether the rule's set must contain this group's. A full unit is as good as leaving out."""
-    replies, unfinished, _ = tally.responses
+    replies, unfinished, _ = outcome.responses
     unmuted = [seat for seat, name in enumerate(panel.names) if name not in panel.muted]
     absent = {seat for seat in unmuted if replies[seat] is None and seat not in unfinished}
     left_out = {seat for seat in unmuted if panel.names[seat] not in group} - set(unfinished)
@@ -148,36 +158,37 @@ def test_p6_one_honest_group_stays_in_the_rule_whatever_liars_time(size, budget,
     let_in = 0
     for seed, panel, honest, lying in schedules(size, budget, spare, count):
         nodes = honest | lying
-        tally, _ = play(panel, nodes)
+        outcome, _ = play(panel, nodes)
         in_time = sum(node.replies for node in nodes.values())
-        assert tally.answerable == (in_time >= panel.quorum), f"P2, seed {seed}"
-        if tally.answerable:
-            assert has_group(panel, tally, honest_group(panel, honest)), f"seed {seed}"
-            used = tally.responses.replies
-            let_in += any(used[panel.seats[name]] for name in tally.roll.absent)
+        assert outcome.answerable == (in_time >= panel.quorum), f"P2, seed {seed}"
+        if outcome.answerable:
+            assert has_group(panel, outcome, honest_group(panel, honest)), f"seed {seed}"
+            used = outcome.responses.replies
+            let_in += any(used[panel.seats[name]] for name in outcome.absent)
     assert let_in
 
 
-def test_the_same_schedules_catch_a_wait_that_takes_overdue_nodes_back():
-    class Forgiving(RollCall):
+def test_the_same_schedules_catch_a_wait_that_takes_overdue_nodes_back(monkeypatch):
+    class Forgiving(Roll):
         def take_receipt(self, name):
             self.absent.discard(name)
             self._overdue.discard(name)
             super().take_receipt(name)
 
-    outcomes = [
-        has_group(panel, tally, honest_group(panel, honest))
+    monkeypatch.setattr(batches, "Roll", Forgiving)
+    kept = [
+        has_group(panel, outcome, honest_group(panel, honest))
         for _, panel, honest, lying in schedules(13, 4, 2, 300)
-        if (tally := play(panel, honest | lying, Forgiving)[0]).answerable
+        if (outcome := play(panel, honest | lying)[0]).answerable
     ]
-    assert not all(outcomes)
+    assert not all(kept)
 
 
 def forty(spare=3, **odd):
     names = [f"n{number}" for number in range(40)]
     panel = Panel(1, names, [""] * 40, 8, DEADLINE, spare=spare)
-    tally, at = play(panel, dict.fromkeys(names, Node(10, 1, 2)) | odd)
-    replies, unfinished, _ = tally.responses
+    outcome, at = play(panel, dict.fromkeys(names, Node(10, 1, 2)) | odd)
+    replies, unfinished, _ = outcome.responses
     return at, [seat for seat, reply in enumerate(replies) if reply is None], list(unfinished)
 
 
@@ -195,7 +206,8 @@ def test_an_absent_node_stays_absent_though_its_scores_beat_the_answer():
 
 def test_a_node_with_a_receipt_is_awaited_until_the_deadline_or_until_it_stalls():
     assert forty(n0=Node(10, 1, NEVER)) == (DEADLINE, [0], [0])
-    assert forty(n0=Node(10, 1, NEVER, given_up=20)) == (20, [0], [0])
+    assert forty(n0=Node(10, 1, NEVER, stalls=15)) == (20, [0], [0])
+    assert forty(n0=Node(10, 1, NEVER, lost=5)) == (10, [0], [0])
 
 
 def test_p2_a_late_reply_is_let_in_only_to_make_up_the_32():
@@ -208,5 +220,5 @@ def test_muting_is_told_that_an_unfinished_node_costs_much_and_one_passed_over_l
     names = [f"n{number}" for number in range(40)]
     odd = {"n0": Node(10, NEVER, NEVER), "n1": Node(10, 1, 2, scores=False)}
     panel = Panel(1, names, [""] * 40, 8, DEADLINE, spare=3)
-    tally, _ = play(panel, dict.fromkeys(names, Node(10, 1, 2)) | odd)
-    assert tally.served().costs_ms[:3] == [0, NEVER, 0]
+    outcome, _ = play(panel, dict.fromkeys(names, Node(10, 1, 2)) | odd)
+    assert outcome.costs_ms()[:3] == [0, NEVER, 2]

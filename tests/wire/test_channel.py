@@ -112,6 +112,12 @@ def test_another_protocol_is_turned_away_with_both_versions():
     assert f"(protocol {PROTOCOL})" in reason
 
 
+def test_the_first_release_is_turned_away_though_its_protocol_has_the_same_number():
+    reason, _ = hear(hello=Hello(PROTOCOL, "0.1.0"))
+    assert reason.startswith("runs version 0.1.0")
+    assert hear(hello=Hello(PROTOCOL, "0.2.0"))[0] is None
+
+
 def test_a_node_may_send_what_it_was_asked_for_and_not_much_more():
     replies = [encode([Reply(number, True, bytes(100))]) for number in range(2_000)]
     assert hear(*replies)[0] == "sent far more than it was asked for"

@@ -34,7 +34,6 @@ from concordance.hub.muting.driver import Muting
 from concordance.hub.nodes.doubts import Doubts
 from concordance.hub.nodes.drift import DriftCheck
 from concordance.hub.nodes.fanout import Fanout
-from concordance.hub.nodes.flights import Flights
 from concordance.hub.nodes.links import NodeLinks
 from concordance.hub.orders.addresses import follow_addresses
 from concordance.hub.orders.pins import OrderPins
@@ -73,9 +72,8 @@ class Hub:
         peers = Peers(config.name, config.consortium, keeps_audit=config.audit is not None)
         doubts = Doubts(peers.tell_silenced)
         peers.on_silenced = lambda names: doubts.add(names, time.monotonic())
-        flights = Flights(doubts)
-        links = NodeLinks(config.consortium, orders, pins, flights)
-        fanout = Fanout(links, flights)
+        links = NodeLinks(config.consortium, orders, pins)
+        fanout = Fanout(links, doubts)
         drift = DriftCheck(links, fanout)
         signing_key = read_signing_key(config)
         replication = Replication(config.consortium, signing_key, config.data_dir, peers, orders)

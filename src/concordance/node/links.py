@@ -167,9 +167,7 @@ class HubLinks:
             self._pin.confirmed,
             () if self._is_leaving else versions.fingerprints,
             self._catalogues.prepared,
-            sends_receipts=True,
             snapshots=versions.snapshots,
-            takes_numbers=True,
             runs_plugin=any(each.config.factory != BUILT_IN_SCORER for each in scorers),
         )
 

@@ -163,7 +163,7 @@ class Channel(asyncio.Protocol):
 
     def _greet(self, handler: Handler, payload: bytearray) -> None:
         hello = msgspec.msgpack.decode(payload, type=Hello)
-        if hello.protocol != messages.PROTOCOL:
+        if not hello.is_compatible:
             raise Violation(
                 f"runs version {hello.version} (protocol {hello.protocol}), which cannot talk "
                 f"to version {__version__} (protocol {messages.PROTOCOL})"

@@ -8,6 +8,7 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Raw, Struct
 
+from concordance.version import FIRST_VERSION
 from concordance.wire.activation import Activation
 
 PROTOCOL = 1
@@ -30,6 +31,11 @@ class Hello(Struct):
     protocol: int
     version: Annotated[str, Meta(pattern=r"\A[0-9A-Za-z.+!-]{1,40}\Z")]
 
+    @property
+    def is_compatible(self) -> bool:
+        """Whether this release can talk to the sender. The first sent no receipts or pins."""
+        return self.protocol == PROTOCOL and self.version != FIRST_VERSION
+
 
 class Message(Struct, array_like=True, gc=False):
     """The base of all that follows the hello. Each kind is an array that starts with its tag."""
@@ -49,7 +55,7 @@ class Announcement(Message, tag=1):
     vouches: bool  # whether this counts towards the node's confirmation
     fingerprint: str  # the one that this activation's epoch names for the node, if known
     orders_mark: bytes = b""  # names the standing orders that it knows to be saved
-    orders_probe: int = 0  # for an `OrdersPin` to echo. 0: the hub is too old to take one.
+    orders_probe: int = 0  # for an `OrdersPin` to echo.
     addresses: str = ""  # once a hub has moved, the signed `Addresses` as JSON
 
 
@@ -76,7 +82,7 @@ class Questions(Message, tag=2):
 
 
 class NumberedTexts(Message, tag=18):
-    """Hub to a node that `takes_numbers`, in place of the last: see numbering.py."""
+    """Hub to node, in place of the last: see numbering.py."""
 
     texts: list[str]
 
@@ -103,11 +109,11 @@ class Standing(Message, tag=3):
     confirmed: bool
     # What it can serve, oldest first.
     fingerprints: Annotated[tuple[Fingerprint, ...], Meta(max_length=MAX_FINGERPRINTS)]
-    # The catalogues that it is ready to score. None: it is too old to score any.
-    prepared: Annotated[tuple[Preparation, ...], Meta(max_length=MAX_PREPARATIONS)] | None = None
-    sends_receipts: bool = False
+    # The catalogues that it is ready to score.
+    prepared: Annotated[tuple[Preparation, ...], Meta(max_length=MAX_PREPARATIONS)] = ()
+    sends_receipts: bool = True  # always. Only hubs of version 0.2.0 read it.
     snapshots: Annotated[tuple[SnapshotFacts, ...], Meta(max_length=MAX_FINGERPRINTS)] = ()
-    takes_numbers: bool = False  # for candidates
+    takes_numbers: bool = True  # likewise
     runs_plugin: bool = True  # or is too old to say. A question may then crash or block it.
 
 
@@ -180,10 +186,10 @@ class OrdersReport(Struct, frozen=True, array_like=True):
 
 
 class Orders(Message, tag=7):
-    """Hub to hub: a page of standing orders. Version 0.1.0 sends them all, and no report."""
+    """Hub to hub: a page of standing orders."""
 
     entries: dict[str, Order]
-    report: OrdersReport | None = None
+    report: OrdersReport
 
 
 class OrdersPin(Message, tag=12):
@@ -196,7 +202,7 @@ class OrdersPin(Message, tag=12):
 
 
 class CataloguesWanted(Message, tag=8):
-    """Hub to node, in place of its last such message. Only a node with `prepared` gets one."""
+    """Hub to node, in place of its last such message."""
 
     preparations: tuple[Preparation, ...]
 
@@ -250,7 +256,7 @@ class Receipt(Message, tag=16):
 
 
 class Probe(Message, tag=17):
-    """Hub to a node that `sends_receipts` and owes scores: show that you are still running."""
+    """Hub to a node that owes scores: show that you are still running."""
 
     number: int
 

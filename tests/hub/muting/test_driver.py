@@ -9,12 +9,12 @@ import pytest
 from msgspec.structs import replace
 
 from concordance.epoch.record import EpochRecord, encode_record
-from concordance.epoch.rule import EpochRule
+from concordance.epoch.rule import EpochRule, Responses
 from concordance.hub.consensus.archive import Epoch
 from concordance.hub.epochs.lifecycle import ProposalOutcome
 from concordance.hub.muting import driver
 from concordance.hub.muting.terms import Mutes
-from concordance.hub.nodes.tally import Asked, Panel, Tally
+from concordance.hub.nodes.outcome import Asked, Outcome, Panel
 from concordance.hub.orders.standing import StandingOrders
 from concordance.hub.refusal import HubRefusal
 from concordance.lab.simulation import SimulatedConsortium
@@ -63,13 +63,11 @@ def flood(stage, epochs, muting):
     for question, replies in zip(
         asked.questions, stage.band("flood").reply(asked).on_the_wire(), strict=True
     ):
-        tally = Tally(Panel(1, members, members, 3, 400), asked.support.shape[2])
-        tally.ask(members)
-        for name, reply in zip(members, replies, strict=True):
-            tally.take(name, reply, True, 3.0)
-        tally.freeze(3.0)
-        listed = [*question.candidates, *[""] * (tally.candidates - len(question.candidates))]
-        muting.observe(epochs.epoch, Asked("ward", question.question, listed), tally.served())
+        panel, size = Panel(1, members, members, 3, 400), asked.support.shape[2]
+        heard = tuple(replies), (3.0,) * len(members)
+        outcome = Outcome(panel, size, Responses(replies), True, 3.0, *heard)
+        listed = [*question.candidates, *[""] * (size - len(question.candidates))]
+        muting.observe(epochs.epoch, Asked("ward", question.question, listed), outcome)
 
 
 def run_until(muting, condition):

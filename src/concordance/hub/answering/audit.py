@@ -13,7 +13,6 @@ import asyncio
 import hmac
 import logging
 from collections.abc import Sequence
-from functools import partial
 from itertools import groupby
 from operator import itemgetter
 from pathlib import Path
@@ -45,8 +44,7 @@ class Audit:
         self.entries = Entries(config, data_dir)
         self.summaries = SummaryStore(config.folder, data_dir)
         self.exchange = SummaryExchange(self.summaries, peers, config.keep_days)
-        # A keyed hash, which lets the holder of the secret recognise a question.
-        self.hash_question = partial(_keyed_hash, hmac.digest(secret, b"audit", "sha256"))
+        self._key = hmac.digest(secret, b"audit", "sha256")
         self.lost = 0  # answers that will never be on record
         self._peers = peers
         self._packer = Packer()
@@ -64,6 +62,10 @@ class Audit:
         lost = error and self.lost and f"{self.lost:,} answers went unrecorded"
         problems = error, lost, self.exchange.problem, self.entries.problem
         return "; ".join(dict.fromkeys(map(str, filter(None, problems)))) or None
+
+    def hash_question(self, question: str) -> str:
+        """A keyed hash, which lets the holder of the secret recognise a question."""
+        return hmac.digest(self._key, question.encode(), "sha256").hex()
 
     def add(
         self, entry: AuditEntry, not_excluded: Sequence[int], catalogue: Catalogue | None
@@ -159,7 +161,3 @@ class Audit:
             span = f"from {self._first_lost} to {self._last_lost}"
             log.error("%d answers went unrecorded, %s; %d in all", count, span, self.lost)
             self._lost_in_log = self.lost
-
-
-def _keyed_hash(key: bytes, question: str) -> str:
-    return hmac.digest(key, question.encode(), "sha256").hex()

@@ -29,6 +29,8 @@ class Choices(NamedTuple):
     asked: list[str]  # what the nodes score: sorted, or empty in an open epoch
     # For each index that may be returned, what the caller calls it. None: the epoch's own names.
     named: dict[int, list[Candidate]] | None = None
+    # `asked`, unless the epoch has numbered them all: then nodes know them, and none identifies.
+    unnumbered: Sequence[str] = ()
 
     @property
     def is_whole_catalogue(self) -> bool:
@@ -44,13 +46,15 @@ class UnknownCondition(Exception):
         self.catalogue = catalogue
 
 
-def choices_in(epoch: PreparedEpoch, given: Given | None, *, is_numbered: bool = False) -> Choices:
+def choices_in(epoch: PreparedEpoch, given: Given | None) -> Choices:
     """What to ask the nodes, and how to name the result. Refuses a list that doesn't fit."""
     if (catalogue := epoch.calibration.catalogue) is not None:
         return Choices([], _filter(catalogue, given) if given else None)
+    listed, numbering = given or epoch.summary.default_candidates, epoch.panel.numbering
+    is_numbered = numbering is not None and numbering.has_each_once(listed)
+    if not listed:
+        raise HubRefusal("invalid_request", "no candidates, and this epoch has no default list")
     if not given:
-        if not epoch.summary.default_candidates:
-            raise HubRefusal("invalid_request", "no candidates, and this epoch has no default list")
         choices = Choices(epoch.summary.default_candidates)
     elif is_numbered:  # plain, distinct texts, so `_list` would only sort them, slowly
         choices = Choices(sorted(cast(Sequence[str], given)))
@@ -62,7 +66,7 @@ def choices_in(epoch: PreparedEpoch, given: Given | None, *, is_numbered: bool =
             f"too many candidates: {len(choices.asked)}, but the calibration had too few lists "
             f"longer than {epoch.summary.longest_list} for the guarantee to hold beyond that",
         )
-    return choices
+    return choices if is_numbered else choices._replace(unnumbered=choices.asked)
 
 
 def describe_kept(

@@ -6,7 +6,7 @@ from concordance.epoch.rule import Responses
 from concordance.hub.answering.candidates import Choices, describe_kept, describe_not_excluded
 from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.epochs.prepared import PreparedEpoch
-from concordance.hub.nodes.tally import Tally
+from concordance.hub.nodes.outcome import Panel
 from concordance.hub.refusal import HubRefusal
 from concordance.merge.errors import RuleError
 from concordance.merge.sparse import compact, pairs
@@ -20,10 +20,11 @@ async def explain(epochs: Epochs, entry: AuditEntry) -> Explanation:
     epoch = PreparedEpoch(record, calibration, await epochs.rule(record, calibration))
     if epoch.summary.digest != entry.epoch_digest:
         raise HubRefusal("conflict", f"this replica's epoch {entry.epoch} has another digest")
-    tally = _replayed(epoch, entry)
+    candidates = epoch.panel.choices(entry.candidates)
+    _check_replies(epoch.panel, entry, candidates)
     responses = Responses(entry.replies, entry.unfinished, entry.quarantined)
     try:
-        decision = epoch.rule.decision(responses, tally.candidates)
+        decision = epoch.rule.decision(responses, candidates)
     except RuleError as error:
         raise HubRefusal("invalid_request", str(error)) from error
     not_excluded = epoch.rule.not_excluded(responses, decision.kept)
@@ -42,9 +43,7 @@ async def explain(epochs: Epochs, entry: AuditEntry) -> Explanation:
     for name, reply in zip(epoch.panel.names, entry.replies, strict=True):
         for index, support in pairs((reply or b"") if catalogue else compact(reply or b"")):
             supporters.setdefault(texts[index], {})[name] = support
-    margins = await asyncio.to_thread(
-        epoch.rule.margins, responses, tally.candidates, entry.listed or ()
-    )
+    margins = await asyncio.to_thread(epoch.rule.margins, responses, candidates, entry.listed or ())
     dropped = [Dropped(texts[at], *margin) for at, margin in margins.items() if margin.shortfall]
     return Explanation(
         entry,
@@ -64,17 +63,16 @@ async def explain(epochs: Epochs, entry: AuditEntry) -> Explanation:
     )
 
 
-def _replayed(epoch: PreparedEpoch, entry: AuditEntry) -> Tally:
-    """The entry's replies, put through the checks that live ones pass."""
-    tally = Tally(epoch.panel, len(entry.candidates))
-    tally.ask(epoch.panel.names)
-    for name, reply in zip(epoch.panel.names, entry.replies, strict=False):
-        tally.take(name, reply, confirmed=True, wait_ms=0)
-    if not 0 < tally.candidates <= MAX_CONDITIONS or tally.replies != entry.replies:
+def _check_replies(panel: Panel, entry: AuditEntry, candidates: int) -> None:
+    """Puts the entry's replies through the checks that live ones pass."""
+    if not (
+        0 < candidates <= MAX_CONDITIONS
+        and len(entry.replies) == len(panel.names)
+        and all(each is None or panel.is_valid(each, candidates) for each in entry.replies)
+    ):
         raise HubRefusal("invalid_request", "the entry holds a reply that no hub would have taken")
     silent = {seat for seat, reply in enumerate(entry.replies) if reply is None}
     if not silent.issuperset(entry.unfinished + entry.quarantined):
         raise HubRefusal(
             "invalid_request", "the entry gives a status to a node that is not missing"
         )
-    return tally

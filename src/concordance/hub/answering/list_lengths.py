@@ -4,7 +4,7 @@ from statistics import fmean, pstdev
 
 from concordance.hub.answering.recent import Recent
 from concordance.hub.epochs.prepared import PreparedEpoch
-from concordance.hub.nodes.tally import Asked, Served
+from concordance.hub.nodes.outcome import Asked, Outcome
 
 _FEWEST = 30
 _STANDARD_ERRORS = 4
@@ -17,7 +17,7 @@ class ListLengths:
     def __init__(self) -> None:
         self._recent = Recent()
 
-    def observe(self, epoch: PreparedEpoch, asked: Asked, served: Served) -> None:
+    def observe(self, epoch: PreparedEpoch, asked: Asked, served: Outcome) -> None:
         """Notes the length of a question's list. Open epochs have none."""
         if epoch.panel.catalogue is None:
             self._recent.add(served.candidates)

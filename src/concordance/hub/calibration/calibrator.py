@@ -26,7 +26,7 @@ from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.muting.tuning import tuned
 from concordance.hub.nodes.fanout import Fanout
 from concordance.hub.nodes.links import NodeLinks
-from concordance.hub.nodes.tally import Panel
+from concordance.hub.nodes.outcome import Panel
 from concordance.hub.orders.standing import StandingOrders
 from concordance.hub.refusal import HubRefusal
 from concordance.merge.errors import RuleError

@@ -7,7 +7,7 @@ from contextlib import asynccontextmanager
 from concordance.epoch.record import EpochRecord, Member
 from concordance.hub.calibration.scoring import too_many_down
 from concordance.hub.nodes.links import STALLED, UNPREPARED, NodeLinks
-from concordance.hub.nodes.tally import Panel
+from concordance.hub.nodes.outcome import Panel
 from concordance.wire.catalogue import Catalogue
 from concordance.wire.messages import CALIBRATION
 

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from concordance.epoch.record import ScoredQuestion
 from concordance.hub.nodes.drift import differs
 from concordance.hub.nodes.fanout import Fanout
-from concordance.hub.nodes.tally import Panel, Tally
+from concordance.hub.nodes.outcome import Outcome, Panel
 
 _SHARE_ASKED_AGAIN = 0.1
 _FEWEST, _MOST = 34, 500
@@ -29,13 +29,13 @@ async def unrepeatable_seats(
     """A reply that is missing, then or now, shows nothing."""
     count = min(max(_FEWEST, int(_SHARE_ASKED_AGAIN * len(scored))), _MOST, len(scored))
     probes, sizes = random.sample(scored, count), cycle(_BATCH_SIZES)
-    asked: list[asyncio.Future[Tally]] = []
+    asked: list[asyncio.Future[Outcome]] = []
     while batch := probes[len(asked) :][: next(sizes)]:
         await asyncio.sleep(max(_BATCH_SIZES) / min(rate_per_s, _HIGHEST_PER_S))
         asked += [fanout.ask(panel, p.asked.question, list(p.asked.candidates)) for p in batch]
     seats = set()
-    for probe, tally in zip(probes, asked, strict=True):
-        replies = zip((await tally).replies, probe.replies, strict=True)
+    for probe, outcome in zip(probes, asked, strict=True):
+        replies = zip((await outcome).replies, probe.replies, strict=True)
         for seat, (now, then) in enumerate(replies):
             if now is not None and then is not None and now != then and differs(now, then, probe):
                 seats.add(seat)

@@ -19,7 +19,7 @@ from concordance.hub.calibration.repeatability import (
 )
 from concordance.hub.nodes.fanout import Fanout
 from concordance.hub.nodes.inflight import InflightLimit
-from concordance.hub.nodes.tally import Panel, Tally
+from concordance.hub.nodes.outcome import Outcome, Panel
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import Progress
 
@@ -57,7 +57,7 @@ class Scoring:
 
     async def run(self, questions: Sequence[CalibrationQuestion]) -> list[ScoredQuestion]:
         """The questions in their given order, though they are asked in a random one."""
-        results: dict[int, asyncio.Future[Tally]] = {}
+        results: dict[int, asyncio.Future[Outcome]] = {}
         due_s = time.monotonic()
         for index in random.sample(range(len(questions)), len(questions)):
             await self._limit.room.until(lambda: not self._limit.full)
@@ -72,7 +72,7 @@ class Scoring:
                 self._panel, asked.question, list(asked.candidates), self._limit.enter(), count
             )
         scored = [
-            ScoredQuestion(asked, tuple((await results.pop(index)).replies))
+            ScoredQuestion(asked, (await results.pop(index)).replies)
             for index, asked in enumerate(questions)
         ]
         seats = await unrepeatable_seats(self._fanout, self._panel, scored, self._pace.rate_per_s)
@@ -107,16 +107,16 @@ class Scoring:
             )
         return notes
 
-    def _count(self, sent_s: float, gap_s: float, tally: Tally) -> None:
-        self._pace.observe(sent_s, tally.waits_ms)
-        for seat, reply in enumerate(tally.replies):
+    def _count(self, sent_s: float, gap_s: float, outcome: Outcome) -> None:
+        self._pace.observe(sent_s, outcome.waits_ms)
+        for seat, reply in enumerate(outcome.replies):
             self._answering_s[seat] += -gap_s if reply is None else gap_s
         self._progress.done += 1
-        if tally.has_quorum:
+        if outcome.has_quorum:
             self._refused_in_a_row = 0
         else:
             self._refused_in_a_row += 1
-            self._last_missing, self._last_was_late = tally.without_reply(), tally.expired
+            self._last_missing, self._last_was_late = outcome.without_reply(), outcome.expired
 
     def _check_progress(self) -> None:
         if self._abandoned():

@@ -22,8 +22,6 @@ import logging
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from msgspec.structs import replace
-
 from concordance.epoch.store import DiskError
 from concordance.hub.consensus.peers import Peers
 from concordance.hub.orders.standing import StandingOrders, Values
@@ -34,10 +32,6 @@ log = logging.getLogger(__name__)
 
 PAGE_ORDERS = 1_000  # about 200 KB
 _RETRY_S = 0.5
-# Version 0.1.0 sends all its orders whenever they change, and no report. It is taken at its word.
-_LEGACY_REPORT = OrdersReport(
-    round=0, heard=2**62, pages=0, pages_heard=0, complete=True, voting=True, summary=b"?", mark=b""
-)
 
 
 @dataclass
@@ -50,7 +44,6 @@ class _ReplicaLink:
     sent: int = 0  # a place in this replica's log, before which the other has everything
     pages: int = 0
     answered: int = 0  # the highest round that the other has answered as a voter
-    is_legacy: bool = False  # it runs version 0.1.0
 
 
 class OrderExchange:
@@ -150,10 +143,6 @@ class OrderExchange:
     def _take(self, link: _ReplicaLink, message: Orders) -> None:
         orders, report = self._orders, message.report
         orders.merge(message.entries)
-        if report is None:
-            link.is_legacy, report = True, _LEGACY_REPORT
-            if message.entries == orders.entries:
-                report = replace(report, summary=orders.summary)
         if is_same := report.summary == orders.summary:
             link.sent = len(orders.log)
         if is_same or report.complete:
@@ -164,10 +153,6 @@ class OrderExchange:
     def _send(self, link: _ReplicaLink) -> None:
         """Send the next page once the last was taken, and a report whenever it changes."""
         theirs, on_disk = link.theirs, self._orders.on_disk
-        if link.is_legacy:
-            while page := self._next_page(link):
-                link.channel.send(Orders(page))
-            return
         page = self._next_page(link) if theirs and theirs.pages_heard == link.pages else {}
         report = OrdersReport(
             round=self._round,
@@ -219,10 +204,9 @@ class OrderExchange:
                 orders.changes.notify()
 
     def _reports(self) -> dict[str, OrdersReport]:
-        """Each linked replica's last report. Version 0.1.0 keeps no mark, so ours stands in."""
-        mark = self._orders.on_disk.mark
+        """Each linked replica's last report."""
         return {
-            name: replace(link.theirs, mark=mark) if link.is_legacy else link.theirs
+            name: link.theirs
             for name, link in self._links.items()
             if link.theirs and name in self._peers.names
         }

@@ -9,7 +9,6 @@ import logging
 from collections.abc import Callable, Iterable
 
 from concordance.hub.refusal import HubRefusal
-from concordance.version import FIRST_VERSION
 from concordance.wire.channel import BETWEEN_HUBS, Channel
 from concordance.wire.consortium import Consortium
 from concordance.wire.frames import Violation
@@ -78,13 +77,6 @@ class Peers:
     def is_known(self, name: str) -> bool:
         """Whether a hub of this name may link to this one."""
         return name in self.names or name in self.answering
-
-    def require_upgraded(self, reason: str) -> None:
-        """Refuses while a linked replica runs version 0.1.0. `reason` ends the message."""
-        for name, channel in self.channels.items():
-            if channel.version == FIRST_VERSION:
-                detail = f"upgrade {name} first: version {FIRST_VERSION} {reason}"
-                raise HubRefusal("conflict", detail)
 
     def send(self, peer: str, payload: bytes) -> None:
         """Send at most 256 KiB of the epoch protocol. It may be lost."""

@@ -154,7 +154,6 @@ class Replication:
         if not self._peers.reach_majority:
             away = ", ".join(self._peers.away())
             raise HubRefusal("not_saved", f"no majority of hub replicas: cannot reach {away}")
-        self._peers.require_upgraded("cannot read the epochs that this version calibrates")
 
     async def reserve(self) -> int:
         """A number that only this replica may use, or 0 if another outbid it.

@@ -11,7 +11,7 @@ from concordance.epoch.record import Calibration, EpochRecord, digest
 from concordance.epoch.rule import EpochRule
 from concordance.hub.epochs.vocabulary import Vocabulary
 from concordance.hub.nodes.drift import replay_key
-from concordance.hub.nodes.tally import Panel
+from concordance.hub.nodes.outcome import Panel
 from concordance.merge.scaling import UNIT
 from concordance.wire.api import MAX_CANDIDATES, EpochSummary, KeptCandidate, NotExcluded
 from concordance.wire.numbering import Numbering

@@ -29,7 +29,7 @@ class Asking:
         started_s = time.monotonic()
         answerer = self._hub.answerer
         is_short = (request.head.length or 0) <= _SHORT_REQUEST_BYTES
-        answerer.admission.check(caller.name, may_be_cheap=is_short)
+        answerer.admission.check(caller.name, started_s, may_be_cheap=is_short)
         asked = await read_body(request, AskRequest)
         if asked.trace:
             require_admin(caller)

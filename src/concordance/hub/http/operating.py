@@ -25,7 +25,6 @@ from concordance.hub.orders.addresses import moving
 from concordance.hub.orders.standing import Values, key_of
 from concordance.hub.orders.tokens import draw_token
 from concordance.hub.refusal import HubRefusal
-from concordance.version import FIRST_VERSION
 from concordance.wire import api
 from concordance.wire.addresses import Addresses
 
@@ -56,7 +55,6 @@ class Operating:
     async def prune(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """POST /v1/prunings: orders every replica to delete its older calibrations."""
         keep = (await read_body(request, api.PruningRequest)).keep
-        self._hub.peers.require_upgraded("would keep its calibrations, and block others' recovery")
         first = await self._hub.epochs.first_to_keep(keep)
 
         def change() -> Values:
@@ -188,14 +186,11 @@ class Operating:
     async def move_hubs(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """Pass on the authority's word of where the hubs are, and name the nodes that miss it."""
         addresses = await read_body(request, Addresses)
-        self._hub.peers.require_upgraded("can't follow a hub that moves")
         remark = await self._access.give(lambda: moving(self._hub.addresses, addresses), caller)
         outcome = "the hubs have saved the new addresses, and told the nodes"
         nodes = status_of(self._hub).nodes
         if away := [node.name for node in nodes if not node.connected]:
             outcome += f"; not connected, and told when they next reach a hub: {', '.join(away)}"
-        if old := [node.name for node in nodes if node.version == FIRST_VERSION]:
-            outcome += f"; too old to follow until they are upgraded: {', '.join(old)}"
         return _done(caller, outcome, remark)
 
     async def tokens(self, request: ReceivedRequest, caller: TokenEntry) -> Response:

@@ -20,7 +20,7 @@ from concordance.hub.epochs.prepared import PreparedEpoch
 from concordance.hub.muting.evidence import Observation, Sampler
 from concordance.hub.muting.policy import REVIEW_EVERY_S, Basis, Policy, Proposal
 from concordance.hub.muting.terms import Mutes
-from concordance.hub.nodes.tally import Asked, Served
+from concordance.hub.nodes.outcome import Asked, Outcome
 from concordance.hub.orders.standing import StandingOrders
 from concordance.hub.refusal import HubRefusal
 from concordance.hub.worker import Worker
@@ -34,7 +34,7 @@ _AFTER_FAILURE_S = 10.0
 class _Closed(NamedTuple):
     epoch: int
     asked: Asked
-    served: Served
+    served: Outcome
 
 
 class Muting:
@@ -54,7 +54,7 @@ class Muting:
         """Whether hubs may mute by themselves: the standing order, or else the configuration."""
         return self._orders.of("switch").get(AUTOMATIC_MUTING, self._default) == "on"
 
-    def observe(self, epoch: PreparedEpoch, asked: Asked, served: Served) -> None:
+    def observe(self, epoch: PreparedEpoch, asked: Asked, served: Outcome) -> None:
         """The hot path: it only keeps a reference, and only for a sample."""
         self._sampler.offer(asked.caller, _Closed(epoch.record.number, asked, served))
 
@@ -191,5 +191,5 @@ def _lineage(record: EpochRecord) -> object:
 
 def _observation(closed: _Closed) -> Observation:
     _, (caller, question, candidates), served = closed
-    scores = candidates, served.candidates, served.with_muted
-    return Observation(caller, hash(question), *scores, served.costs_ms, served.answer_ms)
+    scores = candidates, served.candidates, served.with_muted()
+    return Observation(caller, hash(question), *scores, served.costs_ms(), served.answer_ms)

@@ -37,7 +37,7 @@ class Observation(NamedTuple):
     candidates: Sequence[str]  # empty in an open epoch
     choices: int  # how many a full set would hold
     responses: Responses  # of every member, muted or not
-    waits_ms: Sequence[float]  # as in `Served.costs_ms`
+    waits_ms: Sequence[float]  # as in `Outcome.costs_ms`
     answer_ms: float = math.inf  # less than the deadline if the hub gave up on a stalled node
     served: Sequence[int] = ()  # the set, without its precautions
     precautions: int = 0

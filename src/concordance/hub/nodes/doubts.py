@@ -6,7 +6,7 @@ is in doubt from when it leaves a question unfinished, at any hub, until it scor
 
 from collections.abc import Callable, Iterable
 
-from concordance.hub.nodes.tally import Tally
+from concordance.hub.nodes.outcome import Outcome
 
 
 class Doubts:
@@ -20,16 +20,16 @@ class Doubts:
         """Only scores for a question that is sent after `now_s` will end the doubt."""
         self.since_s.update(dict.fromkeys(names, now_s))
 
-    def observe(self, tally: Tally, sent_s: float, now_s: float) -> None:
-        """Call it as soon as the tally is frozen, so that it comes before any follow-up."""
-        panel = tally.panel
+    def observe(self, outcome: Outcome, sent_s: float, now_s: float) -> None:
+        """Call it as soon as the question is settled, so that it comes before any follow-up."""
+        panel = outcome.panel
         for name in self.since_s.keys() & panel.seats.keys() if self.since_s else ():
-            if self.since_s[name] < sent_s and tally.replies[panel.seats[name]] is not None:
+            if self.since_s[name] < sent_s and outcome.replies[panel.seats[name]] is not None:
                 del self.since_s[name]
-        if tally.responses.unfinished:
+        if outcome.responses.unfinished:
             # An early refusal can leave nodes unfinished before they have even sent a receipt.
-            names = {panel.names[seat] for seat in tally.responses.unfinished}
-            names -= tally.roll.lacking()
+            names = {panel.names[seat] for seat in outcome.responses.unfinished}
+            names -= outcome.unreceipted
             self.add(names, now_s)
-            if silent := names & tally.pending:
+            if silent := names & outcome.pending:
                 self._tell_hubs(sorted(silent))

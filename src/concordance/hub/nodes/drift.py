@@ -19,7 +19,7 @@ import numpy as np
 from concordance.epoch.record import Calibration, EpochRecord, ScoredQuestion
 from concordance.hub.nodes.fanout import Fanout
 from concordance.hub.nodes.links import Link, NodeLinks
-from concordance.hub.nodes.tally import Panel
+from concordance.hub.nodes.outcome import Panel
 from concordance.merge.sparse import gather
 from concordance.wire.bucket import Bucket
 from concordance.wire.catalogue import Catalogue
@@ -145,10 +145,10 @@ class DriftCheck:
             subject.deadline_ms,
             catalogue=subject.catalogue,
         )
-        tallies = await asyncio.gather(
+        outcomes = await asyncio.gather(
             *(self._fanout.ask(panel, p.asked.question, list(p.asked.candidates)) for p in probes)
         )
-        replies = [tally.replies[0] for tally in tallies]
+        replies = [outcome.replies[0] for outcome in outcomes]
         for probe, reply in zip(probes, replies, strict=True):
             if reply is not None and differs(reply, probe.replies[seat] or b"", probe):
                 subject.failed[member.name] = probe

@@ -1,51 +1,82 @@
-"""Sends questions to the nodes.
+"""Gathers questions into batches, and drives each one: it owns the sockets and the clock.
 
 Questions that arrive together leave together: one encoding, one write a node and one timer.
 """
 
 import asyncio
 import itertools
+import math
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
+from dataclasses import dataclass, field
 
 import msgspec
 
+from concordance.hub.nodes.admission import Admission
+from concordance.hub.nodes.batch import (
+    NOTHING,
+    Batch,
+    Event,
+    Lost,
+    Moment,
+    Overdue,
+    Receipted,
+    Responded,
+    Step,
+)
 from concordance.hub.nodes.batching import Batching
-from concordance.hub.nodes.flights import Flight, Flights
+from concordance.hub.nodes.doubts import Doubts
 from concordance.hub.nodes.inflight import Stay
-from concordance.hub.nodes.links import NodeLinks
-from concordance.hub.nodes.roll_call import RollCall, places_for_overdue
-from concordance.hub.nodes.tally import Panel, Tally
-from concordance.hub.nodes.waits import Wait
-from concordance.wire.api import MAX_REQUEST_BYTES
-from concordance.wire.channel import WITH_NODE
-from concordance.wire.messages import Question, Questions
+from concordance.hub.nodes.links import Link, NodeLinks
+from concordance.hub.nodes.outcome import Outcome, Panel
+from concordance.hub.nodes.receipt_timers import ReceiptTimers
+from concordance.wire.messages import Decline, FromNode, Probe, Question, Questions, Receipt, Reply
 
 _MAX_BATCH_BYTES = 512 << 10
-# With one more question of the largest size, still less than a link may leave unread.
-_MAX_WAITING_BYTES = WITH_NODE.backlog_limit_bytes - 2 * MAX_REQUEST_BYTES
+_LAST_READ_S = 0.001  # when a timer passes, the loop gets this long to read what has arrived
 
 _encode = msgspec.msgpack.Encoder().encode
 
 
-class Fanout:
-    """Holds each question until its batch is due, then writes the batch to the panel's nodes."""
+@dataclass(slots=True)
+class _Asking:
+    """One question, and who waits for it."""
 
-    def __init__(self, links: NodeLinks, flights: Flights) -> None:
+    encoded: msgspec.Raw
+    candidates: int
+    settled: asyncio.Future[Outcome]
+    stay: Stay | None
+    on_closed: Callable[[Outcome], None] | None
+
+
+@dataclass(slots=True, eq=False)
+class _Flight:
+    """A batch that is out, with what it takes to write it and to hand back its outcomes."""
+
+    batch: Batch
+    links: Mapping[str, Link]
+    questions: Mapping[int, _Asking] = field(default_factory=dict)  # none in a probe
+    admitted_before: int = 0
+    timer: asyncio.Handle | None = None
+
+
+class Fanout:
+    """The only way from a hub to its nodes' scorers."""
+
+    def __init__(self, links: NodeLinks, doubts: Doubts) -> None:
+        self.admission = Admission()
         self._links = links
-        self._flights = flights
+        self._doubts = doubts
         self._loop = asyncio.get_running_loop()
-        self._ids = itertools.count(1)
-        self._unsent: dict[Panel, list[Flight]] = {}
+        self._timers = ReceiptTimers()
+        self._batching = Batching()
+        self._ids, self._numbers = itertools.count(1), itertools.count(1)
+        self._unsent: dict[Panel, dict[int, _Asking]] = {}
         self._unsent_bytes = 0
         self._send_is_due = False
-        self._batching = Batching()
-        self.room = flights.waits.room
-
-    @property
-    def congested(self) -> bool:
-        """Whether more questions could make honest nodes look as if they had stopped reading."""
-        return self._flights.waiting_bytes >= _MAX_WAITING_BYTES
+        self._by_number: dict[int, _Flight] = {}  # oldest first
+        self._by_question: dict[int, _Flight] = {}
+        links.on_messages, links.on_lost = self._take, self._lose
 
     def ask(
         self,
@@ -53,30 +84,22 @@ class Fanout:
         question: str,
         candidates: list[str],
         stay: Stay | None = None,
-        on_closed: Callable[[Tally], None] | None = None,
-        numbers: bytes | None = None,
-    ) -> asyncio.Future[Tally]:
-        """Gives the tally once it is settled. `on_closed` gets it once muted nodes are in too.
-
-        `numbers` are the candidates' in the panel's numbering, if they are already known.
-        """
-        number = next(self._ids)
-        encoded = msgspec.Raw(_encode(Question(number, question, candidates)))
-        if numbers is None and panel.numbering:
-            numbers = panel.numbering.pack(candidates)
-        numbered = msgspec.Raw(_encode(Question(number, question, numbers))) if numbers else None
-        tally, result = Tally(panel, len(candidates)), self._loop.create_future()
-        flight = Flight(number, encoded, numbered, tally, result, stay, on_closed)
-        self._flights.add(flight)
+        on_closed: Callable[[Outcome], None] | None = None,
+    ) -> asyncio.Future[Outcome]:
+        """Gives the outcome once it is settled. `on_closed` gets it once muted nodes are in too."""
+        numbers = panel.numbering.pack(candidates) if panel.numbering else None
+        id, settled = next(self._ids), self._loop.create_future()
+        encoded = msgspec.Raw(_encode(Question(id, question, numbers or candidates)))
+        asking = _Asking(encoded, panel.choices(candidates), settled, stay, on_closed)
+        self._unsent.setdefault(panel, {})[id] = asking
+        self._unsent_bytes += len(encoded)
         wait_s = self._batching.wait_s(time.monotonic(), len(panel.names))
         if not self._send_is_due:
             self._send_is_due = True
             self._loop.call_later(wait_s, self._send_when_due)
-        self._unsent.setdefault(panel, []).append(flight)
-        self._unsent_bytes += len(encoded)
         if self._unsent_bytes >= _MAX_BATCH_BYTES:
             self._send_all()
-        return flight.result
+        return settled
 
     def _send_when_due(self) -> None:
         self._send_is_due = False
@@ -84,54 +107,119 @@ class Fanout:
 
     def _send_all(self) -> None:
         unsent, self._unsent, self._unsent_bytes = self._unsent, {}, 0
-        for panel, batch in unsent.items():
-            self._send(panel, batch)
+        for panel, questions in unsent.items():
+            links = self._links.present(panel)
+            sizes = {id: each.candidates for id, each in questions.items()}
+            in_doubt = self._doubts.since_s.keys() - self._links.without_plugin
+            terms = self._timers, links, in_doubt, self._links.quarantined
+            admitted_before = self.admission.admitted - (len(questions) if panel.epoch > 0 else 0)
+            batch = Batch(next(self._numbers), panel, sizes, *terms)
+            self._start(_Flight(batch, links, questions, admitted_before))
 
-    def _send(self, panel: Panel, batch: list[Flight]) -> None:
-        present, waits = self._links.present(panel), self._flights.waits
-        channels = {
-            name: link.channel
-            for name, link in present.items()
-            if link.sends_receipts and name not in panel.muted
-        }
-        unasked = panel.seats.keys() - present.keys() - panel.muted
-        quarantined = panel.seats.keys() & self._links.quarantined
-        places = places_for_overdue(panel.budget, panel.spare, len(quarantined & unasked))
-        in_doubt = self._flights.doubts.since_s.keys() - self._links.without_plugin
-        roll, now_s = RollCall(places, channels, unasked - quarantined, in_doubt), time.monotonic()
-        for flight in batch:
-            flight.sent_s = now_s
-            flight.tally.ask(present, roll, quarantined)
-        if batch[0].tally.settled:  # too few are there, so spare them the work
-            for flight in batch:
-                self._flights.close(flight)
+    def _start(self, flight: _Flight) -> None:
+        self._by_number[flight.batch.number] = flight
+        self._by_question.update(dict.fromkeys(flight.questions, flight))
+        self._handle(flight, Moment.DUE, time.monotonic())
+        if not flight.batch.is_over:
+            self._timers.ask(flight.links.keys() - flight.batch.panel.muted, flight.batch.number)
+
+    def _take(self, name: str, messages: list[FromNode]) -> None:
+        now_s, flight_of = time.monotonic(), self._by_question.get
+        responses: list[Reply | Decline] = []
+        flight = None  # of those responses
+        for message in messages:
+            if type(message) is Reply or type(message) is Decline:
+                if (own := flight_of(message.id)) is not flight:
+                    if flight:
+                        self._handle(flight, Responded(name, responses), now_s)
+                    flight, responses = own, []
+                responses.append(message)
+            elif type(message) is Receipt:
+                if flight:
+                    self._handle(flight, Responded(name, responses), now_s)
+                    flight = None
+                self._take_receipt(name, message, now_s)
+        if flight:
+            self._handle(flight, Responded(name, responses), now_s)
+
+    def _take_receipt(self, name: str, receipt: Receipt, now_s: float) -> None:
+        flight = self._by_number.get(receipt.number)
+        sent_s = flight.batch.sent_s if flight else -math.inf
+        self._timers.receive(name, receipt.number, sent_s, now_s)
+        if flight is None or receipt.intake == "expired" or name not in flight.links:
             return
-        as_texts = as_numbers = msgspec.Raw(_encode([flight.encoded for flight in batch]))
-        if panel.numbering:
-            as_numbers = msgspec.Raw(_encode([each.numbered or each.encoded for each in batch]))
-        support_bytes = sum(flight.tally.largest_reply_bytes for flight in batch)
-        number, messages = next(waits.numbers), len(batch) + 1
+        if flight.questions:
+            self.admission.note_capacity(name, receipt.capacity, sent_s, flight.admitted_before)
+        # A scorer that hangs, is down or is busy may be so because of earlier questions.
+        has_left = receipt.intake == "declined" and flight.links[name].has_left(flight.batch.panel)
+        is_busy = receipt.is_busy or receipt.intake == "busy"
+        self._handle(flight, Receipted(name, has_left, is_busy), now_s)
 
-        def write(names: Iterable[str]) -> None:
-            sent_ms = int(time.monotonic() * 1000)
-            for name in names:
-                link, questions = present[name], as_texts
-                if panel.numbering and link.takes_numbers:
-                    link.explain(panel.numbering)
-                    questions = as_numbers
-                fingerprint = panel.fingerprints[panel.seats[name]]
-                terms = sent_ms, panel.deadline_ms, questions, panel.catalogue_digest
-                receipt = number if name in channels else 0
-                link.channel.allow(messages, support_bytes)
-                link.channel.send_now(Questions(panel.epoch, fingerprint, *terms, receipt))
+    def _lose(self, name: str) -> None:
+        self._timers.forget(name)
+        self.admission.note_capacity(name, None)
+        for flight in list(self._by_number.values()):
+            self._handle(flight, Lost(name), time.monotonic())
 
-        def has_left(name: str) -> bool:
-            link, fingerprint = present[name], panel.fingerprints[panel.seats[name]]
-            return link.pinned != panel.epoch or fingerprint not in link.fingerprints
+    def _handle(self, flight: _Flight, event: Event, now_s: float) -> None:
+        if (step := flight.batch.handle(event, now_s)) is not NOTHING:
+            self._hand_back(flight, step, now_s)
+            self._carry_out(flight, step, now_s)
+        if flight.batch.is_over:
+            self._by_number.pop(flight.batch.number, None)
+            if flight.timer:
+                flight.timer.cancel()
 
-        tallies = {flight.id: flight.tally for flight in batch}
-        admitted_before = waits.room.admitted - (len(batch) if panel.epoch > 0 else 0)
-        wait = Wait(number, panel, roll, channels, tallies, write, has_left, admitted_before)
-        for flight in batch:
-            flight.wait = wait
-        waits.start(wait, present)
+    def _hand_back(self, flight: _Flight, step: Step, now_s: float) -> None:
+        batch, questions = flight.batch, flight.questions
+        for id, ending in step.released:
+            if stay := questions[id].stay:
+                stay.limit.leave(stay, ending, batch.due_s, now_s, batch.panel.deadline_s)
+        for id, outcome in step.settled:
+            self._doubts.observe(outcome, batch.due_s, now_s)
+            if not questions[id].settled.cancelled():
+                questions[id].settled.set_result(outcome)
+        for id, outcome in step.closed:
+            del self._by_question[id]
+            if on_closed := questions[id].on_closed:
+                on_closed(outcome)
+
+    def _carry_out(self, flight: _Flight, step: Step, now_s: float) -> None:
+        number, panel = flight.batch.number, flight.batch.panel
+        for name in step.overdue:
+            self._timers.miss(name, number)
+            newest_first = reversed(self._by_number.values())
+            for later in list(itertools.takewhile(lambda each: each is not flight, newest_first)):
+                self._handle(later, Overdue(name), now_s)
+        if probed := [n for n in step.probe if self._timers.take_probe(n, now_s, panel.deadline_s)]:
+            probe = Batch(next(self._numbers), panel, {}, self._timers, probed)
+            self._start(_Flight(probe, {name: flight.links[name] for name in probed}))
+        if step.send is not None:
+            self._write(flight, step.send)
+            # A loop may hold writes until the end of its turn.
+            flight.timer = self._loop.call_soon(self._note_sent, flight)
+        if step.wake_at_s is not None:
+            left_s = max(step.wake_at_s - time.monotonic(), 0)
+            flight.timer = self._loop.call_later(left_s, self._wake, flight, step.wake_at_s)
+
+    def _note_sent(self, flight: _Flight) -> None:
+        self._handle(flight, Moment.SENT, time.monotonic())
+
+    def _wake(self, flight: _Flight, due_s: float) -> None:
+        now_s = max(time.monotonic(), due_s)  # the loop's timers are rounded to a millisecond
+        flight.timer = self._loop.call_later(_LAST_READ_S, self._handle, flight, Moment.WOKE, now_s)
+
+    def _write(self, flight: _Flight, names: Iterable[str]) -> None:
+        number, panel, asked = flight.batch.number, flight.batch.panel, flight.questions.values()
+        questions = msgspec.Raw(_encode([each.encoded for each in asked]))
+        terms = int(time.monotonic() * 1000), panel.deadline_ms, questions, panel.catalogue_digest
+        support_bytes = sum(panel.largest_reply_bytes(each.candidates) for each in asked)
+        for name in names:
+            link, fingerprint = flight.links[name], panel.fingerprints[panel.seats[name]]
+            if panel.numbering and asked:
+                link.explain(panel.numbering)
+            receipt = 0 if name in panel.muted else number
+            link.channel.allow(len(asked) + 1, support_bytes)
+            link.channel.send_now(
+                Questions(panel.epoch, fingerprint, *terms, receipt) if asked else Probe(number)
+            )

@@ -10,6 +10,7 @@ The limit is in *places*. An ordinary question takes one, and a costly question 
 import math
 from collections.abc import Callable
 from dataclasses import dataclass
+from typing import Literal
 
 from concordance.hub.waiting import Changes
 
@@ -17,10 +18,14 @@ _MEMORY_S = 10.0
 _SHRINK = 0.7
 _SLOW_STREAK = 16  # places. Fewer slow questions in a row may be chance.
 
+# Behind a long enough queue, every question expires. One that is abandoned early, without a quorum,
+# shows missing nodes and says nothing about load.
+Ending = Literal["replied", "expired", "abandoned"]
+
 
 @dataclass(slots=True)
 class Stay:
-    """One question's places. End it once, with the limit's `leave`, `expire` or `abandon`."""
+    """One question's places. End it once, with the limit's `leave`."""
 
     limit: "InflightLimit"
     places: int
@@ -56,31 +61,19 @@ class InflightLimit:
         self._inside += places
         return Stay(self, places, on_ended)
 
-    def abandon(self, stay: Stay) -> None:
-        """Leave early, without a quorum. That shows missing nodes, and says nothing about load."""
-        self._release(stay, self.full)
-
-    def expire(self, stay: Stay, entered_s: float, now_s: float, deadline_s: float) -> None:
-        """Leave at the deadline. Behind a long enough queue, that is how every question ends."""
-        was_full = self.full
-        if self._is_standing_queue(stay.places, entered_s, self._queueing_share * deadline_s):
+    def leave(
+        self, stay: Stay, ending: Ending, entered_s: float, now_s: float, deadline_s: float
+    ) -> None:
+        """Frees the places. A prompt question raises the limit, and a queue lowers it."""
+        was_full, allowed_s = self.full, self._queueing_share * deadline_s
+        if ending == "replied" and self._queueing_s(now_s - entered_s, now_s) <= allowed_s:
+            self._streaks.pop(order := stay.places.bit_length(), None)
+            self._prompt_s[order] = entered_s
+            # Slowly near the limit. Far below it the load has gone, and bursts need room.
+            step = 0.05 if 2 * self._inside >= self._limit else 1.0
+            self._limit = min(self._largest, self._limit + step * stay.places)
+        elif ending != "abandoned" and self._is_standing_queue(stay.places, entered_s, allowed_s):
             self._shrink(stay.places, now_s)
-        self._release(stay, was_full)
-
-    def leave(self, stay: Stay, entered_s: float, now_s: float, deadline_s: float) -> None:
-        """Leave with replies. A prompt question raises the limit, and a queue lowers it."""
-        if self._queueing_s(now_s - entered_s, now_s) > self._queueing_share * deadline_s:
-            self.expire(stay, entered_s, now_s, deadline_s)
-            return
-        was_full = self.full
-        self._streaks.pop(order := stay.places.bit_length(), None)
-        self._prompt_s[order] = entered_s
-        # Slowly near the limit. Far below it the load has gone, and bursts need room.
-        step = 0.05 if 2 * self._inside >= self._limit else 1.0
-        self._limit = min(self._largest, self._limit + step * stay.places)
-        self._release(stay, was_full)
-
-    def _release(self, stay: Stay, was_full: bool) -> None:
         self._inside -= stay.places
         if stay.on_ended:
             stay.on_ended()

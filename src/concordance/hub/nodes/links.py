@@ -2,18 +2,16 @@
 
 import logging
 import time
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 
 from concordance.hub.nodes.catalogues import CatalogueSupply
-from concordance.hub.nodes.flights import Flights
-from concordance.hub.nodes.tally import Panel
+from concordance.hub.nodes.outcome import Panel
 from concordance.hub.orders.addresses import ordered_addresses
-from concordance.hub.orders.pins import EVERY_PROBE, OrderPins
+from concordance.hub.orders.pins import OrderPins
 from concordance.hub.orders.standing import StandingOrders
 from concordance.hub.refusal import HubRefusal
 from concordance.hub.waiting import Changes
-from concordance.version import FIRST_VERSION
 from concordance.wire.activation import Activation, verify
 from concordance.wire.bucket import Bucket
 from concordance.wire.catalogue import Catalogue
@@ -53,13 +51,10 @@ class Link:
     activation: Activation | None = None  # verified
     confirmed: bool = False
     fingerprints: tuple[str, ...] = ()
-    sends_receipts: bool = False
-    takes_numbers: bool = False
     numbering: bytes = b""  # the digest of the one that it was last sent
     snapshots: tuple[SnapshotFacts, ...] = ()  # oldest first
-    # Each fingerprint and catalogue digest that it is ready for. None: it can't score catalogues.
-    prepared: frozenset[tuple[str, bytes]] | None = None
-    wanted: tuple[Preparation, ...] | None = None  # as it was last told
+    prepared: frozenset[tuple[str, bytes]] = frozenset()  # fingerprints, with catalogues' digests
+    wanted: tuple[Preparation, ...] = ()  # as it was last told
     # By replay key: why the node failed the replay check, or None if it passed.
     verdicts: dict[bytes, str | None] = field(default_factory=dict)
 
@@ -73,6 +68,11 @@ class Link:
         """The fingerprint of the node's newest scorer, or empty if it offers none."""
         return self.fingerprints[-1] if self.fingerprints else ""
 
+    def has_left(self, panel: Panel) -> bool:
+        """Whether the node has moved to another epoch or scorer than the panel's."""
+        fingerprint = panel.fingerprints[panel.seats[self.channel.peer.name]]
+        return self.pinned != panel.epoch or fingerprint not in self.fingerprints
+
     def explain(self, numbering: Numbering) -> None:
         """Tells the node which candidates these numbers stand for, unless it knows."""
         if self.numbering != numbering.digest:
@@ -85,13 +85,10 @@ class NodeLinks:
 
     terms = WITH_NODE
 
-    def __init__(
-        self, consortium: Consortium, orders: StandingOrders, pins: OrderPins, flights: Flights
-    ) -> None:
+    def __init__(self, consortium: Consortium, orders: StandingOrders, pins: OrderPins) -> None:
         self._consortium = consortium
         self._orders = orders
         self._pins = pins
-        self._flights = flights
         self._endings: dict[str, str] = {}
         self._log_limit = Bucket(rate_per_s=2, burst=500)
         self._announced: tuple[Activation | None, bool] = None, False
@@ -103,6 +100,8 @@ class NodeLinks:
         self.without_plugin: set[str] = set()  # as each last said, even if its link has closed
         self.shown: Activation | None = None  # the highest that any node has shown
         self.changes = Changes()
+        self.on_messages: Callable[[str, list[FromNode]], None] = lambda name, messages: None
+        self.on_lost: Callable[[str], None] = lambda name: None
 
     @property
     def quarantined(self) -> frozenset[str]:
@@ -181,9 +180,7 @@ class NodeLinks:
             return (
                 "its fingerprint has changed since calibration: another corpus, scorer or setting"
             )
-        if catalogue and link.prepared is None:
-            return "its version can't score a catalogue, and must be upgraded"
-        if catalogue and (fingerprint or link.newest, catalogue) not in (link.prepared or ()):
+        if catalogue and (fingerprint or link.newest, catalogue) not in link.prepared:
             return UNPREPARED
         return None if replay_key is None else link.verdicts.get(replay_key, UNCHECKED)
 
@@ -231,7 +228,7 @@ class NodeLinks:
         self.check_revocation(channel.peer)  # again: it may have held back its hello
         if name in self.by_name:
             self.by_name[name].channel.close("connected a second time")
-            self._flights.waits.forget(name)
+            self.on_lost(name)
         self.by_name[name] = Link(channel)
         self._last_opened_s = time.monotonic()
         self._log(name, f"connected, version {channel.version}")
@@ -252,7 +249,7 @@ class NodeLinks:
             elif type(message) is CataloguePull:
                 channel.send_now(self._catalogues.piece(name, message, time.monotonic()))
         if name not in self.quarantined:
-            self._flights.take_replies(name, batch)
+            self.on_messages(name, batch)
 
     def closed(self, channel: Channel) -> None:
         """Notes why the link ended, and forgets the node unless a newer link has replaced it."""
@@ -261,14 +258,14 @@ class NodeLinks:
         self._endings[name] = str(channel.close_reason)
         if name in self.by_name and self.by_name[name].channel is channel:
             del self.by_name[name]
-            self._flights.waits.forget(name)
+            self.on_lost(name)
             self._pins.forget(name)
             self._fewest = min(self._fewest, len(self.by_name))
             self.changes.notify()
 
     def _tell_wanted(self, link: Link) -> None:
         wanted = self._catalogues.wanted_of(link.channel.peer.name, link.newest)
-        if link.prepared is not None and wanted != link.wanted:
+        if wanted != link.wanted:
             link.wanted = wanted
             link.channel.send(CataloguesWanted(wanted))
 
@@ -290,17 +287,10 @@ class NodeLinks:
             if self.shown is None or activation.number > self.shown.number:
                 self.shown = activation
         link.confirmed, link.fingerprints = standing.confirmed, standing.fingerprints
-        link.sends_receipts, link.snapshots = standing.sends_receipts, standing.snapshots
-        link.takes_numbers = standing.takes_numbers
+        link.snapshots = standing.snapshots
+        link.prepared = frozenset((each.fingerprint, each.catalogue) for each in standing.prepared)
         name = link.channel.peer.name
         (self.without_plugin.discard if standing.runs_plugin else self.without_plugin.add)(name)
-        if link.channel.version == FIRST_VERSION:  # it pins no orders, and is taken at its word
-            pin = OrdersPin(b"", EVERY_PROBE, link.pinned, link.confirmed)
-            self._pins.take(name, pin)
-        if standing.prepared is not None:
-            link.prepared = frozenset(
-                (each.fingerprint, each.catalogue) for each in standing.prepared
-            )
         self._tell_wanted(link)
         self.changes.notify()
 

@@ -14,10 +14,15 @@ _REFRESH_S = 0.1
 _TIMES_THE_JITTER = 3
 # As shares of the deadline: the least allowance over a link's best time, and a timer that any link
 # may have whatever the others' are.
-LEAST_ALLOWANCE_SHARE = 1 / 40
+_LEAST_ALLOWANCE_SHARE = 1 / 40
 _ALWAYS_ALLOWED_SHARE = 1 / 3
 _TIMES_THE_OTHERS = 2
 _ROUND_TRIPS_TO_RESEND = 2  # TCP takes a little over one
+
+
+def least_allowance_s(deadline_s: float) -> float:
+    """No timer is shorter. It is also how often a batch looks for stalled nodes."""
+    return _LEAST_ALLOWANCE_SHARE * deadline_s
 
 
 @dataclass(slots=True)
@@ -25,11 +30,12 @@ class _History:
     times_s: deque[float] = field(default_factory=lambda: deque(maxlen=_SAMPLES))
     sampled_s: float = -math.inf
     received: int = 0  # the number of its last receipt
+    next_probe_s: float = -math.inf
 
-    def timer_s(self, least_allowance_s: float) -> float:
+    def timer_s(self, least_s: float) -> float:
         times_s = sorted(self.times_s)
         jitter_s = times_s[len(times_s) * 9 // 10] - times_s[0]
-        return times_s[0] + max(least_allowance_s, _TIMES_THE_JITTER * jitter_s)
+        return times_s[0] + max(least_s, _TIMES_THE_JITTER * jitter_s)
 
 
 class ReceiptTimers:
@@ -47,7 +53,7 @@ class ReceiptTimers:
         if now_s >= self._refresh_s:
             self._refresh_s = now_s + _REFRESH_S
             own_s = {
-                name: history.timer_s(LEAST_ALLOWANCE_SHARE * deadline_s)
+                name: history.timer_s(least_allowance_s(deadline_s))
                 for name, history in self._histories.items()
                 if history.times_s
             }
@@ -65,9 +71,13 @@ class ReceiptTimers:
         """Notes that these nodes were sent the batch or probe with this number."""
         self._last_asked.update(dict.fromkeys(names, number))
 
-    def owes_receipt(self, name: str) -> bool:
-        """Whether the node has yet to send a receipt for the last thing it was sent."""
-        return self._histories[name].received < self._last_asked.get(name, 0)
+    def take_probe(self, name: str, now_s: float, deadline_s: float) -> bool:
+        """Whether to probe the node: not if it owes a receipt, or was probed a moment ago."""
+        history = self._histories[name]
+        if now_s < history.next_probe_s or self._owes_receipt(name):
+            return False
+        history.next_probe_s = now_s + least_allowance_s(deadline_s)
+        return True
 
     def miss(self, name: str, number: int) -> None:
         """Marks the node as overdue for the batch with this number."""
@@ -83,10 +93,13 @@ class ReceiptTimers:
             history.sampled_s = now_s
         if name in self.overdue:
             in_time = now_s - sent_s <= self._timers_s.get(name, math.inf)
-            if in_time or not self.owes_receipt(name):
+            if in_time or not self._owes_receipt(name):
                 del self.overdue[name]
 
     def forget(self, name: str) -> None:
         """The node's link has closed."""
         for by_name in (self._histories, self._last_asked, self.overdue):
             by_name.pop(name, None)
+
+    def _owes_receipt(self, name: str) -> bool:
+        return self._histories[name].received < self._last_asked.get(name, 0)

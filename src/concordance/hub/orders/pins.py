@@ -7,7 +7,6 @@ from concordance.hub.orders.standing import StandingOrders
 from concordance.wire.messages import OrdersPin
 
 _SEAL_BYTES = 16
-EVERY_PROBE = 2**62
 
 
 class OrderPins:

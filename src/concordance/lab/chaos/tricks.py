@@ -41,15 +41,13 @@ class TrickyLinks:
     def __init__(self, links: HubLinks, script: Callable[[], Script]) -> None:
         self._links = links
         self._script = script
-        self._posing: set[Channel] = set()  # where it has said that it sends no receipts
 
     def opened(self, channel: Channel) -> None:
         """Passes a new link on to the real node."""
         self._links.opened(channel)
 
     def closed(self, channel: Channel) -> None:
-        """Forgets any pose on the link, and tells the real node."""
-        self._posing.discard(channel)
+        """Tells the real node that a link has ended."""
         self._links.closed(channel)
 
     def received(self, channel: Channel, batch: list[ToNode]) -> None:
@@ -57,15 +55,9 @@ class TrickyLinks:
         script = self._script()
         for message in batch:
             if type(message) is Questions and message.epoch > CALIBRATION:
-                self._pose(channel, message, as_old=script.act == "pose")
                 self._play(channel, message, script)
             else:
                 self._links.received(channel, [message])
-
-    def _pose(self, channel: Channel, batch: Questions, *, as_old: bool) -> None:
-        if batch.receipt if as_old else channel in self._posing:
-            channel.send(replace(self._links.standing(), sends_receipts=not as_old))
-            (self._posing.add if as_old else self._posing.discard)(channel)
 
     def _play(self, channel: Channel, batch: Questions, script: Script) -> None:
         questions = msgspec.msgpack.decode(batch.questions, type=list[Question])
@@ -96,7 +88,7 @@ class TrickyLinks:
                 self._pass_on(channel, _part(batch, others))
                 if script.act == "refuse":
                     decline(chosen)
-                elif script.act != "pose":
+                elif script.act != "pose":  # which takes the questions, and never replies
                     self._pass_on(channel, _part(batch, chosen), _JUST_IN_TIME)
                 if script.act == "forge":
                     receipt("declined")

@@ -17,7 +17,7 @@ from concordance.version import __version__
 from concordance.wire.consortium import HubEntry, split_address
 from concordance.wire.dialling import server_name
 from concordance.wire.frames import FrameReader, Violation
-from concordance.wire.messages import MAX_NODE_FRAME_BYTES, PROTOCOL, Hello
+from concordance.wire.messages import MAX_NODE_FRAME_BYTES, Hello
 from concordance.wire.sockets import open_socket
 from concordance.wire.tls import Credentials, identify
 
@@ -119,7 +119,7 @@ def _greeting(place: str, connection: ssl.SSLSocket) -> Verdicts:
     except (Violation, msgspec.DecodeError):
         yield "problem", f"{place} does not greet as a hub does"
     else:
-        if hello.protocol == PROTOCOL:
+        if hello.is_compatible:
             yield "ok", f"{place} accepts this certificate, and runs version {hello.version}"
         else:
             yield "problem", f"{place} runs {hello.version}, which can't talk to {__version__}"

@@ -3,24 +3,31 @@
 Load is shed here, and never after a node has seen the question. A later refusal would let liars
 choose, by timing, which questions are answered.
 
-Two limits can be full. `InflightLimit` counts places, of which a question takes more the longer
-it will keep a node busy. `Room` counts questions, for scorers that say how fast they are. While
-neither is full, every question goes. After that, only those of tokens under an equal share do.
+Two limits can be full. One counts *places*, of which a question takes more the longer it will keep
+a node busy, and it follows the waits. But a slow scorer is swamped before its first late reply. So
+the other, the *room*, counts questions by what each receipt says that its node holds and can score.
+While neither is full, every question goes. Then only those of tokens under an equal share do.
 """
 
-import time
 from collections import Counter
 from collections.abc import Sequence
+from typing import NamedTuple
 
-from concordance.hub.nodes.fanout import Fanout
 from concordance.hub.nodes.inflight import InflightLimit, Stay
-from concordance.hub.nodes.tally import Panel
+from concordance.hub.nodes.outcome import Panel
 from concordance.hub.refusal import overloaded
+from concordance.wire.api import MAX_REQUEST_BYTES
+from concordance.wire.bucket import Bucket
 from concordance.wire.catalogue import MAX_CONDITIONS
+from concordance.wire.channel import WITH_NODE
+from concordance.wire.messages import Capacity
 
 _MOST_PLACES = 4_096
 _QUEUEING_SHARE = 0.3  # of the deadline. Work that would take this long fills every place.
-_BYTES_IN_A_PLACE = 1_024  # so that the places fill before the links do
+_ROOM_SHARE = 0.4  # of the time that a call of the scorer leaves before the deadline
+_BYTES_IN_A_PLACE = 512
+# Whatever the shares allow, honest nodes must not look as if they had stopped reading.
+_PLACES_IN_A_LINK = (WITH_NODE.backlog_limit_bytes - 2 * MAX_REQUEST_BYTES) // _BYTES_IN_A_PLACE
 # What the built-in scorer spends at worst, by benchmarks/costly_text.py. The limit follows the
 # real waits, so these need only be roughly right.
 _ORDINARY_S = 0.5e-3  # what the first place pays for
@@ -65,35 +72,56 @@ class Shares:
             del self._held[token]
 
 
-class Admission:
-    """One hub's door."""
+class _Report(NamedTuple):
+    capacity: Capacity
+    sent_s: float  # of the batch whose receipt carried it
+    admitted_before: int
 
-    def __init__(self, fanout: Fanout) -> None:
-        self._fanout = fanout
+
+class Admission:
+    """One hub's door. It knows no clock."""
+
+    def __init__(self) -> None:
         self._limit = InflightLimit(
             smallest=8, first=_MOST_PLACES, largest=_MOST_PLACES, queueing_share=_QUEUEING_SHARE
         )
         self._places, self._questions = Shares(), Shares()
         self._familiar: set[str] = set()  # the candidates of recent answers
+        self._reports: dict[str, _Report] = {}
+        self._room: Bucket | None = None  # with too few reports, there is no end to it
+        self._room_is_stale = False
+        self.admitted = 0
 
-    def check(self, token: str, places: int = 1, *, may_be_cheap: bool = True) -> None:
+    def check(
+        self, token: str, now_s: float, places: int = 1, *, may_be_cheap: bool = True
+    ) -> None:
         """Raises `overloaded` unless this token may ask now."""
-        has_no_room = self._fanout.room.is_full(time.monotonic())
-        if self._fanout.congested or not (
+        has_no_room = self._room is not None and self._room.wait_s(now_s) > 0
+        if self._places.total >= _PLACES_IN_A_LINK or not (
             self._places.allows(token, places, is_full=self._limit.full, may_be_cheap=may_be_cheap)
             and self._questions.allows(token, 1, is_full=has_no_room)
         ):
             raise overloaded()
 
     def enter(
-        self, token: str, panel: Panel, question: str, unnumbered: Sequence[str], *, again: bool
+        self,
+        token: str,
+        now_s: float,
+        panel: Panel,
+        question: str,
+        unnumbered: Sequence[str] = (),
+        *,
+        again: bool = False,
     ) -> Stay:
         """Lets a question in, or raises `overloaded`. One that is asked `again` always goes."""
         places = self._places_for(panel, question, unnumbered)
         if not again:
-            self._fanout.room.refresh(time.monotonic(), panel)
-            self.check(token, places)
-            self._fanout.room.take(time.monotonic())
+            if self._room_is_stale:
+                self._room, self._room_is_stale = self._estimate_room(panel, now_s), False
+            self.check(token, now_s, places)
+            self.admitted += 1
+            if self._room and not self._room.take(now_s):
+                self._room.add(-1)  # a debt, which is paid before there is room again
 
         def hold(sign: int) -> None:
             self._places.add(token, sign * places)
@@ -101,6 +129,16 @@ class Admission:
 
         hold(1)
         return self._limit.enter(places, lambda: hold(-1))
+
+    def note_capacity(
+        self, name: str, capacity: Capacity | None, sent_s: float = 0, admitted_before: int = 0
+    ) -> None:
+        """Keeps a node's latest account of its scorer. None withdraws it."""
+        if capacity is not None:
+            self._reports[name] = _Report(capacity, sent_s, admitted_before)
+        elif self._reports.pop(name, None) is None:
+            return
+        self._room_is_stale = True
 
     def note_answered(self, unnumbered: Sequence[str]) -> None:
         """The nodes have now prepared these candidates, and keep as many as a catalogue has."""
@@ -117,7 +155,20 @@ class Admission:
         )
         reading_s = len(question) * _CHARACTER_S + (size - len(question)) * _FURTHER_BYTE_S
         work_s = min(reading_s, _LONGEST_READING_S) + new * _NEW_CANDIDATE_S - _ORDINARY_S
-        place_s = _QUEUEING_SHARE * panel.deadline_ms / 1000 / _MOST_PLACES
-        if self._fanout.room.speaks_for(panel):
+        place_s = _QUEUEING_SHARE * panel.deadline_s / _MOST_PLACES
+        if len(self._reports) >= panel.nearly_all:  # the built-in scorer sends none
             work_s /= _PLUG_IN_DISCOUNT
         return 1 + min(max(int(work_s / place_s), for_bytes), _MOST_PLACES)
+
+    def _estimate_room(self, panel: Panel, now_s: float) -> Bucket | None:
+        """The tolerated nodes are left out of each figure, so liars can't shut the door."""
+        if len(self._reports) <= panel.tolerated:
+            return None
+        rates_per_s, when_idle, left = [], [], []
+        for capacity, sent_s, admitted_before in self._reports.values():
+            done = (now_s - sent_s) * capacity.rate_per_s
+            held = max(capacity.held + self.admitted - admitted_before - done, 0)
+            rates_per_s.append(capacity.rate_per_s)
+            when_idle.append(capacity.finishes_by(panel.deadline_s, _ROOM_SHARE))
+            left.append(when_idle[-1] - held)
+        return Bucket(*(sorted(each)[panel.tolerated] for each in (rates_per_s, when_idle, left)))

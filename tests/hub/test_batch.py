@@ -1,0 +1,114 @@
+import pytest
+
+from concordance.hub.nodes.batch import Batch, Moment, Receipted, Responded
+from concordance.hub.nodes.outcome import Panel
+from concordance.hub.nodes.receipt_timers import ReceiptTimers
+from concordance.merge.scaling import pack
+from concordance.wire.messages import CALIBRATION, Decline, Reply
+
+NAMES = [f"node-{number:02}" for number in range(40)]
+SUPPORT = pack([3, 1])
+
+
+class Question:
+    """A batch of one, which every node has taken. Each outcome is None until it is given."""
+
+    def __init__(self, replying, *, asked=NAMES, muted=(), epoch=1, confirmed=40):
+        panel = Panel(epoch, NAMES, [""] * 40, 8, 400, frozenset(muted))
+        self.batch = Batch(1, panel, {7: 2}, ReceiptTimers(), asked)
+        self.released = self.settled = self.closed = None
+        for event in (Moment.DUE, Moment.SENT, *map(Receipted, asked)):
+            self.handle(event)
+        for number, name in enumerate(replying):
+            self.take(name, SUPPORT, number < confirmed)
+
+    def handle(self, event, now_s=0.0):
+        step = self.batch.handle(event, now_s)
+        for point in ("released", "settled", "closed"):
+            for _, value in getattr(step, point):
+                assert getattr(self, point) is None, f"{point} twice"
+                setattr(self, point, value)
+        return step
+
+    def take(self, name, support, confirmed=True):
+        response = Decline(7, "failed") if support is None else Reply(7, confirmed, support)
+        self.handle(Responded(name, [response]))
+
+    def at_deadline(self):
+        now_s = 0.01
+        while now_s is not None:
+            now_s = self.handle(Moment.WOKE, now_s).wake_at_s
+        return self.settled
+
+
+def test_p1_the_first_32_replies_are_not_enough_to_stop_waiting():
+    assert not Question(NAMES[:39]).settled
+    assert Question(NAMES).settled
+
+
+def test_p2_eight_missing_allow_an_answer_and_nine_do_not():
+    assert Question(NAMES[:32]).at_deadline().answerable
+    assert not Question(NAMES[:31]).at_deadline().answerable
+
+
+def test_p2_a_question_is_refused_early_once_it_is_hopeless():
+    question = Question([])
+    for name in NAMES[:8]:
+        question.take(name, None)
+    assert not question.settled
+    question.take(NAMES[8], None)
+    assert not question.settled.answerable
+    assert not question.released  # the other nodes are still at work on it
+
+
+def test_a_question_that_too_few_nodes_could_answer_is_not_sent():
+    batch = Batch(1, Panel(1, NAMES, [""] * 40, 8, 400), {7: 2}, ReceiptTimers(), NAMES[:31])
+    step = batch.handle(Moment.DUE, 0)
+    assert (step.send, step.released, batch.is_over) == (None, [(7, "abandoned")], True)
+    assert step.settled == step.closed
+
+
+def test_p4_an_answer_needs_17_confirmed_replies():
+    assert Question(NAMES, confirmed=17).settled.answerable
+    assert not Question(NAMES, confirmed=16).settled.answerable
+
+
+def test_the_last_eight_nodes_cannot_make_a_question_count_as_load():
+    assert Question(NAMES[:32]).released == "replied"
+    question = Question(NAMES[:31])
+    assert not question.released
+    question.at_deadline()
+    assert question.released == "expired"
+
+
+def test_muted_nodes_are_awaited_only_to_make_up_the_32():
+    muted = NAMES[32:]
+    assert Question(NAMES[:32], muted=muted).settled
+    short = Question(NAMES[1:32], asked=NAMES[1:], muted=muted)
+    assert not short.settled
+    short.take(muted[0], SUPPORT)
+    assert short.settled.answerable
+
+
+def test_a_question_is_closed_with_the_same_responses_once_muted_nodes_are_in():
+    question = Question(NAMES[:39], muted=NAMES[39:])
+    assert not question.closed
+    question.take(NAMES[39], SUPPORT)
+    assert question.closed.responses is question.settled.responses
+    assert (question.settled.replies[39], question.closed.replies[39]) == (None, SUPPORT)
+    assert question.batch.is_over
+
+
+@pytest.mark.parametrize("bad", [b"", SUPPORT + b"\0\0", b"\0\4\1\0"])
+def test_p5_only_the_first_response_counts_even_if_it_is_malformed(bad):
+    question = Question(NAMES[1:39])
+    question.take(NAMES[0], bad)
+    question.take(NAMES[0], SUPPORT)
+    question.take(NAMES[1], pack([1, 3]))
+    question.take("stranger", SUPPORT)
+    question.take(NAMES[39], SUPPORT)
+    assert question.settled.responses.replies == (None, *[SUPPORT] * 39)
+
+
+def test_calibration_keeps_listening_when_a_live_question_would_be_refused():
+    assert not Question([], asked=NAMES[:20], epoch=CALIBRATION).settled
