@@ -1,7 +1,9 @@
-"""Times `concordance calibrate` on a whole cluster, from reading the file to acknowledged.
+"""Times a calibration, mutings and restarts on a whole cluster, and what each does to live answers.
 
     concordance synth WORKLOAD --documents 200000 --indexed --jobs 30 --heldout 40000
-    python benchmarks/calibration.py WORKLOAD lists open
+    python benchmarks/calibration.py WORKLOAD lists open --restarts 3
+    taskset -c 0-7 python benchmarks/calibration.py WORKLOAD open --questions 4000
+    python benchmarks/calibration.py WORKLOAD open --questions 10000 --mutings 3 --live-s 30
 
 The labelled questions are the first held-out ones, and the rest check each epoch. Every setting is
 the production default. A run fails if a calibration mutes a node or hears under 99% of its replies,
@@ -15,10 +17,17 @@ import sys
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from itertools import count, cycle, islice
 from pathlib import Path
 from types import SimpleNamespace
+from urllib.request import urlopen
+
+from msgspec.structs import replace
 
 from concordance import Client
+from concordance.client.profile import read_profile
+from concordance.errors import ConcordanceError
 from concordance.lab.cluster.cluster import Cluster
 from concordance.lab.cluster.layout import Recipe
 
@@ -56,16 +65,49 @@ def load(cluster, questions, seconds):
     )
 
 
-def time_mutings(cluster, count):
-    """Mutes one node after another. Each call returns once its epoch is acknowledged."""
-    times_s = []
+def mute(cluster, name, lift=False):
+    """Returns the seconds until the new epoch is acknowledged."""
     with Client.from_profile(cluster.profile) as client:
-        for name in cluster.nodes[:count]:
-            started_s = time.monotonic()
-            client.mute(name)
-            times_s.append(time.monotonic() - started_s)
-            assert name in client.status().epoch.muted
-    return " ".join(f"{each:.1f}" for each in times_s)
+        started_s = time.monotonic()
+        client.mute(name, lift=lift)
+        took_s = time.monotonic() - started_s
+        assert (name in client.status().epoch.muted) != lift
+    return took_s
+
+
+def is_ready(url):
+    with urlopen(f"{url}/health/ready") as reply:
+        return reply.status == 200
+
+
+def restart(cluster, hub, line):
+    """Kills a hub, and returns the seconds from its start until it answers a question itself."""
+    alone = replace(read_profile(cluster.profile), hubs=[cluster.urls[hub]])
+    labelled = json.loads(line)
+    cluster.kill(hub)
+    started_s = time.monotonic()
+    cluster.restart(hub, wait=False)
+    while time.monotonic() - started_s < 60:
+        with suppress(OSError, ConcordanceError), Client(alone) as client:
+            if is_ready(cluster.urls[hub]):  # the client's own retries would round the time up
+                client.ask(labelled["question"], labelled["candidates"])
+                return time.monotonic() - started_s
+        time.sleep(0.02)
+    raise TimeoutError(f"{hub} did not answer")
+
+
+def beside_traffic(cluster, questions, seconds, actions):
+    """Runs actions back to back for as long as the traffic lasts, and describes both."""
+    times_s = []
+    with ThreadPoolExecutor(1) as thread:
+        served = thread.submit(load, cluster, questions, seconds)
+        while not served.done():
+            times_s.append(next(actions))
+    return f"{listed(times_s)} beside live traffic: {served.result()}"
+
+
+def listed(times_s):
+    return " ".join(f"{each:.1f}" for each in times_s) + " s"
 
 
 def run(case, options, folder):
@@ -82,13 +124,17 @@ def run(case, options, folder):
         print(label, f"calibrated in {calibrate(cluster, labelled, *catalogue):.1f} s", flush=True)
         if options.check:
             print(label, "afterwards", load(cluster, rest, 3), flush=True)
+        mutings = (mute(cluster, name, lift) for name in cluster.nodes for lift in (False, True))
+        if times_s := list(islice(mutings, options.mutings)):
+            print(label, "mutings and their ends took", listed(times_s), flush=True)
         if options.live_s:
-            with ThreadPoolExecutor(1) as thread:
-                again = thread.submit(calibrate, cluster, labelled)
-                served = load(cluster, rest, options.live_s)
-            print(label, f"again in {again.result():.1f} s beside live traffic: {served}")
-        if options.mutings:
-            print(label, f"mutings took {time_mutings(cluster, options.mutings)} s", flush=True)
+            print(label, "usually", load(cluster, rest, options.live_s), flush=True)
+            calibrations = (calibrate(cluster, labelled) for _ in count())
+            for name, actions in {"calibrations": calibrations, "mutings": mutings}.items():
+                print(label, name, beside_traffic(cluster, rest, options.live_s, actions))
+        hubs = islice(cycle(cluster.hubs), options.restarts)
+        if times_s := [restart(cluster, hub, lines[-1]) for hub in hubs]:
+            print(label, "restarted hubs answered after", listed(times_s))
 
 
 def main():
@@ -96,8 +142,9 @@ def main():
     parser.add_argument("workload", type=lambda text: Path(text).resolve())
     parser.add_argument("cases", nargs="+", choices=("lists", "open"))
     parser.add_argument("--questions", type=int, default=25_000)
-    parser.add_argument("--mutings", type=int, default=1, help="how many nodes to mute, in turn")
-    parser.add_argument("--live-s", type=float, help="calibrate again, beside this much traffic")
+    parser.add_argument("--mutings", type=int, default=1, help="how many to time, with their ends")
+    parser.add_argument("--restarts", type=int, default=0, help="how many hubs to kill, in turn")
+    parser.add_argument("--live-s", type=float, help="of traffic: alone, then beside each")
     parser.add_argument("--check", action=argparse.BooleanOptionalAction, default=True)
     options = parser.parse_args()
     for case in options.cases:

@@ -29,7 +29,8 @@ def test_p1_a_few_long_lists_do_not_license_long_lists(format_version):
     record = record_for(calibration)
     rule = EpochRule(record, calibration)
     assert (
-        "more than 50 candidates will be refused" in report_on(record, calibration, rule).notes[0]
+        "more than 50 candidates will be refused"
+        in report_on(record, calibration, rule, 0).notes[0]
     )
     if format_version == 1:
         record = replace(record, format_version=1, bands=())

@@ -42,7 +42,8 @@ def saved_epochs(tmp_path, pruned=()):
             raise HubRefusal("not_found", "pruned")
         return stored[number]
 
-    return SimpleNamespace(load=load, rule=lambda *epoch: asyncio.sleep(0, EpochRule(*epoch)))
+    tables = SimpleNamespace(rule=lambda *epoch: asyncio.sleep(0, EpochRule(*epoch)))
+    return SimpleNamespace(load=load, tables=tables)
 
 
 def test_format_2_explains_the_answers_that_were_served(tmp_path):

@@ -1,5 +1,7 @@
 import asyncio
 import os
+import subprocess
+import sys
 from collections import Counter
 
 import pytest
@@ -22,3 +24,15 @@ def test_a_worker_keeps_its_object_passes_on_errors_and_is_replaced_when_it_dies
         await worker.aclose()
 
     asyncio.run(scenario())
+
+
+def test_a_busy_worker_ends_quietly_with_a_hub_that_is_killed():
+    hub = """
+import asyncio, os
+from concordance.hub.worker import Worker
+work = f"import os, time; os.kill({os.getpid()}, 9); time.sleep(600)"
+asyncio.run(Worker().run(exec, work))
+"""
+    # This returns only once the child has closed the output that it inherited.
+    ended = subprocess.run([sys.executable, "-c", hub], capture_output=True, timeout=60)
+    assert (ended.returncode, ended.stderr) == (-9, b"")

@@ -1,7 +1,7 @@
 """A calibration to and from bytes, one question at a time.
 
 One call of the codec holds the interpreter's lock throughout, even in a thread. On a large
-calibration that would stall every answer, so the work is cut into calls of a few microseconds.
+calibration that would stall every answer, so a hub can take the work a few questions at a time.
 
 The bytes are one MessagePack map. Format 1 holds the questions as they are in memory. Format 2
 holds each candidate's text once, and every reply in sparse form.
@@ -17,7 +17,7 @@ from concordance.epoch.record import Calibration, CalibrationQuestion, ScoredQue
 from concordance.merge.sparse import compact, expand
 from concordance.wire.catalogue import Catalogue, Condition
 
-_ITEMS_PER_PIECE = 64
+_ITEMS_PER_PIECE = 32
 
 _encode = msgspec.msgpack.encode
 
@@ -37,6 +37,10 @@ class _Outline(msgspec.Struct):
     extra: list[msgspec.Raw] = []
     texts: list[str] = []
     catalogue: list[Condition] = []
+
+
+_decode_stored = msgspec.msgpack.Decoder(_StoredQuestion).decode
+_decode_as_in_memory = msgspec.msgpack.Decoder(ScoredQuestion).decode
 
 
 def encode_calibration(calibration: Calibration) -> Iterator[bytes]:
@@ -72,29 +76,45 @@ def calibration_digest(calibration: Calibration) -> bytes:
     return checksum.digest()
 
 
-def decode_calibration(data: bytes) -> Calibration:
+def decode_calibration(data: bytes | memoryview) -> Calibration:
     """Reads the stored form of either format."""
-    outline = msgspec.msgpack.decode(data, type=_Outline)
-    decode_stored = msgspec.msgpack.Decoder(_StoredQuestion).decode
+    decoding = Decoding(data)
+    return decoding.calibration(list(decoding.questions()))
 
-    def restored(raw: msgspec.Raw) -> ScoredQuestion:
-        stored = decode_stored(raw)
-        candidates, replies = tuple(outline.texts[at] for at in stored.candidates), stored.replies
+
+class Decoding:
+    """`decode_calibration` in steps."""
+
+    def __init__(self, data: bytes | memoryview) -> None:
+        self._outline = outline = msgspec.msgpack.decode(data, type=_Outline)
+        self._catalogue = Catalogue(outline.catalogue) if outline.catalogue else None
+
+    def questions(self) -> Iterator[ScoredQuestion]:
+        """Decodes each question when it is asked for."""
+        outline = self._outline
+        decode = _decode_as_in_memory if outline.format_version == 1 else self._restored
+        return map(decode, outline.cutoff + outline.set_aside + outline.extra)
+
+    def calibration(self, questions: Sequence[ScoredQuestion]) -> Calibration:
+        """From all of `questions()`."""
+        outline = self._outline
+        aside_from, extra_from = len(outline.cutoff), len(questions) - len(outline.extra)
+        return Calibration(
+            tuple(questions[:aside_from]),
+            tuple(questions[aside_from:extra_from]),
+            outline.default_candidates,
+            self._catalogue,
+            tuple(questions[extra_from:]),
+            outline.format_version,
+        )
+
+    def _restored(self, raw: msgspec.Raw) -> ScoredQuestion:
+        stored, texts = _decode_stored(raw), self._outline.texts
+        candidates, replies = tuple([texts[at] for at in stored.candidates]), stored.replies
         if candidates:
             replies = [None if each is None else expand(each, len(candidates)) for each in replies]
         asked = CalibrationQuestion(stored.question, candidates, stored.answer)
         return ScoredQuestion(asked, tuple(replies))
-
-    as_in_memory = msgspec.msgpack.Decoder(ScoredQuestion).decode
-    decode = as_in_memory if outline.format_version == 1 else restored
-    return Calibration(
-        tuple(decode(raw) for raw in outline.cutoff),
-        tuple(decode(raw) for raw in outline.set_aside),
-        outline.default_candidates,
-        Catalogue(outline.catalogue) if outline.catalogue else None,
-        tuple(decode(raw) for raw in outline.extra),
-        outline.format_version,
-    )
 
 
 def _list_field(

@@ -5,7 +5,7 @@ from collections.abc import Iterable, Sequence
 from functools import cached_property
 from operator import itemgetter
 from statistics import fmean
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
@@ -64,7 +64,7 @@ def support_for_answers(questions: Sequence[ScoredQuestion], power: int) -> NDAr
 class EpochRule:
     """Decides the sets of one epoch.
 
-    Building takes seconds at full size, nearly all of them without the GIL: do it in a thread.
+    Building takes seconds at full size, so a hub does it in a child process and gets a pickle back.
     """
 
     def __init__(
@@ -72,7 +72,7 @@ class EpochRule:
     ) -> None:
         self._record, self._calibration = record, calibration
         self._threads = threads
-        self._catalogue = calibration.catalogue
+        self._conditions = len(calibration.catalogue or ())  # only an open epoch has any
         muted = {mute.name for mute in record.muted}
         self._muted = [seat for seat, member in enumerate(record.members) if member.name in muted]
         cutoff = calibration.cutoff
@@ -95,7 +95,7 @@ class EpochRule:
             for band in record.bands
         ]
         answers = [each.asked.answer for each in cutoff + calibration.extra]
-        strata = self._catalogue.strata if self._catalogue else {}
+        strata = calibration.catalogue.strata if calibration.catalogue else {}
         self._stratum_floors = {
             stratum: (
                 frozenset(places),
@@ -103,6 +103,10 @@ class EpochRule:
             )
             for stratum, places in strata.items()
         }
+
+    def __getstate__(self) -> dict[str, Any]:
+        """With the bound, and without the bulky inputs that nothing else needs."""
+        return {"size_bound": self.size_bound, **vars(self), "_calibration": None}
 
     @cached_property
     def size_bound(self) -> float:
@@ -145,7 +149,7 @@ class EpochRule:
 
     def decision(self, responses: Responses, candidates: int) -> Decision:
         """In an open epoch, `candidates` is the size of the catalogue."""
-        if self._catalogue is not None:
+        if self._conditions:
             return self._decide_open(self.table, responses, range(candidates))
         replies, statuses = responses.replies, (responses.unfinished, responses.quarantined)
         decision = self.table.decision(replies, candidates, *statuses)
@@ -158,7 +162,7 @@ class EpochRule:
     ) -> dict[int, Margin]:
         """By index. In an open epoch, only for conditions that were named or are `listed`."""
         replies, statuses = responses.replies, (responses.unfinished, responses.quarantined)
-        if self._catalogue is not None:
+        if self._conditions:
             places, dense = gather(replies, listed)
             found = self.table.margins(dense, len(places), *statuses)
             return dict(zip(places, found, strict=True))
@@ -186,8 +190,7 @@ class EpochRule:
 
     def _decide_open(self, rule: Rule, responses: Responses, wanted: Iterable[int]) -> Decision:
         """All that nobody named have the same support, so one column of zeros decides for them."""
-        assert self._catalogue is not None
-        unnamed = len(self._catalogue)
+        unnamed = self._conditions
         places, dense = gather(responses.replies, [unnamed])
         decision = rule.decision(dense, len(places), responses.unfinished, responses.quarantined)
         kept = [(places[at], assured) for at, assured in decision.kept]

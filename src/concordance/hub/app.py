@@ -23,6 +23,7 @@ from concordance.hub.consensus.orders import OrderExchange
 from concordance.hub.consensus.peers import Peers
 from concordance.hub.consensus.replication import Replication
 from concordance.hub.epochs.lifecycle import Epochs
+from concordance.hub.epochs.table_files import TableFiles
 from concordance.hub.epochs.tables import Tables
 from concordance.hub.http.routes import Routes
 from concordance.hub.http.server import Server, is_loopback
@@ -77,7 +78,8 @@ class Hub:
         drift = DriftCheck(links, fanout)
         signing_key = read_signing_key(config)
         replication = Replication(config.consortium, signing_key, config.data_dir, peers, orders)
-        epochs = Epochs(replication, links, Tables(drift))
+        tables = Tables(drift, TableFiles(config.data_dir, secret))
+        epochs = Epochs(replication, links, tables)
         access = Access(orders, tokens, pins, OrderExchange(orders, peers), peers, epochs)
         audit = Audit(config.audit, secret, config.data_dir, peers) if config.audit else None
         list_lengths = ListLengths()
@@ -117,6 +119,7 @@ class Hub:
             listener.run,
             links.run,
             epochs.run,
+            tables.run,
             access.run,
             drift.run,
             muting.run,

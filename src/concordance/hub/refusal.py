@@ -29,6 +29,10 @@ class HubRefusal(ConcordanceError):
         )
         self.retry_after_s = retry_after_s or _RETRY_AFTER_S.get(code)
 
+    def __reduce__(self) -> tuple[object, ...]:
+        """So that a child process can raise one."""
+        return type(self).__new__, (type(self), *self.args), vars(self)
+
 
 def overloaded() -> HubRefusal:
     """The refusal of a question that no node has seen, for load."""

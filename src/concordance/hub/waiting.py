@@ -1,8 +1,25 @@
-"""Waiting for a condition on state that another part of the hub owns."""
+"""Waiting for a condition on state that another part of the hub owns, or for a turn."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
+from itertools import islice
+from typing import TypeVar
+
+Item = TypeVar("Item")
+
+
+async def in_turns(items: Iterable[Item], at_once: int) -> list[Item]:
+    """Lists items that are slow to make, and lets the event loop run after every few.
+
+    In a thread, the same work would take the GIL at each of the loop's reads and writes.
+    """
+    made: list[Item] = []
+    items = iter(items)
+    while some := list(islice(items, at_once)):
+        made += some
+        await asyncio.sleep(0)
+    return made
 
 
 class Changes:

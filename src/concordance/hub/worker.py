@@ -1,30 +1,40 @@
 """A child process for a hub's slow Python, which in a thread would hold the GIL against answers.
 
-Calls and results are pickled over the child's standard streams. It ends when its input closes,
-so it can't outlive a hub that was killed.
+Calls and results cross a socket as parcels. The child runs at a low priority, and ends as soon as
+its standard input closes, so it can't outlive a hub that was killed.
 """
 
 import asyncio
 import os
-import pickle
 import signal
+import socket
 import sys
+import threading
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from typing import Any, Literal, TypeVar
+
+from concordance.hub.parcels import packed, room_for, unpacked
 
 Result = TypeVar("Result")
 Mode = Literal["run", "hold", "ask"]
 
 _LENGTH_BYTES = 8
-_NICENESS = 5
+_NICENESS = 10
 
 
 class Worker:
     """Takes one call at a time. If the child dies, that call fails and the next starts another."""
 
     def __init__(self) -> None:
-        self._process: asyncio.subprocess.Process | None = None
+        self._child: tuple[asyncio.subprocess.Process, socket.socket] | None = None
+        self._thread = ThreadPoolExecutor(1, "worker")
+
+    @property
+    def is_running(self) -> bool:
+        """If not, the next call starts a child that holds nothing."""
+        return self._child is not None and self._child[0].returncode is None
 
     async def run(self, function: Callable[..., Result], *arguments: object) -> Result:
         """Calls the function in the child. It, its arguments and its result must pickle."""
@@ -42,15 +52,20 @@ class Worker:
 
     async def aclose(self) -> None:
         """Kills the child, with any state that it holds, and waits for it to end."""
-        process, self._process = self._process, None
-        if process is not None:
+        if self._child is not None:
+            (process, link), self._child = self._child, None
             with suppress(ProcessLookupError):
                 process.kill()
+            self._thread.submit(link.close)  # after the exchange that may still be using it
             await process.wait()
 
     async def _call(self, mode: Mode, function: object, arguments: tuple[object, ...]) -> Any:
+        if not self.is_running:
+            await self.aclose()
+        _, link = self._child = self._child or await _start()
         try:
-            result, error = await self._exchange(pickle.dumps((mode, function, arguments)))
+            exchange = self._thread.submit(_exchange, link, (mode, function, arguments))
+            result, error = await asyncio.wrap_future(exchange)
         except BaseException:
             await self.aclose()  # half a message may be under way
             raise
@@ -58,41 +73,70 @@ class Worker:
             raise error
         return result
 
-    async def _exchange(self, call: bytes) -> Any:
-        if self._process is None:
-            pipe = asyncio.subprocess.PIPE
+
+async def _start() -> tuple[asyncio.subprocess.Process, socket.socket]:
+    ours, theirs = socket.socketpair()
+    with ours, theirs:
+        process = await asyncio.create_subprocess_exec(
+            *(sys.executable, "-P", "-m", __name__, str(theirs.fileno())),
+            stdin=asyncio.subprocess.PIPE,
+            pass_fds=[theirs.fileno()],
             # Its matrices are small, and a thread for every core would only take them from answers.
-            environment = {**os.environ, "OPENBLAS_NUM_THREADS": "1"}
-            self._process = await asyncio.create_subprocess_exec(
-                sys.executable, "-P", "-m", __name__, stdin=pipe, stdout=pipe, env=environment
-            )
-        sending, receiving = self._process.stdin, self._process.stdout
-        assert sending is not None and receiving is not None
-        sending.write(call)
-        length = int.from_bytes(await receiving.readexactly(_LENGTH_BYTES))
-        return pickle.loads(await receiving.readexactly(length))
+            env={**os.environ, "OPENBLAS_NUM_THREADS": "1"},
+        )
+        return process, ours.dup()
 
 
-def _serve() -> None:
+def _exchange(link: socket.socket, call: object) -> Any:
+    _send(link, call)
+    return _receive(link)
+
+
+def _send(link: socket.socket, value: object) -> None:
+    pieces = packed(value)
+    for piece in (sum(map(len, pieces)).to_bytes(_LENGTH_BYTES), *filter(None, pieces)):
+        link.sendall(piece)
+
+
+def _receive(link: socket.socket) -> Any:
+    return unpacked(_read(link, int.from_bytes(_read(link, _LENGTH_BYTES))))
+
+
+def _read(link: socket.socket, size_bytes: int) -> memoryview:
+    rest = whole = room_for(size_bytes)
+    while rest:
+        if not (count := link.recv_into(rest, 0, socket.MSG_WAITALL)):
+            raise EOFError("the hub's child process has ended")
+        rest = rest[count:]
+    return whole
+
+
+def _end_with_the_hub() -> None:
+    os.read(sys.stdin.fileno(), 1)
+    os._exit(0)
+
+
+def _serve(link: socket.socket) -> None:
     for number in (signal.SIGINT, signal.SIGTERM):
         signal.signal(number, signal.SIG_IGN)  # the hub may still need it while it drains
     os.nice(_NICENESS)
+    threading.Thread(target=_end_with_the_hub, daemon=True).start()
     held = None
-    with os.fdopen(sys.stdout.fileno(), "wb") as output, suppress(EOFError, BrokenPipeError):
+    with suppress(EOFError, ConnectionError):
         while True:
-            mode, function, arguments = pickle.load(sys.stdin.buffer)
+            mode, function, arguments = _receive(link)
             result, error = None, None
             try:
                 if mode == "hold":
+                    held = None  # so that there are never two in memory
                     held = function(*arguments)
                 else:
                     result = function(held, *arguments) if mode == "ask" else function(*arguments)
             except Exception as raised:
                 error = raised
-            reply = pickle.dumps((result, error))
-            output.write(len(reply).to_bytes(_LENGTH_BYTES) + reply)
-            output.flush()
+            _send(link, (result, error))
+            del arguments, result  # either may be large
 
 
 if __name__ == "__main__":
-    _serve()
+    _serve(socket.socket(fileno=int(sys.argv[1])))

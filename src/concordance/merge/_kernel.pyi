@@ -32,7 +32,7 @@ def tree(
     """
 
 def questions(tree: Tree, support: NDArray[np.uint16], rank: int, /) -> Questions:
-    """Prepares calibration support of shape (nodes, questions) for `fill`."""
+    """Prepares capped support, not yet scaled to votes, of shape (nodes, questions) for `fill`."""
 
 def fill(questions: Questions, first: int, last: int, /) -> None:
     """Fills a range of the table, without the GIL. Threads may fill separate ranges at once."""

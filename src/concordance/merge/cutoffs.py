@@ -4,7 +4,7 @@ import hashlib
 import math
 from collections.abc import Sequence
 from types import EllipsisType
-from typing import Final
+from typing import Any, Final
 
 import numpy as np
 from numpy.typing import NDArray
@@ -17,7 +17,6 @@ from concordance.merge.slopes import cutoff, fit_slopes, sample_drops
 from concordance.merge.votes import NO_CAP, cap_in_support, scale_of, votes
 from concordance.merge.workers import BuildThreads, side_by_side, usable_cores
 
-# A hub builds while it serves, and more threads than this hold its answers up.
 DEFAULT_THREADS = min(max(usable_cores() // 2, 2), 4)
 CUTOFFS_PER_TASK = 1 << 20
 # In percent of the fitted slope. A bound is tightest where its slope resembles the live support.
@@ -79,16 +78,24 @@ class Cutoffs:
             self.values = np.empty(entries, np.int16)
         hard = np.empty((nodes, 0), np.uint16) if self.exact else _hardest(support, budget, rank)
         sizes = nodes, budget, cap_in_support(cap)
-        self._tree = _kernel.tree(
-            *sizes, base, planes.tobytes(), self.exact, self.values, hard, rank
-        )
+        self._layout = *sizes, base, planes.tobytes(), self.exact, self.values, hard, rank
+        self._tree = _kernel.tree(*self._layout)
         if self.exact and saved is None:
-            _fill(_kernel.questions(self._tree, support, rank), len(self.values), workers)
+            capped = support // np.uint16(self._scale)
+            _fill(_kernel.questions(self._tree, capped, rank), len(self.values), workers)
         self.smallest = math.ceil(_kernel.summarise(self._tree) / self._scale)
         digest = hashlib.sha256(repr((budget, rank, self._order)).encode())
         digest.update(support.data)
         digest.update(self.values.data)
         self.checksum = digest.hexdigest()
+
+    def __getstate__(self) -> dict[str, Any]:
+        return vars(self) | {"_tree": None}
+
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        vars(self).update(state)
+        self._tree = _kernel.tree(*self._layout)
+        _kernel.summarise(self._tree)
 
     def decide(
         self,

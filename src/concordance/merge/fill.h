@@ -3,6 +3,9 @@
  * Every cutoff in a subtree lies between a floor and a ceiling. Only the questions whose sums can
  * fall between the two decide anything there. The walk drops the questions above that band, and
  * drops those below it while lowering the rank, so a block sees a few dozen of the thousands.
+ *
+ * The walk counts in capped support, and scales a cutoff to votes only to store it. Smaller numbers
+ * take fewer steps to select.
  */
 #pragma once
 
@@ -51,9 +54,9 @@ VECTORISED static bool prepare_questions(Questions *all) {
     if (!all->sums || !all->most || !all->taken) return false;
 
     Lanes lanes = {{0}};
-    int32_t least[places(tree)], cost[MAX_NODES], reach = UNIT * tree->budget;
+    int32_t least[places(tree)], cost[MAX_NODES], reach = tree->cap * tree->budget;
     for (size_t j = 0; j < all->questions; j++) {
-        int32_t sum = -tree->base;
+        int32_t sum = -tree->base / tree->scale;
         for (int i = 0; i < tree->nodes; i++) {
             cost[i] = -all->support[i * all->questions + j];
             sum -= cost[i];
@@ -130,7 +133,8 @@ INLINE void fill_block(const Walk *walk, Subtree at, const Band *band, int32_t f
         }
         select_lanes(band, walk->values, cutoffs + lane);
     }
-    memcpy(walk->all->tree->table + from, cutoffs + from - at.entry, (to - from) * sizeof(int16_t));
+    int16_t *restrict table = walk->all->tree->table + at.entry, scale = walk->all->tree->scale;
+    for (size_t l = from - at.entry, end = to - at.entry; l < end; l++) table[l] = cutoffs[l] * scale;
 }
 
 VECTORISED static void fill_subtree(const Walk *walk, Subtree at, Band band) {
@@ -142,7 +146,8 @@ VECTORISED static void fill_subtree(const Walk *walk, Subtree at, Band band) {
         if (from >= to) return;
         narrow(walk, at, &band);
         if (band.floor == band.ceiling) {
-            for (int32_t entry = from; entry < to; entry++) tree->table[entry] = band.floor;
+            int16_t cutoff = band.floor * tree->scale;
+            for (int32_t entry = from; entry < to; entry++) tree->table[entry] = cutoff;
             return;
         }
         if (size_of(tree, at) <= BLOCK) {
@@ -167,7 +172,7 @@ static bool fill_entries(const Questions *all, int32_t first, int32_t last) {
     size_t count = all->questions, stack = (tree->budget + 1) * count;
     Walk walk = {all, first, last, malloc(count * sizeof(int16_t)),
                  aligned_alloc(64, count * WIDTH * sizeof(int16_t))};
-    Band band = {count, all->rank, -UNIT * tree->budget, 0, malloc(stack * sizeof(uint16_t)),
+    Band band = {count, all->rank, -tree->cap * tree->budget, 0, malloc(stack * sizeof(uint16_t)),
                  malloc(stack * sizeof(int16_t))};
     bool allocated = walk.lows && walk.values && band.ids && band.sums;
     if (allocated) {

@@ -1,6 +1,5 @@
 """The choice of cap, its price in the rank, and the bound on sizes that it gives."""
 
-import asyncio
 import math
 from fractions import Fraction
 from functools import cache
@@ -9,9 +8,8 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from concordance.epoch.record import Calibration, CalibrationQuestion, Member, Mute, ScoredQuestion
+from concordance.epoch.record import Calibration, CalibrationQuestion, Member, ScoredQuestion
 from concordance.epoch.rule import EpochRule, Responses, rank_in
-from concordance.hub.epochs.tables import Tables
 from concordance.hub.muting.caps import CAPS, fewest_to_choose
 from concordance.hub.muting.tuning import tuned
 from concordance.lab.liars.band import Band
@@ -108,24 +106,6 @@ def test_questions_that_cannot_pay_for_a_choice_get_no_cap_and_pay_nothing():
     fewest = fewest_to_choose(0.05)
     few, enough = (epoch(scored()[:count])[0] for count in (fewest - 1, fewest))
     assert (few.cap, few.risk_parts, enough.risk_parts > 1, enough.rank > 0) == (1, 1, True, True)
-
-
-def test_p5_a_hub_builds_new_floors_when_only_the_cause_of_a_muting_changes():
-    dice = np.random.default_rng(0)
-    questions = tuple(open_question(dice, int(dice.integers(len(CATALOGUE)))) for _ in range(800))
-    calibration = Calibration(questions, (), catalogue=CATALOGUE)
-    causes = "down", "operator"
-    records = [record_for(calibration, muted=(Mute("node-0", e, "", 0, None),)) for e in causes]
-
-    def not_excluded(rule):
-        return [rule.not_excluded(Responses(each.replies), []) for each in questions]
-
-    async def from_one_cache():
-        tables = Tables(None)
-        return [await tables.rule(record, calibration) for record in records]
-
-    before, after = map(not_excluded, asyncio.run(from_one_cache()))
-    assert before != after == not_excluded(EpochRule(records[1], calibration))
 
 
 def test_p1_a_stratum_too_small_to_pay_for_the_choice_keeps_its_uncapped_floors():

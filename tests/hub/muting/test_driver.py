@@ -36,6 +36,11 @@ class Epochs:
         self.active = None
         self.refusals = list(refusals)
         self.tables_built = 0
+        self.tables = self
+        self.is_replica = True
+
+    async def study(self, function, *epoch):
+        return function(*epoch)
 
     async def rule(self, record, calibration):
         self.tables_built += 1

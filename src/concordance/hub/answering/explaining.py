@@ -17,7 +17,7 @@ from concordance.wire.catalogue import MAX_CONDITIONS
 async def explain(epochs: Epochs, entry: AuditEntry) -> Explanation:
     """Applies the entry's epoch to its recorded replies. Refuses an entry that doesn't fit."""
     record, calibration = await epochs.load(entry.epoch)
-    epoch = PreparedEpoch(record, calibration, await epochs.rule(record, calibration))
+    epoch = PreparedEpoch(record, calibration, await epochs.tables.rule(record, calibration))
     if epoch.summary.digest != entry.epoch_digest:
         raise HubRefusal("conflict", f"this replica's epoch {entry.epoch} has another digest")
     candidates = epoch.panel.choices(entry.candidates)

@@ -1,23 +1,29 @@
 """One calibration from start to end: score, choose, build, report and save."""
 
-import asyncio
 import logging
 import time
 from collections.abc import Callable
+from functools import partial
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from concordance.epoch.codec import calibration_digest
 from concordance.epoch.lengths import questions_for_rank
 from concordance.epoch.record import (
     Calibration,
     EpochRecord,
+    ScoredQuestion,
 )
 from concordance.hub.calibration.pace import usual_highest_per_s
 from concordance.hub.calibration.panel import catalogue_prepared, differs_from, members_of, panel_of
 from concordance.hub.calibration.questions import CalibrationPlan, questions_for
-from concordance.hub.calibration.report import estimated_size, mean_size, outlook_of, report_on
+from concordance.hub.calibration.report import (
+    estimated_size,
+    mean_size,
+    nodes_of,
+    outlook_of,
+    report_on,
+)
 from concordance.hub.calibration.scoring import Scoring
 from concordance.hub.calibration.zero_cutoff import explain_zero_cutoff, may_have_zero_cutoff
 from concordance.hub.config import HubConfig
@@ -75,6 +81,7 @@ class Calibrator:
         self._config = config
         self._orders = orders
         self._epochs = epochs
+        self._tables = epochs.tables
         self._links = links
         self._fanout = fanout
         self.progress: Progress | None = None
@@ -110,13 +117,13 @@ class Calibrator:
         self, request: CalibrationRequest, first: Epoch | None, newest: Epoch | None
     ) -> _Plan:
         previous, stored = newest or (None, None)
-        questions = await asyncio.to_thread(
-            questions_for,
-            request,
-            stored,
-            self._config.alpha,
-            first and first.calibration,
-            stored_was_checked=previous is not None and previous.format_version > 2,
+        asked = asked_at_first = stored and _without_replies(stored)
+        if first is not newest:
+            asked_at_first = first and _without_replies(first.calibration)
+        checked = previous is not None and previous.format_version > 2
+        questions = await self._tables.compute(
+            partial(questions_for, stored_was_checked=checked),
+            *(request, asked, self._config.alpha, asked_at_first),
         )
         panel = self._panel(request, previous, questions)
         cap = _fixed_cap(request, first.record if first else None, previous)
@@ -161,7 +168,7 @@ class Calibrator:
         scoring = Scoring(self._fanout, panel, highest_per_s, progress, abandoned)
         async with catalogue_prepared(self._links, panel):
             calibration = questions.with_replies(await scoring.run(questions.everything))
-            digest = await asyncio.to_thread(calibration_digest, calibration)
+            digest = await self._tables.digest(calibration)
             down = scoring.down_seats(calibration.cutoff)
             scored = Epoch(replace(outline, calibration_digest=digest), calibration)
             report = await self._conclude(plan, scored, down)
@@ -213,24 +220,25 @@ class Calibrator:
     async def _conclude(self, plan: _Plan, scored: Epoch, down: list[int]) -> CalibrationReport:
         """Choose the cap and the muted nodes, save but for a trial, and report."""
         request, calibration, drafts = plan.request, scored.calibration, []
+        study = self._tables.study
 
         async def change(newest: Epoch | None) -> Epoch:
             """Operators' mutings carry over from `newest`, so all that follows depends on it."""
             await self._require_current(plan, newest)
             previous = newest.record if newest else None
-            draft, notes = await asyncio.to_thread(tuned, *scored, down, previous, time.time())
+            draft, notes = await study(tuned, *scored, down, previous, time.time())
             size: float | None
-            if await asyncio.to_thread(_can_be_saved_unbuilt, draft, calibration):
-                size = await asyncio.to_thread(estimated_size, draft, calibration)
+            if await study(_can_be_saved_unbuilt, draft, calibration):
+                size = await study(estimated_size, draft, calibration)
             else:
-                rule = await self._epochs.rule(draft, calibration)
+                rule = await self._tables.rule(draft, calibration)
                 if rule.smallest_cutoff == 0:
-                    notes.append(await asyncio.to_thread(explain_zero_cutoff, draft, calibration))
+                    notes.append(await study(explain_zero_cutoff, draft, calibration))
                     if not (request.force or request.trial):
                         detail = f"{notes[-1]}. --force saves it anyway"
                         raise HubRefusal("calibration_failed", detail)
-                size = await asyncio.to_thread(mean_size, calibration, rule)
-            drafts.append((draft, notes))
+                size = await mean_size(calibration, rule)
+            drafts.append((draft, notes, await study(nodes_of, draft, calibration)))
             return Epoch(replace(draft, usual_size=size or 0), calibration)
 
         outcome = None
@@ -238,18 +246,28 @@ class Calibrator:
             await change(await self._epochs.newest())
         else:
             outcome = await self._epochs.propose(change)
-        draft, notes = drafts[-1]
-        rule = await self._epochs.rule(draft, calibration)
-        report = await asyncio.to_thread(report_on, draft, calibration, rule)
+        draft, notes, nodes = drafts[-1]
+        rule = await self._tables.rule(draft, calibration)
+        report = report_on(draft, calibration, rule, await mean_size(calibration, rule))
+        report.nodes = nodes
         report.notes[:0] = notes
         if outcome is None:
             size = report.expected_set_size
-            report.outlook = await asyncio.to_thread(outlook_of, draft, calibration, size)
+            report.outlook = await study(outlook_of, draft, calibration, size)
         else:
             report.epoch = outcome.record.number
             report.outcome = "acknowledged" if outcome.acknowledged else "saved"
             log.info("epoch %d is %s", report.epoch, report.outcome)
         return report
+
+
+def _without_replies(calibration: Calibration) -> Calibration:
+    """All that a plan reads of it, which is quick to pickle."""
+    parts = {
+        part: tuple([ScoredQuestion(each.asked, ()) for each in getattr(calibration, part)])
+        for part in ("cutoff", "set_aside", "extra")
+    }
+    return replace(calibration, **parts)
 
 
 def _can_be_saved_unbuilt(draft: EpochRecord, calibration: Calibration) -> bool:

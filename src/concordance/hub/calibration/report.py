@@ -10,42 +10,33 @@ from concordance.epoch.rule import EpochRule, questions_for_table, support_for_a
 from concordance.hub.calibration.scoring import answered_shares
 from concordance.hub.muting.caps import Forecast, expected_sizes, fewest_to_choose
 from concordance.hub.muting.tuning import most_muted
+from concordance.hub.waiting import in_turns
 from concordance.merge.errors import OverBudget
 from concordance.merge.rank import fewest_questions
 from concordance.merge.scaling import UNIT
 from concordance.wire.api import CalibrationReport, NodeCalibration, Outlook
 
 _SAMPLE = 500
+_DECISIONS_AT_ONCE = 8
 
 
-def report_on(draft: EpochRecord, calibration: Calibration, rule: EpochRule) -> CalibrationReport:
-    """The report of a trial of this draft. The caller changes its outcome if it is saved."""
-    scored = calibration.cutoff
-    support = support_for_answers(_sample_of(calibration), 1)
-    reasons = {mute.name: mute.detail for mute in draft.muted}
+def report_on(
+    draft: EpochRecord, calibration: Calibration, rule: EpochRule, size: float | None
+) -> CalibrationReport:
+    """The report of a trial of this draft, but for its nodes, which `nodes_of` gives."""
     return CalibrationReport(
         outcome="trial",
         epoch=None,
-        questions=len(scored),
+        questions=len(calibration.cutoff),
         rank=draft.rank,
         budget=draft.budget,
         spare=draft.spare,
         cap=draft.cap,
         exact=rule.exact,
         smallest_cutoff=rule.smallest_cutoff,
-        expected_set_size=mean_size(calibration, rule),
+        expected_set_size=size,
         size_bound=rule.size_bound,
-        nodes=[
-            NodeCalibration(
-                member.name,
-                round(answered, 4),
-                round(float(row.mean()) / UNIT, 4),
-                reasons.get(member.name),
-            )
-            for member, answered, row in zip(
-                draft.members, answered_shares(scored), support, strict=True
-            )
-        ],
+        nodes=[],
         notes=[
             *_notes_on_spare(draft, rule),
             *_notes_on_lengths(draft, calibration),
@@ -54,12 +45,26 @@ def report_on(draft: EpochRecord, calibration: Calibration, rule: EpochRule) -> 
     )
 
 
-def mean_size(calibration: Calibration, rule: EpochRule) -> float | None:
+def nodes_of(draft: EpochRecord, calibration: Calibration) -> list[NodeCalibration]:
+    """How each member did."""
+    support = support_for_answers(_sample_of(calibration), 1).mean(axis=1) / UNIT
+    reasons = {mute.name: mute.detail for mute in draft.muted}
+    rows = zip(draft.members, answered_shares(calibration.cutoff), support.tolist(), strict=True)
+    return [
+        NodeCalibration(member.name, round(answered, 4), round(share, 4), reasons.get(member.name))
+        for member, answered, share in rows
+    ]
+
+
+async def mean_size(calibration: Calibration, rule: EpochRule) -> float | None:
     """Of the sets of some calibration questions, or None if a hub would have refused them all."""
-    sizes = []
-    for each in _sample_of(calibration):
-        with suppress(OverBudget):
-            sizes.append(len(rule.decide(each.replies, calibration.choices(each.asked))))
+
+    def each_size() -> Iterator[int]:
+        for each in _sample_of(calibration):
+            with suppress(OverBudget):
+                yield len(rule.decide(each.replies, calibration.choices(each.asked)))
+
+    sizes = await in_turns(each_size(), _DECISIONS_AT_ONCE)
     return round(fmean(sizes), 2) if sizes else None
 
 

@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from concordance.epoch.codec import decode_calibration, encode_calibration
+from concordance.epoch.codec import Decoding, encode_calibration
 from concordance.epoch.record import (
     READABLE_FORMATS,
     Calibration,
@@ -20,9 +20,11 @@ from concordance.epoch.store import DiskError, calibration_name, record_name
 from concordance.hub.consensus.blobs import Blobs
 from concordance.hub.consensus.peers import Peers
 from concordance.hub.orders.standing import StandingOrders
+from concordance.hub.waiting import in_turns
 
 PRUNED_BEFORE = "pruned-before"  # a switch, whose value is an epoch's number
 _RECORDS_AT_ONCE = 100  # decoding them holds the event loop for about a millisecond
+_QUESTIONS_AT_ONCE = 32
 
 
 class Epoch(NamedTuple):
@@ -30,6 +32,11 @@ class Epoch(NamedTuple):
 
     record: EpochRecord
     calibration: Calibration
+
+
+async def stored_form(calibration: Calibration) -> bytes:
+    """The calibration's bytes, made without holding up any answer."""
+    return await asyncio.to_thread(b"".join, await in_turns(encode_calibration(calibration), 1))
 
 
 class Archive:
@@ -64,7 +71,8 @@ class Archive:
         """Put an epoch on disk. Parts that are already there cost nothing."""
         entry = Entry(record.number, digest(record))
         name = self._calibrations[entry] = calibration_name(record.calibration_digest)
-        await self._blobs.write(name, encode_calibration(calibration))
+        if name not in self._blobs.held:
+            await self._blobs.write(name, [await stored_form(calibration)])
         await self._blobs.write(record_name(entry), [encode_record(record)])
         return entry
 
@@ -82,7 +90,9 @@ class Archive:
         data = await self._blobs.read(self._calibrations[entry], self._peers.linked())
         if data is None:
             return None
-        return Epoch(record, await asyncio.to_thread(decode_calibration, data))
+        decoding = await asyncio.to_thread(Decoding, data)
+        questions = await in_turns(decoding.questions(), _QUESTIONS_AT_ONCE)
+        return Epoch(record, decoding.calibration(questions))
 
     async def fetch(self, entry: Entry, peer: str) -> None:
         """Tries to copy whatever this disk lacks of the epoch from one replica."""

@@ -32,8 +32,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from concordance.epoch import fence
-from concordance.epoch.record import Calibration, EpochRecord, Membership
-from concordance.epoch.rule import EpochRule
+from concordance.epoch.record import EpochRecord, Membership
 from concordance.epoch.state import Entry, entry_of, named_in
 from concordance.epoch.store import DiskError
 from concordance.errors import ConcordanceError
@@ -95,7 +94,7 @@ class Epochs:
 
     def __init__(self, replication: Replication, links: NodeLinks, tables: Tables) -> None:
         self.active: PreparedEpoch | None = None
-        self._tables = tables
+        self.tables = tables
         self._replication = replication
         self._archive = replication.archive
         self.changes = replication.changes
@@ -120,6 +119,11 @@ class Epochs:
                 tasks.create_task(duty())
 
     # Reading.
+
+    @property
+    def is_replica(self) -> bool:
+        """If not, this hub only answers, and proposes nothing."""
+        return self._replication.is_replica
 
     @property
     def voting(self) -> bool:
@@ -154,7 +158,7 @@ class Epochs:
     async def wait_for(self, at_least: int = 0) -> PreparedEpoch:
         """The current epoch, after a short wait if this hub is still switching to it."""
         has_epoch = self.newest_known or self._replication.saved.number or at_least
-        if self._replication.voting and not has_epoch:
+        if self._replication.is_informed and not has_epoch:
             raise HubRefusal("not_calibrated", "no epoch exists yet; run `concordance calibrate`")
         # Without a table the wait would be seconds, and the caller does better at another hub.
         has_table = any(epoch is not self.active for epoch in self._prepared.values())
@@ -194,10 +198,6 @@ class Epochs:
         if number < self._archive.pruned_before:
             raise HubRefusal("not_found", f"the calibration of epoch {number} was pruned")
         raise HubRefusal("not_found", f"no replica within reach has epoch {number}")
-
-    async def rule(self, record: EpochRecord, calibration: Calibration) -> EpochRule:
-        """The rule of any epoch or draft."""
-        return await self._tables.rule(record, calibration)
 
     # Draft, written and saved.
 
@@ -287,7 +287,8 @@ class Epochs:
         outbid = self._replication.saved < written and state.promise.number > written.number
         # Only after a majority of disks were lost. Nodes take no second digest for a number.
         repeated = shown.number == written.number and shown != written
-        return (outbid or repeated) and written in self._loaded and not self._saving.locked()
+        can_finish = self.is_replica and written in self._loaded and not self._saving.locked()
+        return (outbid or repeated) and can_finish
 
     # Prepared.
 
@@ -317,7 +318,7 @@ class Epochs:
             return
         self._loaded[entry] = epoch
         self.changes.notify()
-        prepared = await self._tables.prepare(*epoch)
+        prepared = await self.tables.prepare(*epoch)
         if entry in self._loaded:
             self._prepared[entry] = prepared
             self._replication.report_table(entry.number)
@@ -388,7 +389,7 @@ class Epochs:
             self._end_other_checks()
 
     def _end_other_checks(self) -> None:
-        self._tables.keep_only(epoch.record for epoch in self._in_memory())
+        self.tables.keep_only(epoch.record for epoch in self._in_memory())
 
     async def _acknowledgement(self, record: EpochRecord) -> bool:
         replication = self._replication

@@ -1,75 +1,133 @@
-"""Makes an epoch ready to answer, and is the hub's only cache of cutoff tables."""
+"""Makes an epoch ready to answer, and is the hub's only cache of cutoff tables.
+
+All slow work on a calibration is done in one child process, one piece at a time. The tables of the
+epochs in use are also kept on disk.
+"""
 
 import asyncio
+import hashlib
 import logging
 import time
-from collections.abc import Iterable
-from weakref import WeakValueDictionary
+from collections.abc import Callable, Iterable
+from contextlib import aclosing
+from pickle import PickleBuffer
 
-from msgspec.structs import replace
-
-from concordance.epoch.record import Calibration, EpochRecord, Mute
+from concordance.epoch.record import Calibration, EpochRecord
 from concordance.epoch.rule import EpochRule
+from concordance.hub.consensus.archive import stored_form
+from concordance.hub.epochs.building import Builder, Built, Result, key_of
 from concordance.hub.epochs.prepared import PreparedEpoch
-from concordance.hub.epochs.vocabulary import Vocabulary
+from concordance.hub.epochs.table_files import TableFiles
 from concordance.hub.nodes.drift import DriftCheck
-from concordance.wire.numbering import Numbering
+from concordance.hub.waiting import Changes
+from concordance.hub.worker import Worker
 
 log = logging.getLogger(__name__)
+
+_DISK_CHECK_S = 10.0  # for room that has run short or come back
 
 
 class Tables:
     """Builds one table at a time. Each stays while an epoch uses it, and so does the last built."""
 
-    def __init__(self, drift: DriftCheck) -> None:
+    def __init__(self, drift: DriftCheck, files: TableFiles) -> None:
         self._drift = drift
-        self._rules: WeakValueDictionary[EpochRecord, EpochRule] = WeakValueDictionary()
-        self._vocabularies: WeakValueDictionary[bytes, Vocabulary] = WeakValueDictionary()
-        self._last_built: EpochRule | None = None  # a calibration's, which its epoch will soon want
-        self._building = asyncio.Lock()
+        self._files = files
+        self._in_use: dict[str, Built] = {}
+        self._last: dict[str, Built] = {}  # a draft's, which its epoch will soon want
+        self._changes = Changes()
+        self._worker = Worker()
+        self._working = asyncio.Lock()
+        self._held: bytes | None = None  # the digest of the calibration that the child holds
 
-    async def rule(self, record: EpochRecord, calibration: Calibration) -> EpochRule:
-        """The epoch's rule, from the cache or built in a thread. One is built at a time."""
-        key = _rule_key(record)
-        async with self._building:
-            if (rule := self._rules.get(key)) is None:
-                self._last_built, started_s = None, time.monotonic()
-                rule = await asyncio.to_thread(_built, record, calibration)
-                self._rules[key] = self._last_built = rule
-                log.info("built a cutoff table in %.1f s", time.monotonic() - started_s)
-            return rule
+    async def run(self) -> None:
+        """Keeps the disk in step with the tables in use, until cancelled. Then ends the child."""
+        async with aclosing(self._worker):
+            await self._changes.until(lambda: self._in_use)  # the files may be about to be read
+            problem = None
+            while True:
+                problem = await self._keep_files(problem)
 
     async def prepare(self, record: EpochRecord, calibration: Calibration) -> PreparedEpoch:
         """Builds the rule, and meanwhile checks that the nodes still score as calibrated."""
         # Nodes are checked before the switch, so that none is missing because of it.
-        rule, vocabulary, _ = await asyncio.gather(
-            self.rule(record, calibration),
-            self._vocabulary(record.calibration_digest, calibration),
-            self._drift.include(record, calibration),
+        built, _ = await asyncio.gather(
+            self._built(record, calibration), self._drift.include(record, calibration)
         )
-        lists = (each.asked.candidates for each in calibration.cutoff)
-        numbering = None if calibration.catalogue else await asyncio.to_thread(Numbering, lists)
-        return PreparedEpoch(record, calibration, rule, vocabulary, numbering)
-
-    async def _vocabulary(self, digest: bytes, calibration: Calibration) -> Vocabulary:
-        if (found := self._vocabularies.get(digest)) is None:
-            questions = [each.asked.question for each in calibration.cutoff]
-            found = self._vocabularies[digest] = await asyncio.to_thread(Vocabulary, questions)
-        return found
+        self._in_use[key_of(record)] = built
+        self._changes.notify()
+        return PreparedEpoch(record, calibration, built.rule, built.vocabulary, built.numbering)
 
     def keep_only(self, records: Iterable[EpochRecord]) -> None:
-        """Stop checking nodes against any other epoch."""
+        """Drops any other epoch's table, and stops checking nodes against it."""
+        records = list(records)
         self._drift.keep_only(records)
+        for key in self._in_use.keys() - set(map(key_of, records)):
+            del self._in_use[key]
+        self._changes.notify()
 
+    async def rule(self, record: EpochRecord, calibration: Calibration) -> EpochRule:
+        """The rule of any epoch or draft, from memory, from the disk, or newly built."""
+        return (await self._built(record, calibration)).rule
 
-def _built(record: EpochRecord, calibration: Calibration) -> EpochRule:
-    rule = EpochRule(record, calibration)
-    _ = rule.size_bound  # which takes too long for the event loop
-    return rule
+    async def digest(self, calibration: Calibration) -> bytes:
+        """What a record names a new calibration by. The child then holds it."""
+        async with self._working:
+            return await self._hold(calibration, None)
 
+    async def compute(self, function: Callable[..., Result], *arguments: object) -> Result:
+        """Calls a function in the child, with arguments that are quick to pickle."""
+        async with self._working:
+            if not self._worker.is_running:
+                self._held = None
+            return await self._worker.run(function, *arguments)
 
-def _rule_key(record: EpochRecord) -> EpochRecord:
-    """The record without what is known not to bear on a set. So any new field counts."""
-    muted = sorted((Mute(each.name, each.cause, "", 0, None) for each in record.muted), key=repr)
-    history = {"number": 0, "parent": 0, "earlier": (), "released": ()}
-    return replace(record, muted=tuple(muted), usual_size=0, promised_size=0, **history)
+    async def study(
+        self,
+        function: Callable[..., Result],
+        record: EpochRecord,
+        calibration: Calibration,
+        *rest: object,
+    ) -> Result:
+        """Calls a function of an epoch or draft in the child, which keeps the calibration."""
+        async with self._working:
+            await self._hold(calibration, record.calibration_digest)
+            return await self._worker.ask(Builder.apply, function, record, *rest)
+
+    async def _built(self, record: EpochRecord, calibration: Calibration) -> Built:
+        key = key_of(record)
+        if built := self._in_use.get(key) or self._last.get(key):
+            return built
+        async with self._working:
+            if built := self._in_use.get(key) or self._last.get(key):
+                return built
+            self._last, started_s = {}, time.monotonic()
+            if built := await asyncio.to_thread(self._files.read, key):
+                log.info("read a cutoff table in %.1f s", time.monotonic() - started_s)
+            else:
+                await self._hold(calibration, record.calibration_digest)
+                built = await self._worker.ask(Builder.build, record)
+                log.info("built a cutoff table in %.1f s", time.monotonic() - started_s)
+            self._last = {key: built}
+            return built
+
+    async def _hold(self, calibration: Calibration, digest: bytes | None) -> bytes:
+        if digest is None or digest != self._held or not self._worker.is_running:
+            self._held, stored = None, await stored_form(calibration)
+            if digest is None:
+                digest = (await asyncio.to_thread(hashlib.sha256, stored)).digest()
+            await self._worker.hold(Builder, PickleBuffer(stored))
+            self._held = digest
+        return digest
+
+    async def _keep_files(self, last_problem: str | None) -> str | None:
+        """One round, and the wait for the next. Returns why the tables aren't on disk, if so."""
+        keys, problem = set(self._in_use), None
+        try:
+            tables = {built.key: built for built in self._in_use.values()}
+            await asyncio.to_thread(self._files.keep_only, tables)
+        except OSError as error:
+            if (problem := error.strerror) != last_problem:
+                log.warning("keeping no table on disk, so a restart will be slower: %s", problem)
+        await self._changes.until(lambda: self._in_use.keys() != keys, _DISK_CHECK_S)
+        return problem

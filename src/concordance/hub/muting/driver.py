@@ -23,12 +23,14 @@ from concordance.hub.muting.terms import Mutes
 from concordance.hub.nodes.outcome import Asked, Outcome
 from concordance.hub.orders.standing import StandingOrders
 from concordance.hub.refusal import HubRefusal
+from concordance.hub.waiting import in_turns
 from concordance.hub.worker import Worker
 
 log = logging.getLogger(__name__)
 
 AUTOMATIC_MUTING = "automatic-muting"
 _AFTER_FAILURE_S = 10.0
+_DECISIONS_AT_ONCE = 8
 
 
 class _Closed(NamedTuple):
@@ -123,7 +125,9 @@ class Muting:
                 self._epochs.active.panel.unawaited = frozenset()
         # A hub that is switching epochs holds its peace: its draft would be out of date.
         elif (epoch := self._epochs.current()) and (proposal := await self._consult(epoch, closed)):
-            rule = await self._epochs.rule(proposal.draft, epoch.calibration)
+            if not self._epochs.is_replica:
+                return  # it consults the policy only to learn who stalls
+            rule = await self._epochs.tables.rule(proposal.draft, epoch.calibration)
             if not (record := await asyncio.to_thread(proposal.borne_out, epoch.rule, rule)):
                 log.warning(
                     "not %s, since the real sets or their bound would be too large", proposal.reason
@@ -137,11 +141,11 @@ class Muting:
     async def _consult(self, epoch: PreparedEpoch, closed: list[_Closed]) -> Proposal | None:
         record, lineage = epoch.record, _lineage(epoch.record)
         if self._lineage != lineage:
-            basis = await asyncio.to_thread(Basis.of, record, epoch.calibration)
+            basis = await self._epochs.tables.study(Basis.of, record, epoch.calibration)
             await self._worker.hold(Policy, record, basis)
             self._lineage = lineage
         seen = [_observation(each) for each in closed if each.epoch == record.number]
-        batch = await asyncio.to_thread(lambda: [each.decided_by(epoch.rule) for each in seen])
+        batch = await in_turns((each.decided_by(epoch.rule) for each in seen), _DECISIONS_AT_ONCE)
         cap_holds = epoch.panel.spare > 0 and math.isfinite(epoch.rule.useful_bound)
         proposal = await self._worker.ask(Policy.review, record, batch, time.time(), cap_holds)
         stallers = await self._worker.ask(Policy.not_worth_waiting_for)

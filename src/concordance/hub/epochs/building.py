@@ -1,0 +1,75 @@
+"""What a hub's child process makes from a calibration, and the key that names the result."""
+
+import hashlib
+from collections.abc import Callable
+from functools import cached_property
+from pathlib import Path
+from typing import NamedTuple, TypeVar
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from concordance.epoch.codec import decode_calibration
+from concordance.epoch.record import EpochRecord, Mute
+from concordance.epoch.rule import EpochRule
+from concordance.hub.epochs.vocabulary import Vocabulary
+from concordance.merge.workers import usable_cores
+from concordance.wire.numbering import Numbering
+
+Result = TypeVar("Result")
+
+_MOST_THREADS = 16
+
+
+class Built(NamedTuple):
+    """All that is slow to make of an epoch."""
+
+    key: str  # by the code that built it, which is newer than the hub's after an upgrade in place
+    rule: EpochRule
+    vocabulary: Vocabulary
+    numbering: Numbering | None
+
+
+class Builder:
+    """Holds one calibration in the child, for all the drafts and epochs that share it."""
+
+    def __init__(self, stored: memoryview) -> None:
+        self._calibration = decode_calibration(stored)
+
+    def apply(self, function: Callable[..., Result], record: EpochRecord, *rest: object) -> Result:
+        """Calls a function of a record and its calibration."""
+        return function(record, self._calibration, *rest)
+
+    def build(self, record: EpochRecord) -> Built:
+        """Takes seconds at full size, on every core that nothing else wants."""
+        rule = EpochRule(record, self._calibration, min(usable_cores(), _MOST_THREADS))
+        return Built(key_of(record), rule, *self._words)
+
+    @cached_property
+    def _words(self) -> tuple[Vocabulary, Numbering | None]:
+        asked = [each.asked for each in self._calibration.cutoff]
+        numbering = None if self._calibration.catalogue else Numbering(e.candidates for e in asked)
+        return Vocabulary([each.question for each in asked]), numbering
+
+
+def key_of(record: EpochRecord) -> str:
+    """Covers the code, and the record but for what is known not to bear on a set.
+
+    So any new field counts, and so does any change of method.
+    """
+    muted = sorted((Mute(each.name, each.cause, "", 0, None) for each in record.muted), key=repr)
+    history = {"number": 0, "parent": 0, "earlier": (), "released": ()}
+    bearing = replace(record, muted=tuple(muted), usual_size=0, promised_size=0, **history)
+    return hashlib.sha256(_CODE + msgspec.msgpack.encode(bearing)).hexdigest()
+
+
+def code_digest(package: Path) -> bytes:
+    """Of every module in the folder, with the libraries whose objects a build holds."""
+    digest = hashlib.sha256(f"{np.__version__} {msgspec.__version__}".encode())
+    for path in sorted(path for kind in ("*.py", "*.so") for path in package.rglob(kind)):
+        digest.update(hashlib.sha256(path.read_bytes()).digest())
+    return digest.digest()
+
+
+_CODE = code_digest(Path(__file__).parents[2])  # now, since an upgrade replaces the files
