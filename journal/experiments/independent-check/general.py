@@ -7,7 +7,7 @@ import json
 import math
 import sys
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from pathlib import Path
 
 import checks
@@ -18,6 +18,26 @@ from load import RATE_PER_S
 from rig import HUBS
 
 LIES = ("hide", "flood")
+FEWEST_SETS = 100
+
+
+def muting_fills_no_sets(history, seen):
+    """With as many nodes absent as before it, a hub's muting does not make every set whole."""
+    whole = defaultdict(list)
+    for call in history.answered:
+        answer = call["answer"]
+        if not answer["unfinished"]:
+            is_whole = len(texts(call)) == len(history.conditions)
+            whole[answer["epoch"], len(answer["missing"])].append(is_whole)
+    for (epoch, absent), after in sorted(whole.items()):
+        parent = history.records[epoch]["parent"]
+        if len(after) >= FEWEST_SETS:
+            seen[f"epoch {epoch}, {absent} absent"] = f"{sum(after)} whole of {len(after)}"
+            is_muting = history.chosen_mutes(epoch) and history.muted(epoch) - history.muted(parent)
+            if is_muting and all(after) and not all(whole.get((parent, absent), [False])):
+                yield epoch, absent, len(after)
+
+
 CHECKS = [
     checks.honest_set_is_contained,
     checks.p1_epoch_settings,
@@ -25,6 +45,7 @@ CHECKS = [
     checks.p2_errors_are_explicit,
     checks.p4_order,
     checks.p7_size_bound_holds,
+    muting_fills_no_sets,
     checks.operators_get_the_documented_outcome,
     checks.service_goes_on,
     checks.load_was_on_time,
