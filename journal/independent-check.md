@@ -3,6 +3,7 @@
 The project's own fault tests share their authors' reading of the design. This check was written by
 models that read only the design, the docs and `--help`, and never the source, the tests or the
 `chaos` checker. It uses the command, the HTTP API, the public clients and a test cluster's files.
+The source was read only to diagnose runs 11 to 13, which added `muting_fills_no_sets`.
 
     GENERAL=../shared/make_general_hospital.py JOBS=1 journal/experiments/independent-check/run.sh FOLDER [SEED [MODE...]]
 
@@ -10,12 +11,12 @@ That installs the current commit and version 0.2.0 under `FOLDER`, records a run
 The modes are `open`, `lists`, `general`, `upgrade-open` and `upgrade-lists`. It exits with 1 if any check fails.
 It needs Linux, a C compiler and curl. `check.py RUN` checks a saved record again.
 
-`JOBS` modes run at once, and each needs about 12 cores and 15 GB. With four at once on 32 cores, calibrations ran
-past the check's limit of 60 s. Alone, `open` should take about 20 minutes, `lists` about the same, and the others 7 to 12.
-Those are estimates from lighter and from overloaded runs.
+`JOBS` modes run at once, and each needs about 13 cores and 15 GB. With four at once on 32 cores, calibrations ran
+past the check's limit of 60 s. On 18 cores of their own, `open` took 25 minutes, `lists` 20 and `general` 6.
 
-**No run broke P1, P3 to P7 or the guarantee for orders, or answered with 9 nodes missing.** The check found three faults in
-this version. **No full `open`, `lists` or upgrade run has yet passed on it**: see [the runs](#runs).
+**No run broke P1, P3 to P7 or the guarantee for orders, or answered with 9 nodes missing.** On `6438e90`, `lists` passed all
+35 checks, and `open` 36 of 37. `general` kept its coverage, but **a muting filled every set that had 3 nodes absent**.
+No full upgrade run has passed on this version. See [the runs](#runs).
 
 ## Method
 
@@ -36,8 +37,7 @@ Three more questions a second hold an identifier, a quarter of them in their lis
 A ledger records when each fault was certainly in force, so no check rests on the hub's own account.
 
 In the `open` mode a quarter of the questions bring a list as a filter. A tenth are about rare
-conditions, and calibrations have 250 extra rare cases. In the `lists` mode each hub has two fronts,
-which this load would not start by itself.
+conditions, and calibrations have 250 extra rare cases.
 
 | Faults on | Episodes, in `episodes.py` |
 |---|---|
@@ -81,6 +81,8 @@ The checks below then run on the whole record, old epochs and new.
 The `general` mode uses the same cluster, relays, load and stalls on `make_general_hospital.py`'s workload, at 50,000 notes
 a hospital and with no list. Eight nodes lie through a calibration on all 10,000 cases, and then on the 20,000 held-out
 questions. Each question counts once, and a refusal counts as a miss. Nine of the checks below run on that record.
+So does `muting_fills_no_sets`, which fails if every set with some number of nodes absent is the whole catalogue after a
+muting, and was not before it.
 
 ## The promises and their checks
 
@@ -137,15 +139,20 @@ every one, and it fails if it had nothing to look at.
 - **Narrow races.** A few dozen faults in a run can't stand in for the model checker.
 - Lists of several lengths, the strict rule, five hubs, changes of members or budget, moving a hub,
   pruning under load, and sizes past the table.
-- Fronts that start, stop or shed load, or that die while their hub lives.
 - Clock shifts, full or damaged disks, HTTPS, expiry of certificates and tokens, and the HTTP limits.
 - How cases are counted and which are refused, how the cap is chosen, and how tokens share the nodes' time.
 - The privacy floor's rules, indexing, how notes are read, alerts, metrics and the clinician's page.
-- Waits, when hubs mute, and every figure in docs/results.md.
+- Waits, when hubs mute or release, and every figure in docs/results.md.
+- That a muting adds at most 4% to sets unless it ends a stall, and that it never takes the smallest cutoff to zero, outside `general`.
+- That questions are answered throughout a calibration. In runs 11 and 13, the library answered every one during those that had to succeed.
+- That a kill loses only about 0.1 s of summaries. The check allows 1 s. In runs 11 and 13, 30 of 36 losses were within 0.13 s, and the longest was 0.57 s.
+- That racing calibrations keep each other's `--add` and settings, and how long a calibration may take.
+- Spot checks, the 90 days for which summaries are kept, and how the client chooses a hub.
 
 ## Runs
 
-These ran on a 32-core VM, three or four at once, at a load of 50 to 70. The seed was 2711, and 7 for the trials, which asked
+Runs 1 to 10 ran on a 32-core VM, three or four at once, at a load of 50 to 70. Runs 11 to 13 had 18 of its cores to themselves,
+and were recorded one at a time. The checker of run 11 shared them with most of run 12. The seed was 2711, and 7 for the trials, which asked
 60 questions a second. A commit is the product's.
 
 | Run | Mode | Commit | Result |
@@ -158,31 +165,69 @@ These ran on a 32-core VM, three or four at once, at a load of 50 to 70. The see
 | 4 | `lists` | `0c768f8` | Its load ran to the end, but it was not checked. |
 | 5 to 9 | `general` | `fbe125b`, `dc7c54e` | **The hub hung up on `calibrate`** each time. The last of them also sent its load 3.4 s late, and had a **muting that filled every set**. |
 | 10 | `general` | `c8e7267` | All passed |
+| 11 | `open` | `6438e90` | 36 of 37 passed. **`operators_get_the_documented_outcome` failed**, on [a slow calibration](#slow-calibrations). |
+| 12 | `general` | `6438e90` | All 9 passed. **`muting_fills_no_sets`, which was written afterwards, fails** on its record. |
+| 13 | `lists` | `6438e90` | All 35 passed |
 
 In run 3, four calibrations that must succeed took over 60 s. One of them kept a hub paused for longer than callers wait,
-which failed `p2_errors_are_explicit`. Two windows had 803 of 932 and 134 of 138 questions answered. The machine's load
-is the likely cause of these, but no quiet run has shown that. The other two failures were the identifier below, and a fault of the check.
+which failed `p2_errors_are_explicit`. Two windows had 803 of 932 and 134 of 138 questions answered. The other two failures were
+the identifier below, and a fault of the check. None of the five came back in run 11, where those calibrations took 15 to 29 s.
 
-### The general hospitals, in run 10
+| | Run 11, open | Run 13, lists |
+|---|---|---|
+| Questions; answers | 271,465; 224,984 | 248,438; 205,152 |
+| Epochs | 21 | 20 |
+| Coverage within the budget, under each lie | 98.1–99.8% | 98.1–99.9% |
+| Coverage past it but within the spare places, under each lie | 98.1–98.8% | 98.2–99.1% |
+| Sets that contained the honest nodes' own | 22,107 | 19,876 |
+| Questions with 9 or more nodes silent, and how many got a set | 13,244; 0 | 13,468; 0 |
+| Tries of a revoked token, and how many got in | 17,312; 0 | 16,087; 0 |
+| Recomputations by replicas, all agreeing | 1,695 | 1,650 |
+| Library questions answered where service is promised | 8,546 of 8,546 | 8,461 of 8,461 |
+| Slowest recovery after the faults ended | 14.2 s | 15.3 s |
+| Send lag at p99 | 53 ms | 65 ms |
+| Forgeries caught | All | All |
+
+### Slow calibrations
+
+Under the mixed liars, run 11's four calibrations took 56 s, 42 s, and twice over 60 s. Two in run 13 also took over 60 s. The
+reports that came said that a liar fell behind, and that the rate dropped to about 70 or 110 a second. The docs let one
+node lower it to 25, at which 1,450 cases take 58 s before any table is built. Those four calibrations may end in any way.
+
+But the rig hung up on the last at 60 s, and asked the same hub for another 5 s later. That one had to succeed, and got
+409, `this hub is already running a calibration`. A hub runs a calibration to its end once the scoring is over, which the
+docs don't say. The rig was wrong to take it for ended. Recovery now also needs every hub to be done calibrating, within
+the same 30 s. No full run has used that change.
+
+### The general hospitals
 
 The chosen cap was 1, which is none, and `size_bound` was all 1,000 conditions. With no liars, the expected size was 165.
 
-| Liars | Coverage of answers, with its 95% interval | Of the 20,000 asked | Mean size |
-|---|---|---|---|
-| `hide` | 96.25% (95.98 to 96.51) of 19,991 | 96.21% | 159 |
-| `flood` | 97.86% (97.64 to 98.05) of 19,506 | 95.44% | 685 |
+| Run | Liars | Coverage of answers, with its 95% interval | Of the 20,000 asked | Mean size |
+|---|---|---|---|---|
+| 10 | `hide` | 96.25% (95.98 to 96.51) of 19,991 | 96.21% | 159 |
+| 10 | `flood` | 97.86% (97.64 to 98.05) of 19,506 | 95.44% | 685 |
+| 12 | `hide` | 96.23% (95.96 to 96.49) of 20,000 | 96.23% | 154 |
+| 12 | `flood` | 97.79% (97.58 to 97.99) of 19,766 | 96.65% | 655 |
 
-Under the flood, the hubs muted one liar for being slow. That took sets from 537 to 722.
+Under the flood, the hubs muted one liar for being slow. That took sets from 537 to 722 in run 10, and from 518 to 705 in
+run 12. Run 12's 234 refusals were all `overloaded`, to plain HTTP, from a hub that was building a table for a muting.
 
 ### Faults in the product
 
 - **An open epoch repeated an identifier in the caller's list**, as a name that is not in the catalogue. `201af5f` fixed it.
-  No run has checked that fix.
+  Run 11 refused 2,260 identifiers, about a quarter of them in lists, and repeated none.
 - **A hub closed the connection of a running `calibrate`.** Eight liars each fetched the new calibration, of 67 MB, with the
   admin token. That token's connections passed 256 MiB, and the least recently used one was closed. The first guess was the
   hub's standing still for 7 s, which was real, and which `dc7c54e` cut to 1 s. Downloads alone then showed it on 7 nodes. `c8e7267` fixed it.
+  On `6438e90` with 7 nodes, `calibrate` outlasted 60 unread downloads of 16 MB. With that commit reverted, the hub hung up.
 - **A muting filled every set.** Eight flooding liars were slow, and were muted for stalling. Sets went from 541 to all 1,000
-  conditions, even with nobody missing. No run has checked a fix.
+  conditions, even with nobody missing. `37552e8` fixed that case, and in run 12 the hubs refused to mute 2, 5 and 7 liars.
+- **A muting filled every set that had 3 nodes absent**, in run 12. Muting one liar took the rank from 430 to 387, and the smallest
+  cutoff from 12 to 8. But the smallest floor with 3 absent went from 10 to 0, and `6438e90` looks only at the cutoff. Before,
+  none of 1,662 such sets was whole, and their mean was 483. Afterwards all 5,972 were. With fewer absent, sets stayed near 490.
+  Coverage and `size_bound` can't show this, so all nine checks passed.
+- **A killed hub's worker left a `BrokenPipeError` traceback** in the log, three times in run 11. It did no other harm.
 
 ### Faults in the check
 

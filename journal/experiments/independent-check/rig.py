@@ -420,13 +420,16 @@ class Rig:
             time.sleep(seconds)
 
     def settle(self, calibrated=True):
-        """Wait until every hub votes, in one epoch, and has counted every honest node."""
+        """Wait until every hub votes, in one epoch, and has counted every honest node.
+
+        A calibration that outlasted its caller must have ended too.
+        """
         since, settled = now(), False
         waiting = {(hub, name) for hub in HUBS for name in self.honest if calibrated}
         while not settled and now() < since + SETTLE_LIMIT_S:
             time.sleep(0.2)
             views = [self.json(hub, "/v1/status", timeout_s=2)[1] for hub in HUBS]
-            if all(view.get("voting") for view in views):
+            if all(view.get("voting") and not view["calibrating"] for view in views):
                 waiting -= {
                     (view["hub"], node["name"])
                     for view in views
