@@ -89,7 +89,7 @@ class WatchedHub:
             self._unblock()
             raise
         self._replies += 1
-        self._silent_since_s = None
+        self._silent_since_s, self._not_sent = None, ("", 0.0)
         self._unblock()
         return reply
 

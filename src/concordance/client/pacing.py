@@ -12,7 +12,9 @@ from collections import deque
 
 from concordance.wire.api import STATUSES
 
-KEEP_ALIVE_S = 15
+# Under the 5 s after which many servers close an idle connection. It also bounds how long probes
+# can keep picking connections that a firewall has forgotten.
+KEEP_ALIVE_S = 4
 FIRST_CONNECTIONS = 24
 NEW_CONNECTION_EVERY_S = 0.015
 PAUSE_AFTER_OVERLOAD_S = 1.0
