@@ -9,6 +9,7 @@ import math
 import time
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, field
+from typing import Any
 
 import msgspec
 
@@ -30,7 +31,7 @@ from concordance.hub.nodes.inflight import Stay
 from concordance.hub.nodes.links import Link, NodeLinks
 from concordance.hub.nodes.outcome import Outcome, Panel
 from concordance.hub.nodes.receipt_timers import ReceiptTimers
-from concordance.wire.messages import Decline, FromNode, Probe, Question, Questions, Receipt, Reply
+from concordance.wire.messages import Decline, Probe, Question, Questions, Receipt, Reply
 
 _MAX_BATCH_BYTES = 512 << 10
 _LAST_READ_S = 0.001  # when a timer passes, the loop gets this long to read what has arrived
@@ -123,24 +124,16 @@ class Fanout:
         if not flight.batch.is_over:
             self._timers.ask(flight.links.keys() - flight.batch.panel.muted, flight.batch.number)
 
-    def _take(self, name: str, messages: list[FromNode]) -> None:
+    def _take(self, name: str, messages: Iterable[Any]) -> None:
         now_s, flight_of = time.monotonic(), self._by_question.get
-        responses: list[Reply | Decline] = []
-        flight = None  # of those responses
-        for message in messages:
-            if type(message) is Reply or type(message) is Decline:
-                if (own := flight_of(message.id)) is not flight:
+        for kind, alike in itertools.groupby(messages, type):
+            if kind is Receipt:
+                for receipt in alike:
+                    self._take_receipt(name, receipt, now_s)
+            elif kind is Reply or kind is Decline:
+                for flight, responses in itertools.groupby(alike, lambda each: flight_of(each.id)):
                     if flight:
                         self._handle(flight, Responded(name, responses), now_s)
-                    flight, responses = own, []
-                responses.append(message)
-            elif type(message) is Receipt:
-                if flight:
-                    self._handle(flight, Responded(name, responses), now_s)
-                    flight = None
-                self._take_receipt(name, message, now_s)
-        if flight:
-            self._handle(flight, Responded(name, responses), now_s)
 
     def _take_receipt(self, name: str, receipt: Receipt, now_s: float) -> None:
         flight = self._by_number.get(receipt.number)
