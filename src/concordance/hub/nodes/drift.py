@@ -12,6 +12,7 @@ import time
 from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
+from itertools import islice
 
 import msgspec
 import numpy as np
@@ -165,15 +166,11 @@ class DriftCheck:
         An older calibration may hold identifiers, and those are not sent again.
         """
         drawn = self._random.sample(subject.questions, min(_DRAWS, len(subject.questions)))
-        answered = [
-            each
-            for each in drawn
-            if each.replies[seat] is not None
-            and not identifiers_in(each.asked.question, each.asked.candidates)
-        ]
+        answered = [each for each in drawn if each.replies[seat] is not None]
         answered.sort(key=lambda each: not any(each.replies[seat] or b""))
+        clean = (e for e in answered if not identifiers_in(e.asked.question, e.asked.candidates))
         failed = subject.failed.get(subject.record.members[seat].name)
-        return [failed, *answered[: _PROBES - 1]] if failed else answered[:_PROBES]
+        return [failed, *islice(clean, _PROBES - 1)] if failed else list(islice(clean, _PROBES))
 
 
 def differs(reply: bytes, recorded: bytes, probe: ScoredQuestion) -> bool:
