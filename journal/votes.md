@@ -121,6 +121,11 @@ is paused. The hub gives up on such a node within some 25 ms, so the price now f
 in 100 unfinished, the simulated node is muted at the old price and not at the new. Simulated liars always wait out the deadline,
 so their figures stand.
 
+**A muting filled every set, twice.** With no useful bound, muting flooders that also stalled took the smallest cutoff to zero, and
+a rule was added against that. The next independent run then muted one liar, which took the smallest cutoffs from 12 and 10 to 8 and 0,
+with nobody and with three absent. All 5,972 sets with three absent held the whole catalogue, and the mean rose from 518 to 705. The
+replay let it pass, since ending a stall may cost 2.5 times the size. The rule now covers every number of absent nodes.
+
 **A refused muting still costs a table.** The policy could propose again every 30 s, for as long as a flood that may not be
 muted went on. It now rests, where the cap holds. We looked because one simulated honest hour, on the synthetic set with no list,
 took far longer than the others. That run was still slow after the change, so this was not its cause, and we haven't found it.

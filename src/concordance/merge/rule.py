@@ -118,6 +118,8 @@ class Rule:
         plain, *deeper = self._by_spare_used
         self.smallest_cutoff = plain.smallest
         self.smallest_with_spare = self._by_spare_used[-1].smallest
+        zeros = (used for used, each in enumerate(self._by_spare_used) if each.smallest == 0)
+        self.absences_that_fill = min(zeros, default=self._members)  # every set, from so many on
         self.exact = plain.exact  # whether every set is exact while no node is absent
         checksums = "".join(each.checksum for each in self._by_spare_used)
         self.checksum = hashlib.sha256(checksums.encode()).hexdigest() if deeper else checksums

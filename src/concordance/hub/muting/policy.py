@@ -68,7 +68,7 @@ class Proposal:
         An estimate can miss a group with a low cutoff, and one is enough to fill every set. And
         if the muted nodes are honest, the liars gain by the votes that are lost.
         """
-        fills_every_set = after.smallest_cutoff == 0 < before.smallest_cutoff
+        fills_every_set = after.table.absences_that_fill < before.table.absences_that_fill
         if fills_every_set or after.useful_bound > before.useful_bound:
             return None
 
