@@ -6,7 +6,13 @@ groups:
         expr: concordance_alert{kind="coverage_low"} == 1
         labels: {severity: page}
         annotations:
-          summary: Spot checks miss too often. Too many nodes may lie, or the questions have changed.
+          summary: Sets miss too often, on spot checks or on confirmed diagnoses.
+
+      - alert: ConcordanceQuestionsUnusual
+        expr: concordance_alert{kind="questions_unusual"} == 1
+        labels: {severity: page}
+        annotations:
+          summary: Many live questions are worded unlike the labelled ones, so sets may miss too often.
 
       - alert: ConcordanceRefusing
         expr: sum by (code) (rate(concordance_refusals_total{code=~"too_many_missing|epoch_not_ready|overloaded"}[2m])) > 0

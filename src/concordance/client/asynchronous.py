@@ -7,6 +7,7 @@ import time
 import weakref
 from collections.abc import Awaitable, Callable, Iterable, Mapping
 from contextlib import suppress
+from dataclasses import replace
 from typing import TYPE_CHECKING, Self, TypeVar
 from urllib.parse import urlencode
 
@@ -16,6 +17,7 @@ from concordance.client.epoch_queue import EpochQueue
 from concordance.client.errors import (
     ConnectionBroke,
     EpochNotReady,
+    Forbidden,
     NotFound,
     NotSaved,
     Refusal,
@@ -118,6 +120,29 @@ class AsyncClient:
         body = await self._hubs.any(request, 1 + 2 * self._slowest_answer_s, _MOST_UNREADY_HUBS)
         self._slowest_answer_s = max(time.monotonic() - started_s, 0.98 * self._slowest_answer_s)
         return _decode(body, api.Answer)
+
+    async def confirm(self, answer_id: str, question: str, answer: str) -> api.Confirmed:
+        """Says what the diagnosis turned out to be, or corrects that. It needs the exact question.
+
+        It returns once a majority of hubs have saved it. Use the token that asked.
+        """
+        body = _encode(api.ConfirmationRequest(answer_id, question, answer))
+        request = Request("POST", "/v1/confirmations", self._any_token, body)
+        return await self._as_asker(request, api.Confirmed)
+
+    async def erase_confirmation(self, answer_id: str) -> api.Done:
+        """Erases the question and its diagnosis from every hub. It can't be confirmed again."""
+        request = Request("DELETE", f"/v1/confirmations/{_segment(answer_id)}", self._any_token)
+        return await self._as_asker(request, api.Done)
+
+    async def _as_asker(self, request: Request, kind: type[Body]) -> Body:
+        """If the profile's token is not the one that asked, its admin token stands in."""
+        try:
+            return _decode(await self._hubs.any(request), kind)
+        except Forbidden:
+            if self.profile.admin_token in (None, request.token):
+                raise
+        return _decode(await self._hubs.any(replace(request, token=self._admin_token)), kind)
 
     async def status(self) -> api.Status:
         """One hub's view."""

@@ -124,6 +124,8 @@ class Client:
             if answer.epoch >= self.highest_epoch:
                 return answer
 
+    confirm = _blocking(AsyncClient.confirm)
+    erase_confirmation = _blocking(AsyncClient.erase_confirmation)
     status = _blocking(AsyncClient.status)
     statuses = _blocking(AsyncClient.statuses)
     default_candidates = _blocking(AsyncClient.default_candidates)

@@ -12,8 +12,9 @@ import msgspec
 from concordance.wire.catalogue import Catalogue
 
 FORMAT_VERSION = 3
+FORMAT_WITH_CONFIRMED = 4
 CALIBRATION_FORMAT_VERSION = 2
-_FIELDS_BY_FORMAT = {1: 14, 2: 18, 3: 21}
+_FIELDS_BY_FORMAT = {1: 14, 2: 18, 3: 21, 4: 22}
 READABLE_FORMATS = tuple(_FIELDS_BY_FORMAT)
 
 
@@ -88,6 +89,16 @@ class Membership(msgspec.Struct, frozen=True):
     last_epoch: int
 
 
+class ConfirmedCases(msgspec.Struct, frozen=True):
+    """The period whose sampled answers a calibration took, and what became of them."""
+
+    since_ms: int  # Unix time
+    until_ms: int  # itself left out
+    arrive_regardless: bool  # the operator stated that diagnoses do, whatever the set said
+    cases: int = 0  # the first of the cutoff questions
+    unconfirmed: int = 0  # each lowers every rank by one. There are none to pay for if so stated.
+
+
 class EpochRecord(msgspec.Struct, frozen=True, kw_only=True):
     """The members and settings of one epoch. One that only changes a muting keeps its format."""
 
@@ -115,6 +126,8 @@ class EpochRecord(msgspec.Struct, frozen=True, kw_only=True):
     cap: float = 1.0  # as a share of a node's unit
     cap_is_fixed: bool = False  # by the operator, and not chosen from the scores
     risk_parts: int = 1  # a chosen cap has only one of so many parts of the risk
+    # From format 4, which only an epoch with confirmed cases has.
+    confirmed: ConfirmedCases | None = None
 
 
 def encode_record(record: EpochRecord) -> bytes:

@@ -44,13 +44,18 @@ def questions_for_table(record: EpochRecord, calibration: Calibration) -> int:
 def rank_in(record: EpochRecord, questions: int, muted: int | None = None) -> int:
     """The rank that pays for the record's cap and muting, or 0 if the questions are too few.
 
-    Nodes that were down at calibration cost nothing, since no score or liar chose them.
+    Nodes that were down at calibration cost nothing, since no score or liar chose them. Each
+    unconfirmed answer is a question too, and is taken to have scored below all the others.
     """
     if questions < fewest_questions(record.alpha):
         return 0
     muted = sum(mute.cause != "down" for mute in record.muted) if muted is None else muted
     sizes = {"nodes": len(record.members), "budget": record.budget, "muted": muted}
-    return paid_rank(questions, record.alpha, power=record.power, parts=record.risk_parts, **sizes)
+    unconfirmed = record.confirmed.unconfirmed if record.confirmed else 0
+    paid = paid_rank(
+        questions + unconfirmed, record.alpha, power=record.power, parts=record.risk_parts, **sizes
+    )
+    return max(paid - unconfirmed, 0)
 
 
 def support_for_answers(questions: Sequence[ScoredQuestion], power: int) -> NDArray[np.uint16]:
@@ -215,7 +220,7 @@ class EpochRule:
     def _floors(self, support: NDArray[np.uint16]) -> Rule | None:
         """Certified floors from these questions alone, or None if they are too few."""
         record = self._record
-        if not rank_in(record, support.shape[1], muted=0):  # they can't pay for the choice of cap
+        if support.shape[1] < fewest_questions(record.alpha, record.risk_parts):  # to choose a cap
             record = replace(record, cap=NO_CAP, risk_parts=1)
         rank = rank_in(record, support.shape[1])
         return self._rule(record, support, rank, table=False) if rank else None

@@ -14,7 +14,9 @@ from concordance.hub.access import Access
 from concordance.hub.answering.answerer import Answerer
 from concordance.hub.answering.audit import Audit
 from concordance.hub.answering.audit_upgrade import summarise_old_entries
+from concordance.hub.answering.confirmations import ConfirmationStore
 from concordance.hub.answering.list_lengths import ListLengths
+from concordance.hub.answering.live_watch import LiveWatch
 from concordance.hub.answering.spot_checks import SpotChecks
 from concordance.hub.calibration.calibrator import Calibrator
 from concordance.hub.config import HubConfig
@@ -82,6 +84,7 @@ class Hub:
         epochs = Epochs(replication, links, tables)
         access = Access(orders, tokens, pins, OrderExchange(orders, peers), peers, epochs)
         audit = Audit(config.audit, secret, config.data_dir, peers) if config.audit else None
+        confirmations = ConfirmationStore(config.data_dir, peers)
         list_lengths = ListLengths()
         muting = Muting(epochs, orders, config.automatic_muting)
         observers = list_lengths.observe, muting.observe
@@ -104,11 +107,13 @@ class Hub:
             links=links,
             epochs=epochs,
             audit=audit,
+            confirmations=confirmations,
+            live_watch=LiveWatch(confirmations.sample if audit else None),
             answerer=answerer,
             list_lengths=list_lengths,
             spot_checks=spot_checks,
             muting=muting,
-            calibrator=Calibrator(config, orders, epochs, links, fanout),
+            calibrator=Calibrator(config, orders, epochs, links, fanout, confirmations),
         )
         routes, is_plain = Routes(self.services), is_loopback(config.http_listen)
         self.server = Server(
@@ -121,6 +126,7 @@ class Hub:
             epochs.run,
             tables.run,
             access.run,
+            confirmations.run,
             drift.run,
             muting.run,
             partial(follow_addresses, orders, addresses, peers.admit),
@@ -179,7 +185,7 @@ def _lag(hub: Services) -> str | None:
     if not hub.peers.reach_majority:
         return f"it could not reach {', '.join(hub.peers.away())}"
     audit_lag = hub.audit.exchange.lag if hub.audit else None
-    return hub.epochs.problem or hub.access.problem or audit_lag
+    return hub.epochs.problem or hub.access.problem or hub.confirmations.problem or audit_lag
 
 
 async def _follow_certificates(credentials: Credentials, https: HttpsCertificate) -> None:

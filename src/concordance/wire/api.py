@@ -146,10 +146,40 @@ class Answer(Struct, omit_defaults=True):
     liars_tolerated: int | None = None  # among the nodes counted. None only from a 0.1.0 hub.
     # Its words are unlike the calibration's. That changes nothing in the set.
     unusual: bool = field(default_factory=_always_sent_false)
+    # It was drawn at random, and the hubs want its diagnosis confirmed.
+    sampled: bool = field(default_factory=_always_sent_false)
 
     def holds(self, candidate: str) -> bool:
         """Whether the set has a candidate with this text or id."""
         return any(candidate in (kept.text, kept.id) for kept in self.answers)
+
+
+class ConfirmationRequest(Struct, forbid_unknown_fields=True):
+    """POST /v1/confirmations. Hubs keep no question's text, so the caller sends it again."""
+
+    answer_id: Annotated[str, Meta(max_length=200)]
+    question: QuestionText  # exactly as it was asked
+    answer: CandidateText  # the diagnosis: with a catalogue, a condition's id or text
+
+
+class Confirmed(Struct):
+    """The reply to POST /v1/confirmations, once it is on a majority of hub disks."""
+
+    answer_id: str
+    answer: Candidate  # as the hub understood it
+    covered: bool  # whether the set held it
+    sampled: bool  # only then does it count, and is the question kept
+
+
+class LiveCoverage(Struct):
+    """How often sets held the confirmed diagnosis, among the newest sampled answers."""
+
+    share: float  # of those that were confirmed, which people may have picked
+    low: float  # a 95% interval, whose ends take every unconfirmed answer as missed, and as covered
+    high: float
+    confirmed: int
+    sampled: int
+    repeats: int  # of the confirmed: their caller had just asked the same question
 
 
 class LabelledQuestion(Struct, omit_defaults=True):
@@ -159,6 +189,17 @@ class LabelledQuestion(Struct, omit_defaults=True):
     answer: CandidateText  # with a catalogue, a condition's id or text
     candidates: CandidateTexts | None = None  # None: the default list. A catalogue overrides it.
     group: str | None = None
+
+
+class ConfirmedRequest(Struct, forbid_unknown_fields=True, omit_defaults=True):
+    """Which sampled answers join a calibration's questions."""
+
+    until_ms: Annotated[int, Meta(ge=0, le=LAST_MS)] = LAST_MS  # Unix time, and at most now
+    # The most cases in all, counting every sampled answer. Those from files are dropped first.
+    newest: Annotated[int, Meta(ge=1, le=MAX_CALIBRATION_QUESTIONS)] | None = None
+    # The operator's word that a diagnosis arrives, or not, whatever the set said. Without it,
+    # each unconfirmed answer lowers the rank by one.
+    arrive_regardless: bool = False
 
 
 class CalibrationRequest(Struct, forbid_unknown_fields=True, omit_defaults=True):
@@ -179,6 +220,7 @@ class CalibrationRequest(Struct, forbid_unknown_fields=True, omit_defaults=True)
     extra_questions: (
         Annotated[list[LabelledQuestion], Meta(max_length=MAX_CALIBRATION_QUESTIONS)] | None
     ) = None
+    confirmed: ConfirmedRequest | None = None  # None: the stored period, while its questions stay
     budget: Annotated[int, Meta(ge=0)] | None = None
     deadline_ms: DeadlineMs | None = None
     strict: bool | None = None
@@ -315,6 +357,7 @@ class Status(Struct, kw_only=True):
     nodes: list[NodeStatus]
     alerts: list[str]
     disk_free_bytes: int | None = None  # under `data_dir`
+    live_coverage: LiveCoverage | None = None  # None: no sampled answer is confirmed
     unrecorded_answers: int = 0  # that the audit record lost since this hub began
     to_do: list[str] = []  # the steps that are left after an upgrade
     answering_only: bool = False  # such a hub never votes
@@ -330,6 +373,7 @@ class Done(Struct, omit_defaults=True):
     PUT and DELETE  /v1/members/{name}
     PUT             /v1/revocations/{serial}   (a certificate's serial number, in hexadecimal)
     DELETE          /v1/tokens/{name}
+    DELETE          /v1/confirmations/{answer_id}
     """
 
     message: str
@@ -403,6 +447,8 @@ class AuditSummary(Struct):
     question_hash: str
     answers: list[Candidate]  # in the order served, with the catalogue's ids
     not_excluded: list[Candidate] | None  # None: the hub that answered kept only their number
+    sampled: bool = False
+    diagnosis: Candidate | None = None  # as confirmed
 
 
 class AuditQuery(Struct, forbid_unknown_fields=True):

@@ -17,6 +17,7 @@ MAX_HUB_FRAME_BYTES = 4 << 20
 MAX_FINGERPRINTS = 16
 MAX_PREPARATIONS = 16
 CATALOGUE_PIECE_BYTES = 256 << 10
+HIGHEST_VERSION = 1 << 62  # of an order
 # Questions whose replies make no answer need no fence. Calibration questions carry this in place
 # of an epoch, and a replay of epoch n's calibration carries -n.
 CALIBRATION = 0
@@ -168,7 +169,7 @@ class AuditBlocks(Message, tag=25):
 class Order(Struct, frozen=True, array_like=True):
     """A standing order. Of two for the same key, the higher version wins."""
 
-    version: Annotated[int, Meta(ge=0, le=1 << 62)]
+    version: Annotated[int, Meta(ge=0, le=HIGHEST_VERSION)]
     value: str | None  # None: withdrawn
 
 
@@ -190,6 +191,10 @@ class Orders(Message, tag=7):
 
     entries: dict[str, Order]
     report: OrdersReport
+
+
+class Confirmations(Orders, tag=26):
+    """Hub to hub, from version 0.3.0: likewise, for sampled answers and confirmed diagnoses."""
 
 
 class OrdersPin(Message, tag=12):
@@ -265,4 +270,4 @@ ToNode = (
     Heartbeat | Announcement | Questions | NumberedTexts | CataloguesWanted | CataloguePiece | Probe
 )
 FromNode = Heartbeat | Standing | Reply | Decline | CataloguePull | Receipt | OrdersPin
-BetweenHubs = Heartbeat | Consensus | Orders | AuditHeld | AuditBlocks
+BetweenHubs = Heartbeat | Consensus | Orders | Confirmations | AuditHeld | AuditBlocks

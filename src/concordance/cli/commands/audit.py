@@ -33,8 +33,8 @@ def audit(
     from concordance.client.blocking import Client
     from concordance.wire.api import LAST_MS
 
-    since_ms = _moment_ms(since, "--since", day_ends=False) if since else 0
-    until_ms = _moment_ms(until, "--until", day_ends=True) if until else LAST_MS
+    since_ms = moment_ms(since, "--since", day_ends=False) if since else 0
+    until_ms = moment_ms(until, "--until", day_ends=True) if until else LAST_MS
     if since_ms >= until_ms:
         raise typer.BadParameter("it must be after --since", param_hint="--until")
     unread: dict[str, str] = {}
@@ -73,10 +73,15 @@ def _line(summary: "AuditSummary") -> str:
     shown = "; ".join(each.text for each in summary.answers[:_CONDITIONS_SHOWN]) or "(empty set)"
     if (rest := len(summary.answers) - _CONDITIONS_SHOWN) > 0:
         shown += f"; and {rest:,} more"
+    if summary.diagnosis:
+        shown += f"  [confirmed: {summary.diagnosis.text}]"
+    elif summary.sampled:
+        shown += "  [sampled, and not confirmed]"
     return f"{time:%Y-%m-%d %H:%M:%S} UTC  {summary.caller}  {summary.answer_id}  {shown}"
 
 
-def _moment_ms(text: str, option: str, *, day_ends: bool) -> int:
+def moment_ms(text: str, option: str, *, day_ends: bool) -> int:
+    """An option's date as Unix time. With `day_ends`, a date with no time is that day's end."""
     from concordance.wire.api import LAST_MS
 
     try:

@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from concordance.cli.app import JsonOption, NamedDiagnosesOption, ProfileOption, app
+from concordance.cli.commands.audit import moment_ms
 from concordance.cli.terminal import progress, say, say_json, say_table
 from concordance.errors import ConcordanceError
 
@@ -73,6 +74,24 @@ def calibrate(
         Path | None,
         typer.Option(metavar="FILE", help="More cases, which count only for the strata."),
     ] = None,
+    confirmed: Annotated[
+        bool, typer.Option("--confirmed", help="Take the sampled, confirmed answers too.")
+    ] = False,
+    until: Annotated[
+        str | None,
+        typer.Option(metavar="DATE", help="With --confirmed: leave out answers after this day."),
+    ] = None,
+    newest: Annotated[
+        int | None,
+        typer.Option(min=1, metavar="N", help="With --confirmed: drop all but the newest N cases."),
+    ] = None,
+    arrive_regardless: Annotated[
+        bool,
+        typer.Option(
+            "--diagnoses-arrive-regardless",
+            help="With --confirmed: state that diagnoses arrive whatever the set said.",
+        ),
+    ] = False,
     rate: Annotated[float | None, typer.Option(help="The most questions a second.")] = None,
     allow_named_diagnoses: NamedDiagnosesOption = False,
     as_json: JsonOption = False,
@@ -85,16 +104,22 @@ def calibrate(
     from concordance.client.blocking import Client
     from concordance.files.catalogue import read_catalogue
     from concordance.files.questions import read_candidates, read_questions
-    from concordance.wire.api import CalibrationRequest
+    from concordance.wire.api import LAST_MS, CalibrationRequest, ConfirmedRequest
 
     if file and add:
         raise ConcordanceError("FILE replaces the stored questions and --add keeps them; give one")
+    if not confirmed and (until or newest or arrive_regardless):
+        raise ConcordanceError(
+            "--until, --newest and --diagnoses-arrive-regardless need --confirmed"
+        )
+    until_ms = moment_ms(until, "--until", day_ends=True) if until else LAST_MS
     file = file or add
     request = CalibrationRequest(
         add=add is not None,
         default_candidates=read_candidates(candidates) if candidates else None,
         catalogue=read_catalogue(catalogue) if catalogue else None,
         own_lists=own_lists,
+        confirmed=ConfirmedRequest(until_ms, newest, arrive_regardless) if confirmed else None,
         budget=budget,
         spare=spare,
         cap=cap,

@@ -74,6 +74,13 @@ def _say_epoch(view: "Status") -> None:
     if epoch.size_bound is not None:
         bound = f"{epoch.size_bound:.1f} candidates on average"
         say(f"With a cap of {epoch.cap:g}, the worst liars found can swell sets to {bound}")
+    if live := view.live_coverage:
+        say(
+            f"Live coverage is from {live.low:.1%} to {live.high:.1%}, allowing for unconfirmed "
+            f"answers. Of {live.sampled:,} sampled, {live.confirmed:,} are confirmed, and "
+            f"{live.share:.1%} of those were covered"
+            + (f" ({live.repeats:,} repeat a question)" if live.repeats else "")
+        )
     say(f"Automatic muting is {'on' if view.automatic_muting else 'off'}")
 
 

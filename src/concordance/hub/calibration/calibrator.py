@@ -10,10 +10,13 @@ from msgspec.structs import replace
 
 from concordance.epoch.lengths import questions_for_rank
 from concordance.epoch.record import (
+    FORMAT_WITH_CONFIRMED,
     Calibration,
     EpochRecord,
     ScoredQuestion,
 )
+from concordance.hub.answering.confirmations import ConfirmationStore
+from concordance.hub.calibration import confirmed_cases
 from concordance.hub.calibration.pace import usual_highest_per_s
 from concordance.hub.calibration.panel import catalogue_prepared, differs_from, members_of, panel_of
 from concordance.hub.calibration.questions import CalibrationPlan, questions_for
@@ -77,8 +80,10 @@ class Calibrator:
         epochs: Epochs,
         links: NodeLinks,
         fanout: Fanout,
+        confirmations: ConfirmationStore,
     ) -> None:
         self._config = config
+        self._confirmations = confirmations
         self._orders = orders
         self._epochs = epochs
         self._tables = epochs.tables
@@ -96,6 +101,8 @@ class Calibrator:
         if self.progress is not None:
             raise HubRefusal("conflict", "this hub is already running a calibration")
         self.progress = Progress(0, 0)
+        if request.confirmed:  # the period is closed, so that later answers change no plan
+            request.confirmed.until_ms = min(request.confirmed.until_ms, int(time.time() * 1000))
         try:
             first = newest = await self._epochs.newest()
             if not request.trial:
@@ -116,18 +123,28 @@ class Calibrator:
     async def _plan(
         self, request: CalibrationRequest, first: Epoch | None, newest: Epoch | None
     ) -> _Plan:
-        previous, stored = newest or (None, None)
-        asked = asked_at_first = stored and _without_replies(stored)
+        previous = newest.record if newest else None
+        asked = asked_at_first = newest and _without_replies(confirmed_cases.from_files(newest))
         if first is not newest:
-            asked_at_first = first and _without_replies(first.calibration)
+            asked_at_first = first and _without_replies(confirmed_cases.from_files(first))
         checked = previous is not None and previous.format_version > 2
         questions = await self._tables.compute(
             partial(questions_for, stored_was_checked=checked),
             *(request, asked, self._config.alpha, asked_at_first),
         )
+        if period := confirmed_cases.period_for(request, previous):
+            await self._confirmations.read_majority()
+            sampled = self._confirmations.sample.between(period.since_ms, period.until_ms)
+            newest_cases = request.confirmed.newest if request.confirmed else None
+            questions, period = await self._tables.compute(
+                confirmed_cases.joined, questions, period, sampled, newest_cases
+            )
         panel = self._panel(request, previous, questions)
         cap = _fixed_cap(request, first.record if first else None, previous)
         outline = self._outline(request, previous, questions, panel, cap)
+        if period:
+            outline = replace(outline, format_version=FORMAT_WITH_CONFIRMED, confirmed=period)
+            confirmed_cases.require_rank(outline, len(questions.cutoff))
         return _Plan(request, first, newest, questions, panel, outline)
 
     async def _require_current(self, plan: _Plan, newest: Epoch | None) -> None:
@@ -154,7 +171,7 @@ class Calibrator:
             and previous
             and stored
             and not self._epochs.may_have_followed(previous)
-            and outline.strict == previous.strict
+            and (outline.strict, outline.confirmed) == (previous.strict, previous.confirmed)
             and request.spare in (None, previous.spare)
             and request.cap in (None, previous.cap)
             and questions.are_those_of(stored)

@@ -31,6 +31,7 @@ from concordance.wire.messages import Order, Orders, OrdersReport
 log = logging.getLogger(__name__)
 
 PAGE_ORDERS = 1_000  # about 200 KB
+_PAGE_CHARACTERS = 256 << 10  # and one value more, which still fits a frame
 _RETRY_S = 0.5
 
 
@@ -49,7 +50,9 @@ class _ReplicaLink:
 class OrderExchange:
     """The only writer of a running hub's orders. Wait on the orders' `changes` for its news."""
 
-    def __init__(self, orders: StandingOrders, peers: Peers) -> None:
+    def __init__(self, orders: StandingOrders, peers: Peers, kind: type[Orders] = Orders) -> None:
+        """`kind` is the message that carries this map. Confirmations are a second one."""
+        self._kind = kind
         self.is_recovered = False
         self.saved_revision = -1  # the orders before this place in the log are saved
         self.disk_error: DiskError | None = None
@@ -97,6 +100,15 @@ class OrderExchange:
         reports = self._reports()
         return all(reports[name].mark >= mark for name in self._peers.linked() if name in reports)
 
+    def lacking(self, mark: bytes) -> list[str]:
+        """The other hubs that aren't known to have this mark on disk."""
+        links = (
+            (name, self._links.get(name)) for name in self._peers.names + self._peers.answering
+        )
+        return [
+            name for name, link in links if not (link and link.theirs and link.theirs.mark >= mark)
+        ]
+
     def apply(self, values: Values) -> int:
         """Put orders in force here, above any known. Returns the revision that includes them."""
         names = sorted([self._peers.own_name, *self._peers.names])
@@ -128,7 +140,7 @@ class OrderExchange:
 
     async def _receive(self) -> None:
         while True:
-            channel, message = await self._peers.order_messages.get()
+            channel, message = await self._peers.order_messages[self._kind].get()
             name = channel.peer.name
             link = self._links.get(name)
             if channel is not self._peers.channels.get(name):
@@ -166,12 +178,16 @@ class OrderExchange:
         )
         if report != link.ours:
             link.ours = report
-            link.channel.send(Orders(page, report))
+            link.channel.send(self._kind(page, report))
 
     def _next_page(self, link: _ReplicaLink) -> dict[str, Order]:
-        if keys := self._orders.log[link.sent : link.sent + PAGE_ORDERS]:
-            link.sent, link.pages = link.sent + len(keys), link.pages + 1
-        return {key: self._orders.entries[key] for key in keys}
+        page, characters = {}, 0
+        for key in self._orders.log[link.sent : link.sent + PAGE_ORDERS]:
+            if characters < _PAGE_CHARACTERS:
+                page[key] = order = self._orders.entries[key]
+                link.sent, characters = link.sent + 1, characters + len(order.value or "")
+        link.pages += bool(page)
+        return page
 
     def _count(self) -> None:
         if not self._peers.is_replica:

@@ -16,6 +16,7 @@ from concordance.wire.messages import (
     AuditBlocks,
     AuditHeld,
     BetweenHubs,
+    Confirmations,
     Consensus,
     Heartbeat,
     Orders,
@@ -24,6 +25,7 @@ from concordance.wire.messages import (
 log = logging.getLogger(__name__)
 
 MAJORITY_S = 10.0  # the wait for a majority that is out of reach, or does not vote
+_BEFORE_CONFIRMATIONS = ("0.2.0",)  # it would close a link that carried one
 _HAND_IN_S = 2.0
 
 
@@ -42,7 +44,9 @@ class Peers:
         # Each sender with its message, or with None when its link has just opened.
         self.epoch_messages: asyncio.Queue[tuple[str, bytes | None]] = asyncio.Queue()
         # Each link with its message, or with None when it has just opened or closed.
-        self.order_messages: asyncio.Queue[tuple[Channel, Orders | None]] = asyncio.Queue()
+        self.order_messages: dict[type[Orders], asyncio.Queue[tuple[Channel, Orders | None]]]
+        self.order_messages = {Orders: asyncio.Queue(), Confirmations: asyncio.Queue()}
+        self.without_confirmations: set[str] = set()  # replicas whose last link was too old
         # Each sender with its message, or with None when it turns out to keep an audit record.
         self.audit_messages: asyncio.Queue[tuple[str, AuditHeld | AuditBlocks | None]]
         self.audit_messages = asyncio.Queue()
@@ -103,7 +107,12 @@ class Peers:
         log.info("linked to hub %s, version %s", name, channel.version)
         self.channels[name] = channel
         self.keeping_audit.discard(name)
-        self.order_messages.put_nowait((channel, None))
+        self.without_confirmations.discard(name)
+        self.order_messages[Orders].put_nowait((channel, None))
+        if channel.version in _BEFORE_CONFIRMATIONS:
+            self.without_confirmations.add(name)
+        else:
+            self.order_messages[Confirmations].put_nowait((channel, None))
         self.epoch_messages.put_nowait((name, None))
 
     def received(self, channel: Channel, batch: list[BetweenHubs]) -> None:
@@ -117,8 +126,8 @@ class Peers:
                 if self._keeps_audit and message.keeps_audit and name not in self.keeping_audit:
                     self.keeping_audit.add(name)
                     self.audit_messages.put_nowait((name, None))
-            elif type(message) is Orders:
-                self.order_messages.put_nowait((channel, message))
+            elif isinstance(message, Orders):
+                self.order_messages[type(message)].put_nowait((channel, message))
             elif isinstance(message, AuditHeld | AuditBlocks):
                 self.audit_messages.put_nowait((name, message))
             elif type(message) is Heartbeat:
@@ -132,7 +141,8 @@ class Peers:
         log.warning("hub %s %s", channel.peer.name, channel.close_reason)
         if self.channels.get(channel.peer.name) is channel:
             del self.channels[channel.peer.name]
-            self.order_messages.put_nowait((channel, None))
+            for queue in self.order_messages.values():
+                queue.put_nowait((channel, None))
 
 
 class NoMajority(HubRefusal):

@@ -35,6 +35,9 @@ class Asking:
             require_admin(caller)
         answer = await answerer.answer(asked, caller.name)
         self._hub.tokens.check_again(caller)
+        # A trace is an operator's measurement, for which no diagnosis will come.
+        if not asked.trace and (epoch := self._hub.epochs.active):
+            answer.sampled = self._hub.live_watch.observe(epoch, asked.question, answer)
         self._metrics.wait.observe(time.monotonic() - started_s)
         self._metrics.set_size.observe(len(answer.answers))
         return as_json(answer)

@@ -1,6 +1,6 @@
 """Prometheus metrics. They hold counts and names, and never a question or a candidate."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 
 from prometheus_client import CollectorRegistry, Counter, Histogram, ProcessCollector
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
@@ -75,6 +75,13 @@ class Metrics(Collector):
         yield _family(CounterMetricFamily, "node_unanswered", summary, "node", unanswered)
         summary, lost = "Answers that the audit record lacks.", status.unrecorded_answers
         yield CounterMetricFamily("concordance_unrecorded_answers", summary, value=lost)
+        if live := status.live_coverage:
+            shares = {"share": live.share, "low": live.low, "high": live.high}
+            summary = "Of confirmed diagnoses, with its interval."
+            yield _family(GaugeMetricFamily, "live_coverage", summary, "figure", shares)
+            states = {"confirmed": live.confirmed, "unconfirmed": live.sampled - live.confirmed}
+            summary = "The answers behind live_coverage."
+            yield _family(GaugeMetricFamily, "sampled_answers", summary, "state", states)
         if checks is not None:
             outcomes = {"covered": checks.covered, "missed": checks.missed}
             yield _family(CounterMetricFamily, "spot_checks", "Spot checks.", "outcome", outcomes)
@@ -85,7 +92,7 @@ def _family(
     name: str,
     summary: str,
     label: str,
-    values: dict[str, int],
+    values: Mapping[str, float],
 ) -> Metric:
     family = kind(f"concordance_{name}", summary, labels=[label])
     for key, value in values.items():

@@ -52,6 +52,12 @@ _OPERATIONS = {
     "catalogue": _Operation(
         "get", "/v1/catalogue", "The conditions of an open epoch, or none", list[Condition],
         codes=("epoch_not_ready", "not_calibrated"), role="ask"),
+    "confirm": _Operation(
+        "post", "/v1/confirmations", "Confirm or correct an answer's diagnosis", api.Confirmed,
+        api.ConfirmationRequest, ("not_found", "conflict", "not_saved", "not_calibrated"), "ask"),
+    "erase_confirmation": _Operation(
+        "delete", "/v1/confirmations/{answer_id}", "Erase a confirmation, for good",
+        codes=("forbidden", "conflict", "not_saved"), role="ask"),
     "calibrate": _Operation(
         "post", "/v1/calibrations", "Calibrate, and return when that ends", api.CalibrationReport,
         api.CalibrationRequest, ("calibration_failed", *_NEW_EPOCH)),

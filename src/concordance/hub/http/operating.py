@@ -11,7 +11,6 @@ import msgspec
 from concordance.epoch.codec import encode_calibration
 from concordance.epoch.record import Calibration, EpochRecord, encode_record
 from concordance.epoch.rule import support_for_answers
-from concordance.hub.answering.audit import Audit
 from concordance.hub.answering.explaining import explain
 from concordance.hub.config import TokenEntry
 from concordance.hub.consensus.archive import PRUNED_BEFORE
@@ -92,7 +91,7 @@ class Operating:
 
     async def audit_entry(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """GET /v1/answers/ID. Only the hub that gave the answer has it."""
-        entry = await self._audit().entries.find(request.path_params["id"])
+        entry = await self._hub.required_audit().entries.find(request.path_params["id"])
         if entry is None:
             raise HubRefusal("not_found", "this hub has the replies of no such answer")
         return as_json(entry)
@@ -103,7 +102,7 @@ class Operating:
             query = msgspec.convert(request.query_params, api.AuditQuery, strict=False)
         except msgspec.ValidationError as error:
             raise HubRefusal("invalid_request", str(error)) from None
-        hub, audit = self._hub, self._audit()
+        hub, audit = self._hub, self._hub.required_audit()
         peers = hub.peers
         apart = [name for name in peers.answering if not peers.is_connected(name)]
         ahead = (
@@ -112,6 +111,10 @@ class Operating:
         urls = [hub.addresses.hubs[name].url for name in ahead]
         page = await audit.search(query.since_ms, query.until_ms, query.caller)
         page.unread_hubs = dict.fromkeys(urls, f"{hub.config.name} is behind it")
+        for each in page.answers:
+            each.sampled = hub.confirmations.sample.has(each.answer_id)
+            if confirmation := hub.confirmations.sample.confirmation(each.answer_id):
+                each.diagnosis = confirmation.diagnosis
         return as_json(page)
 
     async def explain(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
@@ -213,11 +216,6 @@ class Operating:
             await self._access.read_majority()
         remark = await self._access.restrict(tokens.revoking(name))
         return _done(caller, f"the token {name} is revoked", remark)
-
-    def _audit(self) -> Audit:
-        if self._hub.audit is None:
-            raise HubRefusal("not_found", "this hub keeps no audit record; configure [audit]")
-        return self._hub.audit
 
     async def _epoch(self, request: ReceivedRequest) -> tuple[EpochRecord, Calibration]:
         number = request.path_params["number"]

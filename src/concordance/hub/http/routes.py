@@ -11,6 +11,7 @@ from concordance.hub.config import TokenEntry
 from concordance.hub.http.actions import Endpoint, RepeatedActions
 from concordance.hub.http.asking import Asking
 from concordance.hub.http.bodies import Caller, ReceivedRequest, Response, as_json, as_problem
+from concordance.hub.http.confirming import Confirming
 from concordance.hub.http.metrics import Metrics
 from concordance.hub.http.openapi import document
 from concordance.hub.http.operating import Operating
@@ -47,13 +48,15 @@ class Routes:
         self._complaints = Bucket(rate_per_s=0.1, burst=5)
         self._page = Page(lambda: [each.url for each in hub.addresses.hubs.values()])
         asking, operating = Asking(hub, self._metrics), Operating(hub)
-        route = self._guarded
+        confirming, route = Confirming(hub), self._guarded
         self._routes = [
             route("POST", "/v1/answers", "ask", asking.answer),
             _route("GET", "/health/live", asking.live),
             _route("GET", "/health/ready", asking.ready),
             route("GET", "/v1/status", "ask", asking.status),
             route("GET", "/v1/catalogue", "ask", asking.catalogue),
+            route("POST", "/v1/confirmations", "ask", confirming.confirm),
+            route("DELETE", "/v1/confirmations/{id}", "ask", confirming.erase),
             route("GET", "/metrics", "ask", asking.metrics),
             route("GET", "/openapi.json", "ask", _openapi),
             *(_route("GET", path, self._page.file) for path in PAGE_PATHS),

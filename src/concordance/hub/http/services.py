@@ -5,7 +5,9 @@ from dataclasses import dataclass
 from concordance.hub.access import Access
 from concordance.hub.answering.answerer import Answerer
 from concordance.hub.answering.audit import Audit
+from concordance.hub.answering.confirmations import ConfirmationStore
 from concordance.hub.answering.list_lengths import ListLengths
+from concordance.hub.answering.live_watch import LiveWatch
 from concordance.hub.answering.spot_checks import SpotChecks
 from concordance.hub.calibration.calibrator import Calibrator
 from concordance.hub.config import HubConfig
@@ -16,6 +18,7 @@ from concordance.hub.muting.driver import Muting
 from concordance.hub.nodes.links import NodeLinks
 from concordance.hub.orders.standing import StandingOrders
 from concordance.hub.orders.tokens import Tokens
+from concordance.hub.refusal import HubRefusal
 from concordance.wire.addresses import AddressBook
 from concordance.wire.tls import Credentials
 
@@ -35,8 +38,16 @@ class Services:
     links: NodeLinks
     epochs: Epochs
     audit: Audit | None
+    confirmations: ConfirmationStore
+    live_watch: LiveWatch
     answerer: Answerer
     list_lengths: ListLengths
     spot_checks: SpotChecks | None
     muting: Muting
     calibrator: Calibrator
+
+    def required_audit(self) -> Audit:
+        """The audit record, or a refusal if this hub keeps none."""
+        if self.audit is None:
+            raise HubRefusal("not_found", "this hub keeps no audit record; configure [audit]")
+        return self.audit

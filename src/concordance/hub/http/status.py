@@ -24,11 +24,11 @@ def status_of(hub: Services) -> Status:
     names = {*roster, *hub.links.by_name, *(epoch.panel.names if epoch else ())}
     nodes = [_node(hub, epoch, name, name in roster) for name in sorted(names)]
     certificate = x509.load_pem_x509_certificate(hub.credentials.certificate_pem)
-    has_audit_record = not (hub.audit and hub.audit.exchange.unrecovered)
+    lacks_record = hub.confirmations.problem or (hub.audit and hub.audit.exchange.unrecovered)
     status = Status(
         hub=hub.config.name,
         version=__version__,
-        voting=hub.epochs.voting and hub.access.voting and has_audit_record,
+        voting=hub.epochs.voting and hub.access.voting and not lacks_record,
         epoch=epoch.summary if epoch else None,
         exact=epoch.rule.exact if epoch else None,
         table_checksum=epoch.rule.checksum if epoch else None,
@@ -40,6 +40,7 @@ def status_of(hub: Services) -> Status:
         nodes=nodes,
         alerts=[],
         disk_free_bytes=_free_bytes(hub),
+        live_coverage=hub.live_watch.coverage(epoch)[0] if epoch else None,
         unrecorded_answers=hub.audit.lost if hub.audit else 0,
         answering_only=not hub.peers.is_replica,
         answering_hubs=[_replica(hub, name) for name in hub.peers.answering],
@@ -59,12 +60,18 @@ def alerts_of(hub: Services, status: Status) -> dict[str, str | None]:
     soon_s = time.time() + EXPIRY_WARNING_DAYS * 86_400
     expiring = [name for name, expires_s in expiries_of(hub, status).items() if expires_s < soon_s]
     spent = epoch is not None and status.budget_in_use >= max(epoch.record.budget, 1)
-    lagging = hub.epochs.problem, hub.access.problem
+    lagging = hub.epochs.problem, hub.access.problem, hub.confirmations.problem
     free_bytes = status.disk_free_bytes or 0
+    misses = {
+        "spot checks miss too often: too many nodes may lie": checks and checks.coverage_low,
+        "sets miss confirmed diagnoses too often: questions may have changed, or too many nodes "
+        "lie": epoch and hub.live_watch.coverage(epoch)[1],
+    }
     raised = {
-        "coverage_low": checks
-        and checks.coverage_low
-        and "spot checks miss too often: too many nodes may lie, or questions have changed",
+        "coverage_low": "; ".join(detail for detail, is_so in misses.items() if is_so),
+        "questions_unusual": epoch
+        and hub.live_watch.are_questions_unusual(epoch)
+        and "many live questions are worded unlike the labelled ones, so sets may miss too often",
         "spot_checks_unusable": checks
         and not checks.usable
         and "every spot-check question was used for calibration, or has no candidates",

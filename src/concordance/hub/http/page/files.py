@@ -19,7 +19,7 @@ _FILES = {
     if (media_type := _MEDIA_TYPES.get(PurePath(file.name).suffix))
 }
 PAGE_PATHS = list(_FILES)
-_CALLED_PATHS = ("/v1/answers", "/v1/status", "/v1/catalogue")
+_CALLED_PATHS = ("/v1/answers", "/v1/status", "/v1/catalogue", "/v1/confirmations")
 _DEFAULT_PORTS = {"http": ":80", "https": ":443"}
 _PREFLIGHT_HEADERS = {
     "Access-Control-Allow-Methods": "GET, POST",

@@ -9,6 +9,7 @@ const PASSING = [
   "overloaded",
   "epoch_not_ready",
   "not_calibrated",
+  "not_saved",
   "internal_error",
   "unreachable",
 ];
@@ -42,6 +43,11 @@ export class Hubs {
       if (reply.code !== "epoch_not_ready" || performance.now() > untilMs) return reply;
       await pause(NOT_READY_PAUSE_MS);
     }
+  }
+
+  // Saving takes a majority of hubs, so each hub is given longer.
+  confirm(confirmation) {
+    return this.#race("v1/confirmations", JSON.stringify(confirmation), PATIENCE_MS);
   }
 
   // Starts on the next hub when one fails, or is silent for too long. The first to answer wins.
@@ -80,12 +86,13 @@ export class Hubs {
         headers: { Authorization: `Bearer ${this.#token}`, "Content-Type": "application/json" },
         body,
         cache: "no-store",
+        redirect: "error", // it would drop the token, so the next hub is tried instead
         signal: giveUp.signal,
       });
       if (!body) clearTimeout(timer); // a large catalogue may take long on a slow network
       const reply = await response.json();
       if (!response.ok) return reply.code ? reply : { code: "unreachable" };
-      return body ? this.#inOrder(reply) : reply;
+      return url.endsWith("answers") ? this.#inOrder(reply) : reply;
     } catch {
       return { code: "unreachable" };
     } finally {

@@ -39,6 +39,10 @@ export class ListField {
     this.refresh();
   }
 
+  search(query) {
+    return this.#catalogue.search(query);
+  }
+
   refresh() {
     const [pasted, commasInNames] = [byId("list").value, byId("commas-in-names").checked];
     this.entries = readList(pasted, this.#catalogue, commasInNames && !this.#isOpen);

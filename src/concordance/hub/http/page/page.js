@@ -1,5 +1,6 @@
 // The clinician's page: signing in, asking, and keeping each set with its own question.
 
+import { forgetConfirming, startConfirming } from "./confirm.js";
 import { byId, number, show } from "./dom.js";
 import { Hubs } from "./hubs.js";
 import { ListField } from "./list.js";
@@ -87,6 +88,7 @@ function takeToken() {
 function clear() {
   byId("form").reset();
   list.refresh();
+  forgetConfirming();
   forgetTurn();
 }
 
@@ -173,5 +175,9 @@ byId("clear").addEventListener("click", () => {
   clear();
   byId("question").focus();
 });
+startConfirming(
+  (confirmation) => hubs.confirm(confirmation),
+  (query) => list.search(query),
+);
 addEventListener("hashchange", takeToken);
 takeToken();

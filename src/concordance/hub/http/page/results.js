@@ -1,6 +1,7 @@
 // Puts an answer or a refusal into words. Nothing here may say more than the page knows.
 
 import { fold } from "./catalogue.js";
+import { invitation } from "./confirm.js";
 import { button, byId, counted, element, isolated, number } from "./dom.js";
 
 const FIRST_ROWS = 20;
@@ -24,6 +25,9 @@ const REFUSALS = {
 // What the hub's own alerts mean for a clinician.
 const DOUBTS = {
   coverage_low: "In recent checks, sets missed the right answer more often than they should.",
+  questions_unusual:
+    "Many recent questions are worded unlike the cases that the service was checked on, so sets " +
+    "may miss the right answer more often than they should.",
   lists_longer:
     "Recent lists are longer than those that the service was checked on, so sets may miss the " +
     "right answer more often than they should.",
@@ -80,6 +84,7 @@ export function showAnswer(question, answer, status, listed) {
     rareSection(rare),
     folded("outside", "Hidden by your list", outside),
     folded("dropped", "On your list, but with too little support", dropped),
+    invitation(question, answer),
     relianceSection(answer, status.epoch, listed.length, chosen.size),
   );
 }

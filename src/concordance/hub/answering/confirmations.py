@@ -1,0 +1,206 @@
+"""The answers that were drawn to be confirmed, and the diagnoses that callers have confirmed.
+
+Both are entries in a map like that of the standing orders, with its own file and its own exchange.
+So a confirmation is saved on a majority, recovered and backed up as an order is. No node pins this
+map, and so a hub that lacks a part of it goes on answering.
+
+    sampled/ID     Written once, by the hub that gave the answer. These are the denominator.
+    confirmed/ID   Written by any replica, and again to correct it. An erasure has the highest
+                   version there is, so no stale disk, backup or late request can undo it.
+
+Each answer is drawn by the system's random source, after its set is decided. The chance depends
+only on how many answers the whole consortium gave in the last day, which the draws themselves tell:
+one that had a chance of 1 in 50 stands for 50 answers.
+"""
+
+import random
+from bisect import insort
+from collections import defaultdict
+from collections.abc import Callable, Sequence
+from functools import partial
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+
+from concordance.durable import make_folder
+from concordance.hub.consensus.orders import OrderExchange
+from concordance.hub.consensus.peers import MAJORITY_S, NoMajority, Peers
+from concordance.hub.orders.standing import CONFIRMATIONS_FOLDER, StandingOrders, key_of
+from concordance.hub.refusal import HubRefusal
+from concordance.wire.api import Candidate, time_of_answer
+from concordance.wire.messages import HIGHEST_VERSION, Confirmations, Order
+
+SAMPLED_A_DAY = 400
+HIGHEST_CHANCE = 0.25
+_MOST_ENTRIES = 500_000  # all are in memory, so beyond this only sampled answers can be confirmed
+_HOUR_MS = 3_600_000
+_SHORT_WAIT_S = 1.5  # a little longer than it takes to notice that a link has gone quiet
+_SAMPLED = key_of("sampled", "")
+
+
+class Draw(msgspec.Struct, frozen=True, array_like=True):
+    """How an answer came to be sampled."""
+
+    chance: float
+    cases: str  # names the labelled questions behind the answer's epoch
+
+
+class Confirmation(msgspec.Struct, frozen=True, array_like=True):
+    """An answer's diagnosis."""
+
+    asker: str  # the name of the token that asked
+    diagnosis: Candidate
+    covered: bool  # whether the set that came back held it
+    question: str | None  # kept only for a sampled answer
+    is_repeat: bool  # the same token had asked the same question shortly before
+
+
+class Sampled(NamedTuple):
+    """One of the sample's answers. They sort by time."""
+
+    time_ms: int
+    answer_id: str
+    cases: str
+
+
+class Sample:
+    """Draws answers, and reads the map. It knows no clock and no other hub."""
+
+    def __init__(self, entries: StandingOrders) -> None:
+        self._entries = entries
+        self._read = 0  # a place in the map's log
+        self._sampled: list[Sampled] = []
+        self._answers_by_hour: dict[int, float] = defaultdict(float)
+        self._chance = (-1, -1), HIGHEST_CHANCE  # with the hour and the revision that it is for
+        self._random = random.SystemRandom()
+
+    @property
+    def revision(self) -> int:
+        """It rises with every draw, confirmation and erasure."""
+        return len(self._entries.log)
+
+    def chance(self, now_ms: int) -> float:
+        """That of being sampled, for every answer that is given now."""
+        hour = now_ms // _HOUR_MS
+        if self._chance[0] != (hour, self.revision):
+            self._follow()
+            answers = sum(self._answers_by_hour.get(hour - back, 0) for back in range(-1, 25))
+            self._chance = (hour, self.revision), min(HIGHEST_CHANCE, SAMPLED_A_DAY / (answers + 1))
+        return self._chance[1]
+
+    def draw(self, answer_id: str, cases: str, now_ms: int) -> bool:
+        """Whether this new answer is sampled. If so, the map has that from now on."""
+        if self._random.random() >= (chance := self.chance(now_ms)):
+            return False
+        self._entries.merge({_SAMPLED + answer_id: Order(0, _encode(Draw(chance, cases)))})
+        return True
+
+    def has(self, answer_id: str) -> bool:
+        """Whether the answer was sampled."""
+        return answer_id in self._entries.of("sampled")
+
+    def answers(self) -> Sequence[Sampled]:
+        """Every sampled answer, oldest first."""
+        self._follow()
+        return self._sampled
+
+    def between(self, since_ms: int, until_ms: int) -> list[tuple[int, Confirmation | None]]:
+        """The time and the confirmation of each sampled answer in that period, oldest first."""
+        period = (each for each in self.answers() if since_ms <= each.time_ms < until_ms)
+        return [(each.time_ms, self.confirmation(each.answer_id)) for each in period]
+
+    def confirmation(self, answer_id: str) -> Confirmation | None:
+        """The answer's confirmation, whether or not it was sampled."""
+        value = self._entries.of("confirmed").get(answer_id)
+        return msgspec.json.decode(value, type=Confirmation) if value else None
+
+    def _follow(self) -> None:
+        for key in self._entries.log[self._read :]:
+            if key.startswith(_SAMPLED) and (value := self._entries.entries[key].value):
+                draw, answer_id = msgspec.json.decode(value, type=Draw), key.removeprefix(_SAMPLED)
+                time_ms = time_of_answer(answer_id)
+                insort(self._sampled, Sampled(time_ms, answer_id, draw.cases))
+                self._answers_by_hour[time_ms // _HOUR_MS] += 1 / draw.chance
+        self._read = self.revision
+
+
+class ConfirmationStore:
+    """Saves confirmations and erasures on a majority of replicas."""
+
+    def __init__(self, data_dir: Path, peers: Peers) -> None:
+        make_folder(data_dir / CONFIRMATIONS_FOLDER, 0o700)
+        self._entries = StandingOrders(data_dir / CONFIRMATIONS_FOLDER)
+        self._exchange = OrderExchange(self._entries, peers, Confirmations)
+        self._peers = peers
+        self._unsaved = 0  # the revision of this hub's last change
+        self.sample = Sample(self._entries)
+
+    @property
+    def problem(self) -> str | None:
+        """Why this replica can't vote on confirmations. None are taken during an upgrade."""
+        if self._exchange.disk_error:
+            return str(self._exchange.disk_error)
+        peers = self._peers
+        if self._exchange.is_recovered or peers.without_confirmations or not peers.is_replica:
+            return None
+        return f"recovering: waiting to hear from {', '.join(self._exchange.unmatched())}"
+
+    async def run(self) -> None:
+        """Exchanges the map with the other hubs, until cancelled."""
+        await self._exchange.run()
+
+    async def read_majority(self) -> None:
+        """Waits until this hub holds every saved confirmation and erasure."""
+        if old := sorted(self._peers.without_confirmations):
+            raise HubRefusal("conflict", f"upgrade {', '.join(old)} first, to keep confirmations")
+        number = self._exchange.start_round()
+        await self._wait(lambda: self._exchange.is_answered(number), "nothing was changed")
+
+    def is_erased(self, answer_id: str) -> bool:
+        """Whether the answer can no longer be confirmed."""
+        return self._entries.of("confirmed").get(answer_id, "") is None
+
+    async def confirm(self, answer_id: str, confirmation: Confirmation) -> None:
+        """Replaces any earlier one. Call `read_majority` first."""
+        # Replicas count a map as saved when they hold the same, so changes go in batches.
+        last = self._unsaved
+        await self._wait(lambda: self._exchange.saved_revision >= last, "nothing was changed")
+        key, entries = key_of("confirmed", answer_id), self._entries.entries
+        if self.is_erased(answer_id):
+            raise HubRefusal("conflict", "this answer's confirmation was erased, which is final")
+        if len(entries) >= _MOST_ENTRIES and not (key in entries or self.sample.has(answer_id)):
+            detail = f"the hubs hold {_MOST_ENTRIES:,} entries, and take only sampled answers' now"
+            raise HubRefusal("conflict", detail)
+        self._exchange.apply({key: _encode(confirmation)})
+        await self._save()
+
+    async def erase(self, answer_id: str) -> list[str]:
+        """Returns the hubs whose disks may still hold the confirmation."""
+        self._entries.merge({key_of("confirmed", answer_id): Order(HIGHEST_VERSION, None)})
+        return await self._save()
+
+    async def _save(self) -> list[str]:
+        """Waits until all that this hub holds is saved. Returns the hubs that may yet lack it."""
+        exchange = self._exchange
+        revision = self._unsaved = self.sample.revision
+        await self._wait(lambda: exchange.saved_revision >= revision, "it may still take effect")
+        # The other hubs in reach are awaited too, so that an erasure is complete when it returns.
+        lacking = partial(exchange.lacking, self._entries.mark)
+        await self._entries.changes.until(
+            lambda: not any(map(self._peers.is_connected, lacking())), _SHORT_WAIT_S
+        )
+        return lacking()
+
+    async def _wait(self, condition: Callable[[], object], outcome: str) -> None:
+        until, exchange = self._entries.changes.until, self._exchange
+        if await until(condition, _SHORT_WAIT_S):
+            return
+        if exchange.disk_error:
+            raise HubRefusal("not_saved", f"{exchange.disk_error}; {outcome}")
+        if not (exchange.reaches_majority and await until(condition, MAJORITY_S)):
+            raise NoMajority(self._peers, outcome)
+
+
+def _encode(value: Draw | Confirmation) -> str:
+    return msgspec.json.encode(value).decode()

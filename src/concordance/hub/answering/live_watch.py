@@ -1,0 +1,110 @@
+"""Watches whether the promise holds on live questions, by their diagnoses and by their words.
+
+People confirm what surprised them, or only what the set showed them. So only sampled answers count,
+and nothing is assumed of those that nobody confirmed. The interval's low end takes them all as
+misses. Its high end and the alarm take them all as covered. An alarm on those outcomes never has
+more evidence than one on the true outcomes would, so no way of confirming makes it rise falsely.
+
+Both watches start afresh when the labelled questions change, and not at every calibration: a
+diagnosis takes days to arrive, and a nightly calibration would leave none to count.
+"""
+
+import hashlib
+from collections.abc import Iterable, Sequence
+
+from concordance.hub.answering.confirmations import Confirmation, Sample
+from concordance.hub.answering.coverage_alarm import RateAlarm
+from concordance.hub.epochs.prepared import PreparedEpoch
+from concordance.merge.binomial import wilson_interval
+from concordance.wire.api import Answer, LiveCoverage, time_of_answer
+
+NEWEST_SAMPLED = 2_000
+_SAMPLED_PER_RISK = 10_000
+_QUESTIONS_PER_RISK = 10_000_000
+_MOST_UNUSUAL = 0.05  # the share is 1% among questions that are like the calibration's
+_WORDINGS_REMEMBERED = 10_000
+
+
+def coverage_of(sampled: Sequence[Confirmation | None]) -> LiveCoverage | None:
+    """The interval holds both for all the answers, and for those that were no repeats."""
+    confirmed = [each for each in sampled if each]
+    if not confirmed:
+        return None
+    unconfirmed, lows, highs = len(sampled) - len(confirmed), [], []
+    for counted in confirmed, [each for each in confirmed if not each.is_repeat]:
+        covered, total = sum(each.covered for each in counted), len(counted) + unconfirmed
+        lows.append(wilson_interval(covered, total)[0])
+        highs.append(wilson_interval(covered + unconfirmed, total)[1])
+    share = sum(each.covered for each in confirmed) / len(confirmed)
+    low, high = min(*lows, share), max(*highs, share)
+    repeats = sum(each.is_repeat for each in confirmed)
+    return LiveCoverage(share, low, high, len(confirmed), len(sampled), repeats)
+
+
+def misses_too_often(sampled: Iterable[Confirmation | None], alpha: float) -> bool:
+    """`sampled` is oldest first. Once the alarm is up, only confirmed answers bring it down."""
+    alarm = RateAlarm(alpha)
+    for each in sampled:
+        if not (each.is_repeat if each else alarm.rejected):
+            alarm.bet(each is not None and not each.covered, 1 / _SAMPLED_PER_RISK)
+    return alarm.rejected
+
+
+class UnusualShare:
+    """Whether too many questions are unusual. One that is asked again and again counts once."""
+
+    def __init__(self) -> None:
+        self.alarm = RateAlarm(_MOST_UNUSUAL)
+        self._wordings: set[int] = set()
+
+    def observe(self, question: str, is_unusual: bool) -> None:
+        """Adds one question to the evidence."""
+        if (wording := hash(question)) not in self._wordings:
+            if len(self._wordings) >= _WORDINGS_REMEMBERED:
+                self._wordings.clear()
+            self._wordings.add(wording)
+            self.alarm.bet(is_unusual, 1 / _QUESTIONS_PER_RISK)
+
+
+class LiveWatch:
+    """Samples callers' answers, and says what they show about an epoch's labelled questions."""
+
+    def __init__(self, sample: Sample | None) -> None:
+        """A hub with no audit record has no `sample`, since it could check no confirmation."""
+        self._sample = sample
+        self._calibration, self._cases = b"", ""
+        self._unusual = UnusualShare()
+        self._revision = -1  # of the sample, for which `_verdict` holds
+        self._verdict: tuple[LiveCoverage | None, bool] = None, False
+
+    def observe(self, epoch: PreparedEpoch, question: str, answer: Answer) -> bool:
+        """Takes an answer that is about to leave, and says whether it is sampled."""
+        self._follow(epoch)
+        self._unusual.observe(question, answer.unusual)
+        time_ms = time_of_answer(answer.answer_id)
+        return self._sample is not None and self._sample.draw(
+            answer.answer_id, self._cases, time_ms
+        )
+
+    def are_questions_unusual(self, epoch: PreparedEpoch) -> bool:
+        """Whether this hub's recent questions are worded unlike the labelled ones."""
+        self._follow(epoch)
+        return self._unusual.alarm.rejected
+
+    def coverage(self, epoch: PreparedEpoch) -> tuple[LiveCoverage | None, bool]:
+        """The figure from every hub's sampled answers, and whether they miss too often."""
+        self._follow(epoch)
+        if (sample := self._sample) and self._revision != sample.revision:
+            ids = [each.answer_id for each in sample.answers() if each.cases == self._cases]
+            sampled = list(map(sample.confirmation, ids[-NEWEST_SAMPLED:]))
+            self._verdict = coverage_of(sampled), misses_too_often(sampled, epoch.record.alpha)
+            self._revision = sample.revision
+        return self._verdict
+
+    def _follow(self, epoch: PreparedEpoch) -> None:
+        if epoch.record.calibration_digest != self._calibration:
+            self._calibration = epoch.record.calibration_digest
+            questions = sorted(each.asked.question for each in epoch.calibration.cutoff)
+            cases = hashlib.sha256("\n".join(questions).encode()).hexdigest()[:16]
+            if cases != self._cases:
+                self._cases, self._unusual, self._revision = cases, UnusualShare(), -1

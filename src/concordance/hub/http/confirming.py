@@ -1,0 +1,117 @@
+"""The endpoints with which a caller confirms an answer's diagnosis, or erases that."""
+
+import asyncio
+import hmac
+import logging
+
+from concordance.hub.answering.audit import Audit
+from concordance.hub.answering.confirmations import Confirmation
+from concordance.hub.config import TokenEntry
+from concordance.hub.http.bodies import ReceivedRequest, Response, as_json, read_body
+from concordance.hub.http.services import Services
+from concordance.hub.refusal import HubRefusal, refuse_identifiers
+from concordance.wire.api import (
+    AuditSummary,
+    Candidate,
+    ConfirmationRequest,
+    Confirmed,
+    Done,
+    time_of_answer,
+)
+from concordance.wire.catalogue import Catalogue, fold
+
+log = logging.getLogger(__name__)
+
+_REPEAT_WITHIN_MS = 600_000
+_LOOKS, _LOOK_AGAIN_S = 40, 0.05  # long enough for a summary to come by way of another replica
+
+
+class Confirming:
+    """Only the token that asked, or an admin token, may act on an answer."""
+
+    def __init__(self, hub: Services) -> None:
+        self._hub = hub
+        self._store = hub.confirmations
+
+    async def confirm(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
+        """POST /v1/confirmations. A second one for the same answer corrects the first."""
+        given, audit = await read_body(request, ConfirmationRequest), self._hub.required_audit()
+        refuse_identifiers("the question or its diagnosis", given.question, [given.answer])
+        await self._catch_up(caller)
+        summary = await self._summary(audit, given.answer_id)
+        _require_asker(caller, summary.caller)
+        if not hmac.compare_digest(audit.hash_question(given.question), summary.question_hash):
+            detail = "this is not the question that the answer was given to; send its exact text"
+            raise HubRefusal("invalid_request", detail)
+        catalogue = (await self._hub.epochs.wait_for()).calibration.catalogue
+        diagnosis, covered = _diagnosis(given.answer, summary, catalogue)
+        is_sampled = self._store.sample.has(summary.answer_id)
+        is_repeat = is_sampled and await asyncio.to_thread(
+            audit.summaries.has_earlier, summary, _REPEAT_WITHIN_MS
+        )
+        if request.caller.has_left():  # it may have sent a correction to another hub since
+            raise HubRefusal("not_saved", "the caller has gone; nothing was changed")
+        kept = given.question if is_sampled else None
+        confirmation = Confirmation(summary.caller, diagnosis, covered, kept, is_repeat)
+        await self._store.confirm(summary.answer_id, confirmation)
+        log.info("%s: answer %s is confirmed", caller.name, summary.answer_id)
+        return as_json(Confirmed(summary.answer_id, diagnosis, covered, is_sampled))
+
+    async def erase(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
+        """DELETE /v1/confirmations/ID. It works after the answer's summary has expired too."""
+        answer_id, audit = request.path_params["id"], self._hub.required_audit()
+        await self._catch_up(caller)
+        if not self._store.is_erased(answer_id):
+            known = self._store.sample.confirmation(answer_id)
+            asker = known.asker if known else (await self._summary(audit, answer_id)).caller
+            _require_asker(caller, asker)
+        behind = await self._store.erase(answer_id)
+        log.info("%s: the confirmation of %s is erased", caller.name, answer_id)
+        outcome = "the confirmation is erased, though older backups keep it"
+        if self._store.sample.has(answer_id):
+            outcome += ", as does any calibration that used it, until that is replaced and pruned"
+        remark = f"it stays on the disk of {', '.join(behind)} until that hub is back"
+        return as_json(Done.of(outcome, remark if behind else None))
+
+    async def _catch_up(self, caller: TokenEntry) -> None:
+        """No node vouches for this request, so a majority must show that its token stands."""
+        await self._hub.access.read_majority()
+        await self._store.read_majority()
+        self._hub.tokens.check_again(caller)
+
+    async def _summary(self, audit: Audit, answer_id: str) -> AuditSummary:
+        """It waits a moment for one that is on its way from the hub that answered."""
+        time_ms = time_of_answer(answer_id)
+        for _ in range(_LOOKS if time_ms else 0):
+            for each in (await audit.search(time_ms, time_ms + 1)).answers:
+                if each.answer_id == answer_id:
+                    return each
+            await asyncio.sleep(_LOOK_AGAIN_S)
+        if lag := audit.exchange.lag:
+            raise HubRefusal("not_saved", f"this hub may lack the answer's record ({lag})")
+        detail = "no such answer is on record: the id is wrong, or older than `audit.keep_days`"
+        if away := self._hub.peers.away():
+            detail += f", or known only to {', '.join(away)}, which is out of reach"
+        raise HubRefusal("not_found", detail)
+
+
+def _require_asker(caller: TokenEntry, asker: str) -> None:
+    if caller.name != asker and caller.role != "admin":
+        raise HubRefusal("forbidden", "this needs the token that asked, or an admin token")
+
+
+def _diagnosis(
+    name: str, summary: AuditSummary, catalogue: Catalogue | None
+) -> tuple[Candidate, bool]:
+    """The condition so named, and whether the set held it. The set may be of an older catalogue."""
+    place = catalogue.place_of(name) if catalogue else None
+    named = Candidate(name.strip(), name)
+    if catalogue and place is not None:
+        named = Candidate(catalogue.texts[place], catalogue.conditions[place].id)
+    text = fold(named.text)
+    for each in summary.answers:
+        if fold(each.text) == text or (each.id and each.id == named.id):
+            return each, True
+    if not text or (catalogue and place is None):
+        raise HubRefusal("invalid_request", "the diagnosis is no id or text in the catalogue")
+    return named if catalogue else Candidate(named.text), False

@@ -1,0 +1,206 @@
+"""Confirming diagnoses on real processes: who may, what lasts, and what the hubs make of them."""
+
+import json
+import shutil
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from concordance import Client
+from concordance.client import errors
+from concordance.client.profile import Profile
+from concordance.files.catalogue import read_catalogue
+from concordance.lab.cluster.cluster import Cluster
+from concordance.lab.cluster.layout import Recipe
+from concordance.merge.rank import rank
+from concordance.wire.api import TokenRequest
+from tests.clusters import PATIENT_DEADLINE_MS, calibrate, concordance, eventually, labelled
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory, small_workload):
+    recipe = Recipe(small_workload, budget=2, deadline_ms=PATIENT_DEADLINE_MS)
+    with Cluster.create(tmp_path_factory.mktemp("confirming"), recipe) as cluster:
+        cluster.up()
+        calibrate(cluster, catalogue=read_catalogue(small_workload / "catalogue.jsonl"))
+        yield cluster
+
+
+@pytest.fixture
+def client(cluster):
+    with Client.from_profile(cluster.profile) as client:
+        yield client
+
+
+def at(cluster, hub, token=None):
+    return Client(Profile([cluster.urls[hub]], token or cluster.token))
+
+
+def run(cluster, *arguments, check=True):
+    return concordance(*arguments, "--profile", cluster.profile, check=check)
+
+
+def cases(cluster):
+    return [each for each in labelled(cluster) if each.group != "rare"]
+
+
+def sampled_answer(client, question):
+    """Each try is worded differently, so that none is a repeat."""
+    asked = (f"{question}{'.' * dots}" for dots in range(200))
+    return next((answer, text) for text in asked if (answer := client.ask(text)).sampled)
+
+
+def holders(cluster, text):
+    """The hubs that have these bytes in any file."""
+    return {
+        hub
+        for hub in cluster.hubs
+        for path in cluster.config(hub).data_dir.rglob("*")
+        if path.is_file() and text.encode() in path.read_bytes()
+    }
+
+
+def test_only_the_asker_or_an_admin_confirms_and_only_the_question_that_was_asked(cluster, client):
+    case = cases(cluster)[0]
+    other = client.issue_token(TokenRequest("other-ward")).token
+    with at(cluster, "hub-0") as first, at(cluster, "hub-1") as second:
+        answer = first.ask(case.question)
+        held = answer.answers[0]
+        confirmed = second.confirm(answer.answer_id, case.question, held.id)
+    assert (confirmed.answer.text, confirmed.covered) == (held.text, True)
+    assert confirmed.sampled == answer.sampled
+    for arguments, refusal, words in (
+        ((answer.answer_id, case.question + "!", held.id), errors.InvalidRequest, "exact text"),
+        ((answer.answer_id, case.question, "banana"), errors.InvalidRequest, "catalogue"),
+        ((answer.answer_id, "write to a@example.org", held.id), errors.InvalidRequest, "address"),
+        ((answer.answer_id + "0", case.question, held.id), errors.NotFound, "no such answer"),
+        (("nonsense", case.question, held.id), errors.NotFound, "no such answer"),
+    ):
+        with pytest.raises(refusal, match=words):
+            client.confirm(*arguments)
+    with at(cluster, "hub-2", other) as stranger:
+        with pytest.raises(errors.Forbidden):
+            stranger.confirm(answer.answer_id, case.question, held.id)
+        with pytest.raises(errors.Forbidden):
+            stranger.erase_confirmation(answer.answer_id)
+        theirs = stranger.ask(case.question)
+    assert client.confirm(theirs.answer_id, case.question, held.id).covered  # as an admin
+
+    absent = next(each.text for each in client.catalogue() if not answer.holds(each.text))
+    said = run(cluster, "confirm", answer.answer_id, absent, "--question", case.question).stdout
+    assert "missed" in said
+    assert client.audit_summary(answer.answer_id).diagnosis.text == absent
+    assert run(cluster, "confirm", answer.answer_id, absent, check=False).returncode == 2
+
+
+def test_a_confirmation_outlives_its_hubs_and_an_erased_one_never_returns(
+    cluster, client, tmp_path
+):
+    case = cases(cluster)[1]
+    with at(cluster, "hub-0") as first:
+        kept, kept_text = sampled_answer(first, f"{case.question} wombat")
+        erased, erased_text = sampled_answer(first, f"{case.question} {'quokka ' * 2_000}")
+    with at(cluster, "hub-2") as third:
+        third.confirm(erased.answer_id, erased_text, case.answer)
+    assert holders(cluster, "quokka") == set(cluster.hubs)
+    config = cluster.config_path("hub-0")
+    concordance("hub", "backup", config, tmp_path / "before.zip")
+
+    cluster.kill("hub-0")
+    client.confirm(kept.answer_id, kept_text, case.answer)
+    assert "hub-0" in client.erase_confirmation(erased.answer_id).remark
+    assert holders(cluster, "quokka") == {"hub-0"}
+    cluster.restart("hub-0")
+    eventually(lambda: not holders(cluster, "quokka"))
+    with pytest.raises(errors.Conflict, match="erased"):
+        client.confirm(erased.answer_id, erased_text, case.answer)
+
+    cluster.kill("hub-0")
+    shutil.rmtree(cluster.config("hub-0").data_dir)
+    concordance("hub", "restore", config, tmp_path / "before.zip")
+    assert (holders(cluster, "quokka"), holders(cluster, "wombat")) == (
+        {"hub-0"},
+        {"hub-1", "hub-2"},
+    )
+    cluster.restart("hub-0")
+    assert (holders(cluster, "quokka"), holders(cluster, "wombat")) == (set(), set(cluster.hubs))
+
+    cluster.kill("hub-1", "hub-2")
+    with at(cluster, "hub-0") as alone, pytest.raises(errors.NotSaved):
+        alone.confirm(kept.answer_id, kept_text, case.answer)
+    cluster.restart("hub-1", "hub-2")
+
+
+def confirm_all(client, confirmations):
+    with ThreadPoolExecutor(16) as threads:
+        return list(threads.map(lambda each: client.confirm(*each), confirmations))
+
+
+def alerts(client):
+    return {alert.partition(":")[0] for alert in client.status().alerts}
+
+
+def test_live_coverage_counts_the_sample_and_changed_questions_raise_both_alerts(cluster, client):
+    calibrate(cluster, 499)  # other labelled questions, so the count starts afresh
+    assert client.status().live_coverage is None
+    asked = [(client.ask(each.question), each) for each in cases(cluster)[10:130]]
+    unconfirmed = next(answer for answer, _ in asked if answer.sampled)
+    replies = confirm_all(
+        client, [(a.answer_id, c.question, c.answer) for a, c in asked if a is not unconfirmed]
+    )
+    counted = [each.covered for each in replies if each.sampled]
+    live = json.loads(run(cluster, "status", "--json").stdout)["live_coverage"]
+    assert (live["confirmed"], live["sampled"]) == (len(counted), len(counted) + 1)
+    assert live["low"] < live["share"] == sum(counted) / len(counted) <= live["high"]
+    on_record = {each.answer_id: each.sampled for each in client.audit().answers}
+    assert all(on_record[answer.answer_id] == answer.sampled for answer, _ in asked)
+    assert not alerts(client) & {"coverage_low", "questions_unusual"}
+
+    def missed(questions):
+        names = [each.text for each in client.catalogue()]
+        for question in questions:
+            if (answer := client.ask(question)).sampled:
+                yield answer.answer_id, question, next(n for n in names if not answer.holds(n))
+
+    confirm_all(client, list(missed(["my tummy feels funny"] * 100)))
+    assert client.status().live_coverage.repeats > 5
+    assert not alerts(client) & {"coverage_low", "questions_unusual"}
+    confirm_all(client, list(missed(f"my tummy feels funny{'!' * n}" for n in range(1, 150))))
+    assert alerts(client) >= {"coverage_low", "questions_unusual"}
+    assert "Live coverage is from" in run(cluster, "status").stdout
+
+
+def test_calibration_takes_confirmed_cases_and_pays_for_the_rest(cluster, client):
+    def calibrated(*options):
+        return json.loads(run(cluster, "calibrate", "--json", *options).stdout)
+
+    def stored():
+        return set(client.calibration_questions(client.status().epoch.number))
+
+    calibrate(cluster, 500, cap=1)
+    asked = [(*sampled_answer(client, c.question), c) for c in cases(cluster)[200:212]]
+    confirm_all(client, [(a.answer_id, text, case.answer) for a, text, case in asked[2:]])
+    texts = [text for _, text, _ in asked]
+    refused = run(cluster, "calibrate", "--confirmed", "--newest", 12, check=False)
+    assert refused.returncode == 1
+
+    # The other tests' sampled answers come before these, so they are confirmed or counted too.
+    sampled = [each for each in client.audit().answers if each.sampled]
+    unconfirmed = sum(each.diagnosis is None for each in sampled)
+    report = calibrated("--confirmed")
+    assert report["rank"] == rank(report["questions"] + unconfirmed) - unconfirmed
+    assert stored() & set(texts) == set(texts[2:])
+
+    client.erase_confirmation(asked[2][0].answer_id)
+    later = calibrated()
+    assert later["questions"] == report["questions"] - 1
+    assert later["rank"] == rank(later["questions"] + unconfirmed + 1) - unconfirmed - 1
+    assert stored() & set(texts) == set(texts[3:])
+
+    report = calibrated("--confirmed", "--diagnoses-arrive-regardless", "--newest", 400)
+    assert report["questions"] <= 400 - unconfirmed
+    assert report["rank"] == rank(report["questions"])
+    assert stored() & set(texts) == set(texts[3:])
+    client.mute("hospital-00")
+    assert calibrate(cluster).questions == 500
+    assert not stored() & set(texts)

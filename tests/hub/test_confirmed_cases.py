@@ -1,0 +1,64 @@
+"""Calibrating on confirmed cases, when the answers that nobody confirms are the misses."""
+
+from pathlib import Path
+from statistics import fmean
+
+import msgspec
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from concordance.epoch.record import Calibration, ConfirmedCases, EpochRecord, digest
+from concordance.epoch.rule import EpochRule, rank_in, support_for_answers
+from concordance.hub.muting.terms import Mutes
+from concordance.merge.rank import paid_rank
+from tests.hub.made_up_epochs import (
+    BUDGET,
+    CATALOGUE,
+    COMMON,
+    holds,
+    open_question,
+    record_for,
+)
+
+
+def coverage(calibration, unconfirmed, muted, live):
+    """The last nodes lie, and give the right answer nothing. The first may be muted."""
+    confirmed = ConfirmedCases(0, 1, False, len(calibration.cutoff), unconfirmed)
+    record = record_for(calibration, format_version=4, confirmed=confirmed)
+    mutes = Mutes().muting(["node-0"] * muted, "swelling", "", 0)
+    rule = EpochRule(mutes.applied_to(record, len(calibration.cutoff)), calibration)
+    return fmean(
+        holds(rule.decide([*each.replies[:-BUDGET], *[b""] * BUDGET], len(CATALOGUE)), answer)
+        for each in live
+        for answer in [each.asked.answer]
+    )
+
+
+@pytest.mark.parametrize("muted", [0, 1])
+def test_coverage_holds_when_the_worst_cases_go_unconfirmed_and_only_if_they_are_paid_for(muted):
+    dice = np.random.default_rng(0)
+    sampled, live = ([open_question(dice, at % COMMON) for at in range(n)] for n in (6_000, 4_000))
+    honest = support_for_answers(sampled, 1)[muted:-BUDGET].sum(axis=0)
+    unconfirmed = set(np.argsort(honest)[:200])
+    cases = tuple(each for at, each in enumerate(sampled) if at not in unconfirmed)
+    calibration = Calibration(cases, (), (), CATALOGUE)
+    paid, unpaid = (coverage(calibration, u, muted, live) for u in (len(unconfirmed), 0))
+    assert unpaid < 0.95 <= paid
+
+
+@pytest.mark.parametrize(("muted", "parts"), [(0, 1), (1, 2), (8, 2), (8, 26)])
+def test_one_more_question_earns_at_most_one_rank(muted, parts):
+    """So an unconfirmed answer that would not have been a case is safe to count as one."""
+    sizes = {"nodes": 40, "budget": 8, "muted": muted, "parts": parts}
+    assert np.diff([paid_rank(n, 0.05, **sizes) for n in range(135, 1_500)]).max() == 1
+
+
+def test_a_record_of_format_4_opens_and_its_mutings_pay_for_the_unconfirmed():
+    (path,) = (Path(__file__).parents[1] / "samples/epochs-4").glob("record-*")
+    record = msgspec.msgpack.decode(path.read_bytes(), type=EpochRecord)
+    assert path.name.endswith(digest(record).hex())
+    assert record.confirmed.unconfirmed == 2
+    for muted in 0, 1:
+        all_known = rank_in(replace(record, confirmed=None), 1_002, muted)
+        assert rank_in(record, 1_000, muted) == all_known - 2

@@ -1,0 +1,84 @@
+"""The sample, the interval and the alarms, whichever answers people choose to confirm."""
+
+import random
+import shutil
+from pathlib import Path
+
+import pytest
+
+from concordance.hub.answering.confirmations import Confirmation, Sample
+from concordance.hub.answering.live_watch import UnusualShare, coverage_of, misses_too_often
+from concordance.hub.orders.standing import StandingOrders
+from concordance.wire.api import Candidate
+
+DAY_MS = 86_400_000
+START_MS = 20_000 * DAY_MS
+
+
+def confirmed(covered, is_repeat=False):
+    return Confirmation("ward", Candidate("gout"), covered, "a swollen toe", is_repeat)
+
+
+def outcomes(dice, count, coverage, of_hits, of_misses):
+    hits = (dice.random() < coverage for _ in range(count))
+    return [confirmed(h) if dice.random() < (of_hits if h else of_misses) else None for h in hits]
+
+
+@pytest.mark.parametrize(("a_day", "fewest", "most"), [(50, 1, 28), (100_000, 280, 520)])
+def test_a_day_gives_a_workable_number_to_confirm(tmp_path, a_day, fewest, most):
+    sample = Sample(StandingOrders(tmp_path))
+    times_ms = range(START_MS, START_MS + 4 * DAY_MS, DAY_MS // a_day)
+    drawn = [at_ms for at_ms in times_ms if sample.draw(f"hub-{at_ms:x}-0", "", at_ms)]
+    assert fewest <= sum(at_ms >= START_MS + 2 * DAY_MS for at_ms in drawn) / 2 <= most
+    assert [each.time_ms for each in sample.answers()] == drawn
+
+
+def test_a_quiet_hub_draws_with_the_chance_of_a_busy_one(tmp_path):
+    maps = StandingOrders(tmp_path), StandingOrders(tmp_path)
+    busy, quiet = map(Sample, maps)
+    for at_ms in range(START_MS, START_MS + 20_000):
+        busy.draw(f"hub-{at_ms:x}-0", "", at_ms)
+    maps[1].merge(maps[0].entries)
+    assert quiet.chance(at_ms) == pytest.approx(busy.chance(at_ms))
+    assert quiet.chance(at_ms) == pytest.approx(400 / 20_000, rel=0.3)
+
+
+@pytest.mark.parametrize("chances", [(1, 1), (0.1, 1), (1, 0), (0.3, 0.3)])
+def test_no_way_of_confirming_misleads_the_interval_or_raises_a_false_alarm(chances):
+    dice = random.Random(0)
+    runs = [outcomes(dice, 500, 0.95, *chances) for _ in range(100)]
+    assert sum(live.low <= 0.95 <= live.high for live in map(coverage_of, runs)) >= 90
+    assert not any(misses_too_often(run[:end], 0.05) for run in runs for end in (20, 100, 500))
+
+
+def test_the_alarm_outlasts_unconfirmed_answers_and_ends_with_confirmed_hits():
+    fallen = outcomes(random.Random(0), 200, 0.5, 0.5, 0.5)
+    assert misses_too_often(fallen + [None] * 1_000, 0.05)
+    assert not misses_too_often(fallen + [confirmed(True)] * 140, 0.05)
+
+
+@pytest.mark.parametrize("covered", [True, False])
+def test_repeats_are_counted_and_move_neither_the_alarm_nor_the_truth_out_of_the_interval(covered):
+    sampled = [confirmed(at % 25 > 0) for at in range(200)] + [confirmed(covered, True)] * 1_000
+    live = coverage_of(sampled)
+    assert live.repeats == 1_000
+    assert live.low <= min(0.96, live.share) and max(0.96, live.share) <= live.high
+    assert not misses_too_often(sampled, 0.05)
+
+
+def test_unusual_questions_raise_their_alarm_but_one_that_is_asked_again_does_not():
+    watch = UnusualShare()
+    for number in range(20_000):
+        watch.observe(f"question {number}", number % 100 == 0)
+        watch.observe("a recipe for bread", True)
+        assert not watch.alarm.rejected
+    for number in range(15):
+        watch.observe(f"recipe {number}", True)
+    assert watch.alarm.rejected
+
+
+def test_confirmations_of_format_1_open(tmp_path):
+    shutil.copy(Path(__file__).parents[1] / "samples/confirmations-1/orders.sqlite", tmp_path)
+    sample = Sample(StandingOrders(tmp_path))
+    stored = [sample.confirmation(each.answer_id) for each in sample.answers()]
+    assert stored == [confirmed(True), None, None]
