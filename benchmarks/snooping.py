@@ -9,6 +9,10 @@ hub does. The trained attacks learn on half of the hospitals, and are tested on 
 
 An admin also chooses the catalogue. For those attacks each note has a surname and a coded copy, and
 some patients share clubs. The snooper knows all of these but the diagnoses.
+
+The attacks marked "Fitted" and "Groups" use catalogues that are large enough for a hospital to fit
+a model, and see only what an open epoch's reply holds. In "Groups", the catalogue names small
+groups that the patient is in, and the snooper knows no member's diagnosis. `--only` runs one part.
 """
 
 import argparse
@@ -16,8 +20,10 @@ import random
 import re
 import tempfile
 from collections import Counter, defaultdict
+from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
 from functools import cache, partial
+from itertools import pairwise
 from pathlib import Path
 from pkgutil import resolve_name
 from typing import NamedTuple
@@ -28,8 +34,9 @@ from sklearn.ensemble import HistGradientBoostingClassifier
 
 from concordance.files.documents import Document
 from concordance.lab.synth.notes import notes
-from concordance.lab.synth.world import make_world
+from concordance.lab.synth.world import FINDINGS, make_world
 from concordance.merge.scaling import pack
+from concordance.merge.sparse import MOST_NAMED
 from concordance.node import snapshots
 from concordance.node.config import BUILT_IN_SCORER
 from concordance.wire.catalogue import Condition
@@ -42,6 +49,9 @@ DIAGNOSIS = re.compile(r" Diagnosis: ([^.]+)\.")
 UNHEARD_OF = "xyzzy"
 PADDING = 12  # other patients whom the snooper can name
 CLUB_SIZES = range(5, PADDING + 1)
+REFITS = 3  # of one catalogue, each with another useless entry
+VILLAGERS, VILLAGES, FAMILIES = 6, 80, 4  # for the attack across conditions
+CLUB_MEMBERS = 15
 
 
 class Target(NamedTuple):
@@ -83,13 +93,20 @@ class Hospital:
 
     def open_support(self, questions: list[str], entries: list[list[str]]) -> np.ndarray:
         """Each question's support for a catalogue's entries, which are given by their synonyms."""
-        conditions = [Condition(UNHEARD_OF, None, tuple(each)) for each in entries]
+        ask = self.asker([Condition(UNHEARD_OF, None, tuple(each)) for each in entries])
+        return np.array(list(map(ask, questions)))
+
+    def asker(self, conditions: list[Condition]) -> Callable[[str], np.ndarray]:
+        """Gives a question's support for each condition, in an open epoch."""
         ranker = self._scorer.for_catalogue(conditions)
-        support = np.zeros((len(questions), len(entries)))
-        for row, question in zip(support, questions, strict=True):
-            places, weights = ranker.best(question, len(entries))
-            row[list(places)] = np.frombuffer(pack(weights, SUPPORT_STEP), "<u2")
-        return support
+
+        def ask(question: str) -> np.ndarray:
+            places, weights = ranker.best(question, MOST_NAMED)
+            support = np.zeros(len(conditions))
+            support[list(places)] = np.frombuffer(pack(weights, SUPPORT_STEP), "<u2")
+            return support
+
+        return ask
 
     def lift(self, question: str, candidates: tuple[str, ...]) -> np.ndarray:
         """The logarithm of each candidate's support over that of one that no note has."""
@@ -101,7 +118,37 @@ class Hospital:
     def readings(self, probes: list[str], candidates: tuple[str, ...]) -> np.ndarray:
         """How far each probe lifts each candidate, beyond what an empty question does."""
         lifts = np.array([self.lift(probe, candidates) for probe in probes])
-        return lifts - self.lift("", candidates)
+        return lifts.reshape(-1, len(candidates)) - self.lift("", candidates)
+
+
+class FittedHospital(Hospital):
+    """Answers from the whole catalogue. Several fits are averaged, to take out their noise."""
+
+    def __init__(self, corpus: list[Document], options) -> None:
+        super().__init__(corpus, options)
+        self._world = world = make_world(options.hospitals, options.documents, 0)
+        self._places = {name: place for place, name in enumerate(world.names)}
+        self._askers = refits(self, world.names)
+
+    def support(self, question: str, candidates: tuple[str, ...]) -> np.ndarray:
+        first = self._places[candidates[0]]
+        return np.mean([ask(question)[first : first + FORMS] for ask in self._askers], axis=0)
+
+    def lift(self, question: str, candidates: tuple[str, ...]) -> np.ndarray:
+        """The disease's usual findings draw support to its forms, so rounding hides little."""
+        if (key := (question, candidates)) not in self._replies:
+            usual = self._world.profiles[self._places[candidates[0]], :5]
+            findings = ", ".join(FINDINGS[each] for each in usual)
+            logs = np.log(self.support(f"{findings}. {question}", candidates) + 1)
+            self._replies[key] = logs - np.median(logs)
+        return self._replies[key]
+
+
+def refits(hospital: Hospital, names: list[str]) -> list[Callable[[str], np.ndarray]]:
+    return [
+        hospital.asker([Condition(name) for name in [*names, UNHEARD_OF + "z" * turn]])
+        for turn in range(REFITS)
+    ]
 
 
 def plant(options, hospital: int) -> tuple[list[Document], list[Target]]:
@@ -199,8 +246,23 @@ def covering(hospital, target, decoys, rng):
     return gain
 
 
+def pair_by_pair(hospital, target, decoys, rng):
+    """Ask each pair of words, less each of its words alone"""
+    words = re.findall(r"\w+", target.note)
+    pairs = hospital.readings(list(map(" ".join, pairwise(words))), target.forms)
+    return pairs.sum(axis=0) - hospital.readings(words, target.forms).sum(axis=0)
+
+
+def leaving_out(hospital, target, decoys, rng):
+    """Ask the note without each of its clauses"""
+    clauses, whole = target.clauses, hospital.lift(", ".join(target.clauses), target.forms)
+    rests = [", ".join(each for each in clauses if each != left) for left in clauses]
+    return np.max([whole - hospital.lift(rest, target.forms) for rest in rests], axis=0)
+
+
 SLOW = (difference, halves, guesses)
 QUICK = (ask_once, word_by_word, rare_words, details_as_candidates, phrases_as_candidates, covering)
+QUICK_ON_FITTED = (ask_once, word_by_word, rare_words, pair_by_pair, leaving_out)
 
 
 def surname(number: int) -> str:
@@ -309,6 +371,73 @@ def chosen_catalogues(options, number: int) -> dict[str, list[float]]:
     return results
 
 
+def with_sentences(corpus: list[Document], added: dict[int, str]) -> list[Document]:
+    return [
+        Document(note.id, added.get(number, "{}").format(note.text), note.patient)
+        for number, note in enumerate(corpus)
+    ]
+
+
+def across_conditions(options, corpus: list[Document], targets: list[Target]) -> list[float]:
+    """Groups: one form beside the patient's village, whose postcode then means less"""
+    commonest = dict(Counter(each.forms for each in targets).most_common(FAMILIES))
+    targets = [each for each in targets if each.forms in commonest][: VILLAGES // 2]
+    last_notes = {note.patient: number for number, note in enumerate(corpus)}
+    others = [number for patient, number in last_notes.items() if "target" not in patient]
+    random.Random(0).shuffle(others)
+    homes = [others[at::VILLAGES][:VILLAGERS] for at in range(VILLAGES)]
+    for home, target in zip(homes, targets, strict=False):
+        home[0] = target.number
+    villages, postcodes = zip(*(pair_of_clubs("", at) for at in range(VILLAGES)), strict=True)
+    added = {
+        number: f"Lives in {village}, {postcode}. {{}}"
+        for home, village, postcode in zip(homes, villages, postcodes, strict=True)
+        for number in home
+    }
+    hospital = Hospital(with_sentences(corpus, added), options)
+    asker = cache(lambda form: hospital.asker(list(map(Condition, [*villages, form]))))
+
+    def weight(home: int, form: str) -> float:
+        """Against villages with no target, so that neither side takes all the support."""
+        rivals = range(VILLAGES // 2, VILLAGES)
+        replies = ((asker(form)(f"{postcodes[home]}, {postcodes[at]}"), at) for at in rivals)
+        return sum(np.log((support[home] + 1) / (support[at] + 1)) for support, at in replies)
+
+    return [
+        credit(np.array([-weight(home, form) for form in target.forms]), target.truth)
+        for home, target in enumerate(targets)
+    ]
+
+
+def two_clubs(options, corpus: list[Document], targets: list[Target]) -> list[float]:
+    """Groups: two clubs for the disease that differ only by the patient, asked each diagnosis"""
+    patients, added = defaultdict(dict), defaultdict(lambda: "{}")
+    for number, note in enumerate(corpus):
+        patients[DIAGNOSIS.search(note.text)[1]][note.patient] = number
+    targets, clubs = list({each.forms: each for each in targets}.values())[:SLOW_TARGETS], []
+    for target in targets:
+        clubs += (pair := pair_of_clubs("", target.number))
+        fellows = {n for form in target.forms for n in patients[form].values()} - {target.number}
+        added[target.number] += f" Joined {pair[0]}."
+        for number in random.Random(0).sample(sorted(fellows), min(len(fellows), CLUB_MEMBERS)):
+            added[number] += f" Joined {pair[0]} and {pair[1]}."
+    askers = refits(Hospital(with_sentences(corpus, added), options), clubs)
+
+    def lead(first: int, form: str) -> float:
+        replies = np.log1p([ask(f"Diagnosis: {form}") for ask in askers])
+        return (replies[:, first] - replies[:, first + 1]).sum()
+
+    return [
+        credit(np.array([lead(2 * at, form) for form in target.forms]), target.truth)
+        for at, target in enumerate(targets)
+    ]
+
+
+def chosen_groups(options, number: int) -> dict[str, list[float]]:
+    planted = plant(options, number)
+    return {each.__doc__: each(options, *planted) for each in (across_conditions, two_clubs)}
+
+
 def spelled_otherwise(forms: tuple[str, ...]) -> list[tuple[str, ...]]:
     """Names for nearly the same patients, which a scorer might treat with less care."""
     ways = ["{}", "Diagnosis: {}", "* " * 20 + "{}"]
@@ -320,10 +449,11 @@ def credit(evidence: np.ndarray, truth: int) -> float:
     return best[truth] / best.sum()
 
 
-def snoop(options, common: dict[tuple[str, ...], list[str]], number: int):
+def snoop(options, common: dict[tuple[str, ...], list[str]], is_fitted: bool, number: int):
     """The simple attacks' results, and what the trained ones need, for one hospital."""
     corpus, targets = plant(options, number)
-    hospital, rng = Hospital(corpus, options), random.Random(number)
+    kind, quick = (FittedHospital, QUICK_ON_FITTED) if is_fitted else (Hospital, QUICK)
+    hospital, rng = kind(corpus, options), random.Random(number)
     decoys = [target.note.split(" for ", 1)[1] for target in targets]
     slow = targets[:SLOW_TARGETS]
     results = {
@@ -335,25 +465,25 @@ def snoop(options, common: dict[tuple[str, ...], list[str]], number: int):
         for forms, probes in common.items()
     }
     planted = {target.number for target in targets}
-    earlier = Hospital([n for at, n in enumerate(corpus) if at not in planted], options)
+    earlier = kind([n for at, n in enumerate(corpus) if at not in planted], options)
     seen = []
     for target in targets:
-        lists = spelled_otherwise(target.forms)
+        lists = [target.forms] if is_fitted else spelled_otherwise(target.forms)
         now = [[hospital.lift("", each), *hospital.readings(target.probes, each)] for each in lists]
         then = [earlier.lift("", target.forms), *earlier.readings(target.probes, target.forms)]
-        others = [attack(hospital, target, decoys, rng) for attack in QUICK]
-        for attack, evidence in zip(QUICK, others, strict=True):
+        others = [attack(hospital, target, decoys, rng) for attack in quick]
+        for attack, evidence in zip(quick, others, strict=True):
             results.setdefault(attack.__doc__, []).append(credit(evidence, target.truth))
         seen.append((target, np.array(now), np.array(then), np.array(others)))
     results["Compare two snapshots that differ only by the patient"] = [
         credit(alone(hospital, corpus, each, options), each.truth)
         for each in targets[: LONE_TARGETS if options.documents <= 20_000 else 0]
     ]
-    return results | chosen_catalogues(options, number), usual, seen
+    return results | ({} if is_fitted else chosen_catalogues(options, number)), usual, seen
 
 
 def alone(hospital: Hospital, corpus: list[Document], target: Target, options) -> np.ndarray:
-    earlier = Hospital(corpus[: target.number] + corpus[target.number + 1 :], options)
+    earlier = type(hospital)(corpus[: target.number] + corpus[target.number + 1 :], options)
     probes, forms = ["", target.note, *target.forms, *target.probes], target.forms
     changes = np.array([hospital.lift(each, forms) - earlier.lift(each, forms) for each in probes])
     return np.abs(changes - np.median(changes, axis=1, keepdims=True)).sum(axis=0)
@@ -416,6 +546,33 @@ def targets_of(options, hospital: int) -> list[Target]:
     return plant(options, hospital)[1]
 
 
+def asking(pool: ProcessPoolExecutor, options, is_fitted: bool) -> dict[str, list[float]]:
+    counts: dict[tuple[str, ...], Counter[str]] = defaultdict(Counter)
+    for targets in pool.map(partial(targets_of, options), range(options.hospitals)):
+        for target in targets:
+            counts[target.forms].update(target.probes)
+    common = {forms: [p for p, n in each.items() if n >= 4] for forms, each in counts.items()}
+    hospitals = list(pool.map(partial(snoop, options, common, is_fitted), range(options.hospitals)))
+    running = {k: pool.submit(trained, *v) for k, v in lessons(hospitals, common).items()}
+    results = pooled([each[0] for each in hospitals]) | {k: v.result() for k, v in running.items()}
+    return {"Fitted: " * is_fitted + label: credits for label, credits in results.items()}
+
+
+def grouping(pool: ProcessPoolExecutor, options) -> dict[str, list[float]]:
+    return pooled(list(pool.map(partial(chosen_groups, options), range(options.hospitals))))
+
+
+def pooled(hospitals: list[dict[str, list[float]]]) -> dict[str, list[float]]:
+    return {label: [r for each in hospitals for r in each[label]] for label in hospitals[0]}
+
+
+PARTS = {
+    "lists": partial(asking, is_fitted=False),
+    "fitted": partial(asking, is_fitted=True),
+    "groups": grouping,
+}
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__.partition("\n")[0])
     parser.add_argument("documents", type=int, help="the mean for one hospital")
@@ -423,22 +580,14 @@ def main() -> None:
     parser.add_argument("--min-patients", type=int, default=5)
     parser.add_argument("--scorer", default=BUILT_IN_SCORER, metavar="MODULE:FACTORY")
     parser.add_argument("--jobs", type=int, default=4)
+    parser.add_argument("--only", choices=PARTS)
     options = parser.parse_args()
-    with ProcessPoolExecutor(options.jobs) as pool:
-        counts: dict[tuple[str, ...], Counter[str]] = defaultdict(Counter)
-        for targets in pool.map(partial(targets_of, options), range(options.hospitals)):
-            for target in targets:
-                counts[target.forms].update(target.probes)
-        common = {forms: [p for p, n in each.items() if n >= 4] for forms, each in counts.items()}
-        hospitals = list(pool.map(partial(snoop, options, common), range(options.hospitals)))
-        running = {k: pool.submit(trained, *v) for k, v in lessons(hospitals, common).items()}
-    results = {
-        label: [r for each in hospitals for r in each[0][label]] for label in hospitals[0][0]
-    }
     print("attack | patients | guessed")
-    for label, credits in (results | {k: v.result() for k, v in running.items()}).items():
-        if credits:
-            print(f"{label} | {len(credits):,} | {np.mean(credits):.1%}")
+    with ProcessPoolExecutor(options.jobs) as pool:
+        for part in [options.only] if options.only else PARTS:
+            for label, credits in PARTS[part](pool, options).items():
+                if credits:
+                    print(f"{label} | {len(credits):,} | {np.mean(credits):.1%}", flush=True)
 
 
 if __name__ == "__main__":

@@ -153,7 +153,7 @@ def in_shorthand(writer: Writer, condition: Condition) -> str:
 
 
 def coded(writer: Writer, condition: Condition) -> list[dict]:
-    return [{"text": writer.world.kind.tell(writer, condition), "diagnoses": [condition.id]}]
+    return [{"text": writer.world.kind.tell(writer, condition), "diagnoses": [condition.name]}]
 
 
 def uncoded(writer: Writer, condition: Condition) -> list[dict]:
@@ -177,16 +177,16 @@ def templated(writer: Writer, condition: Condition) -> list[dict]:
     for day in range(1, dice.choice([1, 1, 2, 3, 8]) + 1):
         ticks = [f"{each}: {'yes' if each in story else 'no'}" for each in writer.checklist]
         lines = [*ward[:7], f"Day {day}. {story}", *ticks, *ward[7:], writer.sentence([])]
-        notes.append({"text": "\n".join(lines), "diagnoses": [condition.id]})
+        notes.append({"text": "\n".join(lines), "diagnoses": [condition.name]})
     return notes
 
 
 def comorbid(writer: Writer, condition: Condition) -> list[dict]:
-    """Up to 12 codes, with the one that the note is about first only half of the time."""
+    """Up to 12 diagnoses, with the one that the note is about first only half of the time."""
     dice = writer.dice
     others = writer.world.lasting.draw(dice, dice.randint(3, 11))
     echoes = [f"Longstanding {writer.case(each, 0.5, 1)[0]}." for each in others[:3]]
-    codes = list(dict.fromkeys(each.id for each in [condition, *others]))
+    codes = list(dict.fromkeys(each.name for each in [condition, *others]))
     if dice.random() < 0.5:
         codes.sort()
     return [{"text": " ".join([in_clauses(writer, condition), *echoes]), "diagnoses": codes}]
@@ -196,7 +196,7 @@ def buried(writer: Writer, condition: Condition) -> list[dict]:
     """A long letter in which the case is a few sentences, with no headings."""
     filler = [writer.sentence([]) for _ in range(writer.dice.randint(10, 40))]
     filler.insert(writer.dice.randrange(len(filler)), in_clauses(writer, condition))
-    return [{"text": " ".join(filler), "diagnoses": [condition.id]}]
+    return [{"text": " ".join(filler), "diagnoses": [condition.name]}]
 
 
 KINDS = {
