@@ -8,8 +8,8 @@ from itertools import islice
 import numpy as np
 import pytest
 
+from concordance.lab.synth.general import general_notes
 from concordance.lab.synth.questions import questions
-from concordance.lab.synth.realistic import realistic_notes
 from concordance.lab.synth.world import make_world
 from concordance.node.reading import Reader
 from concordance.node.search import rarity, weighing
@@ -66,13 +66,13 @@ def weights_of(shortfalls):
 @pytest.fixture(scope="module", params=[1, 5])
 def plain(request, tmp_path_factory):
     folder, floor = tmp_path_factory.mktemp("plain"), request.param
-    return Plain(scorer_of(folder, realistic_notes(WORLD, 0), min_patients=floor), floor)
+    return Plain(scorer_of(folder, general_notes(WORLD, 0), min_patients=floor), floor)
 
 
 @pytest.fixture(scope="module")
 def cases():
-    rows = list(islice(questions(WORLD, with_denials=True), 30))
-    long = " ".join(note.text for note in islice(realistic_notes(WORLD, 1), 20))
+    rows = list(islice(questions(WORLD, short=True), 30))
+    long = " ".join(note.text for note in islice(general_notes(WORLD, 1), 20))
     texts = [*(row["question"] for row in rows[3:]), long, "", "xyzzy 痛风?"]
     return [(text, row["candidates"]) for text, row in zip(texts, rows, strict=True)]
 

@@ -11,13 +11,13 @@ from itertools import count, islice
 
 import Stemmer
 
-from concordance.lab.synth.realistic import realistic_notes
+from concordance.lab.synth.general import general_notes
 from concordance.lab.synth.world import make_world
 from concordance.node.reading import Reader, stems, words
 from concordance.node.reading.cues import cues
 from concordance.node.search import words as format_2
 
-NOTES = [note.text for note in islice(realistic_notes(make_world(2, 200_000, 0), 0), 50_000)]
+NOTES = [note.text for note in islice(general_notes(make_world(2, 200_000, 0), 0), 50_000)]
 SAME = """artery arteries, gallstone gallstones, stenosis stenoses, embolus emboli, tumor tumour,
     anemia anaemia, abscess abscesses, sinus sinuses, allergy allergies, diabetes diabetic"""
 DIFFERENT = """hepatitis hepatic, prostatitis prostate, pancreatitis pancreatic, alcoholism alcohol,

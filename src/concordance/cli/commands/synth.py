@@ -18,14 +18,14 @@ def synth(
     seed: int = 0,
     heldout: Annotated[int, typer.Option(help="Distinct held-out questions.")] = DEFAULT_HELDOUT,
     plain: Annotated[
-        bool, typer.Option("--plain", help="Leave out negations, histories, synonyms and codes.")
+        bool, typer.Option("--plain", help="Bare notes, with no negations, histories or codes.")
     ] = False,
     indexed: Annotated[
         bool, typer.Option("--indexed", help="Write finished snapshots in place of the notes.")
     ] = False,
     jobs: Annotated[int, typer.Option(help="Hospitals to write at once.")] = 1,
 ) -> None:
-    """Write a seeded workload of clinical-like notes and labelled questions."""
+    """Write a seeded workload of general hospitals' notes and labelled questions."""
 
     from concordance.lab.synth.workload import write_workload
 

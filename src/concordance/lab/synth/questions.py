@@ -5,7 +5,6 @@ from itertools import count
 
 import numpy as np
 
-from concordance.lab.synth.realistic import denials
 from concordance.lab.synth.vocabulary import DURATIONS, PEOPLE
 from concordance.lab.synth.world import (
     ABSENT,
@@ -18,6 +17,7 @@ from concordance.lab.synth.world import (
 )
 
 _BLOCK = 500
+_TOLD = 0.8  # the chance that a short question tells each finding after its first two
 _TRAFFIC_S = 60
 _RATE_PER_S = 300
 _HOT_QUESTIONS = 20
@@ -26,14 +26,20 @@ _BURST_EVERY_S = 10
 _BURST_FACTOR = 3
 
 
-def questions(world: World, *, with_denials: bool = False) -> Iterator[dict[str, object]]:
-    """An endless stream of distinct questions, each drawn like every other."""
+def questions(world: World, *, short: bool = False) -> Iterator[dict[str, object]]:
+    """An endless stream of distinct questions, each drawn like every other.
+
+    A `short` one leaves out some of its case's findings, and may deny others.
+    """
     seen: set[str] = set()
     for block in count():
         dice = Dice(world.seed, 2, block)
         conditions = dice.weighted(world.prevalence, _BLOCK)
         shown = world.findings(conditions, dice)
-        denied = denials(world, conditions, shown, dice) if with_denials else [""] * _BLOCK
+        denied = world.denials(conditions, shown, dice) if short else [""] * _BLOCK
+        if short:
+            is_later = np.cumsum(shown != ABSENT, axis=1) > 2
+            shown[is_later & (dice.uniform(*shown.shape) > _TOLD)] = ABSENT
         for condition, findings, denial in zip(conditions, shown, denied, strict=True):
             text = _wording([FINDINGS[each] for each in findings if each != ABSENT], denial, dice)
             if text not in seen:

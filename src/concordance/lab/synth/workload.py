@@ -11,9 +11,9 @@ from concordance.errors import ConcordanceError
 from concordance.files.documents import Document
 from concordance.lab.parallel import in_parallel
 from concordance.lab.synth.catalogue import catalogue
+from concordance.lab.synth.general import general_notes, general_world
 from concordance.lab.synth.notes import notes
 from concordance.lab.synth.questions import questions, traffic
-from concordance.lab.synth.realistic import realistic_notes
 from concordance.lab.synth.sizes import (
     CALIBRATION_QUESTIONS,
     DEFAULT_DOCUMENTS,
@@ -39,15 +39,15 @@ def write_workload(
     """Hospitals hold from half to one and a half times `documents`, which is their mean.
 
     The same arguments give the same bytes. More held-out questions only lengthen that list.
-    A `plain` workload has no negations, histories, synonyms or codes.
+    A `plain` workload has no long tail, negations, histories, synonyms or codes.
     With `indexed`, notes stream into a `hospital-00.snapshot` folder in place of each file.
     """
     check_limits(hospitals=hospitals, documents=documents, seed=seed, heldout=heldout, jobs=jobs)
     if directory.exists() and any(directory.iterdir()):
         raise ConcordanceError(f"{directory} is not empty; name a new folder")
     directory.mkdir(parents=True, exist_ok=True)
-    world = make_world(hospitals, documents, seed)
-    notes_of = partial(notes if plain else realistic_notes, world)
+    world = (make_world if plain else general_world)(hospitals, documents, seed)
+    notes_of = partial(notes if plain else general_notes, world)
     write = partial(_write_hospital, directory, notes_of, indexed)
     if jobs == 1:
         for hospital in range(hospitals):
@@ -56,7 +56,7 @@ def write_workload(
     else:
         in_parallel(write, [(hospital,) for hospital in range(hospitals)], progress, jobs)
     _write_lines(directory / "catalogue.jsonl", catalogue(world))
-    stream = questions(world, with_denials=not plain)
+    stream = questions(world, short=not plain)
     _write_lines(directory / "calibration.jsonl", islice(stream, CALIBRATION_QUESTIONS))
     _write_lines(directory / "heldout.jsonl", islice(stream, heldout))
     _write_lines(directory / "traffic.jsonl", traffic(heldout, seed))

@@ -32,6 +32,7 @@ _SHARED = (0.8, 0.7, 0.6, 0.5, 0.4)
 _OWN = (0.5, 0.38, 0.28, 0.18)
 _STRAY = (0.5, 0.3, 0.4, 0.4)
 _DENIED = 0.4  # the chance that each finding which was looked for in vain is written down
+_DENIALS = ["No", "Denies", "Negative for"]
 _SHARE_OF_CASES = {"common": 0.888, "uncommon": 0.1, "rare": 0.012}
 
 
@@ -86,14 +87,17 @@ class World:
         shown[:, 0] |= ~shown[:, : len(_SHARED)].any(axis=1)
         return np.where(shown, possible, ABSENT)
 
-    def denied(self, conditions: Integers, shown: Integers, dice: Dice) -> Integers:
-        """Like `findings`, for those said to be lacking: of the disease, and of two look-alikes."""
+    def denials(self, conditions: Integers, shown: Integers, dice: Dice) -> list[str]:
+        """For each case, any findings that it lacks: of the disease, and of two look-alikes."""
         count = len(conditions)
         usual = self.profiles[conditions, dice.below(len(_SHARED), count)]
         clues = [self.profiles[sibling(conditions, dice), len(_SHARED) + clue] for clue in range(2)]
         sought = np.column_stack([usual, *clues])
         lacking = (sought[:, :, None] != shown[:, None, :]).all(axis=2)
-        return np.where(lacking & (dice.uniform(*sought.shape) < _DENIED), sought, ABSENT)
+        denied = np.where(lacking & (dice.uniform(*sought.shape) < _DENIED), sought, ABSENT)
+        lists = (" or ".join(FINDINGS[at] for at in row if at != ABSENT) for row in denied.tolist())
+        openings = (_DENIALS[at] for at in dice.below(len(_DENIALS), count))
+        return [each and f" {no} {each}." for no, each in zip(openings, lists, strict=True)]
 
 
 def make_world(hospitals: int, documents: int, seed: int) -> World:
@@ -113,6 +117,14 @@ def make_world(hospitals: int, documents: int, seed: int) -> World:
 def speciality_of(disease: Integers) -> Integers:
     """Each disease's place in `SPECIALITIES`."""
     return disease % len(SPECIALITIES)
+
+
+def leanings(hospitals: int, conditions: int, dice: Dice) -> Floats:
+    """How much each hospital draws each condition. It draws its own speciality four times over."""
+    mix = 0.4 + 1.2 * dice.uniform(hospitals, conditions)
+    specialities = speciality_of(np.arange(conditions) // FORMS_PER_DISEASE)
+    mix[speciality_of(np.arange(hospitals))[:, None] == specialities] *= 4
+    return mix
 
 
 def sibling(conditions: Integers, dice: Dice) -> Integers:
@@ -151,9 +163,7 @@ def _prevalence(groups: list[str], dice: Dice) -> Floats:
 
 def _case_mix(hospitals: int, groups: list[str], dice: Dice) -> Floats:
     """How much more often than average each hospital sees each condition."""
-    mix = 0.4 + 1.2 * dice.uniform(hospitals, len(groups))
-    specialities = speciality_of(np.arange(len(groups)) // FORMS_PER_DISEASE)
-    mix[speciality_of(np.arange(hospitals))[:, None] == specialities] *= 4
+    mix = leanings(hospitals, len(groups), dice)
     knowing = {"common": hospitals, "uncommon": -(-hospitals * 3 // 4), "rare": -(-hospitals // 7)}
     for condition, group in enumerate(groups):
         mix[dice.shuffled(hospitals)[knowing[group] :], condition] = 0
