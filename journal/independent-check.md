@@ -151,7 +151,7 @@ every one, and it fails if it had nothing to look at.
 
 ## Runs
 
-Runs 1 to 10 ran on a 32-core VM, three or four at once, at a load of 50 to 70. Runs 11 to 13 had 18 of its cores to themselves,
+Runs 1 to 10 ran on a 32-core VM, three or four at once, at a load of 50 to 70. Runs 11 to 14 had 18 of its cores to themselves,
 and were recorded one at a time. The checker of run 11 shared them with most of run 12. The seed was 2711, and 7 for the trials, which asked
 60 questions a second. A commit is the product's.
 
@@ -168,6 +168,7 @@ and were recorded one at a time. The checker of run 11 shared them with most of 
 | 11 | `open` | `6438e90` | 36 of 37 passed. **`operators_get_the_documented_outcome` failed**, on [a slow calibration](#slow-calibrations). |
 | 12 | `general` | `6438e90` | All 9 passed. **`muting_fills_no_sets`, which was written afterwards, fails** on its record. |
 | 13 | `lists` | `6438e90` | All 35 passed |
+| 14 | `general` | `0224ffd` | All 10 passed. It muted another liar than run 12 did, and that fault had not been fixed. |
 
 In run 3, four calibrations that must succeed took over 60 s. One of them kept a hub paused for longer than callers wait,
 which failed `p2_errors_are_explicit`. Two windows had 803 of 932 and 134 of 138 questions answered. The other two failures were
@@ -197,7 +198,7 @@ node lower it to 25, at which 1,450 cases take 58 s before any table is built. T
 But the rig hung up on the last at 60 s, and asked the same hub for another 5 s later. That one had to succeed, and got
 409, `this hub is already running a calibration`. A hub runs a calibration to its end once the scoring is over, which the
 docs don't say. The rig was wrong to take it for ended. Recovery now also needs every hub to be done calibrating, within
-the same 30 s. No full run has used that change.
+the same 30 s. Only run 14, which hangs up on no calibration, has used that change.
 
 ### The general hospitals
 
@@ -209,9 +210,11 @@ The chosen cap was 1, which is none, and `size_bound` was all 1,000 conditions. 
 | 10 | `flood` | 97.86% (97.64 to 98.05) of 19,506 | 95.44% | 685 |
 | 12 | `hide` | 96.23% (95.96 to 96.49) of 20,000 | 96.23% | 154 |
 | 12 | `flood` | 97.79% (97.58 to 97.99) of 19,766 | 96.65% | 655 |
+| 14 | `hide` | 96.14% (95.87 to 96.40) of 20,000 | 96.14% | 151 |
+| 14 | `flood` | 96.78% (96.52 to 97.01) of 19,976 | 96.66% | 497 |
 
 Under the flood, the hubs muted one liar for being slow. That took sets from 537 to 722 in run 10, and from 518 to 705 in
-run 12. Run 12's 234 refusals were all `overloaded`, to plain HTTP, from a hub that was building a table for a muting.
+run 12, but from 501 to 494 in run 14. Run 12's 234 refusals were all `overloaded`, to plain HTTP, from a hub that was building a table for a muting.
 
 ### Faults in the product
 
