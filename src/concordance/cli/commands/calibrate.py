@@ -176,7 +176,7 @@ def _say_report(report: "CalibrationReport") -> None:
     say(_HEADLINES[report.outcome].format(report.epoch))
     if report.outcome == "unchanged":
         return
-    size = report.expected_set_size
+    size, bound = report.expected_set_size, report.size_bound
     say_table(
         [
             ("Questions", f"{report.questions:,}"),
@@ -184,7 +184,10 @@ def _say_report(report: "CalibrationReport") -> None:
             ("Spare places", f"{report.spare}, for absent nodes"),
             ("Smallest cutoff", f"{report.smallest_cutoff:,}"),
             ("Expected set size", "unknown" if size is None else f"{size:.1f}"),
-            ("Under the worst attack", f"at most {report.size_bound or 0:.1f} on average"),
+            (
+                "Under the worst attack",
+                "unknown" if bound is None else f"at most {bound:.1f} on average",
+            ),
         ]
     )
     if report.outlook:
