@@ -25,7 +25,7 @@ def test_a_pasted_list_gets_the_same_set_in_any_layout(page, shared_cluster):
         answer = client.ask(case.question, case.candidates)
     assert answer.answers
     numbered = [f"{at}. {text}" for at, text in enumerate(case.candidates, 1)]
-    layouts = [separator.join(case.candidates) for separator in ("\n", ", ", "\t", "; ")]
+    layouts = [separator.join(case.candidates) for separator in ("\n", ", ", "\t", "; ", " / ")]
     for pasted in (*layouts, "\n".join(numbered), " ".join(numbered)):
         paste(page, pasted)
         expect(names(page, "read")).to_have_text(case.candidates)
@@ -41,6 +41,13 @@ def test_commas_separate_names_unless_the_clinician_says_otherwise(page):
     expect(names(page, "read")).to_have_text(["secondary psoriasis", "recurrent psoriasis", *whole])
     page.get_by_label("The commas are part of the names").check()
     expect(names(page, "read")).to_have_text(["secondary psoriasis, recurrent psoriasis", *whole])
+
+
+def test_names_that_nothing_has_checked_are_never_called_supported(page, shared_cluster):
+    paste(page, "Diagnosis\nbanana")
+    ask(page, common_case(shared_cluster).question)
+    expect(page.locator("#assured")).to_contain_text("Nothing checked that these are conditions")
+    expect(page.locator("#result")).not_to_contain_text("Supported by")
 
 
 def test_a_list_that_is_missing_or_too_long_and_an_empty_set_are_explained(page):

@@ -36,6 +36,7 @@ UNSEEN = [
     Condition("hand, foot and mouth disease", stratum="unheard of"),
 ]
 QUINCKE, DIABETES, REVERSAL, COLI, MOUTH = texts(UNSEEN)
+WAITED_OUT = ("epoch_not_ready", "rate_limited")
 
 
 @pytest.fixture(scope="module")
@@ -122,6 +123,7 @@ def test_a_list_is_read_however_it_is_pasted(page):
         "- {}\n• {}\n* {}\nd) {}",
         '"{}","{}","{}","{}"',
         "1\tE11\t{}\n2\t{}\n3\t{}\n4\t{}\nt2dm",
+        "{} / {} / {} / {}",
         "{} (E11)\n{} or {}\n?{}",
     ):
         paste(page, pasted.format(DIABETES.upper(), REVERSAL, COLI, MOUTH))
@@ -136,6 +138,58 @@ def test_a_name_that_is_not_recognised_is_shown_and_can_be_corrected(page, case)
     expect(names(page, "read")).to_have_text([COLI, DIABETES])
     ask(page, case[0])
     expect(page.locator("#outcome")).to_contain_text("Not recognised in your list")
+
+
+@pytest.mark.parametrize("between", [" / ", "/", " ", " - ", " & "])
+def test_a_correction_drops_no_other_name_on_its_line(page, between):
+    paste(page, between.join(["T2DM", "e. coli infecton", "zzz"]))
+    page.get_by_role("button", name=f"Use {COLI}").click()
+    expect(names(page, "read")).to_have_text([DIABETES, COLI])
+    expect(page.locator("#unknown li > bdi")).to_have_text(["zzz"])
+
+
+def test_known_names_between_slashes_are_all_read(page, case):
+    known = texts(case[1].answers)
+    for between in (" / ", "/"):
+        paste(page, between.join(known))
+        expect(names(page, "read")).to_have_text(known)
+
+
+def test_what_a_list_hides_is_in_the_same_parts_as_the_set(page):
+    precautions = [kept(f"precaution {at}", precaution=True) for at in range(117)]
+    answers = [kept(COLI), kept("gout"), kept("pushed", assured_support=0), *precautions]
+    rare = [{"text": "rare", "backed": True}, {"text": "rarer", "backed": False}]
+    reply_with(page, made_up_answer(answers=answers, not_excluded=rare))
+    paste(page, COLI)
+    ask(page, "q")
+    expect(page.locator("#outcome")).to_contain_text("hides 119 of the set, 1 of them with assured")
+    page.locator("#outside summary").click()
+    expect(page.locator("#outside h3")).to_have_text(
+        [
+            "Supported by the hospitals (1)",
+            "In the set, with support from few hospitals or none (1)",
+            "Kept as a precaution (117)",
+            "Too rare to exclude (1)",
+        ]
+    )
+    expect(names(page, "outside section:first-of-type")).to_have_text(["gout"])
+
+
+def test_a_refusal_counts_and_names_the_missing_hospitals(page):
+    missing = ["hospital-01", "hospital-04", "<b>north"]
+    reply_with(page, {"code": "too_many_missing", "epoch": 1, "missing": missing}, 503)
+    ask(page, "q")
+    expect(page.locator("#outcome")).to_contain_text(f"from 3 of 7: {', '.join(missing)}.")
+
+
+def test_a_token_with_one_call_a_second_signs_in_and_asks(page, cluster, client, case):
+    token = client.issue_token(TokenRequest("kiosk", rate_per_s=1)).token
+    page.get_by_role("button", name="Sign out").click()
+    page.get_by_label("Access token").fill(token)
+    page.keyboard.press("Enter")
+    expect(page.locator("#question")).to_be_focused()
+    ask(page, case[0])
+    expect(names(page, "supported")).to_have_text(texts(case[1].answers))
 
 
 def test_thousands_of_precautions_and_rare_conditions_stay_apart_and_within_reach(page):
@@ -201,7 +255,7 @@ def test_no_refusal_shows_a_code_and_enter_retries(page):
         reply_with(page, {"code": code, "detail": "Expected `str` - at `$.question`"}, 503)
         page.locator("#question").fill(code[::-1])
         page.locator("#ask").click()
-        while code == "epoch_not_ready" and page.locator("#outcome .alarm").is_hidden():
+        while code in WAITED_OUT and page.locator("#outcome .alarm").is_hidden():
             page.clock.fast_forward(11_000)
         expect(page.locator("#headline")).to_have_text("No set was given")
         assert not re.search(rf"[_`$]|\b{code}\b", page.locator("#result").inner_text())

@@ -36,16 +36,39 @@ export class Catalogue {
     return [...new Set(names.flatMap((name) => this.#byName.get(name)))];
   }
 
-  // For a name that may be misspelled: the condition that shares most of its triples of letters.
+  // For text that may hold a misspelled name: the condition that shares most of its triples of
+  // letters, and the text `before` and `after` the words that stand for it.
   nearest(misspelled) {
-    const wanted = fold(misspelled).slice(0, LONGEST_COMPARED);
-    const triples = Array.from(wanted.slice(2), (_, at) => wanted.slice(at, at + 3));
-    let [best, bestLikeness] = [undefined, 0.4];
-    for (const [name, [condition]] of this.#byName) {
-      const shared = triples.filter((triple) => name.includes(triple)).length;
-      const likeness = shared / Math.max(triples.length, name.length - 2);
-      if (likeness > bestLikeness) [best, bestLikeness] = [condition, likeness];
-    }
-    return best;
+    const triples = triplesOf(misspelled);
+    const name = likeliest(this.#byName.keys(), (each) => likeness(triples, each), 0.4);
+    if (!name) return undefined;
+    const words = [...misspelled.slice(0, LONGEST_COMPARED).matchAll(/[\p{L}\p{M}\p{N}]+/gu)];
+    const spans = words.flatMap((first, at) =>
+      words.slice(at).map((last) => [first.index, last.index + last[0].length]),
+    );
+    spans.sort((a, b) => a[1] - a[0] - (b[1] - b[0]));
+    const span = likeliest(spans, (each) => likeness(triplesOf(misspelled.slice(...each)), name), 0);
+    const [before, after] = [misspelled.slice(0, span?.[0] ?? 0), misspelled.slice(span?.[1])];
+    return { text: this.#byName.get(name)[0].text, before, after };
   }
+}
+
+function triplesOf(text) {
+  const folded = fold(text).slice(0, LONGEST_COMPARED);
+  return Array.from(folded.slice(2), (_, at) => folded.slice(at, at + 3));
+}
+
+function likeness(triples, name) {
+  const shared = new Set(triples.filter((triple) => name.includes(triple))).size;
+  return shared / Math.max(triples.length, name.length - 2);
+}
+
+// The first of those that score highest, if that is above `least`.
+function likeliest(options, score, least) {
+  let best;
+  for (const option of options) {
+    const scored = score(option);
+    if (scored > least) [best, least] = [option, scored];
+  }
+  return best;
 }

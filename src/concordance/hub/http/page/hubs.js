@@ -3,6 +3,8 @@
 const NEXT_HUB_AFTER_MS = 1_000; // on top of the epoch's deadline
 const PATIENCE_MS = 10_000;
 const NOT_READY_PAUSE_MS = 250;
+const LIMITED_PAUSE_MS = 1_000;
+const LIMITED_TRIES = 3;
 // Another hub might not refuse with these. If all do, the one that comes first here is reported.
 const PASSING = [
   "too_many_missing",
@@ -30,8 +32,9 @@ export class Hubs {
     this.#urls = [...new Set([new URL(".", location).href, ...others])];
   }
 
-  get(path) {
-    return this.#race(path, undefined, 0);
+  // With `insists`, it waits for as long as that is true and the token is over its rate.
+  get(path, insists) {
+    return this.#withinRate(() => this.#race(path, undefined, 0), insists);
   }
 
   // It stops trying further hubs once `isWanted()` is false.
@@ -39,7 +42,8 @@ export class Hubs {
     const untilMs = performance.now() + PATIENCE_MS;
     for (;;) {
       const body = JSON.stringify({ ...request, min_epoch: this.#highestEpoch });
-      const reply = await this.#race("v1/answers", body, deadlineMs, isWanted);
+      const send = () => this.#race("v1/answers", body, deadlineMs, isWanted);
+      const reply = await this.#withinRate(send);
       if (reply.code !== "epoch_not_ready" || performance.now() > untilMs) return reply;
       await pause(NOT_READY_PAUSE_MS);
     }
@@ -47,7 +51,17 @@ export class Hubs {
 
   // Saving takes a majority of hubs, so each hub is given longer.
   confirm(confirmation) {
-    return this.#race("v1/confirmations", JSON.stringify(confirmation), PATIENCE_MS);
+    const body = JSON.stringify(confirmation);
+    return this.#withinRate(() => this.#race("v1/confirmations", body, PATIENCE_MS));
+  }
+
+  // The page makes calls in pairs, and a token may be allowed only one at a time.
+  async #withinRate(call, insists = () => false) {
+    for (let tries = 1; ; tries++) {
+      const reply = await call();
+      if (reply.code !== "rate_limited" || (tries >= LIMITED_TRIES && !insists())) return reply;
+      await pause(LIMITED_PAUSE_MS);
+    }
   }
 
   // Starts on the next hub when one fails, or is silent for too long. The first to answer wins.

@@ -7,6 +7,7 @@ import { asLine, readList } from "./pasted.js";
 const MATCHES_SHOWN = 8;
 const ENTRIES_SHOWN = 1_000;
 const UNKNOWN_SHOWN = 10;
+const LOOSE_ENDS = /^[\s/&+:–—-]+|[\s/&+:–—-]+$/g;
 
 // The text box holds the list. Choosing a match or removing an entry only rewrites that text.
 export class ListField {
@@ -79,8 +80,13 @@ export class ListField {
 
   #correction(entry) {
     const nearest = this.#catalogue.nearest(entry.text);
-    const corrected = (each) => (each === entry ? { text: nearest.text, known: true } : each);
-    const correct = () => this.#rewrite(this.entries.map(corrected), "list");
+    // Words that the correction doesn't account for may be other names, so they stay on the list.
+    const rest = (text) => readList(text.replace(LOOSE_ENDS, ""), this.#catalogue, false);
+    const correct = () => {
+      const { before, text, after } = nearest;
+      const named = [...rest(before), { text, known: true }, ...rest(after)];
+      this.#rewrite(this.entries.flatMap((each) => (each === entry ? named : each)), "list");
+    };
     return element(
       "li",
       {},

@@ -25,9 +25,10 @@ async function refresh(through) {
   const { epoch } = fresh;
   const isNew = listedIn(epoch) !== listedIn(status?.epoch);
   let conditions = epoch.default_candidates.map((text) => ({ text }));
-  if (isNew && epoch.conditions) conditions = await through.get("v1/catalogue");
+  const isSignedIn = () => through === hubs;
+  if (isNew && epoch.conditions) conditions = await through.get("v1/catalogue", isSignedIn);
   if (conditions.code) return conditions;
-  if (through !== hubs || epoch.number < status?.epoch.number) return null;
+  if (!isSignedIn() || epoch.number < status?.epoch.number) return null;
   if (isNew || !epoch.conditions) list.follow(epoch, conditions);
   status = fresh;
   return null;
@@ -151,7 +152,7 @@ async function submit(event) {
   if (turn !== mine) return;
   mine.isWaiting = false;
   if (reply.code === "unauthorized") return askForToken(reply);
-  if (reply.code || reply.words) showRefusal(reply.words ?? refusalText(reply));
+  if (reply.code || reply.words) showRefusal(reply.words ?? refusalText(reply, status.epoch));
   else mine.answer = reply;
   showTurn();
   // On a phone, the result is below the form.

@@ -6,11 +6,12 @@
 import { fold } from "./catalogue.js";
 
 const MOST_PIECES_IN_A_NAME = 8;
-const MARKER = /^(?:[•·▪◦‣*–—-]+\s*|\(?\d{1,4}[.):](?!\d)\s*|\(?[a-z]\)\s*)/u;
+const MARKER = /^(?:[•·▪◦‣*–—-]+\s*|\/\s+|\(?\d{1,4}[.):](?!\d)\s*|\(?[a-z]\)\s*)/u;
 const LETTER_MARKER = /^[a-z]\. /i; // or the start of "E. coli", so it goes only if that finds a name
-// Quoted text, brackets, and the commas of "2,8-" and "46,XY" are never cut.
-const PIECE = /\s*["“][^"“”]*["”]|(?:\([^()]*\)|\d,(?=\d-|X[XY])|[^,;\t|•，；、])+/gu;
-const PIECE_WITH_COMMAS = /\s*["“][^"“”]*["”]|(?:\([^()]*\)|[^;\t|•；])+/gu;
+// Quoted text, brackets, and the commas of "2,8-" and "46,XY" are never cut. A slash cuts
+// only between spaces, as "HIV/AIDS" is one name.
+const PIECE = /\s*["“][^"“”]*["”]|(?:\([^()]*\)|\d,(?=\d-|X[XY])|(?!\s\/\s)[^,;\t|•，；、])+/gu;
+const PIECE_WITH_COMMAS = /\s*["“][^"“”]*["”]|(?:\([^()]*\)|(?!\s\/\s)[^;\t|•；])+/gu;
 
 // Returns each distinct entry: its `text`, and whether it is `known` to the catalogue.
 export function readList(pasted, catalogue, commasInNames) {
@@ -26,7 +27,7 @@ export function readList(pasted, catalogue, commasInNames) {
 
 // A line that `readList` reads back as this one entry.
 export function asLine({ text, known }) {
-  return known || !/[,;\t|•，；、]/.test(text) ? text : `"${text}"`;
+  return known || !/[,;\t|•，；、]|\s\/\s/.test(text) ? text : `"${text}"`;
 }
 
 // Cuts "1. a 2. b" only at the number that comes next, so that "type 2." can end a name.
@@ -58,7 +59,7 @@ function readItem(item, catalogue, commasInNames) {
 
 function readName(written, catalogue) {
   const text = undecorated(written);
-  const parts = text.split(/ (?:and|or|vs\.?) /i).map((part) => lookUp(part, catalogue));
+  const parts = text.split(/ (?:and|or|vs\.?) |[/&+]/i).map((part) => lookUp(part, catalogue));
   const several = parts.every((part) => part.length) ? parts.flat() : [];
   const conditions = [lookUp(written, catalogue), several].find((found) => found.length);
   if (conditions) return conditions.map((condition) => ({ text: condition.text, known: true }));

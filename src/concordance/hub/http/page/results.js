@@ -33,16 +33,29 @@ const DOUBTS = {
     "right answer more often than they should.",
 };
 
+const UNASSURED = "In the set, with support from few hospitals or none";
+const PRECAUTIONS = "Kept as a precaution";
+const RARE = "Too rare to exclude";
+
+const assuredTitle = ({ unusual }) =>
+  unusual ? "The hospitals' nearest matches" : "Supported by the hospitals";
+// Liars alone can put a condition in the set, but can't give it any assured support.
+const isAssured = (each) => !each.precaution && each.assured_support > 0;
 const paragraph = (className, ...text) => element("p", { className }, ...text);
 const caution = (...text) => paragraph("notice", ...text);
 const percent = (share) => `${Number((100 * share).toFixed(2))}%`;
 
-export function refusalText({ code, identifiers }) {
-  if (!identifiers) return REFUSALS[code] ?? `Something went wrong. ${TRY_AGAIN}`;
-  return (
-    `Your text seems to hold ${identifiers.join(" and ")}, so it was not sent to any hospital. ` +
-    "Take out whatever identifies the patient, and ask again."
-  );
+export function refusalText({ code, identifiers, missing, epoch }, knownEpoch) {
+  if (identifiers) {
+    return (
+      `Your text seems to hold ${identifiers.join(" and ")}, so it was not sent to any hospital. ` +
+      "Take out whatever identifies the patient, and ask again."
+    );
+  }
+  const words = REFUSALS[code] ?? `Something went wrong. ${TRY_AGAIN}`;
+  if (!missing) return words;
+  const all = epoch === knownEpoch.number ? ` of ${number(knownEpoch.members.length)}` : "";
+  return `${words} No reply from ${number(missing.length)}${all}: ${missing.join(", ")}.`;
 }
 
 function showResult(headline, ...parts) {
@@ -71,18 +84,20 @@ export function showAnswer(question, answer, status, listed) {
   const precautions = kept.filter(({ precaution }) => precaution);
   const everything = [...answer.answers, ...(answer.not_excluded ?? [])];
   const rare = (answer.not_excluded ?? []).filter(isShown);
-  const outside = everything.filter((each) => !isShown(each) && each.backed !== false);
+  const hidden = answer.answers.filter((each) => !isShown(each));
+  const hiddenRare = (answer.not_excluded ?? []).filter((each) => !isShown(each) && each.backed);
+  const isUnchecked = !isOpen && listed.some(({ known }) => !known);
   const returned = new Set(everything.map(({ text }) => text));
   const dropped = [...chosen].filter((text) => !returned.has(text)).map((text) => ({ text }));
   showResult(
     headline(supported.length, precautions.length, chosen.size),
     element("blockquote", { id: "asked", dir: "auto" }, question),
     ...cautions(answer, status),
-    isOpen && narrowing(listed, chosen.size, answer.answers.length - kept.length),
-    supportedSection(supported, answer),
+    isOpen && narrowing(listed, chosen.size, hidden),
+    supportedSection(supported, answer, isUnchecked),
     precautionSection(precautions),
     rareSection(rare),
-    folded("outside", "Hidden by your list", outside),
+    hiddenSection(hidden, hiddenRare, answer),
     folded("dropped", "On your list, but with too little support", dropped),
     invitation(question, answer),
     relianceSection(answer, status.epoch, listed.length, chosen.size),
@@ -111,8 +126,11 @@ function cautions(answer, { alerts }) {
 
 function narrowing(listed, chosen, hidden) {
   const unknown = listed.length - chosen;
+  const supported = number(hidden.filter(isAssured).length);
   const sentences = [
-    hidden && `Your list hides ${number(hidden)} of the set. You can see them below.`,
+    hidden.length &&
+      `Your list hides ${number(hidden.length)} of the set, ${supported} of them with assured ` +
+        "support. You can see them below.",
     unknown && `Not recognised in your list, and so not weighed: ${counted(unknown, "name")}.`,
   ].filter(Boolean);
   return sentences.length && caution(sentences.join(" "));
@@ -123,8 +141,8 @@ function section(id, title, explanation, ...parts) {
   return element("section", { id }, heading, paragraph("hint", explanation), ...parts);
 }
 
-// Liars alone can put a condition in the set, but can't give it any assured support.
-function supportedSection(supported, answer) {
+// The hospitals share their support out over a list, even if nothing on it is a condition.
+function supportedSection(supported, answer, isUnchecked) {
   if (!answer.answers.length) {
     return caution(
       "The hospitals replied, but their records back no condition strongly enough. This rules " +
@@ -132,20 +150,24 @@ function supportedSection(supported, answer) {
     );
   }
   const large = supported.length > LARGE_SET ? " This is a large set: more findings may help." : "";
-  const assured = supported.filter((each) => each.assured_support > 0);
-  const unassured = supported.filter((each) => !(each.assured_support > 0));
+  const assured = supported.filter(isAssured);
+  const unassured = supported.filter((each) => !isAssured(each));
+  const meaning = isUnchecked
+    ? "The hospitals only compared the names on your list with each other. Nothing checked that " +
+      "these are conditions, and some name comes out ahead even if none fits."
+    : "Any of these may be the answer.";
   const parts = [
     assured.length &&
       section(
         "assured",
-        answer.unusual ? "The hospitals' nearest matches" : "Supported by the hospitals",
-        `Any of these may be the answer. A bar shows support, and is not a probability.${large}`,
+        isUnchecked ? "The nearest matches on your list" : assuredTitle(answer),
+        `${meaning} A bar shows support, and is not a probability.${large}`,
         rows(assured, withBar),
       ),
     unassured.length &&
       section(
         "unassured",
-        "In the set, with support from few hospitals or none",
+        UNASSURED,
         "Any of these may be the answer too. But the support for them could all come from " +
           "hospitals that give false scores.",
         rows(unassured),
@@ -160,7 +182,7 @@ function precautionSection(precautions) {
     precautions.length &&
     section(
       "precautions",
-      "Kept as a precaution",
+      PRECAUTIONS,
       "Some hospitals took the question and did not finish it. They might have supported these, " +
         "so these stay in the set. Asking again may clear them.",
       isShort ? rows(precautions) : folded("all-precautions", "Show them", precautions),
@@ -175,11 +197,36 @@ function rareSection(rare) {
     rare.length &&
     section(
       "rare",
-      "Too rare to exclude",
+      RARE,
       "These are outside the set, but the records hold too few cases to rule them out." +
         (backed.length ? " Those listed first have some support." : ""),
       backed.length && rows(backed),
       folded("unbacked", "With little or no support", unbacked),
+    )
+  );
+}
+
+// In the same parts as what is shown, so that a few supported ones are not lost among precautions.
+function hiddenSection(hidden, rare, answer) {
+  const part = (title, conditions, row) =>
+    conditions.length &&
+    element(
+      "section",
+      {},
+      element("h3", {}, `${title} (${number(conditions.length)})`),
+      rows(conditions, row),
+    );
+  const count = hidden.length + rare.length;
+  return (
+    count &&
+    element(
+      "details",
+      { id: "outside" },
+      element("summary", {}, `Hidden by your list (${number(count)})`),
+      part(assuredTitle(answer), hidden.filter(isAssured), withBar),
+      part(UNASSURED, hidden.filter((each) => !each.precaution && !isAssured(each))),
+      part(PRECAUTIONS, hidden.filter((each) => each.precaution)),
+      part(RARE, rare),
     )
   );
 }
