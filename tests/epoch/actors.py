@@ -74,7 +74,7 @@ class Node:
     def restart(self):
         self.up, self.life, self.pin = True, self.life + 1, Pin(len(self.world.hubs))
         self.probes, self.orders_shown = {}, {}
-        for hub in self.world.hubs:
+        for hub in self.world.every_hub:
             hub.pins.pop(self, None)
             hub.announce_to(self)
 
@@ -82,7 +82,7 @@ class Node:
         self.pin.take(hub.name, *announcement)
         self.probes[hub] = life, probe
         self.show_orders(hub)
-        for other in self.world.hubs:
+        for other in self.world.every_hub:
             if other.pins.get(self) != self.pin.activation:
                 self.world.post(
                     self, other, lambda o=other, a=self.pin.activation: o.shown_by(self, a)
@@ -175,6 +175,7 @@ class Hub:
             self.world.consortium,
         )
         self.peers = Peers(self.name, consortium)
+        self.peers.admit(hub.name for hub in self.world.answering)
         self.orders = FallibleOrders(self)
         self.replication = Replication(consortium, self.key, self.folder, self.peers, self.orders)
         self.epochs = Epochs(self.replication, links=self, tables=self)
@@ -239,7 +240,7 @@ class Hub:
         return [entry.number for entry in records_among(self.store.names())]
 
     def greet(self):
-        for other in self.world.hubs:
+        for other in self.world.every_hub if self.key else self.world.hubs:
             if other is not self and self.world.linked(self, other):
                 near, far = Channel(self, other), Channel(other, self)
                 near.far_end, far.far_end = far, near

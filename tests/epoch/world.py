@@ -23,10 +23,10 @@ def simulate(story, folder, seed=0, **shape):
 
     async def main():
         asyncio.get_running_loop().set_exception_handler(world.note_exception)
-        for hub in world.hubs:
+        for hub in world.every_hub:
             hub.start()
         result = await story(world)
-        for hub in world.hubs:
+        for hub in world.every_hub:
             await hub.kill()
         assert not world.exceptions, f"seed {seed}: {world.exceptions}"
         return result
@@ -57,10 +57,13 @@ def holds(orders, entries):
 
 
 class World:
-    def __init__(self, folder, seed, hubs=3, nodes=4, budget=1, liars=0):
+    def __init__(self, folder, seed, hubs=3, nodes=4, budget=1, liars=0, answering=0):
         self.random = random.Random(seed)
         self.consortium, keys = make_consortium(hubs)
         self.hubs = [Hub(self, name, key, folder / name) for name, key in keys.items()]
+        names = [f"answering-{index}" for index in range(answering)]
+        self.answering = [Hub(self, name, None, folder / name) for name in names]
+        self.every_hub = self.hubs + self.answering
         self.nodes = [Node(self, f"node-{index}", index < liars) for index in range(nodes)]
         self.members, self.budget = [node.name for node in self.nodes], budget
         self.majority = hubs // 2 + 1
@@ -81,7 +84,7 @@ class World:
 
     def fsync(self, descriptor):
         inode = os.fstat(descriptor).st_ino
-        for hub in self.hubs:
+        for hub in self.every_hub:
             if hub.disk_fails and inode in {path.stat().st_ino for path in hub.folder.rglob("*")}:
                 hub.good_fsyncs -= 1
                 if hub.good_fsyncs < 0:
@@ -113,7 +116,7 @@ class World:
             self._carry_later(sender, receiver)
 
     def pairs(self, one, others=None):
-        others = [*self.hubs, *self.nodes] if others is None else others
+        others = [*self.every_hub, *self.nodes] if others is None else others
         return {pair for other in others for pair in ((one, other), (other, one))}
 
     def cut(self, one, others=None):
@@ -124,7 +127,7 @@ class World:
 
     def heal(self):
         self.cuts, self.stalls = set(), set()
-        for hub in self.hubs:
+        for hub in self.every_hub:
             hub.greet()
 
     async def until(self, condition, timeout_s=60, poll_s=0.01):
@@ -133,14 +136,21 @@ class World:
                 await asyncio.sleep(poll_s)
 
     async def agreed(self, timeout_s=60):
-        """Wait until every live hub votes, vouches for and serves one epoch. Returns its record."""
+        """Wait until every live hub serves one epoch, and replicas vouch. Returns its record."""
         live = [hub for hub in self.hubs if hub.up]
 
         def is_agreed():
             views = {(hub.epoch, entry_of(hub.state.settled), hub.state.written) for hub in live}
             epoch, settled, written = views.pop()
             vouch = all(hub.replication.voting and hub.replication.announcement[1] for hub in live)
-            return not views and vouch and settled == written and epoch == settled.number > 0
+            follow = all(hub.epoch == epoch for hub in self.answering if hub.up)
+            return (
+                not views
+                and follow
+                and vouch
+                and settled == written
+                and epoch == settled.number > 0
+            )
 
         await self.until(is_agreed, timeout_s)
         return live[0].epochs.active.record

@@ -1,0 +1,106 @@
+"""Answering-only hubs in the simulated world, which checks P3, P4 and orders as it goes.
+
+They take no part in a majority, so any number of them may lose their disks at once.
+"""
+
+import asyncio
+
+import pytest
+
+from concordance.hub.consensus.replication import Replication
+from concordance.hub.orders.pins import OrderPins
+from tests.epoch.test_orders import FaultsAndOrders, converged
+from tests.epoch.test_simulation import LIARS, endure
+from tests.epoch.world import holds, simulate, story
+
+
+class FaultsOfEveryHub(FaultsAndOrders):
+    async def strike(self):
+        await super().strike()
+        kinds = self.kill, self.restart, self.copy_disk, self.lose_own_disk, self.break_disk
+        kinds += self.pause, self.cut, self.miss_an_epoch, self.hide_an_order
+        await self.random.choice(kinds)(self.random.choice(self.world.answering))
+        for hub in self.world.answering:
+            if hub.up:
+                self.spawn(hub, hub.ask())
+                self.spawn(hub, hub.ask_as("admin"))
+                self.spawn(hub, hub.admit())
+
+    async def lose_own_disk(self, hub):
+        await hub.restart(wipe=True, disk=self.random.choice([None, self.old_disks.get(hub)]))
+
+    async def miss_an_epoch(self, hub):
+        """Leaves all of them, and one replica, alone with nodes that have forgotten their pins."""
+        await self.heal(hub)
+        await asyncio.sleep(2)
+        behind, *others = self.random.sample(self.world.hubs, len(self.world.hubs))
+        stale = [behind, *self.world.answering]
+        for each in stale:
+            self.world.cut(each)
+        await self.calibrate(others[0])
+        await asyncio.sleep(2)
+        for node in self.world.nodes:
+            self.world.cuts -= self.world.pairs(node, stale)
+            self.world.cut(node, others)
+            node.restart()
+        await asyncio.sleep(0.1)
+
+    async def heal(self, hub):
+        for each in self.world.answering:
+            each.disk_fails = False
+            if not each.up:
+                each.start()
+        await super().heal(hub)
+
+
+async def endure_with_answering_hubs(world):
+    await endure(world, faults=25, kind=FaultsOfEveryHub)
+    await converged(world)
+    assert await world.hubs[0].revoke("leaked")
+    for hub in world.answering:
+        assert await hub.ask_as("leaked") is None
+        assert await hub.ask_as("admin") == world.hubs[0].epoch
+        assert hub.orders.entries == world.hubs[0].orders.entries
+        assert holds(hub.orders, world.saved_orders)
+
+
+def run(folder, seed):
+    shape = {"nodes": 48, "budget": 8, "liars": LIARS, "answering": 2}
+    simulate(endure_with_answering_hubs, folder, seed, **shape)
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("seed", range(20))
+def test_p3_p4_and_orders_hold_under_faults_of_every_hub(tmp_path, seed):
+    run(tmp_path, seed)
+
+
+@story(answering=1)
+async def test_an_order_that_only_it_still_holds_comes_back_to_the_replicas(world):
+    (a, b, c), [extra] = world.hubs, world.answering
+    await a.calibrate()
+    await world.agreed()
+    world.cut(a, [b, c])
+    a.exchange.apply(a.orders.quarantining("node-0", "admin"))
+    await world.until(lambda: extra.orders.quarantined)
+    await world.until(lambda: b.orders.quarantined and c.orders.quarantined)
+    await a.restart(wipe=True)
+    world.heal()
+    await world.agreed()
+    await b.lift("node-0")
+    await world.until(lambda: not extra.orders.quarantined)
+
+
+@pytest.mark.long
+def test_the_simulation_notices_answering_hubs_that_vouch(tmp_path, monkeypatch):
+    def announcement(self):
+        activation, vouches = self._replica.announcement
+        return activation, vouches or not self.is_replica
+
+    monkeypatch.setattr(Replication, "announcement", property(announcement))
+    monkeypatch.setattr(
+        OrderPins, "announcement", property(lambda s: (True, s._seal(s._orders.mark), s.probe))
+    )
+    with pytest.raises(AssertionError, match=r"P4|orders: answering"):
+        for seed in range(20):
+            run(tmp_path / str(seed), seed)
