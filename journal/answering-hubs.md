@@ -1,1 +1,80 @@
 # Answering-only hubs
+
+**Decision:** delete the fronts. To use more cores or machines, run more hubs that have their own links
+to the nodes and no part in any majority. Such a hub is the replica's own code with its name left out of
+`[consortium]`. [docs/answering-hubs.md](../docs/answering-hubs.md) is the manual.
+
+## The problem
+
+[Fronts](hub-cores.md) raised one hub from about 5,000 answers a second to 8,500, for about 700 lines. A
+paused front hung half of all new connections, and with fronts a recovering hub's `/health/live` took
+11 s. In the same study, three whole replicas on one machine answered 15,000.
+
+More replicas can't be the way. Their number is in every node's configuration. And a restarted replica
+votes only after hearing from all the others, so each new one makes recovery less likely.
+
+That study feared for the promises on order and on standing orders. But neither proof uses the vote of the
+hub that answers. Both rest on what 2A + 1 confirmed nodes show it. So the work was to make sure that
+nothing counts the new hubs.
+
+## The options
+
+These were weighed on their properties. Only those in bold were built.
+
+**Who says which hubs there are?**
+
+| Option | Why, or why not |
+|---|---|
+| Each configuration | 43 edits and restarts |
+| An order for each hub, and a role in the certificate | A new kind of order and of announcement. An admin token could make nodes dial any address, which [moving a hub](moving-hubs.md) had ruled out. |
+| **The authority's signed list of addresses** | It already reaches replicas as an order, and nodes in announcements. A name that the configuration lacks is an answering-only hub. Version 0.2.0 verifies, stores and passes on such a list, and skips those names. So no format or message changed. |
+
+A link knows a hub by its name, so removal from the list is enough to refuse its certificate, provided
+that the name is never used again. The authority's ledger sees to that. Revoking serial numbers would
+have needed nodes to learn of revocations.
+
+**What does a replica take from it?**
+
+| Option | Why, or why not |
+|---|---|
+| Everything but its vote | Unsafe. A replica counts votes only on what its own disk holds, and a wiped voter gets that back because it waits for all the others. Nobody waits for an answering-only hub. If it counted votes or reports, it could call something saved that one disk holds. |
+| Nothing | Wrong for orders. It can hear an unsaved order from a replica that then loses its disk. It would keep a version that no replica knows of: a quarantine that no lift ends, or a token that beats its own revocation. |
+| **Its orders, but no epoch state, and it counts nothing** | A stray order comes back as a late message would, and the maps converge. A stray epoch is harmless, since its number is never used again. `epoch/protocol.py` did not change, so neither did the explorer. |
+
+**An operator's change that reaches it**
+
+| Option | Why, or why not |
+|---|---|
+| It proposes, without voting | Unsafe, as above. Orders' versions also need a fixed residue for each writer. |
+| It passes the request on | Works for any HTTP client. But the hub needs a client of its own, for large bodies and hour-long calls, and must pass on a caller's hanging up. |
+| **A 307 to a voting replica** | About 20 lines. Clients already choose a voting hub for a change, those of 0.2.0 too, so few ever see it. |
+
+The client follows the refusal itself, and not through its HTTP library, so that it watches the replica
+and not the hub that sent it there. Otherwise a paused replica would hold a calibration for days.
+
+**Audit summaries.** It is asked for them, and never asks. Copying everyone's would have needed no new
+rule, but each new hub would first fetch 90 days, and five on a machine would store them five times. A
+removed hub's link stays for 2 s, for summaries alone. Without that, removal would lose its last answers.
+
+## Wrong guesses
+
+- **The list would name every hub, as it does for a move.** Then adding a hub would override each site's
+  own address for the replicas, such as a gateway's. It now names only hubs that have moved or only answer.
+  Nodes got `routes`, since `chaos` must put a relay before an address that no configuration holds.
+- **Links to the replicas would be all that it needs.** Hubs tell each other of nodes that fall silent
+  over a question. Two answering-only hubs have no link, so replicas pass that on.
+
+## Checks
+
+- The simulation ran 20 seeds with 3 replicas, 2 answering-only hubs and 8 liars among 40 members. With
+  those hubs made to vouch, it finds a broken promise.
+- `chaos --answering-hubs 2 --seed 1 --duration 120 --rate 100 --budget 3`, with 13 nodes, broke no
+  promise in 15 epochs.
+- `experiments/answering-hubs/mixed_versions.py` ran a replica and a node of d48cfc5 beside one. Both kept
+  working, and the old replica passed the list on. The old node was missing only at the new hub, and linked
+  to it once upgraded. d48cfc5's commands worked with the longer profile.
+
+## What is left
+
+Every hub sends each node its own batches, so more hubs mean smaller batches and more work for the nodes.
+Each builds and holds its own table. Only replicas' traffic leads to mutings.

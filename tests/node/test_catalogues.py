@@ -30,6 +30,7 @@ from concordance.wire.messages import (
     Questions,
     Standing,
 )
+from tests.epoch.builders import make_consortium
 
 FINGERPRINT = "f" * 32
 PIECE_BYTES = 500
@@ -115,7 +116,7 @@ def node_with(scorer):
         mark_in_use=str,
     )
     workers = Workers(ScorerConfig())
-    consortium = SimpleNamespace(hubs=[0, 1, 2])
+    consortium, _ = make_consortium(3)
     return HubLinks(consortium, None, versions, workers.consider, workers.submit)
 
 

@@ -138,7 +138,8 @@ class Peers:
 
     def closed(self, channel: Channel) -> None:
         """Forgets the link, unless a newer one has replaced it."""
-        log.warning("hub %s %s", channel.peer.name, channel.close_reason)
+        if channel.version:  # a hub that is turned away dials again several times a second
+            log.warning("hub %s %s", channel.peer.name, channel.close_reason)
         if self.channels.get(channel.peer.name) is channel:
             del self.channels[channel.peer.name]
             for queue in self.order_messages.values():

@@ -1,0 +1,67 @@
+"""What a replica takes from answering-only hubs, and what a node does."""
+
+import asyncio
+from types import SimpleNamespace
+
+import pytest
+
+from concordance.hub.consensus import peers as peers_module
+from concordance.hub.consensus.peers import Peers
+from concordance.node.links import HubLinks
+from concordance.wire.frames import Violation
+from concordance.wire.messages import Announcement, AuditBlocks, Consensus, Heartbeat, Orders
+from tests.epoch.builders import make_consortium
+
+CONSORTIUM, _ = make_consortium(3)
+
+
+class Link:
+    version, responsive, close_reason = "0.3.0", True, None
+
+    def __init__(self, handler, name):
+        self.peer, self.sent = SimpleNamespace(name=name), []
+        self.send, self.flush = self.sent.append, lambda: None
+        handler.opened(self)
+
+    def close(self, reason):
+        self.close_reason = reason
+
+
+def replica():
+    peers = Peers("hub-0", CONSORTIUM)
+    peers.admit(["x", "y"])
+    return peers, Link(peers, "x"), Link(peers, "y")
+
+
+def test_p6_a_replica_passes_on_the_nodes_that_fell_silent_at_an_answering_hub():
+    peers, x, y = replica()
+    other = Link(peers, "hub-1")
+    peers.received(x, [Heartbeat(("north",)), Heartbeat()])
+    assert (x.sent, y.sent, other.sent) == ([], [Heartbeat(("north",))], [])
+
+
+def test_a_removed_hub_may_hand_in_its_summaries_and_nothing_else(monkeypatch):
+    monkeypatch.setattr(peers_module, "_HAND_IN_S", 0)
+
+    async def main():
+        peers, x, y = replica()
+        queues = peers.epoch_messages, peers.order_messages[Orders], peers.audit_messages
+        before = [queue.qsize() for queue in queues]
+        peers.admit(["y"])
+        peers.received(x, [Consensus(b""), Orders({}, None), AuditBlocks([])])
+        assert [q.qsize() - was for q, was in zip(queues, before, strict=True)] == [0, 0, 1]
+        with pytest.raises(Violation):
+            Link(peers, "x")
+        await asyncio.sleep(0.01)
+        assert (x.close_reason, y.close_reason) == ("was removed", None)
+
+    asyncio.run(main())
+
+
+def test_p4_only_replicas_confirm_a_node():
+    versions = SimpleNamespace(find=None, fingerprints=(), snapshots=())
+    node, confirmed = HubLinks(CONSORTIUM, None, versions, None, None), []
+    for name in ("x", "y", "hub-0", "hub-1"):
+        node.received(Link(node, name), [Announcement(None, True, "")])
+        confirmed.append(node.standing().confirmed)
+    assert confirmed == [False, False, False, True]
