@@ -18,7 +18,7 @@ import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from itertools import count, cycle, islice
+from itertools import count, cycle, islice, pairwise
 from pathlib import Path
 from types import SimpleNamespace
 from urllib.request import urlopen
@@ -75,6 +75,13 @@ def mute(cluster, name, lift=False):
     return took_s
 
 
+def changes(names):
+    """Each muting ends after the next has begun, so that no epoch can reuse an earlier table."""
+    yield names[0], False
+    for before, name in pairwise(names):
+        yield from ((name, False), (before, True))
+
+
 def is_ready(url):
     with urlopen(f"{url}/health/ready") as reply:
         return reply.status == 200
@@ -117,6 +124,13 @@ def run(case, options, folder):
     rest.write_text("".join(lines[options.questions :]))
     label = f"{case}, {options.questions} questions:"
     catalogue = ["--catalogue", options.workload / "catalogue.jsonl"] if case == "open" else []
+
+    def calibrations():
+        """Each lacks another question, since the same ones would need no new table."""
+        for first in count(1):
+            labelled.write_text("".join(lines[first : options.questions]))
+            yield calibrate(cluster, labelled)
+
     with Cluster.create(folder / "cluster", Recipe(options.workload)) as cluster:
         for name in cluster.nodes:
             cluster.configure(name, min_patients=PRODUCTION_FLOOR)
@@ -124,13 +138,12 @@ def run(case, options, folder):
         print(label, f"calibrated in {calibrate(cluster, labelled, *catalogue):.1f} s", flush=True)
         if options.check:
             print(label, "afterwards", load(cluster, rest, 3), flush=True)
-        mutings = (mute(cluster, name, lift) for name in cluster.nodes for lift in (False, True))
+        mutings = (mute(cluster, *each) for each in changes(cluster.nodes))
         if times_s := list(islice(mutings, options.mutings)):
-            print(label, "mutings and their ends took", listed(times_s), flush=True)
+            print(label, "changes of muting took", listed(times_s), flush=True)
         if options.live_s:
             print(label, "usually", load(cluster, rest, options.live_s), flush=True)
-            calibrations = (calibrate(cluster, labelled) for _ in count())
-            for name, actions in {"calibrations": calibrations, "mutings": mutings}.items():
+            for name, actions in {"calibrations": calibrations(), "mutings": mutings}.items():
                 print(label, name, beside_traffic(cluster, rest, options.live_s, actions))
         hubs = islice(cycle(cluster.hubs), options.restarts)
         if times_s := [restart(cluster, hub, lines[-1]) for hub in hubs]:
@@ -142,7 +155,7 @@ def main():
     parser.add_argument("workload", type=lambda text: Path(text).resolve())
     parser.add_argument("cases", nargs="+", choices=("lists", "open"))
     parser.add_argument("--questions", type=int, default=25_000)
-    parser.add_argument("--mutings", type=int, default=1, help="how many to time, with their ends")
+    parser.add_argument("--mutings", type=int, default=1, help="how many changes to time")
     parser.add_argument("--restarts", type=int, default=0, help="how many hubs to kill, in turn")
     parser.add_argument("--live-s", type=float, help="of traffic: alone, then beside each")
     parser.add_argument("--check", action=argparse.BooleanOptionalAction, default=True)

@@ -69,6 +69,19 @@ def test_a_stall_while_the_pace_is_highest_is_not_taken_for_being_down(
         assert runner.run(run()) == down
 
 
+def test_a_caller_that_leaves_while_questions_are_asked_again_stops_it(tmp_path):
+    async def run():
+        bench, progress = make_bench(tmp_path), Progress(0, 10)
+        nodes = [bench.connect(name) for name in NAMES]
+        panel = Panel(CALIBRATION, NAMES, [""] * 4, 1, 400)
+        scoring = Scoring(bench.fanout, panel, 500, progress, lambda: progress.done == 10)
+        with pytest.raises(HubRefusal, match="the caller left"):
+            await scoring.run(QUESTIONS[:10])
+        assert len(nodes[0].asked) == 10
+
+    asyncio.run(run())
+
+
 def test_a_node_that_is_stalled_at_the_start_is_asked_once_it_is_back(tmp_path):
     async def run():
         bench = make_bench(tmp_path)

@@ -185,6 +185,7 @@ class Calibrator:
         scoring = Scoring(self._fanout, panel, highest_per_s, progress, abandoned)
         async with catalogue_prepared(self._links, panel):
             calibration = questions.with_replies(await scoring.run(questions.everything))
+            log.info("scored the questions; choosing the cap and building the table")
             digest = await self._tables.digest(calibration)
             down = scoring.down_seats(calibration.cutoff)
             scored = Epoch(replace(outline, calibration_digest=digest), calibration)

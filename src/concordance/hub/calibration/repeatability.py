@@ -7,7 +7,7 @@ the questions are asked again, alone and in new company.
 
 import asyncio
 import random
-from collections.abc import Collection, Sequence
+from collections.abc import Callable, Collection, Sequence
 from itertools import cycle
 
 from msgspec.structs import replace
@@ -24,14 +24,19 @@ _HIGHEST_PER_S = 500  # any faster, and the fan-out would join the batches
 
 
 async def unrepeatable_seats(
-    fanout: Fanout, panel: Panel, scored: Sequence[ScoredQuestion], rate_per_s: float
+    fanout: Fanout,
+    panel: Panel,
+    scored: Sequence[ScoredQuestion],
+    rate_per_s: float,
+    check: Callable[[], None],
 ) -> list[int]:
-    """A reply that is missing, then or now, shows nothing."""
+    """A reply that is missing, then or now, shows nothing. `check` raises to stop the asking."""
     count = min(max(_FEWEST, int(_SHARE_ASKED_AGAIN * len(scored))), _MOST, len(scored))
     probes, sizes = random.sample(scored, count), cycle(_BATCH_SIZES)
     asked: list[asyncio.Future[Outcome]] = []
     while batch := probes[len(asked) :][: next(sizes)]:
         await asyncio.sleep(max(_BATCH_SIZES) / min(rate_per_s, _HIGHEST_PER_S))
+        check()
         asked += [fanout.ask(panel, p.asked.question, list(p.asked.candidates)) for p in batch]
     seats = set()
     for probe, outcome in zip(probes, asked, strict=True):

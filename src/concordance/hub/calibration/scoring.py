@@ -5,6 +5,7 @@ cutoffs show it. So is every reply of a node that can't repeat its scores.
 """
 
 import asyncio
+import logging
 import random
 import time
 from collections.abc import Callable, Sequence
@@ -22,6 +23,8 @@ from concordance.hub.nodes.inflight import InflightLimit
 from concordance.hub.nodes.outcome import Outcome, Panel
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import Progress
+
+log = logging.getLogger(__name__)
 
 _GIVE_UP_AFTER = 40  # questions in a row that a live hub would have refused
 # Nodes that have just started may all be late at first. Asking on at full pace would use up those
@@ -52,6 +55,7 @@ class Scoring:
         self._last_was_late = False
         self._last_missing: list[str] = []
         self._unrepeatable: list[str] = []
+        self._reported_seats: set[int] = set()
         # By seat: the time spent on questions that it answered, less that spent on the others.
         self._answering_s = [0.0] * len(panel.names)
 
@@ -75,7 +79,9 @@ class Scoring:
             ScoredQuestion(asked, (await results.pop(index)).replies)
             for index, asked in enumerate(questions)
         ]
-        seats = await unrepeatable_seats(self._fanout, self._panel, scored, self._pace.rate_per_s)
+        seats = await unrepeatable_seats(
+            self._fanout, self._panel, scored, self._pace.rate_per_s, self._check_caller
+        )
         self._unrepeatable = [self._panel.names[seat] for seat in seats]
         return without_replies_of(seats, scored)
 
@@ -112,15 +118,21 @@ class Scoring:
         for seat, reply in enumerate(outcome.replies):
             self._answering_s[seat] += -gap_s if reply is None else gap_s
         self._progress.done += 1
+        if (slowest := self._pace.slowest_seat) is not None and slowest not in self._reported_seats:
+            self._reported_seats.add(slowest)
+            log.warning("slowing the calibration, since %s fell behind", self._panel.names[slowest])
         if outcome.has_quorum:
             self._refused_in_a_row = 0
         else:
             self._refused_in_a_row += 1
             self._last_missing, self._last_was_late = outcome.without_reply(), outcome.expired
 
-    def _check_progress(self) -> None:
+    def _check_caller(self) -> None:
         if self._abandoned():
             raise HubRefusal("calibration_failed", "the caller left, so nothing was saved")
+
+    def _check_progress(self) -> None:
+        self._check_caller()
         if self._refused_in_a_row >= _GIVE_UP_AFTER:
             raise too_many_down(self._last_missing, self._panel)
 
