@@ -204,3 +204,16 @@ def test_calibration_takes_confirmed_cases_and_pays_for_the_rest(cluster, client
     client.mute("hospital-00")
     assert calibrate(cluster).questions == 500
     assert not stored() & set(texts)
+
+
+def test_an_answering_only_hub_samples_and_a_replica_takes_the_confirmation(make_cluster):
+    cluster = make_cluster(answering_hubs=1)
+    calibrate(cluster, 200, catalogue=read_catalogue(cluster.workload / "catalogue.jsonl"))
+    (hub,), case = cluster.answering, cases(cluster)[0]
+    with at(cluster, hub) as answering, Client.from_profile(cluster.profile) as client:
+        answer, question = sampled_answer(answering, f"{case.question} quokka")
+        assert answering.confirm(answer.answer_id, question, case.answer).sampled
+        assert answering.status().live_coverage.confirmed == 1
+        assert not alerts(answering) & {"replication"}
+        assert client.erase_confirmation(answer.answer_id).remark is None
+    assert not holders(cluster, "quokka")

@@ -58,7 +58,7 @@ class Hubs:
         """For a request that is safe to repeat."""
         hubs = self._in_order()
         race = Race(hubs, request, _SILENCE_S, hedge_after_s, self._failovers, most_unready)
-        return (await race.run(_CALL_LIMIT_S))[1]
+        return await self._run(race, request, _SILENCE_S, _CALL_LIMIT_S)
 
     async def choose(self, request: Request, suits: Callable[[bytes], bool]) -> WatchedHub:
         """The first hub whose reply to `request` suits or, failing that, the first to reply."""
@@ -104,9 +104,13 @@ class Hubs:
     async def _at(
         self, hub: WatchedHub, request: Request, silence_s: float, limit_s: float
     ) -> bytes:
+        race = Race([hub], request, silence_s, _NEVER_S)
+        return await self._run(race, request, silence_s, limit_s)
+
+    async def _run(self, race: Race, request: Request, silence_s: float, limit_s: float) -> bytes:
         """An answering-only hub does nothing with a change, and names the replica to send it to."""
         try:
-            return (await Race([hub], request, silence_s, _NEVER_S).run(limit_s))[1]
+            return (await race.run(limit_s))[1]
         except Refusal as refusal:
             if (url := refusal.problem.replica) is None:
                 raise

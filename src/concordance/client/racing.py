@@ -22,6 +22,7 @@ _LOCAL_CODES = (
     "not_calibrated",
     "not_found",
     "request_timeout",
+    "not_a_replica",
 )
 # Of those, the ones that asking again can make worse.
 _STRAIN_CODES = ("too_many_missing", "overloaded")

@@ -151,8 +151,10 @@ class SummaryStore:
         hashed, since_ms = bytes.fromhex(summary.question_hash), summary.time_ms - within_ms
         return any(
             (each.question_hash, each.caller) == (hashed, summary.caller)
-            and since_ms <= each.time_ms < summary.time_ms
-            for block in self._between(since_ms, summary.time_ms)
+            and (since_ms, "")
+            <= (each.time_ms, each.answer_id)
+            < (summary.time_ms, summary.answer_id)
+            for block in self._between(since_ms, summary.time_ms + 1)
             if hashed in zlib.decompress(block.data)  # far quicker than decoding it
             for each in summaries_in(block)
         )
