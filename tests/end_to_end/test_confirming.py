@@ -3,6 +3,7 @@
 import json
 import shutil
 from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime
 
 import pytest
 
@@ -12,7 +13,7 @@ from concordance.client.profile import Profile
 from concordance.files.catalogue import read_catalogue
 from concordance.lab.cluster.cluster import Cluster
 from concordance.lab.cluster.layout import Recipe
-from concordance.merge.rank import rank
+from concordance.merge.rank import paid_rank, rank
 from concordance.wire.api import TokenRequest
 from tests.clusters import PATIENT_DEADLINE_MS, calibrate, concordance, eventually, labelled
 
@@ -116,6 +117,10 @@ def test_a_confirmation_outlives_its_hubs_and_an_erased_one_never_returns(
         client.confirm(erased.answer_id, erased_text, case.answer)
 
     cluster.kill("hub-0")
+    (cluster.config("hub-0").data_dir / "confirmations/orders.sqlite").unlink()
+    assert (
+        "missing" in concordance("hub", "backup", config, tmp_path / "no.zip", check=False).stderr
+    )
     shutil.rmtree(cluster.config("hub-0").data_dir)
     concordance("hub", "restore", config, tmp_path / "before.zip")
     assert (holders(cluster, "quokka"), holders(cluster, "wombat")) == (
@@ -178,30 +183,31 @@ def test_calibration_takes_confirmed_cases_and_pays_for_the_rest(cluster, client
         return set(client.calibration_questions(client.status().epoch.number))
 
     calibrate(cluster, 500, cap=1)
+    since = datetime.now(UTC).isoformat()
     asked = [(*sampled_answer(client, c.question), c) for c in cases(cluster)[200:212]]
     confirm_all(client, [(a.answer_id, text, case.answer) for a, text, case in asked[2:]])
     texts = [text for _, text, _ in asked]
-    refused = run(cluster, "calibrate", "--confirmed", "--newest", 12, check=False)
-    assert refused.returncode == 1
+    refused = run(
+        cluster, "calibrate", "--confirmed", "--newest", 150, "--since", since, check=False
+    )
+    assert "2 sampled answers are unconfirmed" in refused.stderr
 
-    # The other tests' sampled answers come before these, so they are confirmed or counted too.
-    sampled = [each for each in client.audit().answers if each.sampled]
-    unconfirmed = sum(each.diagnosis is None for each in sampled)
-    report = calibrated("--confirmed")
-    assert report["rank"] == rank(report["questions"] + unconfirmed) - unconfirmed
+    report = calibrated("--confirmed", "--since", since)
+    assert (report["questions"], report["rank"]) == (510, rank(512) - 2)
     assert stored() & set(texts) == set(texts[2:])
 
     client.erase_confirmation(asked[2][0].answer_id)
     later = calibrated()
-    assert later["questions"] == report["questions"] - 1
-    assert later["rank"] == rank(later["questions"] + unconfirmed + 1) - unconfirmed - 1
+    assert (later["questions"], later["rank"]) == (509, rank(512) - 3)
     assert stored() & set(texts) == set(texts[3:])
 
-    report = calibrated("--confirmed", "--diagnoses-arrive-regardless", "--newest", 400)
-    assert report["questions"] <= 400 - unconfirmed
-    assert report["rank"] == rank(report["questions"])
-    assert stored() & set(texts) == set(texts[3:])
     client.mute("hospital-00")
+    assert client.status().epoch.rank == paid_rank(512, 0.05, nodes=7, budget=2, muted=1) - 3
+    client.mute("hospital-00", lift=True)
+
+    report = calibrated("--confirmed", "--diagnoses-arrive-regardless", "--newest", 400)
+    assert (report["questions"], report["rank"]) == (397, rank(397))
+    assert stored() & set(texts) == set(texts[3:])
     assert calibrate(cluster).questions == 500
     assert not stored() & set(texts)
 

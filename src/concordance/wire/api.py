@@ -194,6 +194,7 @@ class LabelledQuestion(Struct, omit_defaults=True):
 class ConfirmedRequest(Struct, forbid_unknown_fields=True, omit_defaults=True):
     """Which sampled answers join a calibration's questions."""
 
+    since_ms: Annotated[int, Meta(ge=0, le=LAST_MS)] | None = None  # None: as stored, or else 0
     until_ms: Annotated[int, Meta(ge=0, le=LAST_MS)] = LAST_MS  # Unix time, and at most now
     # The most cases in all, counting every sampled answer. Those from files are dropped first.
     newest: Annotated[int, Meta(ge=1, le=MAX_CALIBRATION_QUESTIONS)] | None = None

@@ -59,6 +59,8 @@ def ask(
     say("calibration's, if it is among the candidates or in the catalogue.")
     say("The order carries no guarantee.")
     say(f"Epoch {answer.epoch}, answer {answer.answer_id}")
+    if answer.sampled:
+        say("This answer was sampled. Once the diagnosis is known, run `concordance confirm`.")
     _say_uncounted(answer)
     return None
 

@@ -77,6 +77,10 @@ def calibrate(
     confirmed: Annotated[
         bool, typer.Option("--confirmed", help="Take the sampled, confirmed answers too.")
     ] = False,
+    since: Annotated[
+        str | None,
+        typer.Option(metavar="DATE", help="With --confirmed: leave out answers before this day."),
+    ] = None,
     until: Annotated[
         str | None,
         typer.Option(metavar="DATE", help="With --confirmed: leave out answers after this day."),
@@ -108,18 +112,21 @@ def calibrate(
 
     if file and add:
         raise ConcordanceError("FILE replaces the stored questions and --add keeps them; give one")
-    if not confirmed and (until or newest or arrive_regardless):
-        raise ConcordanceError(
-            "--until, --newest and --diagnoses-arrive-regardless need --confirmed"
-        )
-    until_ms = moment_ms(until, "--until", day_ends=True) if until else LAST_MS
+    if not confirmed and (since or until or newest or arrive_regardless):
+        raise ConcordanceError("that option is for confirmed cases, so it needs --confirmed")
+    period = ConfirmedRequest(
+        moment_ms(since, "--since", day_ends=False) if since else None,
+        moment_ms(until, "--until", day_ends=True) if until else LAST_MS,
+        newest,
+        arrive_regardless,
+    )
     file = file or add
     request = CalibrationRequest(
         add=add is not None,
         default_candidates=read_candidates(candidates) if candidates else None,
         catalogue=read_catalogue(catalogue) if catalogue else None,
         own_lists=own_lists,
-        confirmed=ConfirmedRequest(until_ms, newest, arrive_regardless) if confirmed else None,
+        confirmed=period if confirmed else None,
         budget=budget,
         spare=spare,
         cap=cap,

@@ -17,6 +17,7 @@ import random
 from bisect import insort
 from collections import defaultdict
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import NamedTuple
@@ -24,6 +25,7 @@ from typing import NamedTuple
 import msgspec
 
 from concordance.durable import make_folder
+from concordance.epoch.store import DiskError
 from concordance.hub.consensus.orders import OrderExchange
 from concordance.hub.consensus.peers import MAJORITY_S, NoMajority, Peers
 from concordance.hub.orders.standing import CONFIRMATIONS_FOLDER, StandingOrders, key_of
@@ -131,6 +133,8 @@ class ConfirmationStore:
     def __init__(self, data_dir: Path, peers: Peers) -> None:
         make_folder(data_dir / CONFIRMATIONS_FOLDER, 0o700)
         self._entries = StandingOrders(data_dir / CONFIRMATIONS_FOLDER)
+        with suppress(DiskError):  # so that a backup can tell having none from a lost file
+            self._entries.write(*self._entries.unwritten())
         self._exchange = OrderExchange(self._entries, peers, Confirmations)
         self._peers = peers
         self._unsaved = 0  # the revision of this hub's last change

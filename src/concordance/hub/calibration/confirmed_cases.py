@@ -30,7 +30,8 @@ def period_for(request: CalibrationRequest, previous: EpochRecord | None) -> Con
     stored = previous.confirmed if previous and not is_replaced else None
     if (wanted := request.confirmed) is None:
         return stored
-    since_ms = stored.since_ms if stored and wanted.newest is None else 0
+    stored_since_ms = stored.since_ms if stored else 0
+    since_ms = stored_since_ms if wanted.since_ms is None else wanted.since_ms
     return ConfirmedCases(since_ms, wanted.until_ms, wanted.arrive_regardless)
 
 
@@ -86,5 +87,5 @@ def require_rank(outline: EpochRecord, questions: int) -> None:
             raise HubRefusal(
                 "calibration_failed",
                 f"{unconfirmed:,} sampled answers are unconfirmed, and {questions:,} cases leave "
-                "no room for that many misses; confirm more, or leave out the latest with --until",
+                "no room for that many misses; confirm more, or give --since and --until",
             )

@@ -124,6 +124,8 @@ def back_up(store: Store, target: Path, summaries: SummaryStore | None = None) -
             f"{data_dir / standing.FILE} is missing or empty, so a restore would let revoked "
             "tokens in; use another replica, or restart this one and wait until it votes"
         )
+    if (folder := data_dir / CONFIRMATIONS_FOLDER).exists() and not _has_orders_file(folder):
+        raise Damaged(f"{folder / standing.FILE} is missing or empty; use another replica")
     orders = StandingOrders(data_dir)
     if summaries and not summaries.path.exists() and not note.exists():
         gaps.append("the backup has no audit summaries, since the hub had yet to be upgraded")
@@ -134,7 +136,7 @@ def back_up(store: Store, target: Path, summaries: SummaryStore | None = None) -
     ):
         archive.writestr(STATE_FILE, encode_state(state, store.consortium_id))
         archive.writestr(_ORDERS_FILE, msgspec.json.encode(orders.entries))
-        confirmations = StandingOrders(data_dir / CONFIRMATIONS_FOLDER).entries
+        confirmations = StandingOrders(folder).entries
         archive.writestr(_CONFIRMATIONS_FILE, msgspec.json.encode(confirmations))
         for name in sorted(names := store.names()):
             if (data := store.read(name)) is not None:

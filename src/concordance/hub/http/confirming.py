@@ -23,7 +23,7 @@ from concordance.wire.catalogue import Catalogue, fold
 log = logging.getLogger(__name__)
 
 _REPEAT_WITHIN_MS = 600_000
-_LOOKS, _LOOK_AGAIN_S = 40, 0.05  # long enough for a summary to come by way of another replica
+_PAUSES_S = (0, 0.03, 0.04, 0.05, 0.1, 0.3, 0.5, 1)  # a summary may come by way of another replica
 
 
 class Confirming:
@@ -32,6 +32,7 @@ class Confirming:
     def __init__(self, hub: Services) -> None:
         self._hub = hub
         self._store = hub.confirmations
+        self._searching = asyncio.Lock()  # so that threads are left for the disk's writes
 
     async def confirm(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """POST /v1/confirmations. A second one for the same answer corrects the first."""
@@ -46,9 +47,7 @@ class Confirming:
         catalogue = (await self._hub.epochs.wait_for()).calibration.catalogue
         diagnosis, covered = _diagnosis(given.answer, summary, catalogue)
         is_sampled = self._store.sample.has(summary.answer_id)
-        is_repeat = is_sampled and await asyncio.to_thread(
-            audit.summaries.has_earlier, summary, _REPEAT_WITHIN_MS
-        )
+        is_repeat = is_sampled and await self._is_repeat(audit, summary)
         if request.caller.has_left():  # it may have sent a correction to another hub since
             raise HubRefusal("not_saved", "the caller has gone; nothing was changed")
         kept = given.question if is_sampled else None
@@ -79,14 +78,20 @@ class Confirming:
         await self._store.read_majority()
         self._hub.tokens.check_again(caller)
 
+    async def _is_repeat(self, audit: Audit, summary: AuditSummary) -> bool:
+        if known := self._store.sample.confirmation(summary.answer_id):
+            return known.is_repeat
+        async with self._searching:
+            return await asyncio.to_thread(audit.summaries.has_earlier, summary, _REPEAT_WITHIN_MS)
+
     async def _summary(self, audit: Audit, answer_id: str) -> AuditSummary:
         """It waits a moment for one that is on its way from the hub that answered."""
         time_ms = time_of_answer(answer_id)
-        for _ in range(_LOOKS if time_ms else 0):
+        for pause_s in _PAUSES_S if time_ms else ():
+            await asyncio.sleep(pause_s)
             for each in (await audit.search(time_ms, time_ms + 1)).answers:
                 if each.answer_id == answer_id:
                     return each
-            await asyncio.sleep(_LOOK_AGAIN_S)
         if lag := audit.exchange.lag:
             raise HubRefusal("not_saved", f"this hub may lack the answer's record ({lag})")
         detail = "no such answer is on record: the id is wrong, or older than `audit.keep_days`"
