@@ -13,6 +13,8 @@ from concordance import Client
 from concordance.client.errors import Refusal
 from concordance.client.profile import read_profile
 from concordance.errors import ConcordanceError
+from concordance.files.settings import read_settings
+from concordance.hub.config import HubConfig
 from concordance.lab.cluster.ports import claim_port
 from concordance.provision.authority import Authority
 from concordance.provision.founding import found
@@ -38,12 +40,15 @@ def test_one_command_adds_a_hub_and_one_makes_its_certificate_useless(make_clust
     calibrate(cluster, 200)
     operator, case, log = cluster.directory, labelled(cluster)[0], tmp_path / "log"
     caller = shutil.copy(cluster.profile, tmp_path / "caller.toml")
+    model = cluster.config("hub-0")  # its kit has a token that the running replicas lack
+    cluster.configure("hub-0", tokens=(*model.tokens, replace(model.tokens[0], name="deleted")))
     with claim_port() as first, claim_port() as second:
         link, http = (f"127.0.0.1:{each.getsockname()[1]}" for each in (first, second))
         place = f"extra=127.0.0.1,link_listen={link},http_listen={http}"
         concordance("hub", "add", operator, place, "--caller", caller)
         config, url = operator / "kits/extra/hub.toml", f"http://{http}"
         assert read_profile(caller).hubs == [*cluster.urls.values(), url]
+        assert read_settings(config, HubConfig).tokens == model.tokens
         with Client(replace(read_profile(caller), hubs=[url])) as client:
 
             def answer():

@@ -1,5 +1,6 @@
 """Moving, adding and removing hubs, as far as the operator's own files go."""
 
+from collections.abc import Container
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -45,10 +46,17 @@ def move_hub(authority: Authority, plan: HubPlan, days: int) -> Addresses:
     return addresses
 
 
-def add_hub(authority: Authority, plan: HubPlan, days: int, like: Path | None = None) -> Addresses:
+def add_hub(
+    authority: Authority,
+    plan: HubPlan,
+    days: int,
+    like: Path | None = None,
+    tokens: Container[str] | None = None,
+) -> Addresses:
     """Sign an answering-only hub in, and write its kit. Doing it again changes nothing.
 
-    It gets the secret, the tokens and the settings of the replica whose hub.toml is `like`.
+    It gets the secret, the tokens and the settings of the replica whose hub.toml is `like`. That
+    file may be old, so of its tokens only those named in `tokens` are kept, if that is given.
     """
     name, book, kit = plan.name, authority.book, authority.kit(plan.name)
     if name in book.answering:
@@ -80,6 +88,7 @@ def add_hub(authority: Authority, plan: HubPlan, days: int, like: Path | None = 
             secret=SECRET,
             tls=KIT_FILES,
             consortium=authority.consortium,
+            tokens=tuple(each for each in model.tokens if tokens is None or each.name in tokens),
             audit=model.audit and replace(model.audit, folder=AUDIT),
             spot_checks=None,
         )

@@ -150,7 +150,7 @@ def add(
 
     def sign_in(client: "Client") -> "Addresses":
         require_upgraded(client)
-        return add_hub(authority, plan, days, like)
+        return add_hub(authority, plan, days, like, {each.name for each in client.tokens()})
 
     added = _change(authority, sign_in, caller, profile)
     say(f"Copy {authority.kit(plan.name)} to its host, and run `concordance hub run hub.toml`.")
