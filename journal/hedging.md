@@ -73,3 +73,31 @@ saturated the caller, which stayed late after the hubs were back. Now one waitin
 50 ms, and the rest follow, spread out, once any hub answers (`client/epoch_queue.py`). The same 300 a second
 made 574 to 1,064 requests a second, on a machine busy with other work. The longest wait was still
 15.4 s, against 19.9 s: the 10 s bounds when an attempt starts, not when it ends.
+
+## Three kinds of outage
+
+The queue cured only one kind, and only with three hubs. `benchmarks/client.py` now has all three kinds. Each cell
+is the caller's processor time for one question at 300 a second, and its cores in the busiest second, which include
+the benchmark's own pacing. Each is one run on a machine with a load average near 40. `no-epoch` ran for 26 s, and
+the others for 12 s.
+
+| Outage | Hubs | d48cfc5 | aiohttp, before the last two changes below | Shipped |
+|---|---|---|---|---|
+| No hub has the epoch | 3 | 0.64 ms, 0.46 | 0.98 ms, 0.99 | 0.89 ms, 0.59 |
+| | 12 | 1.39 ms, 0.97 | 1.71 ms, 1.18 | 0.95 ms, 0.56 |
+| Every hub is dead | 3 | 1.04 ms, 0.41 | 1.60 ms, 0.71 | 0.36 ms, 0.19 |
+| | 12 | 3.36 ms, 1.04 | 5.10 ms, 1.05 | 0.68 ms, 0.28 |
+| Every hub is paused | 3 | 3.58 ms, 0.87 | 3.96 ms, 0.92 | 0.57 ms, 0.41 |
+| | 12 | 8.32 ms, 1.18 | 10.04 ms, 1.43 | 0.95 ms, 0.53 |
+
+Nothing in the code explains the fall in the first row's last cell, so take that much as noise. I expected the wait
+for an epoch to be the costly case. The paused hubs were far worse, because every question opened a connection
+to every hub.
+
+- A new question that had waited its 10 s in the queue was then sent anyway. So an outage of over 10 s brought the
+  storm back: `experiments/independent-check/retries.py 300` went from 59 requests a second to 764. It now raises
+  the refusal that it waited behind, and the rate stays under 60 until the hubs return.
+- A question asked all 12 hubs, for 0.5 s each, before it joined the queue. It now asks three.
+- A call to a hub whose probe hangs is held unsent, and a refused connection stands for 50 ms.
+
+The queue's busiest second is now when the hubs return, and 3,000 waiting questions are asked within 2 s.

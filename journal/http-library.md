@@ -60,6 +60,37 @@ opens them again.
 
 The blocking client still pays for two hops between threads. Its loop is now uvloop.
 
+## Back to aiohttp
+
+Our own connection and pool saved about 0.2 ms a question. For that we owned interim replies, bodies that end
+with the connection, stray replies and resends. A caller at 300 a second pays 6% of a core to be rid of them.
+
+`benchmarks/client.py --seconds 6`, three runs of each side by side, on a 32-core AMD EPYC VM with a load average
+near 40. The rows at higher rates are one run of 4 s.
+
+| Processor time | Our own pool (d48cfc5) | aiohttp |
+|---|---|---|
+| `AsyncClient`, 300 a second | 291–357 µs | 495–570 µs |
+| The same on uvloop | 230–261 µs | 446–546 µs |
+| `Client` | 428–460 µs | 637–833 µs |
+| uvloop, 1,000 a second | 203 µs | 382 µs |
+| uvloop, 3,000 a second | 101 µs | 249 µs |
+| One `concordance status`, start to end, median of six | 0.44 s | 0.60 s |
+
+`bench` gives each sender 1,000 questions a second, so it still has room. Commands that call no hub don't import
+aiohttp. httpx was not tried again, since the first table puts it ten times higher.
+
+Two things stay ours. aiohttp can only cap its connections, and a cap that suits 2 s answers allows the storm of
+handshakes, so `client/pacing.py` paces them. And aiohttp checks a connection for unasked replies when it enters
+the pool, but not when it leaves. A stray `408` would pass for the next question's reply, and that question's for the
+one after. Our connector passes over such a connection.
+
+**Wrong guesses.** I raised the idle limit from 4 s to 15 s, so that a slow caller with a dozen hubs would make fewer
+handshakes. On reading it again I took it back, untested: aiohttp hands out the longest idle connection first, so if a
+firewall forgot the whole pool, probes could go on picking dead connections for longer than the caller's 10 s. And my
+first check for stray replies was `if connection.protocol`, which is false for every *clean* connection, because
+that object has a length. The client opened connections for ever.
+
 ## One hub while the hubs are quiet
 
 Nearly all of a node's cost at 300 a second is for each batch, not for each question. Three hubs in
@@ -91,3 +122,7 @@ for 6 s each, on an idle 32-core machine with no liars:
 | One hub, 8 ms | 2.7–3.1 | 11.5–12.1 | 18–21 |
 
 Gathering for 2 ms is the last step that stays within the 15 ms target on this machine.
+
+**The rule was later deleted.** When the traffic was too much for one hub, spreading it made every hub quiet again.
+So every client went back to the first hub about every 5 s, and overloaded it. Healthy hubs now always take turns, at
+the cost of the first row above. An older client does the same, since no answer says `quiet_hub`.

@@ -362,6 +362,8 @@ the hubs were back. `retries.py RATE` shows the same against mock hubs, with `As
 
 With the fix, `dcbb70e`, one call looks for the epoch while the others wait. Each new call still makes
 about three requests, so at 300 a second such an outage can still fill one core of the caller.
+That was [cured later](hedging.md#three-kinds-of-outage): the same run makes 60 requests a second, on under a
+quarter of a core.
 
 Two things in the check were mended after run 2. No limit changed.
 
