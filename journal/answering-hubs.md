@@ -74,6 +74,20 @@ removed hub's link stays for 2 s, for summaries alone. Without that, removal wou
   working, and the old replica passed the list on. The old node was missing only at the new hub, and linked
   to it once upgraded. d48cfc5's commands worked with the longer profile.
 
+## Speed
+
+`experiments/answering-hubs/one_machine.sh` ran once for each column, for 6 s a rate, over plain HTTP
+with lists and 40 scorers that cost nothing. The 32 cores were shared with other work, at a load average
+of 33. So it shows that the rate grows with the hubs, and no more than that.
+
+| Offered a second | One replica | With three answering-only hubs |
+|---|---|---|
+| 1,000 | All answered, p99 47 ms | All answered, p99 276 ms |
+| 3,000 | 2,790 answered | All answered, p99 104 ms |
+| 6,000 | 2,790 answered | All answered, p99 126 ms |
+
+At 1,000 a second, a question took the one hub 1.0 ms, and the four 2.3 ms in all, as their batches are smaller.
+
 ## What is left
 
 Every hub sends each node its own batches, so more hubs mean smaller batches and more work for the nodes.
