@@ -8,7 +8,7 @@ import pytest
 
 from concordance.epoch.record import CalibrationQuestion
 from concordance.hub.calibration.panel import members_of, panel_of
-from concordance.hub.calibration.scoring import Scoring
+from concordance.hub.calibration.scoring import Scoring, answered_shares
 from concordance.hub.nodes.outcome import Panel
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import Progress
@@ -63,7 +63,7 @@ def test_a_stall_while_the_pace_is_highest_is_not_taken_for_being_down(
         last = bench.connect("d", lambda question: len(last.asked) <= answered and bytes(2))
         panel = Panel(CALIBRATION, NAMES, [""] * 4, 1, 80)
         scoring = Scoring(bench.fanout, panel, 2500, Progress(0, 2400), lambda: False)
-        return scoring.down_seats(await scoring.run(QUESTIONS * 8))
+        return scoring.down_seats(answered_shares(await scoring.run(QUESTIONS * 8)))
 
     with asyncio.Runner(loop_factory=lambda: SimulatedLoop(Random(0))) as runner:
         assert runner.run(run()) == down

@@ -1,12 +1,10 @@
 """The alerts that watch what P1 assumes, on real clusters."""
 
-from types import SimpleNamespace
-
 import msgspec
 
 from concordance import Client
 from concordance.epoch.record import Calibration, CalibrationQuestion, ScoredQuestion
-from concordance.hub.answering.spot_checks import SpotChecks
+from concordance.hub.answering.spot_checks import SpotChecks, unseen
 from concordance.hub.config import SpotCheckConfig
 from concordance.wire.api import CalibrationRequest, LabelledQuestion
 from tests.clusters import calibrate, eventually, labelled
@@ -69,6 +67,4 @@ def test_spot_checks_keep_patients_who_read_alike_and_skip_identifiers(tmp_path)
     checks = SpotChecks(SpotCheckConfig(path), None, None)
     for name, pool in ("woman", 8), ("man", 0):
         used = [ScoredQuestion(CalibrationQuestion(text, ("gout",), 0), ()) for text in cases(name)]
-        record = SimpleNamespace(calibration_digest=name, alpha=0.05)
-        checks._follow(SimpleNamespace(record=record, calibration=Calibration(tuple(used), ())))
-        assert len(checks._pool) == pool
+        assert len(unseen(None, Calibration(tuple(used), ()), checks._questions)) == pool

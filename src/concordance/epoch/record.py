@@ -25,7 +25,7 @@ class Member(msgspec.Struct, frozen=True):
     fingerprint: str  # empty if the node was never reached during calibration
 
 
-class CalibrationQuestion(msgspec.Struct, frozen=True, array_like=True):
+class CalibrationQuestion(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """A labelled question, in the form in which it is asked and stored."""
 
     question: str
@@ -34,7 +34,7 @@ class CalibrationQuestion(msgspec.Struct, frozen=True, array_like=True):
     answer: int  # an index into `candidates`, or into the catalogue
 
 
-class ScoredQuestion(msgspec.Struct, frozen=True, array_like=True):
+class ScoredQuestion(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """A calibration question with each member's whole reply, or None where it gave none."""
 
     asked: CalibrationQuestion

@@ -21,6 +21,7 @@ from concordance.merge.rule import Decision, Margin, Rule, answer_support, spars
 from concordance.merge.scaling import UNIT
 from concordance.merge.sparse import gather
 from concordance.merge.votes import NO_CAP
+from concordance.merge.workers import BuildThreads
 
 _QUESTIONS_FOR_THE_BOUND = 2000
 
@@ -136,7 +137,8 @@ class EpochRule:
         cases = worst_cases(
             held, lifted, nodes, record.budget, 0 if record.strict else record.spare
         )
-        return round(max(size(*each) for each in cases), 2)
+        with BuildThreads(self._threads) as threads:
+            return round(max(threads.map(lambda case: size(*case), cases)), 2)
 
     @property
     def useful_bound(self) -> float:

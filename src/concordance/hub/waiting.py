@@ -1,6 +1,7 @@
 """Waiting for a condition on state that another part of the hub owns, or for a turn."""
 
 import asyncio
+import gc
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from itertools import islice
@@ -18,6 +19,7 @@ async def in_turns(items: Iterable[Item], at_once: int) -> list[Item]:
     items = iter(items)
     while some := list(islice(items, at_once)):
         made += some
+        gc.collect(0)  # or one collection would later walk them all
         await asyncio.sleep(0)
     return made
 

@@ -8,6 +8,7 @@ import asyncio
 import os
 import signal
 import socket
+import subprocess
 import sys
 import threading
 from collections.abc import Callable
@@ -21,20 +22,20 @@ Result = TypeVar("Result")
 Mode = Literal["run", "hold", "ask"]
 
 _LENGTH_BYTES = 8
-_NICENESS = 10
+_NICENESS = 5  # a third of the usual share, so that a busy machine still changes epoch
 
 
 class Worker:
     """Takes one call at a time. If the child dies, that call fails and the next starts another."""
 
     def __init__(self) -> None:
-        self._child: tuple[asyncio.subprocess.Process, socket.socket] | None = None
+        self._child: _Child | None = None
         self._thread = ThreadPoolExecutor(1, "worker")
 
     @property
     def is_running(self) -> bool:
         """If not, the next call starts a child that holds nothing."""
-        return self._child is not None and self._child[0].returncode is None
+        return self._child is not None and self._child.process.poll() is None
 
     async def run(self, function: Callable[..., Result], *arguments: object) -> Result:
         """Calls the function in the child. It, its arguments and its result must pickle."""
@@ -53,18 +54,16 @@ class Worker:
     async def aclose(self) -> None:
         """Kills the child, with any state that it holds, and waits for it to end."""
         if self._child is not None:
-            (process, link), self._child = self._child, None
-            with suppress(ProcessLookupError):
-                process.kill()
-            self._thread.submit(link.close)  # after the exchange that may still be using it
-            await process.wait()
+            child, self._child = self._child, None
+            child.process.kill()
+            await asyncio.shield(asyncio.wrap_future(self._thread.submit(child.close)))
 
     async def _call(self, mode: Mode, function: object, arguments: tuple[object, ...]) -> Any:
         if not self.is_running:
             await self.aclose()
-        _, link = self._child = self._child or await _start()
+        child = self._child = self._child or _Child()
         try:
-            exchange = self._thread.submit(_exchange, link, (mode, function, arguments))
+            exchange = self._thread.submit(child.exchange, (mode, function, arguments))
             result, error = await asyncio.wrap_future(exchange)
         except BaseException:
             await self.aclose()  # half a message may be under way
@@ -74,22 +73,27 @@ class Worker:
         return result
 
 
-async def _start() -> tuple[asyncio.subprocess.Process, socket.socket]:
-    ours, theirs = socket.socketpair()
-    with ours, theirs:
-        process = await asyncio.create_subprocess_exec(
-            *(sys.executable, "-P", "-m", __name__, str(theirs.fileno())),
-            stdin=asyncio.subprocess.PIPE,
-            pass_fds=[theirs.fileno()],
-            # Its matrices are small, and a thread for every core would only take them from answers.
-            env={**os.environ, "OPENBLAS_NUM_THREADS": "1"},
-        )
-        return process, ours.dup()
+class _Child:
+    """Its methods block. The event loop's own way to start a process would copy the hub's pages."""
 
+    def __init__(self) -> None:
+        self._link, theirs = socket.socketpair()
+        with theirs:
+            self.process = subprocess.Popen(
+                [sys.executable, "-P", "-m", __name__, str(theirs.fileno())],
+                stdin=subprocess.PIPE,
+                pass_fds=[theirs.fileno()],
+                # Its matrices are small, so more threads would only take cores from answers.
+                env={**os.environ, "OPENBLAS_NUM_THREADS": "1"},
+            )
 
-def _exchange(link: socket.socket, call: object) -> Any:
-    _send(link, call)
-    return _receive(link)
+    def exchange(self, call: object) -> Any:
+        _send(self._link, call)
+        return _receive(self._link)
+
+    def close(self) -> None:
+        self._link.close()
+        self.process.communicate()
 
 
 def _send(link: socket.socket, value: object) -> None:

@@ -4,7 +4,7 @@ import asyncio
 import logging
 import random
 
-from concordance.epoch.record import Calibration
+from concordance.epoch.record import Calibration, EpochRecord
 from concordance.files.copies import also_in
 from concordance.files.questions import read_questions
 from concordance.hub.answering.answerer import Answerer
@@ -49,21 +49,19 @@ class SpotChecks:
             # At random times, so that nodes can't tell a check by its rhythm.
             await asyncio.sleep(self._random.expovariate(1 / self._interval_s))
             if epoch := self._epochs.current():
-                await asyncio.to_thread(self._follow, epoch)
+                try:
+                    await self._follow(epoch)
+                except (EOFError, OSError) as error:  # from the child process
+                    log.warning("cannot choose the spot checks: %s", error)
+                    continue
                 if self._pool and self._alarm is not None:
                     await self._check(self._random.choice(self._pool), self._alarm)
 
-    def _follow(self, epoch: PreparedEpoch) -> None:
+    async def _follow(self, epoch: PreparedEpoch) -> None:
         """Start afresh at each calibration, without the questions that it has seen."""
         if epoch.record.calibration_digest != self._calibration:
-            calibration = epoch.calibration
-            scored = calibration.cutoff + calibration.set_aside + calibration.extra
-            askable = list(filter(None, (_askable(each, calibration) for each in self._questions)))
-            seen = also_in(
-                [(each.question, each.answer) for each in askable],
-                [(each.asked.question, calibration.answer_text(each.asked)) for each in scored],
-            )
-            self._pool = [each for each, is_seen in zip(askable, seen, strict=True) if not is_seen]
+            study = self._epochs.tables.study
+            self._pool = await study(unseen, epoch.record, epoch.calibration, self._questions)
             self._alarm = CoverageAlarm(epoch.record.alpha, len(self._pool)) if self._pool else None
             self._calibration = epoch.record.calibration_digest
 
@@ -80,6 +78,19 @@ class SpotChecks:
         alarm.observe(covered)
         if alarm.rejected and not was_low:
             log.error("spot checks show that coverage has fallen below its promise")
+
+
+def unseen(
+    _: EpochRecord, calibration: Calibration, questions: list[LabelledQuestion]
+) -> list[LabelledQuestion]:
+    """Those of the questions that this calibration's epochs can take, and that it has not used."""
+    scored = calibration.cutoff + calibration.set_aside + calibration.extra
+    askable = list(filter(None, (_askable(each, calibration) for each in questions)))
+    seen = also_in(
+        [(each.question, each.answer) for each in askable],
+        [(each.asked.question, calibration.answer_text(each.asked)) for each in scored],
+    )
+    return [each for each, is_seen in zip(askable, seen, strict=True) if not is_seen]
 
 
 def _askable(known: LabelledQuestion, calibration: Calibration) -> LabelledQuestion | None:

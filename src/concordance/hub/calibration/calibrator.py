@@ -3,7 +3,6 @@
 import logging
 import time
 from collections.abc import Callable
-from functools import partial
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -27,7 +26,7 @@ from concordance.hub.calibration.report import (
     outlook_of,
     report_on,
 )
-from concordance.hub.calibration.scoring import Scoring
+from concordance.hub.calibration.scoring import Scoring, answered_shares
 from concordance.hub.calibration.zero_cutoff import explain_zero_cutoff, may_have_zero_cutoff
 from concordance.hub.config import HubConfig
 from concordance.hub.consensus.archive import Epoch
@@ -54,11 +53,14 @@ log = logging.getLogger(__name__)
 
 _MAX_STARTS = 5
 
+ReadRequest = Callable[[], CalibrationRequest]  # slow, so only the child process calls it
+
 
 class _Plan(NamedTuple):
     """All that is fixed before any score is seen."""
 
-    request: CalibrationRequest
+    request: CalibrationRequest  # its settings
+    read: ReadRequest
     first: Epoch | None  # the newest when the request came
     parent: Epoch | None  # gives what the request leaves out
     questions: CalibrationPlan
@@ -92,7 +94,7 @@ class Calibrator:
         self.progress: Progress | None = None
 
     async def calibrate(
-        self, request: CalibrationRequest, abandoned: Callable[[], bool]
+        self, request: CalibrationRequest, read: ReadRequest, abandoned: Callable[[], bool]
     ) -> CalibrationReport:
         """It stops if it is `abandoned` while scoring. After that, it runs to its end.
 
@@ -109,7 +111,7 @@ class Calibrator:
                 self._epochs.require_majority()
             for _ in range(_MAX_STARTS):
                 try:
-                    plan = await self._plan(request, first, newest)
+                    plan = await self._plan(request, read, first, newest)
                     return await self._calibrate(plan, self.progress, abandoned)
                 except _Outdated:
                     log.info("another hub has calibrated meanwhile; starting again from its epoch")
@@ -121,7 +123,11 @@ class Calibrator:
             self.progress = None
 
     async def _plan(
-        self, request: CalibrationRequest, first: Epoch | None, newest: Epoch | None
+        self,
+        request: CalibrationRequest,
+        read: ReadRequest,
+        first: Epoch | None,
+        newest: Epoch | None,
     ) -> _Plan:
         previous = newest.record if newest else None
         asked = asked_at_first = newest and _without_replies(confirmed_cases.from_files(newest))
@@ -129,8 +135,7 @@ class Calibrator:
             asked_at_first = first and _without_replies(confirmed_cases.from_files(first))
         checked = previous is not None and previous.format_version > 2
         questions = await self._tables.compute(
-            partial(questions_for, stored_was_checked=checked),
-            *(request, asked, self._config.alpha, asked_at_first),
+            _questions_in, read, asked, self._config.alpha, asked_at_first, checked
         )
         if period := confirmed_cases.period_for(request, previous):
             await self._confirmations.read_majority()
@@ -145,14 +150,14 @@ class Calibrator:
         if period:
             outline = replace(outline, format_version=FORMAT_WITH_CONFIRMED, confirmed=period)
             confirmed_cases.require_rank(outline, len(questions.cutoff))
-        return _Plan(request, first, newest, questions, panel, outline)
+        return _Plan(request, read, first, newest, questions, panel, outline)
 
     async def _require_current(self, plan: _Plan, newest: Epoch | None) -> None:
         """Raises `_Outdated` unless the request would have given the same plan from `newest`."""
         previous = plan.parent and plan.parent.record
         if newest is None or newest.record == previous:
             return
-        now = await self._plan(plan.request, plan.first, newest)
+        now = await self._plan(plan.request, plan.read, plan.first, newest)
         has_other_members = not previous or previous.members != newest.record.members
         if (
             now.questions != plan.questions
@@ -164,7 +169,7 @@ class Calibrator:
     async def _calibrate(
         self, plan: _Plan, progress: Progress, abandoned: Callable[[], bool]
     ) -> CalibrationReport:
-        request, _, parent, questions, panel, outline = plan
+        request, _, _, parent, questions, panel, outline = plan
         previous, stored = parent or (None, None)
         if (
             request.if_changed
@@ -187,8 +192,8 @@ class Calibrator:
             calibration = questions.with_replies(await scoring.run(questions.everything))
             log.info("scored the questions; choosing the cap and building the table")
             digest = await self._tables.digest(calibration)
-            down = scoring.down_seats(calibration.cutoff)
             scored = Epoch(replace(outline, calibration_digest=digest), calibration)
+            down = scoring.down_seats(await self._tables.study(_answered_shares, *scored))
             report = await self._conclude(plan, scored, down)
         report.repeats = questions.repeats
         report.notes += questions.notes + scoring.notes
@@ -277,6 +282,20 @@ class Calibrator:
             report.outcome = "acknowledged" if outcome.acknowledged else "saved"
             log.info("epoch %d is %s", report.epoch, report.outcome)
         return report
+
+
+def _questions_in(
+    read: ReadRequest,
+    stored: Calibration | None,
+    alpha: float,
+    first: Calibration | None,
+    checked: bool,
+) -> CalibrationPlan:
+    return questions_for(read(), stored, alpha, first, stored_was_checked=checked)
+
+
+def _answered_shares(_: EpochRecord, calibration: Calibration) -> list[float]:
+    return answered_shares(calibration.cutoff)
 
 
 def _without_replies(calibration: Calibration) -> Calibration:

@@ -1,8 +1,11 @@
 """Checks labelled questions, and joins them with those that are stored."""
 
+import sys
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from concordance.epoch.lengths import length_bands
 from concordance.epoch.record import Calibration, CalibrationQuestion, LengthBand, ScoredQuestion
@@ -49,6 +52,13 @@ class CalibrationPlan(NamedTuple):
             and Counter(self.cutoff) == asked(stored.cutoff, stored.set_aside)
             and Counter(self.extra) == asked(stored.extra)
         )
+
+
+def settings_in(read: Callable[[], CalibrationRequest]) -> CalibrationRequest:
+    """The request without its bulk, which only `questions_for` reads. Given cases become []."""
+    request = read()
+    questions = request.questions and []
+    return replace(request, questions=questions, extra_questions=None, catalogue=None)
 
 
 def questions_for(
@@ -236,7 +246,8 @@ def as_asked(labelled: LabelledQuestion, default: Sequence[str], place: str) -> 
     folded, answer = list(map(fold, candidates)), fold(labelled.answer)
     if answer not in folded:
         raise HubRefusal("invalid_request", f"the answer to {place} is not among its candidates")
-    return CalibrationQuestion(labelled.question, tuple(candidates), folded.index(answer))
+    shared = tuple(map(sys.intern, candidates))  # so that each text is pickled and kept once
+    return CalibrationQuestion(labelled.question, shared, folded.index(answer))
 
 
 def _checked(candidates: Sequence[str], place: str) -> list[str]:

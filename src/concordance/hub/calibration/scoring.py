@@ -8,6 +8,7 @@ import asyncio
 import logging
 import random
 import time
+from collections import deque
 from collections.abc import Callable, Sequence
 from functools import partial
 
@@ -61,7 +62,14 @@ class Scoring:
 
     async def run(self, questions: Sequence[CalibrationQuestion]) -> list[ScoredQuestion]:
         """The questions in their given order, though they are asked in a random one."""
-        results: dict[int, asyncio.Future[Outcome]] = {}
+        replies: dict[int, tuple[bytes | None, ...]] = {}
+        waiting: deque[tuple[int, asyncio.Future[Outcome]]] = deque()
+
+        async def take_oldest() -> None:
+            """Only replies are kept, or the garbage collector would walk every outcome."""
+            index, outcome = waiting.popleft()
+            replies[index] = (await outcome).replies
+
         due_s = time.monotonic()
         for index in random.sample(range(len(questions)), len(questions)):
             await self._limit.room.until(lambda: not self._limit.full)
@@ -72,28 +80,30 @@ class Scoring:
             if self._last_was_late and self._refused_in_a_row >= _WAIT_FOR_LATE_AFTER:
                 due_s += _WAIT_FOR_LATE_S
             asked, count = questions[index], partial(self._count, time.monotonic(), gap_s)
-            results[index] = self._fanout.ask(
+            outcome = self._fanout.ask(
                 self._panel, asked.question, list(asked.candidates), self._limit.enter(), count
             )
-        scored = [
-            ScoredQuestion(asked, (await results.pop(index)).replies)
-            for index, asked in enumerate(questions)
-        ]
+            waiting.append((index, outcome))
+            while waiting and waiting[0][1].done():
+                await take_oldest()
+        while waiting:
+            await take_oldest()
+        scored = [ScoredQuestion(asked, replies[index]) for index, asked in enumerate(questions)]
         seats = await unrepeatable_seats(
             self._fanout, self._panel, scored, self._pace.rate_per_s, self._check_caller
         )
         self._unrepeatable = [self._panel.names[seat] for seat in seats]
         return without_replies_of(seats, scored)
 
-    def down_seats(self, scored: Sequence[ScoredQuestion]) -> list[int]:
-        """The nodes that answered under half of these. More than the budget is a failure.
+    def down_seats(self, shares: Sequence[float]) -> list[int]:
+        """The nodes with `answered_shares` under a half. More than the budget is a failure.
 
         The pace keeps rising, so one stall near the end can cover most of the questions. A node
         that answered for most of the time is therefore not down.
         """
         down = [
             seat
-            for seat, share in enumerate(answered_shares(scored))
+            for seat, share in enumerate(shares)
             if share < 0.5 and (self._answering_s[seat] <= 0 or not share)
         ]
         if len(down) > self._panel.budget:

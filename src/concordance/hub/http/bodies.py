@@ -64,7 +64,11 @@ async def read_body(
     request: ReceivedRequest, kind: type[Body], limit_bytes: int = MAX_REQUEST_BYTES
 ) -> Body:
     """Reads the body as JSON of this type, or refuses with `invalid_request`."""
-    body = await request.caller.read_body(limit_bytes)
+    return decode_body(await request.caller.read_body(limit_bytes), kind)
+
+
+def decode_body(body: bytearray | memoryview, kind: type[Body]) -> Body:
+    """The JSON as this type, or a refusal with `invalid_request`."""
     try:
         return msgspec.json.decode(body, type=kind)
     except msgspec.ValidationError as error:

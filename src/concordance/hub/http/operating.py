@@ -4,19 +4,22 @@ import asyncio
 import logging
 import re
 from functools import partial
+from pickle import PickleBuffer
+from typing import cast
 from weakref import WeakValueDictionary
 
 import msgspec
+import numpy as np
 
-from concordance.epoch.codec import encode_calibration
 from concordance.epoch.record import Calibration, EpochRecord, encode_record
 from concordance.epoch.rule import support_for_answers
 from concordance.hub.answering.explaining import explain
+from concordance.hub.calibration.questions import settings_in
 from concordance.hub.config import TokenEntry
-from concordance.hub.consensus.archive import PRUNED_BEFORE
+from concordance.hub.consensus.archive import PRUNED_BEFORE, stored_form
 from concordance.hub.consensus.peers import NoMajority
 from concordance.hub.epochs.prepared import summarise
-from concordance.hub.http.bodies import ReceivedRequest, Response, as_json, read_body
+from concordance.hub.http.bodies import ReceivedRequest, Response, as_json, decode_body, read_body
 from concordance.hub.http.services import Services
 from concordance.hub.http.status import status_of
 from concordance.hub.muting.driver import AUTOMATIC_MUTING
@@ -24,12 +27,14 @@ from concordance.hub.orders.addresses import moving
 from concordance.hub.orders.standing import Values, key_of
 from concordance.hub.orders.tokens import draw_token
 from concordance.hub.refusal import HubRefusal
+from concordance.hub.waiting import in_turns
 from concordance.wire import api
 from concordance.wire.addresses import Addresses
 
 log = logging.getLogger(__name__)
 
 _MAX_ENTRY_BYTES = 8 << 20
+_QUESTIONS_AT_ONCE = 32
 _MSGPACK = "application/vnd.msgpack"
 
 
@@ -44,8 +49,10 @@ class Operating:
 
     async def calibrate(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """POST /v1/calibrations. It replies only when the calibration has ended."""
-        asked = await read_body(request, api.CalibrationRequest, api.MAX_CALIBRATION_BYTES)
-        report = await self._hub.calibrator.calibrate(asked, request.caller.has_left)
+        body = PickleBuffer(await request.caller.read_body(api.MAX_CALIBRATION_BYTES))
+        read = partial(decode_body, cast(memoryview, body), api.CalibrationRequest)
+        asked = await self._hub.epochs.tables.compute(settings_in, read)
+        report = await self._hub.calibrator.calibrate(asked, read, request.caller.has_left)
         if report.outcome == "acknowledged":
             # One that a timer started is not the operator's word.
             report.notes += await self._access.after_calibration(accepts_loss=not asked.if_changed)
@@ -66,7 +73,11 @@ class Operating:
     async def epoch(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """GET /v1/epochs/N: the settings, and the support that set the cutoffs."""
         record, calibration = await self._epoch(request)
-        support = await asyncio.to_thread(support_for_answers, calibration.cutoff, record.power)
+        cutoff, step = calibration.cutoff, _QUESTIONS_AT_ONCE
+        parts = (cutoff[first : first + step] for first in range(0, len(cutoff), step))
+        support = np.hstack(
+            await in_turns((support_for_answers(p, record.power) for p in parts), 1)
+        )
         return as_json(api.EpochDetail(summarise(record, calibration), support.tolist()))
 
     async def record(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
@@ -78,8 +89,7 @@ class Operating:
         record, calibration = await self._epoch(request)
         async with self._encoding:
             if (response := self._downloads.get(record.calibration_digest)) is None:
-                encoded = await asyncio.to_thread(b"".join, encode_calibration(calibration))
-                response = Response(encoded, _MSGPACK, is_shared=True)
+                response = Response(await stored_form(calibration), _MSGPACK, is_shared=True)
                 self._downloads[record.calibration_digest] = response
         return response
 
