@@ -38,7 +38,7 @@ answers, of 450, with those that lacked no node in brackets:
 | Expiry not counted | 450 (343) | 450 (433) |
 | **All three** | 450 (450) | 450 (450) |
 
-Each of the middle rows is a change of one line, in `hub/answering/admission.py` or `hub/nodes/flights.py`. With the built-in
+Each of the middle rows is a change of one line, in `hub/nodes/admission.py` or `hub/nodes/batch.py`. With the built-in
 scorer, the weights keep the queue short enough that few questions expire. Counting those is for when the weights are wrong.
 
 ## The result

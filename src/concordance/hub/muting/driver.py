@@ -144,7 +144,7 @@ class Muting:
             basis = await self._epochs.tables.study(Basis.of, record, epoch.calibration)
             await self._worker.hold(Policy, record, basis)
             self._lineage = lineage
-        seen = [_observation(each) for each in closed if each.epoch == record.number]
+        seen = (_observation(each) for each in closed if each.epoch == record.number)
         batch = await in_turns((each.decided_by(epoch.rule) for each in seen), _DECISIONS_AT_ONCE)
         cap_holds = epoch.panel.spare > 0 and math.isfinite(epoch.rule.useful_bound)
         proposal = await self._worker.ask(Policy.review, record, batch, time.time(), cap_holds)

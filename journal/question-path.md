@@ -1,0 +1,95 @@
+# One path for a question
+
+**Decision:** one state machine for a batch, `hub/nodes/batch.py`, and one driver with the sockets and the clock,
+`hub/nodes/fanout.py`. `hub/nodes/admission.py` alone sheds load. The stall probes stay. The redesign made the path plainer and
+kept its behaviour, but did not make it faster: the time goes to sockets.
+
+Live figures here are from a 32-core machine that other work kept at load averages of 25 to 150. So they are processor times,
+counts, or two versions side by side. Waits come from a simulated clock. The scripts are in `experiments/question-path/`.
+
+## The problem
+
+A question passed through five modules. Two objects wrote to the roll call, results came back through three callbacks, and
+callers got a tally that was still changing. A test of the wait had to play the timers' part itself, so it never ran them.
+
+## The shape
+
+`Batch.handle(event, now_s)` takes a reply, a receipt, a lost link or a wake-up. It returns what to send, when to wake, and the
+questions that have just been released, settled or closed. A probe is a batch with no questions. The random schedules of
+`tests/hub/test_wait.py` now go through `handle`, with its real timers, grace and deadline.
+
+To check that nothing else changed, `same_outcomes.py` ran on the commits before and after. It asks 12,000 questions, while nodes
+stall, fail and stay silent and the hub stands still. Eleven outcomes differed, and none once both versions wrote to the nodes in
+the same order. The new one writes in a set's order, which only breaks ties between receipts of the same instant.
+
+Two things differ on purpose. An answered question closes once its muted nodes are in, where it used to stay open for a stalled
+node's useless reply. And a lost link is an event, where each timer used to look for one.
+
+## What went
+
+| Mechanism | Why it could go |
+|---|---|
+| A limit of 20,000 questions in progress | Places limit those that are out. The rest wait for a moment at most, each on a connection, and connections are limited. |
+| `congested`, a count of the bytes that are out | Places already count bytes. They now have a ceiling that keeps them within a link's backlog. |
+| `Room`, as an object with two writers | It is three fields of `Admission`. |
+| Encoding each question twice, and nodes without receipts | Only version 0.1.0 needed them. It is now turned away at the hello. |
+| The reading of requests as a separate step | It was there for the fronts. |
+
+The places, the shares and the scorers' room all stay. [sharing-nodes.md](sharing-nodes.md#the-options) and
+[waiting.md](waiting.md#shedding-load-for-slow-scorers) each have a run that fails without them. I also thought of counting the
+shares once, in places. But a token with cheap questions could then put hundreds before a scorer that has room for twelve.
+
+## The probes stay
+
+`probes.py` stalls 1 to 3 of 40 nodes, and asks one hub 6,000 questions for each cell, on a simulated clock.
+
+| Questions a second | Scoring takes | p99 with probes | Without | Unfinished with probes | Without |
+|---|---|---|---|---|---|
+| 100 | 0.5 ms | 10 ms | 10 ms | 0.17% | 0.17% |
+| 100 | 20 ms | 40 ms | 50 ms | 6.9% | 6.9% |
+| 2 | 0.5 ms | 10 ms | 10 ms | 0.38% | 0.20% |
+| 2 | 20 ms | 40 ms | 400 ms | 7.3% | 4.0% |
+
+On busy traffic they do almost nothing, since the next batch shows a stall. On quiet traffic they do nearly double the answers with
+an unfinished node. But without them, every stall that begins in a scorer lasts to its end or to the deadline. With the quick scorer
+that shows only in the slowest answer of a thousand, which goes from 30 ms to 400.
+
+P6 settles it. A hub tells the others of a node in doubt when the question is settled. Without probes that is at the deadline, and
+until then a follow-up at another hub would count the blocked node as absent.
+
+## Where the time goes
+
+At 300 questions a second nearly every batch holds one question. The three hubs then spent 2.5 to 4.0 ms of their loops on a
+question, and the nodes 10 to 14 ms, both before and after. `replies.py` times `hub/nodes/` with no sockets. These are two runs of each:
+
+| Questions in a batch | Before, µs a question | After |
+|---|---|---|
+| 1 | 275, 319 | 308, 359 |
+| 10 | 53, 60 | 58, 50 |
+| 100 | 33, 31 | 26, 30 |
+
+So the state machine is about a tenth of a quiet hub's cost. By `py-spy`, the 40 writes alone are over a third of the loop's
+samples. Receipts add a write for each node and a frame to read, which version 0.1.0 didn't have. A receipt can't travel with its reply,
+since its timing must not depend on the question.
+
+| Suspect | What I found |
+|---|---|
+| Garbage collection | No collection ran in 25 s of load, at any of three hubs. |
+| Muting's view of each answer, a future for each question, scanning numbered lists for identifiers | Each is about 1% of a busy hub or less. The view is now made only for the sample, and numbered lists are not scanned again. |
+| The audit record's threads | About 0.5 ms a question at 300 a second, or 0.15 cores. They sync every 0.1 s, which the guarantee names, so I left them. |
+| Muting's child process | About as much again. |
+| Pickling muting's sample on the loop | It was in most of the longest turns, once a second, and takes about 5 ms. The worker now pickles in a thread. |
+| Choosing questions to replay | It held each hub for 39 to 43 ms at every new calibration, scanning 64 questions for each node. It now scans the 4 that it sends. |
+
+The last two came from logging each turn of the loop that took over 6 ms of the thread's own time, which a busy machine doesn't distort.
+
+**A wrong guess.** In a fresh process, a TLS read and write through uvloop took 30 to 37 µs, and 11 to 13 µs with a buffer of the
+protocol's own. Once the process had run for a while, the two were equal. I put that down to the 256 KiB that each read allocates, and
+gave the links a buffer. But real hubs and nodes take under one page fault for a question, so they aren't in that state. It came out again.
+
+## What is still missed
+
+- The target with stalls, a p99 of 12 to 14 ms, has no margin. The simulated p99 is the 10 ms allowance itself, with sockets and
+  scorers that cost nothing, and a live hub adds 1 ms to read what has arrived.
+- With 220 nodes, a hub that gets 100 questions a second gathers them for 21 ms, so a p99 of 30 ms is unlikely. A shorter wait
+  means more sends, each of which costs 220 writes. `gathering.py` compares source trees at that size.
