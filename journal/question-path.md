@@ -75,13 +75,13 @@ since its timing must not depend on the question.
 | Suspect | What I found |
 |---|---|
 | Garbage collection | No collection ran in 25 s of load, at any of three hubs. |
-| Muting's view of each answer, a future for each question, scanning numbered lists for identifiers | Each is about 1% of a busy hub or less. The view is now made only for the sample, and numbered lists are not scanned again. |
+| Muting's view of each answer, a future for each question, scanning numbered lists for identifiers | Muting's costs are now worked out only for its sample, and numbered lists are not scanned again. I didn't time these separately. What is left of each is under 2% of a busy hub's samples. |
 | The audit record's threads | About 0.5 ms a question at 300 a second, or 0.15 cores. They sync every 0.1 s, which the guarantee names, so I left them. |
 | Muting's child process | About as much again. |
-| Pickling muting's sample on the loop | It was in most of the longest turns, once a second, and takes about 5 ms. The worker now pickles in a thread. |
+| Pickling muting's sample on the loop | It was in many of the longest turns, once a second, and takes about 5 ms. The worker now pickles in a thread. |
 | Choosing questions to replay | It held each hub for 39 to 43 ms at every new calibration, scanning 64 questions for each node. It now scans the 4 that it sends. |
 
-The last two came from logging each turn of the loop that took over 6 ms of the thread's own time, which a busy machine doesn't distort.
+The last two came from logging each turn of the loop that took over 6 ms of the thread's own time, which a busy machine distorts far less than waits.
 
 **A wrong guess.** In a fresh process, a TLS read and write through uvloop took 30 to 37 µs, and 11 to 13 µs with a buffer of the
 protocol's own. Once the process had run for a while, the two were equal. I put that down to the 256 KiB that each read allocates, and

@@ -2,7 +2,7 @@
 
     PYTHONPATH=. python journal/experiments/question-path/same_outcomes.py > outcomes.txt
 
-Nodes are late, stall, fail and stay silent, and the hub itself stands still. The clock is simulated.
+Nodes stall, fail and stay silent, and the hub itself stands still. The clock is simulated.
 """
 
 import asyncio
