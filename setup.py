@@ -11,7 +11,7 @@ setup(
             [str(source)],
             depends=[str(header) for header in Path("src").rglob("*.h")],
             # Fused multiply-add would make results differ between processors.
-            extra_compile_args=["-O3", "-ffp-contract=off"],
+            extra_compile_args=["-O3", "-ffp-contract=off", "-fno-math-errno"],
         )
         for source in sorted(Path("src").rglob("_*.c"))
     ]

@@ -66,7 +66,7 @@ def weights_of(shortfalls):
 @pytest.fixture(scope="module", params=[1, 5])
 def plain(request, tmp_path_factory):
     folder, floor = tmp_path_factory.mktemp("plain"), request.param
-    return Plain(scorer_of(folder, general_notes(WORLD, 0), min_patients=floor), floor)
+    return Plain(scorer_of(folder, islice(general_notes(WORLD, 0), 950), min_patients=floor), floor)
 
 
 @pytest.fixture(scope="module")
@@ -86,7 +86,9 @@ def test_a_list_gets_the_plain_weights_whatever_was_asked_before(plain, cases):
     assert plain.scorer.score("fever", []) == []
 
 
-def test_a_catalogue_gets_the_plain_weights_and_ties_fall_by_the_question(plain, cases):
+def test_a_small_hospitals_catalogue_gets_the_plain_weights_and_ties_fall_by_the_question(
+    plain, cases
+):
     profiles, size = list(plain.profiles(WORLD.names)), len(WORLD.names)
     ranker = plain.scorer.for_catalogue(list(map(Condition, WORLD.names)))
     every = sorted({feature for _, vector in profiles for feature in vector})

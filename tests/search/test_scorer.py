@@ -152,8 +152,8 @@ def test_a_list_of_names_is_still_served_by_notes_that_have_only_codes(tmp_path)
     assert supported(scorer, "wheeze", ["asthma", "gout"]) == {"asthma"}
 
 
-def test_a_catalogue_gets_the_best_of_the_weights_that_a_list_would(tmp_path):
-    scorer = scorer_of(tmp_path, notes(WORLD, 0), min_patients=2)
+def test_in_a_small_hospital_a_catalogue_gets_the_best_of_the_weights_that_a_list_would(tmp_path):
+    scorer = scorer_of(tmp_path, islice(notes(WORLD, 0), 900), min_patients=2)
     ranker = scorer.for_catalogue([Condition(name) for name in WORLD.names])
     for row in ASKED:
         listed = scorer.score(row["question"], WORLD.names)
@@ -245,3 +245,12 @@ def test_a_dropped_scorer_lets_go_of_its_files_without_the_garbage_collector(tmp
         assert str(tmp_path) not in Path("/proc/self/maps").read_text()
     finally:
         gc.enable()
+
+
+@pytest.mark.parametrize("findings", ["Orthopnea", "Orthopnea, edema and crackles"])
+def test_a_longer_name_that_nobody_has_does_not_outweigh_the_shorter(tmp_path, findings):
+    scorer = scorer_of(tmp_path, [f"{findings}. Heart failure."] * 8)
+    names = ["heart failure", "acute heart failure"]
+    shorter, longer = scorer.score(findings, names)
+    assert shorter > longer
+    assert scorer.for_catalogue(list(map(Condition, names))).best(findings, 1)[0] == [0]

@@ -1,12 +1,18 @@
-"""The built-in scorer: it compares a question with a profile of each candidate's patients.
+"""The built-in scorer: it learns from the hospital's own patients what marks each condition out.
 
 1. `indexing` stores each note's terms, and where each word and pair of words occurs. It needs no
    list of conditions.
 2. When a candidate is first asked about, `patients` searches that index for the patients who have
    it, by their coded diagnoses or else by what their notes mention.
 3. `profiles` keeps the features that mark those patients out. The privacy floor is applied there.
-   Nothing that a later step computes depends on one patient's note in any other way.
-4. `scorer` weighs each candidate by how much of the question its profile holds.
+4. With a list, `scorer` weighs each candidate by how much of the question its profile holds.
+
+With a catalogue, the hospital knows every rival in advance, and `fitting` makes a `model` of them:
+
+5. `cases` finds each note's main condition, `cells` the features that each may have a weight for,
+   `descent` those weights, and `likeness` the conditions that a rare one borrows from.
+6. `blending` fits how far to trust each of those, and the profiles, on held-out patients.
+7. `stored_models` runs all that in a child process, and keeps the result.
 
 Every step gives the same bits on every machine. Sums run in a fixed order, and `arithmetic` rounds
 away the last digits of a logarithm, in which processors differ.

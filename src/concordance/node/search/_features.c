@@ -5,6 +5,7 @@
 
 #include "features.h"
 #include "inverting.h"
+#include "wording.h"
 
 #define TERMS_WORTH_THE_GIL 4096 /* for fewer, taking it back could cost more than the work */
 
@@ -17,12 +18,6 @@ static Corpus corpus_in(const CorpusBuffers *in)
     return (Corpus){in->terms.buf, in->marks.buf, in->ends.buf, in->patients.buf,
                     Py_MIN(in->terms.len / 4, in->marks.len),
                     Py_MIN(in->ends.len / 8, in->patients.len / 4 * 2)};
-}
-
-static void release(Py_buffer *buffers, size_t count)
-{
-    while (count--)
-        PyBuffer_Release(buffers++);
 }
 
 static int rising(const void *left, const void *right)
@@ -87,18 +82,19 @@ static PyObject *invert(PyObject *module, PyObject *arguments)
 }
 
 /* Returns 0 if there is no memory. The segments' bounds have been checked. */
-static int tally_segments(const Corpus *corpus, const int64_t *segments, size_t count, Table *table)
+static int tally_segments(const Corpus *corpus, const int64_t *segments, size_t count, size_t longest,
+                          const LittleWords *little, Table *table)
 {
-    size_t start, end;
-    for (size_t each = 0; each < count && bounds_of(corpus, segments[each], &start, &end); each++)
-        for (size_t at = start; at < end; at++) {
-            Keys keys[2];
-            if (!make_room(table))
-                return 0;
-            for (int found = keys_at(corpus, start, at, keys); found--;)
-                count_patient(enter(table, keys[found].feature), corpus->patients[segments[each] / 2]);
-        }
-    return table->slots != NULL;
+    uint64_t *features = PyMem_RawMalloc(FEATURES_PER_TERM * longest * sizeof *features);
+    size_t start, end, each = 0;
+    for (; features && each < count && bounds_of(corpus, segments[each], &start, &end); each++) {
+        size_t found = little ? loose_features(corpus, start, end, little, features)
+                              : exact_features(corpus, start, end, features);
+        while (found-- && make_room(table))
+            count_patient(enter(table, features[found]), corpus->patients[segments[each] / 2]);
+    }
+    PyMem_RawFree(features);
+    return features && table->slots;
 }
 
 /* Gathers the tallies of at least `least` patients at the table's start, and sorts them. */
@@ -124,22 +120,23 @@ static PyObject *tally(PyObject *module, PyObject *arguments)
 {
     CorpusBuffers in;
     Py_buffer chosen;
-    Py_ssize_t least;
-    if (!PyArg_ParseTuple(arguments, "y*y*y*y*y*n", &in.terms, &in.marks, &in.ends, &in.patients,
-                          &chosen, &least))
+    Py_ssize_t least, little_size;
+    const LittleWords *little = NULL;
+    if (!PyArg_ParseTuple(arguments, "y*y*y*y*y*n|y#", &in.terms, &in.marks, &in.ends, &in.patients,
+                          &chosen, &least, &little, &little_size))
         return NULL;
     Corpus corpus = corpus_in(&in);
     const int64_t *segments = chosen.buf;
-    size_t count = chosen.len / sizeof *segments, checked = 0, terms = 0, start, end;
+    size_t count = chosen.len / sizeof *segments, checked = 0, terms = 0, longest = 0, start, end;
     for (; checked < count && bounds_of(&corpus, segments[checked], &start, &end); checked++)
-        terms += end - start;
+        terms += end - start, longest = Py_MAX(longest, end - start);
     PyObject *result = NULL;
     Table table = new_table(sizeof(Tally), terms < 60 ? 8 : terms < 1000 ? 11 : 13);
     if (checked < count) {
         PyErr_SetString(PyExc_ValueError, "the index is damaged");
     } else {
         PyThreadState *state = terms > TERMS_WORTH_THE_GIL ? PyEval_SaveThread() : NULL;
-        int counted = tally_segments(&corpus, segments, count, &table);
+        int counted = tally_segments(&corpus, segments, count, longest, little, &table);
         if (state)
             PyEval_RestoreThread(state);
         result = counted ? listed(&table, least) : PyErr_NoMemory();

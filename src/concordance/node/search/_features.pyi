@@ -21,9 +21,11 @@ def tally(
     patients: NDArray[Any],
     segments: NDArray[Any],
     least: int,
+    little_words: bytes = ...,
     /,
 ) -> tuple[bytes, bytes, int]:
     """The features that `least` patients have in these segments, rising, and how many have each.
 
-    The third result is the sum of those counts over all features, however rare.
+    The third result is the sum of those counts over all features, however rare. With
+    `little_words`, the features are those of wording.py.
     """

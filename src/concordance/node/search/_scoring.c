@@ -10,6 +10,8 @@
 #include "nesting.h"
 #include "question.h"
 #include "weighing.h"
+#include "wording.h"
+#include "blending.h"
 
 /* The items of a bytes object, for the "O&" format. */
 typedef struct {
@@ -40,7 +42,7 @@ static PyObject *question_vector(PyObject *module, PyObject *arguments)
     uint64_t *scratch = PyMem_New(uint64_t, 4 * text.term_count);
     PyObject *result = NULL;
     if (vector && rows && scratch) {
-        size_t count = distinct_features(&text, vector, scratch);
+        size_t count = distinct(scratch, exact_features(&text, 0, text.term_count, scratch), vector);
         weigh_features(&known, vector, count, rows);
         result = PyBytes_FromStringAndSize((char *)vector, count * sizeof *vector);
     } else
@@ -48,6 +50,26 @@ static PyObject *question_vector(PyObject *module, PyObject *arguments)
     PyMem_Free(vector);
     PyMem_Free(scratch);
     PyMem_Free(rows);
+    return result;
+}
+
+static PyObject *loose_vector(PyObject *module, PyObject *arguments)
+{
+    Bytes terms, marks, little;
+    if (!PyArg_ParseTuple(arguments, "O&O&O&", as_bytes, &terms, as_bytes, &marks, as_bytes, &little))
+        return NULL;
+    Corpus text = {terms.items, marks.items, .term_count = Py_MIN(terms.size / 4, marks.size)};
+    Weighted *vector = PyMem_New(Weighted, FEATURES_PER_TERM * text.term_count);
+    uint64_t *scratch = PyMem_New(uint64_t, 2 * FEATURES_PER_TERM * text.term_count);
+    PyObject *result = NULL;
+    if (vector && scratch) {
+        size_t count = loose_features(&text, 0, text.term_count, little.items, scratch);
+        count = distinct(scratch, count, vector);
+        result = PyBytes_FromStringAndSize((char *)vector, count * sizeof *vector);
+    } else
+        PyErr_NoMemory();
+    PyMem_Free(vector);
+    PyMem_Free(scratch);
     return result;
 }
 
@@ -180,24 +202,50 @@ static PyObject *match_catalogue(PyObject *module, PyObject *arguments)
     return result;
 }
 
+static PyObject *evidence(PyObject *module, PyObject *arguments)
+{
+    Bytes similarities, priors, sums, baselines, lenders;
+    Py_ssize_t features;
+    Scale scale;
+    if (!PyArg_ParseTuple(arguments, "O&O&O&O&nO&O&", as_bytes, &similarities, as_bytes, &priors,
+                          as_scale, &scale, as_bytes, &sums, &features, as_bytes, &baselines, as_bytes,
+                          &lenders))
+        return NULL;
+    size_t size = COUNT(priors, Prior);
+    if (!size || COUNT(similarities, double) != size || COUNT(sums, double) != 2 * size ||
+        COUNT(baselines, float) != 2 * size)
+        return PyErr_Format(PyExc_ValueError, "not a catalogue");
+    Standing *standings = PyMem_New(Standing, size);
+    PyObject *result =
+        standings ? PyBytes_FromStringAndSize(NULL, KINDS * size * sizeof(float)) : PyErr_NoMemory();
+    if (result) {
+        memcpy(standings, similarities.items, size * sizeof *standings);
+        to_shortfalls(&scale, priors.items, standings, size);
+        float *rows = (float *)PyBytes_AS_STRING(result);
+        gather(standings, sums.items, length_of(features), baselines.items, size, rows);
+        borrow(lenders.items, COUNT(lenders, Lender) / size, size, rows);
+    }
+    PyMem_Free(standings);
+    return result;
+}
+
 static PyObject *weigh_best(PyObject *module, PyObject *arguments)
 {
-    Bytes similarity_bytes, prior_bytes;
+    Bytes rows, gains, prior_bytes;
     Py_ssize_t turn, count;
     Scale scale;
-    if (!PyArg_ParseTuple(arguments, "O&O&nnO&", as_bytes, &similarity_bytes, as_bytes, &prior_bytes,
-                          &turn, &count, as_scale, &scale))
+    if (!PyArg_ParseTuple(arguments, "O&O&O&nnO&", as_bytes, &rows, as_bytes, &gains, as_bytes,
+                          &prior_bytes, &turn, &count, as_scale, &scale))
         return NULL;
     const Prior *priors = prior_bytes.items;
-    Py_ssize_t size = Py_MIN(COUNT(similarity_bytes, double), COUNT(prior_bytes, Prior));
+    Py_ssize_t size = Py_MIN(Py_MIN(rows.size, gains.size) / KINDS / 4, COUNT(prior_bytes, Prior));
     if (size > MOST_PLACES || turn < 0 || turn >= size || count < 1 || count > size)
         return PyErr_Format(PyExc_ValueError, "the turn or the count is outside the catalogue");
     uint64_t *keys = PyMem_New(uint64_t, count);
     Standing *standings = PyMem_New(Standing, size);
     if (!keys || !standings)
         return PyMem_Free(keys), PyMem_Free(standings), PyErr_NoMemory();
-    memcpy(standings, similarity_bytes.items, size * sizeof *standings);
-    to_shortfalls(&scale, priors, standings, size);
+    blend(rows.items, gains.items, size, standings);
     choose_best(standings, size, turn, keys, count);
     PyMem_Free(standings);
     PyObject *places = PyList_New(count), *weights = PyList_New(count);
@@ -215,6 +263,8 @@ static PyMethodDef methods[] = {{"look_up", look_up, METH_VARARGS, NULL},
                                 {"question_vector", question_vector, METH_VARARGS, NULL},
                                 {"weigh_list", weigh_list, METH_VARARGS, NULL},
                                 {"match_catalogue", match_catalogue, METH_VARARGS, NULL},
+                                {"loose_vector", loose_vector, METH_VARARGS, NULL},
+                                {"evidence", evidence, METH_VARARGS, NULL},
                                 {"weigh_best", weigh_best, METH_VARARGS, NULL},
                                 {NULL, NULL, 0, NULL}};
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_scoring", NULL, 0, methods};

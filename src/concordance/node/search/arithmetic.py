@@ -18,6 +18,45 @@ def log(values: ArrayLike) -> Floats:
     return rounded
 
 
+def exp(values: Floats) -> Floats:
+    """For values up to 0, to within a few parts in 1,000 wherever the result is over 1e-7."""
+    small = np.maximum(values, -30) / 64
+    result = 1 + small * (1 + small * (1 / 2 + small / 6))
+    for _ in range(6):
+        result *= result
+    return result
+
+
+class Lots:
+    """Random numbers that no release of NumPy will change, as it may those of a `Generator`."""
+
+    def __init__(self, seed: int) -> None:
+        self._bits = np.random.PCG64(seed)
+
+    def draw(self, count: int) -> Floats:
+        """From 0 up to 1."""
+        drawn: Floats = (self._bits.random_raw(count) >> np.uint64(11)) / 2.0**53
+        return drawn
+
+    def order(self, count: int) -> Integers:
+        """The numbers below `count`, shuffled."""
+        return np.argsort(self._bits.random_raw(count), kind="stable")
+
+
+def ranges(starts: Integers, lengths: Integers) -> Integers:
+    """The numbers in each range, end to end."""
+    shifts: Integers = (starts - (lengths.cumsum() - lengths)).repeat(lengths)
+    return shifts + np.arange(len(shifts))
+
+
+def places_among(keys: Integers) -> Integers:
+    """For each key, how many equal ones come before it."""
+    order = np.argsort(keys, kind="stable")
+    places = np.empty(len(keys), np.int64)
+    places[order] = np.arange(len(keys)) - keys[order].searchsorted(keys[order])
+    return places
+
+
 def length(values: Floats, pivot: float) -> float:
     """A vector's length, as if it had one more entry whose square is `pivot`."""
     return math.sqrt(math.fsum((values * values).tolist()) + pivot)

@@ -23,6 +23,20 @@ static int bounds_of(const Corpus *corpus, uint64_t segment, size_t *start, size
     return *start <= *end && *end <= corpus->term_count;
 }
 
+static inline size_t longest_segment(const Corpus *corpus)
+{
+    size_t longest = 0, start, end;
+    for (size_t segment = 0; bounds_of(corpus, segment, &start, &end); segment++)
+        longest = Py_MAX(longest, end - start);
+    return longest;
+}
+
+static inline void release(Py_buffer *buffers, size_t count)
+{
+    while (count--)
+        PyBuffer_Release(buffers++);
+}
+
 /* A word's or a pair's key as it is written, and its feature, which negation changes. */
 typedef struct {
     uint64_t written, feature;
@@ -45,6 +59,18 @@ static inline int keys_at(const Corpus *corpus, size_t start, size_t at, Keys ke
     keys[1] = (Keys){(uint64_t)corpus->terms[at - 1] << 32 | keys[0].written,
                      (uint64_t)signed_term(corpus, at - 1) << 32 | keys[0].feature};
     return 2;
+}
+
+/* Writes a text's features, some more than once, and returns how many: at most two for a term. */
+static inline size_t exact_features(const Corpus *text, size_t start, size_t end, uint64_t *features)
+{
+    size_t count = 0;
+    for (size_t at = start; at < end; at++) {
+        Keys keys[2];
+        for (int found = keys_at(text, start, at, keys); found--;)
+            features[count++] = keys[found].feature;
+    }
+    return count;
 }
 
 /* Open addressing, over slots of any type that starts with its key. A key of 0 is a free slot. */

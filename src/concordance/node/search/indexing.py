@@ -18,10 +18,10 @@ from concordance.files.documents import Document
 from concordance.files.ids import loosely
 from concordance.node.reading import BREAK, CAPITALS, SENTENCE, Context, Reader, contexts
 from concordance.node.search import _features, layout
-from concordance.node.search.arithmetic import Integers
+from concordance.node.search.arithmetic import Integers, ranges
 from concordance.node.search.documents import DocumentWriter
 from concordance.node.search.index import mapped
-from concordance.node.search.labelling import key_terms, sign_terms, signs_of
+from concordance.node.search.labelling import OTHER_DIAGNOSES, key_terms, sign_terms, signs_of
 from concordance.node.search.manifest import FILE_NAME, FORMAT, Manifest, digest_of
 from concordance.wire.codes import read_diagnosis
 
@@ -117,7 +117,11 @@ class _Spool:
             return b"", b""
         terms, marks, signs = zip(*map(self._diagnosis, diagnoses), strict=True)
         first_terms, first_marks = _signs(frozenset().union(*signs))
-        return first_terms + b"".join(terms), first_marks + b"".join(marks)
+        between_terms, between_marks = _OTHER_DIAGNOSES if diagnoses[1:] else (b"", b"")
+        return (
+            b"".join([first_terms, terms[0], between_terms, *terms[1:]]),
+            b"".join([first_marks, marks[0], between_marks, *marks[1:]]),
+        )
 
     def _append(self, terms: bytes, marks: bytes, ends: Integers) -> tuple[Integers, Integers]:
         first = self._marks.tell()
@@ -160,6 +164,9 @@ def _standing_alone(terms: list[int]) -> tuple[bytes, bytes]:
     return np.array(terms, layout.TERMS.dtype).tobytes(), bytes([_STOPS] * len(terms))
 
 
+_OTHER_DIAGNOSES = _standing_alone([OTHER_DIAGNOSES])
+
+
 def _shuffled(hashes: NDArray[np.uint32]) -> NDArray[np.uint32]:
     """Distinct hashes stay distinct. A CRC alone would keep similar ids in a pattern."""
     mixed = hashes * np.uint32(0x9E3779B1)
@@ -186,9 +193,7 @@ def _places(starts: Integers, lengths: Integers) -> Iterator[Integers]:
     ends = lengths.cumsum()
     edges = np.searchsorted(ends, np.arange(0, lengths.sum(), _BLOCK_TERMS)).tolist()
     for first, last in pairwise([*edges, len(starts)]):
-        some = lengths[first:last]
-        shifts = starts[first:last] - (some.cumsum() - some)
-        yield np.arange(some.sum()) + shifts.repeat(some)
+        yield ranges(starts[first:last], lengths[first:last])
 
 
 def _write(directory: Path, column: layout.Column, blocks: Iterable[NDArray[np.integer]]) -> None:

@@ -25,6 +25,8 @@ from concordance.node.search.layout import term_of
 from concordance.wire.codes import Code, Diagnosis, kind_of
 
 _NO_WORDS, _WORDS = " no words", " words"
+# Stands after a note's first diagnosis, if there are more. Without it, each counts as the first.
+OTHER_DIAGNOSES = term_of(" other diagnoses")
 
 
 class Scope(NamedTuple):

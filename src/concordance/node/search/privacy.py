@@ -16,9 +16,9 @@ from concordance.node.search.patients import Group
 
 # How many of one patient's features may enter a profile by coincidence, on average, at most.
 _COINCIDENCES = 0.3
-_LEAST_LIFT = 1.5
+LEAST_LIFT = 1.5
 _TYPICAL_SHARE = 0.4
-_IMAGINED_PATIENTS = 50
+IMAGINED_PATIENTS = 50
 
 
 class Shown(NamedTuple):
@@ -41,7 +41,7 @@ def shown_by(index: Index, group: Group, floor: int) -> Shown:
     features, having = np.frombuffer(found, np.uint64), np.frombuffer(counts, np.int64)
     if floor > 1:
         users = index.users(features)
-        rates = _LEAST_LIFT * (users - having + 0.5) / (population(index) - group.sampled)
+        rates = LEAST_LIFT * (users - having + 0.5) / (population(index) - group.sampled)
         by_chance = log_chance_of(having - 1, group.sampled - 1, np.minimum(rates, 0.999))
         kept = (users >= floor) & (by_chance < log(_COINCIDENCES * group.sampled / max(uses, 1)))
         features, having = features[kept], having[kept]
@@ -51,7 +51,7 @@ def shown_by(index: Index, group: Group, floor: int) -> Shown:
 
 def population(index: Index) -> int:
     """The hospital's patients and a few who have nothing, since a tiny ward is not the world."""
-    return index.patient_count + _IMAGINED_PATIENTS
+    return index.patient_count + IMAGINED_PATIENTS
 
 
 def coarse(patients: ArrayLike, floor: int) -> Floats:

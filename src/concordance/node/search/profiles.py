@@ -3,6 +3,7 @@
 journal/scorer.md says how the weights here were chosen.
 """
 
+import math
 from collections.abc import Sequence
 from functools import lru_cache, partial
 from typing import NamedTuple
@@ -15,7 +16,7 @@ from concordance.node.search.candidates import IndexedCandidate, Name
 from concordance.node.search.index import Index
 from concordance.node.search.labelling import Scope
 from concordance.node.search.patients import find_group
-from concordance.node.search.privacy import coarse, population, shown_by
+from concordance.node.search.privacy import coarse, shown_by
 from concordance.node.search.rarity import Rarities
 from concordance.node.search.vectors import EMPTY, Vector, combined
 
@@ -26,7 +27,11 @@ _NAME_PIVOT = 1.0
 # Beside a known candidate's findings, which weigh 1.
 _NAME_WEIGHT = 0.5
 _BORROWED_WEIGHT = 0.5
+_DOUBTED_PRIOR = 0.15  # for a name whose few patients may all have longer ones
 _PRIOR_POWER = 0.2
+_LEAST_WEIGHT = 0.5
+_FEW_PATIENTS = 10
+_RAISED_COST = 0.7
 _NONE: frozenset[bytes] = frozenset()
 
 
@@ -63,11 +68,14 @@ class Profiler:
     Threads may share one.
     """
 
-    def __init__(self, index: Index, rarities: Rarities, floor: int) -> None:
+    def __init__(
+        self, index: Index, rarities: Rarities, floor: int, held_out: int | None = None
+    ) -> None:
         self._rarities = rarities
         self._floor = floor
         self._has_codes = index.has_codes
-        self._findings = lru_cache(_CACHED_GROUPS)(partial(_findings, index, rarities, floor))
+        findings = partial(_findings, index, rarities, floor, held_out)
+        self._findings = lru_cache(_CACHED_GROUPS)(findings)
 
     def profile(self, candidate: IndexedCandidate, *others: IndexedCandidate) -> ConditionProfile:
         """`others` are the candidates beside it whose names contain its name.
@@ -89,14 +97,19 @@ class Profiler:
         if patients >= needed:
             certainty = max(each.certainty for _, each in labelled)
             log_prior = _PRIOR_POWER * log(patients / self._floor) + log(certainty)
-            return _profile(self._own(labelled, name), name, True, float(log_prior))
+            findings, cost = self._raised(self._own(labelled, name), patients)
+            return _profile(findings, name, True, float(log_prior - cost))
         doubtful = labelled or [
             (each, found)
             for each in candidate.names
             if (found := self._mentioning(each.spelled, longer.known))
         ]
-        findings = self._own(doubtful, name) if doubtful else self._borrowed(candidate.parts)
-        return _profile(findings.times(_BORROWED_WEIGHT), name)
+        if doubtful:
+            findings = self._own(doubtful, name).normalised(_FINDINGS_PIVOT)
+        else:
+            findings = self._borrowed(candidate.parts)
+        prior = _DOUBTED_PRIOR if labelled else 0
+        return _profile(findings.times(_BORROWED_WEIGHT), name, prior=prior)
 
     def _labelled(self, candidate: IndexedCandidate, longer: frozenset[bytes]) -> list[_Named]:
         """Each of its names that passes the floor by itself."""
@@ -114,7 +127,24 @@ class Profiler:
         weights = [each.patients * each.certainty for _, each in named]
         vectors = [self._within_family(*each) for each in named]
         mean = combined(list(map(Vector.times, vectors, np.divide(weights, sum(weights)))))
-        return mean.without(name).heaviest(2 * _MOST_FEATURES).normalised(_FINDINGS_PIVOT)
+        return mean.without(name).heaviest(2 * _MOST_FEATURES)
+
+    def _raised(self, own: Vector, patients: float) -> tuple[Vector, float]:
+        """Normalised, but with no word worth much less than naive Bayes would make it.
+
+        Otherwise a condition that shows itself in many ways could never match a question well. It
+        pays for that in its prior, as a question has more chances to match it.
+        """
+        even = own.normalised(_FINDINGS_PIVOT)
+        rarities = np.maximum(self._rarities.of(own.features).weights, 1)
+        usual = self._rarities.shares(own.features)
+        lifts = np.square(1 + own.weights / rarities / np.sqrt(usual))
+        trust = patients / (patients + _FEW_PATIENTS)
+        least = _LEAST_WEIGHT * trust * log(lifts) / rarities
+        rows = np.flatnonzero((least > even.weights) & (own.features < 1 << 32))
+        shares = (usual * (lifts - 1))[rows] * (1 - even.weights[rows] / least[rows])
+        even.weights[rows] = least[rows]
+        return even, _RAISED_COST * trust * math.sqrt(math.fsum(shares.tolist()))
 
     def _within_family(self, name: Name, own: _Findings) -> Vector:
         """What is typical of the name's family takes its weight from there.
@@ -137,7 +167,9 @@ class Profiler:
         shares /= length(shares, 0) or 1
         vectors = [part.vector.normalised(_FINDINGS_PIVOT) for part in found]
         mixed = combined(list(map(Vector.times, vectors, shares))).heaviest(_MOST_FEATURES)
-        return mixed.times(1 / max(1, length(mixed.weights, 0)))
+        # Two words of one name have the same patients, and must not outweigh that name.
+        longest = max((length(each.weights, 0) for each in vectors), default=1)
+        return mixed.times(longest / max(longest, length(mixed.weights, 1e-12)))
 
 
 def _profile(
@@ -152,16 +184,17 @@ def _findings(
     index: Index,
     rarities: Rarities,
     floor: int,
+    held_out: int | None,
     spelled: bytes,
     longer: frozenset[bytes],
     scope: Scope | None,
 ) -> _Findings | None:
-    group = find_group(index, spelled, list(longer), floor, scope)
+    group = find_group(index, spelled, list(longer), floor, scope, held_out)
     if group is None:
         return None
     features, shares, is_typical = shown_by(index, group, floor)
     # Without this, a broad group such as "syndrome" would resemble every long question.
-    usual = coarse(index.users(features), floor) / population(index)
+    usual = rarities.shares(features)
     beyond_usual = np.maximum(np.sqrt(shares) - np.sqrt(usual), 0)
     vector = Vector(features, rarities.of(features).weights * beyond_usual)
     terms = sorted({step.key for steps in steps_of(spelled) for step in steps})

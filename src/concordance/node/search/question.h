@@ -39,22 +39,19 @@ static uint64_t *sorted(uint64_t *keys, uint64_t *spare, size_t count)
     return keys;
 }
 
-/* Fills in the keys, rising, and returns how many. For each term, `vector` has room for two, and
-   the scratch space `features` for four. */
-static size_t distinct_features(const Corpus *text, Weighted *vector, uint64_t *features)
+/* Fills in the vector's keys, rising, and returns how many. `features` has room for twice `count`. */
+static size_t distinct(uint64_t *features, size_t count, Weighted *vector)
 {
-    size_t count = 0, distinct = 0;
-    for (size_t at = 0; at < text->term_count; at++) {
-        Keys keys[2];
-        for (int found = keys_at(text, 0, at, keys); found--;)
-            features[count++] = keys[found].feature;
-    }
+    size_t kept = 0;
     features = sorted(features, features + count, count);
     for (size_t at = 0; at < count; at++)
         if (!at || features[at] != features[at - 1])
-            vector[distinct++].key = features[at];
-    return distinct;
+            vector[kept++] = (Weighted){features[at], 1};
+    return kept;
 }
+
+/* Of a text with so many of a model's features, as a multiple of a usual question's. */
+static inline float length_of(size_t features) { return Py_MAX(features, 10) / 30.f; }
 
 /* Each key's row among rising features, or NO_ROW. The binary searches go in step. */
 static void find_rows(const uint64_t *features, size_t stored, const Weighted *vector, size_t count,
@@ -71,7 +68,7 @@ static void find_rows(const uint64_t *features, size_t stored, const Weighted *v
 
 /* A rarity is a whole number of 4,096ths under 32, so no square has a bit below 2^-90, and their
    sum in 128 bits is exact. The length therefore equals that of `length` in arithmetic.py. */
-static void weigh_features(const Rarities *known, Weighted *vector, size_t count, size_t *rows)
+static inline void weigh_features(const Rarities *known, Weighted *vector, size_t count, size_t *rows)
 {
     unsigned __int128 squares = 0;
     find_rows(known->features, known->count, vector, count, rows);

@@ -33,6 +33,10 @@ class Rarities:
         weights = self.of_count(self._index.users(features))
         return Vector(features, weights * np.where(features >= 1 << 32, _PAIR_WEIGHT, 1.0))
 
+    def shares(self, features: Features) -> Floats:
+        """The share of patients who have each feature."""
+        return coarse(self._index.users(features), self._floor) / population(self._index)
+
     def of_question(self, terms: bytes, marks: bytes) -> bytes:
         """A feature under the floor can match a candidate's name, and has no other effect."""
         return _scoring.question_vector(terms, marks, *self._for_questions)

@@ -10,23 +10,24 @@ from concordance.node.config import DEFAULT_MIN_PATIENTS
 from concordance.node.reading import RULES, Reader
 from concordance.node.search import _scoring
 from concordance.node.search.candidates import CandidateReader
-from concordance.node.search.familiar import FamiliarCandidates, as_tuple
+from concordance.node.search.familiar import FamiliarCandidates
 from concordance.node.search.index import Index
 from concordance.node.search.layout import term_of
 from concordance.node.search.manifest import Manifest, read_manifest
 from concordance.node.search.migration import migrated
+from concordance.node.search.model import CatalogueRanker
 from concordance.node.search.profiles import Profiler
-from concordance.node.search.ranking import CatalogueRanker
 from concordance.node.search.rarity import Rarities
+from concordance.node.search.stored_models import model_of
 from concordance.node.search.weighing import SCALE
 from concordance.wire.catalogue import Condition
 
 # Part of the fingerprint. Change it with any change that could alter a score.
-_METHOD = "profiles-5"
+_METHOD = "fitted-1"
 
 
 class ProfileScorer:
-    """Weighs each candidate by how like the question its patients' notes are.
+    """Weighs a list by its candidates' profiles, and a catalogue by a model that it fits.
 
     A candidate's profile is made when it is first asked about, and then cached. A question with
     familiar candidates reads none of the index's files. Threads may share one scorer.
@@ -38,34 +39,26 @@ class ProfileScorer:
         identity = f"{_METHOD} {RULES} {manifest.digest} {min_patients}"
         self.fingerprint = hashlib.sha256(identity.encode()).hexdigest()[:32]
         self._index = index = Index(snapshot, manifest)
-        reader, rarities = Reader(term_of), Rarities(index, min_patients)
-        self._question_vector = partial(_question_vector, reader, rarities)
-        self._profiler = Profiler(index, rarities, min_patients)
-        self._read = CandidateReader(index, reader, min_patients).read
+        self._reader, self._rarities = Reader(term_of), Rarities(index, min_patients)
+        self._read = CandidateReader(index, self._reader, min_patients).read
+        self._profiler = Profiler(index, self._rarities, min_patients)
         self._familiar = FamiliarCandidates(self._read, self._profiler, index.seal)
+        self._model_of = partial(model_of, snapshot, index, self.fingerprint, min_patients)
 
     def score(self, question: str, candidates: Sequence[str]) -> list[float]:
         """One weight for each candidate, by how well its profile matches the question."""
         profiles = self._familiar.profiles(list(candidates))
-        return _scoring.weigh_list(self._question_vector(question), profiles, SCALE)
+        asked = self._rarities.of_question(*self._reader.read_question(question))
+        return _scoring.weigh_list(asked, profiles, SCALE)
 
     def is_prepared(self, candidates: Sequence[str]) -> bool:
         """Whether scoring these together would make no profile. Each takes about a millisecond."""
         return self._familiar.holds(list(candidates))
 
     def for_catalogue(self, conditions: Sequence[Condition]) -> CatalogueRanker:
-        """Profiles every condition now. After that, a question reads none of the index's files."""
-        self._index.seal.check()
-        candidates = [self._read(each.text, each.id, each.synonyms) for each in conditions]
-        listed = _scoring.with_longer(candidates, [each.runs for each in candidates])
-        profiles = [self._profiler.profile(*as_tuple(each)) for each in listed]
-        self._index.seal.check()
-        self._index.page_out()
-        return CatalogueRanker(profiles, self._question_vector, self.fingerprint)
-
-
-def _question_vector(reader: Reader, rarities: Rarities, question: str) -> bytes:
-    return rarities.of_question(*reader.read_question(question))
+        """Fits a model now, unless one is stored. That takes minutes for millions of notes."""
+        model = self._model_of(conditions)
+        return CatalogueRanker(model, self._rarities, self._reader.read_question)
 
 
 def open_scorer(name: str, options: Mapping[str, object]) -> ProfileScorer:

@@ -1,0 +1,204 @@
+"""Finds what a model learns from: each note's main condition, and its text as a question's.
+
+A *case* is a passage with one name or code that it is about. Whether it is one never depends on the
+catalogue's other conditions, but for longer names that pass the floor. Otherwise a chosen entry
+could take one patient out of a group.
+"""
+
+from collections.abc import Iterator, Sequence
+from itertools import pairwise
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from concordance.node.reading import BREAK, SENTENCE, Names, Reading, steps_of
+from concordance.node.search.arithmetic import Integers, Lots, places_among, ranges
+from concordance.node.search.candidates import IndexedCandidate, Name
+from concordance.node.search.index import Index
+from concordance.node.search.labelling import OTHER_DIAGNOSES, in_scope
+from concordance.node.search.patients import find_group
+from concordance.node.search.wording import is_joiner
+
+_PASSAGES_AT_ONCE = 20_000
+_MOST_PER_PATIENT = 4  # cases of one name, so that a long stay can't sway its weights
+_MOST_PER_NAME = 6000
+_MOST_TERMS = 150_000_000  # of all cases
+_EARLY = 0.4  # a name in this share of a note is no assessment
+_LEAST_KEPT, _MOST_KEPT = 0.1, 0.6  # of a text's clauses, in a scrap
+_SHORTEST_SCRAP = 7  # terms, on average
+
+_FOUND = np.dtype(
+    [
+        ("passage", np.int64),
+        ("name", np.int64),
+        ("is_coded", np.bool_),
+        ("is_first", np.bool_),
+        ("is_past", np.bool_),  # the text has the condition as history, whatever else it says
+        ("told", np.float32),  # the weight of the text's best mention of the condition
+        ("start", np.int64),  # and the sentence that has it
+        ("stop", np.int64),
+    ]
+)
+
+
+class Cases(NamedTuple):
+    """A fair sample of each name's cases, in order of patients."""
+
+    texts: Reading
+    names: Integers
+    patients: Integers
+    sampled: NDArray[np.float64]  # for each name, the share of its cases that are here
+    owners: list[list[int]]  # for each name, the conditions that have it
+
+    def scraps(self, chosen: Integers, lots: Lots) -> Reading:
+        """A random few clauses of each chosen case, since questions are shorter than notes."""
+        ends = self.texts.ends
+        lengths = ends[chosen] - ends[chosen - 1] * (chosen > 0)
+        places = ranges(ends[chosen] - lengths, lengths)
+        opens = np.flatnonzero(self.texts.marks[places] & BREAK)
+        shares = _LEAST_KEPT + (_MOST_KEPT - _LEAST_KEPT) * lots.draw(len(chosen))
+        shares = np.maximum(shares, _SHORTEST_SCRAP / np.maximum(lengths, 1))
+        clauses = np.diff(opens.searchsorted(lengths.cumsum()), prepend=0)
+        is_kept = lots.draw(len(opens)) < shares.repeat(clauses)
+        kept = np.flatnonzero(is_kept.repeat(np.diff(opens, append=len(places))))
+        terms, marks = self.texts.terms[places[kept]], self.texts.marks[places[kept]]
+        return Reading(terms, marks, kept.searchsorted(lengths.cumsum()))
+
+
+def find_cases(index: Index, candidates: Sequence[IndexedCandidate], floor: int) -> Cases:
+    """Reads the whole index. A name that under `floor` patients have takes no part."""
+    owned: dict[Name, list[int]] = {}
+    for place, candidate in enumerate(candidates):
+        for name in candidate.names:
+            owned.setdefault(name, []).append(place)
+    names = [name for name in owned if find_group(index, name.spelled, [], floor, None)]
+    owners = [owned[name] for name in names]
+    # Names of one condition tell of each other: its words say whether a code is the main one.
+    kin = np.array([each[0] for each in owners], np.int64)
+    found = np.concatenate([np.empty(0, _FOUND), *_labels(index, names, kin)])
+    found = found[_is_main(found, len(names))]
+    found = found[places_among(found["name"] << 32 | _patients(index, found)) < _MOST_PER_PATIENT]
+    found = found[count_patients(found["name"], _patients(index, found))[found["name"]] >= floor]
+    every = np.bincount(found["name"], minlength=len(names))
+    found = _sample(index, found)
+    words = [
+        condition << 32 | step.key
+        for name, condition in zip(names, kin.tolist(), strict=True)
+        for steps in steps_of(name.spelled)
+        for step in steps
+    ]
+    texts = _texts(index, found, kin, np.unique(np.array(words, np.int64)))
+    sampled = np.maximum(np.bincount(found["name"], minlength=len(names)), 1) / np.maximum(every, 1)
+    return Cases(texts, found["name"].copy(), _patients(index, found), sampled, owners)
+
+
+def count_patients(names: Integers, patients: Integers, least_length: int = 0) -> Integers:
+    """How many patients each name has."""
+    return np.bincount(np.unique(names << 32 | patients) >> 32, minlength=least_length)
+
+
+def _patients(index: Index, found: np.ndarray) -> Integers:
+    patients: Integers = index.patients[found["passage"]].astype(np.int64)
+    return patients
+
+
+def _labels(index: Index, names: list[Name], kin: Integers) -> Iterator[np.ndarray]:
+    """Every mention that labelling.py counts as a label, once for each passage and name."""
+    finder = Names([name.spelled for name in names])
+    scopes = {scope: at for at, scope in enumerate(dict.fromkeys(name.scope for name in names))}
+    scope_of = np.array([scopes[name.scope] for name in names], np.int64)
+    for first in range(0, len(index.ends), 2 * _PASSAGES_AT_ONCE):
+        start = int(index.ends[first - 1]) if first else 0
+        ends = index.ends[first : first + 2 * _PASSAGES_AT_ONCE] - start
+        terms, marks = (each[start : start + ends[-1]] for each in (index.terms, index.marks))
+        opens = np.append(marks & SENTENCE > 0, True)
+        opens[0] = opens[ends] = True
+        bounds = np.flatnonzero(opens)
+        sentences, named, weights = finder.find(terms, marks, bounds[1:].copy())
+        segments = ends.searchsorted(bounds[sentences], side="right")
+        is_coded = segments % 2 == 1
+
+        is_label = weights >= np.where(is_coded, 0.5, 1)
+        for scope, number in scopes.items():
+            rows = is_label & (scope_of[named] == number)
+            is_label[rows] = in_scope(index, first + segments[rows], scope)
+        rows = np.flatnonzero(is_label)
+        rows = rows[np.unique(segments[rows] >> 1 << 32 | named[rows], return_index=True)[1]]
+        found = np.zeros(len(rows), _FOUND)
+        found["passage"], found["name"] = first + segments[rows] >> 1, named[rows]
+        found["is_coded"] = is_coded[rows]
+        others = np.flatnonzero(terms == OTHER_DIAGNOSES)
+        before = others.searchsorted(ends[segments[rows] - 1])
+        found["is_first"] = others.searchsorted(bounds[sentences[rows]]) == before
+
+        # Of the surest mentions in a text, the last is the likeliest to be its assessment.
+        conditions = segments >> 1 << 32 | kin[named]
+        told = np.flatnonzero(~is_coded)
+        found["is_past"] = np.isin(conditions[rows], conditions[told[weights[told] < 0.5]])
+        told = told[np.lexsort((-sentences[told], -weights[told], conditions[told]))]
+        at = conditions[told].searchsorted(conditions[rows])
+        is_told = np.append(conditions[told], -1)[at] == conditions[rows]
+        told = told[at[is_told]]
+        found["told"][is_told] = weights[told]
+        found["start"][is_told] = start + bounds[sentences[told]]
+        found["stop"][is_told] = start + bounds[sentences[told] + 1]
+        index.page_out()
+        yield found
+
+
+def _is_main(found: np.ndarray, count: int) -> NDArray[np.bool_]:
+    """A note's first diagnosis is its main one, unless its text says otherwise.
+
+    A condition that is seldom first is a comorbidity, and isn't main where the text has it as
+    history. Any other is main wherever the text gives it as present.
+    """
+    coded = found[found["is_coded"]]
+    firsts, uses = (np.bincount(coded["name"], each, count) for each in (coded["is_first"], None))
+    leads = (2 * firsts >= uses)[found["name"]]
+    is_main = np.where(
+        found["is_first"],
+        leads | ~found["is_past"],
+        leads & (found["told"] == 1) & ~found["is_past"],
+    )
+    return np.where(found["is_coded"], is_main, True)
+
+
+def _sample(index: Index, found: np.ndarray) -> np.ndarray:
+    """Each name's last cases, as many as there is room for. Patients are stored shuffled."""
+    places = places_among(found["name"][::-1])[::-1]
+    terms = np.bincount(places, index.lengths(2 * found["passage"])).cumsum()
+    sample: np.ndarray = found[places <= min(int(terms.searchsorted(_MOST_TERMS)), _MOST_PER_NAME)]
+    return sample
+
+
+def _texts(index: Index, found: np.ndarray, kin: Integers, words: Integers) -> Reading:
+    """A question has neither its answer's name nor what follows an assessment, so those go."""
+    stops, lengths = index.ends[2 * found["passage"]], index.lengths(2 * found["passage"])
+    starts = stops - lengths
+    is_assessment = (found["told"] >= 0.5) & (found["stop"] - starts > _EARLY * lengths)
+    lengths = np.where(is_assessment, found["stop"] - starts, lengths)
+    total = int(lengths.sum())
+    texts = Reading(np.empty(total, np.uint32), np.empty(total, np.uint8), lengths.cumsum())
+    size = 0
+    for first, last in pairwise([*range(0, len(found), _PASSAGES_AT_ONCE), len(found)]):
+        some, ends = found[first:last], lengths[first:last].cumsum()
+        places = ranges(starts[first:last], lengths[first:last])
+        terms, marks = index.terms[places], index.marks[places]
+        offsets = ends - lengths[first:last]
+        naming = some["stop"] - some["start"]
+        near = ranges(offsets + some["start"] - starts[first:last], naming)[::-1]
+        case = np.arange(len(some)).repeat(naming)[::-1]
+        # An earlier use of a word in the sentence may be a finding.
+        lasts = np.unique(case << 32 | terms[near], return_index=True)[1]
+        is_name = np.isin(kin[some["name"][case[lasts]]] << 32 | terms[near[lasts]], words)
+        dropped = np.sort(near[lasts[is_name]])
+        opens = np.append(is_joiner(terms), True)
+        opens[offsets] = opens[dropped + 1] = True
+        marks[opens[:-1]] |= BREAK
+        kept = slice(size, size + len(terms) - len(dropped))
+        texts.terms[kept], texts.marks[kept] = np.delete(terms, dropped), np.delete(marks, dropped)
+        texts.ends[first:last] = size + ends - dropped.searchsorted(ends)
+        size = kept.stop
+        index.page_out()
+    return Reading(texts.terms[:size], texts.marks[:size], texts.ends)

@@ -1,0 +1,90 @@
+"""Fits the cells' weights, by logistic regression on scraps of the cases.
+
+A cell's weight is naive Bayes's, times a scale for its feature, plus a correction of its own. The
+scales learn which features repeat each other, and the corrections what tells look-alikes apart.
+
+A scrap keeps only the features that enough of its own name's patients share. Otherwise one
+patient's postcode would weigh less for their village if the catalogue had their diagnosis.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from concordance.node.search import _descent
+from concordance.node.search.arithmetic import Floats, Integers, Lots, log
+from concordance.node.search.cases import Cases
+from concordance.node.search.cells import Cells
+from concordance.node.search.index import Features
+from concordance.node.search.wording import little_words
+
+_MOST_PASSES = 6
+_ENOUGH_SCRAPS = 2_000_000
+_PLENTY = 300  # past so many cases, a name's scraps grow only as the root of their number
+_FIRST_SCALE = 0.25
+_RATES = 0.2, 0.1, 0.1, 0.05  # for corrections, scales, biases and slopes
+_TERMS_AT_ONCE = 2_000_000
+_FEWEST_CORRECTED = 20  # patients in a cell
+
+# As in _descent.c.
+_CELL = np.dtype([("name", "u4"), ("ratio", "f4"), ("correction", "f4"), ("squares", "f4")])
+_FEATURE = np.dtype([("first_cell", "u4"), ("scale", "f4"), ("squares", "f4")])
+
+
+class Weights(NamedTuple):
+    """One for each cell. Each name also has a bias, and a slope in the question's length."""
+
+    cells: Floats
+    biases: Floats
+    slopes: Floats
+
+
+def descend(
+    cases: Cases, chosen: Integers, cells: Cells, vocabulary: Features, lots: Lots
+) -> Weights:
+    """The biases leave out how common each name is. `vocabulary` has at least the cells'."""
+    known = np.flatnonzero(cells.patients)
+    renumbered = np.cumsum(cells.patients > 0) - 1
+    chosen = chosen[cells.patients[cases.names[chosen]] > 0]
+    labels = renumbered[cases.names[chosen]]
+    counts = np.bincount(labels, minlength=len(known))
+    taken = np.minimum(1, np.sqrt(_PLENTY / (counts * cases.sampled[known])))
+    count = min(max(_ENOUGH_SCRAPS // max(int(taken[labels].sum()), 1), 2), _MOST_PASSES)
+    passes = [np.flatnonzero(lots.draw(len(labels)) < taken[labels]) for _ in range(count)]
+    order = np.concatenate([each[lots.order(len(each))] for each in passes])
+    paces = (1 - np.arange(len(order)) / max(len(order), 1)).astype(np.float32)
+
+    by_cell = np.zeros(len(cells.names), _CELL)
+    by_cell["name"], by_cell["ratio"] = renumbered[cells.names], log(cells.shares / cells.usual)
+    by_cell["squares"] = np.where(cells.having >= _FEWEST_CORRECTED, 1, np.inf)
+    by_feature = np.ones(len(vocabulary) + 1, _FEATURE)
+    by_feature["first_cell"] = np.append(cells.features.searchsorted(vocabulary), len(by_cell))
+    by_feature["scale"] = _FIRST_SCALE
+    priors = log(counts * taken)
+    by_name = np.zeros((3, len(known)), np.float32)
+    by_name[0], by_name[2] = priors - unshown(cells)[known], 10
+
+    shared = np.zeros((len(known), len(vocabulary) // 8 + 1), np.uint8)
+    for row, name in zip(shared, known.tolist(), strict=True):
+        is_shared = np.zeros(8 * len(row), np.bool_)
+        is_shared[np.intersect1d(vocabulary, cells.shared[name], True, True)[1]] = True
+        row[:] = np.packbits(is_shared, bitorder="little")
+
+    numbers = by_feature, by_cell, by_name
+    at_once = max(_TERMS_AT_ONCE * len(cases.names) // max(len(cases.texts.terms), 1), 1)
+    for first in range(0, len(order), at_once):
+        some = order[first : first + at_once]
+        scraps = *cases.scraps(chosen[some], lots), little_words(), labels[some].astype(np.uint32)
+        _descent.descend(*scraps, paces[first:], vocabulary, shared, *numbers, _RATES)
+
+    scales = by_feature["scale"][vocabulary.searchsorted(cells.features)]
+    biases, slopes = np.zeros((2, len(cells.patients)))
+    biases[known], slopes[known] = by_name[0] - priors, by_name[1]
+    weights = scales * by_cell["ratio"] + by_cell["correction"]
+    return Weights(weights.astype(np.float64), biases, slopes)
+
+
+def unshown(cells: Cells) -> Floats:
+    """What each name loses if a question has none of its features."""
+    lost = 0.1 * np.bincount(cells.names, cells.shares - cells.usual, len(cells.patients))
+    return lost.astype(np.float64)

@@ -1,0 +1,121 @@
+"""Keeps each fitted model in its snapshot's folder, and fits large ones in a child process.
+
+A file is named by a digest of all that its model depends on, and starts with a digest of its own
+content. It is only a cache: a model that is missing or damaged is fitted again, to the same bits.
+"""
+
+import hashlib
+import logging
+import os
+import subprocess
+import sys
+import threading
+import zlib
+from collections.abc import Sequence
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+
+from concordance.durable import write_durably
+from concordance.errors import ConcordanceError
+from concordance.node.search.fitting import Fitter, is_worth_fitting
+from concordance.node.search.index import Index
+from concordance.node.search.manifest import read_manifest
+from concordance.node.search.model import Model
+from concordance.wire.catalogue import Condition
+
+log = logging.getLogger(__name__)
+
+_TERMS_WORTH_A_CHILD = 2_000_000
+_MOST_STORED = 4
+_NICENESS = 10
+_DIGEST_BYTES = 32
+
+
+class _Order(msgspec.Struct):
+    """What a model is fitted from."""
+
+    fingerprint: str
+    floor: int
+    conditions: list[Condition]
+
+    def digest(self) -> bytes:
+        return hashlib.sha256(msgspec.msgpack.encode(self)).digest()
+
+    def fit(self, index: Index) -> Model:
+        shuffle, seed = zlib.crc32(self.fingerprint.encode()), int.from_bytes(self.digest())
+        model = Fitter(index, self.floor, self.conditions, shuffle, seed).fit()
+        index.seal.check()
+        return model
+
+
+def model_of(
+    snapshot: Path, index: Index, fingerprint: str, floor: int, conditions: Sequence[Condition]
+) -> Model:
+    """The stored model, or else a new one. `fingerprint` covers the snapshot and the method."""
+    index.seal.check()
+    order = _Order(fingerprint, floor, list(conditions))
+    if not is_worth_fitting(index):
+        return order.fit(index)
+    path = snapshot / f"model-{order.digest().hex()[:32]}.bin"
+    content = _stored(path)
+    if content is None:
+        is_large = len(index.terms) >= _TERMS_WORTH_A_CHILD
+        content = _in_child(snapshot, order) if is_large else _encoded(order.fit(index))
+        _store(path, content)
+    return msgspec.msgpack.decode(content, type=Model)
+
+
+def _encoded(model: Model) -> bytes:
+    return msgspec.msgpack.encode(model)
+
+
+def _stored(path: Path) -> bytes | None:
+    try:
+        with path.open("rb") as file:
+            digest, content = file.read(_DIGEST_BYTES), file.read()
+    except FileNotFoundError:
+        return None
+    with suppress(OSError):
+        path.touch()
+    return content if hashlib.sha256(content).digest() == digest else None
+
+
+def _store(path: Path, content: bytes) -> None:
+    """Only the models that were used last stay. A node serves on even if its disk is full."""
+    try:
+        write_durably(path, hashlib.sha256(content).digest() + content, private=True)
+        stored = sorted(path.parent.glob("model-*.bin"), key=lambda each: each.stat().st_mtime_ns)
+        for unused in stored[:-_MOST_STORED]:
+            unused.unlink()
+    except OSError as error:
+        log.warning("the fitted model was not stored, so a restart will fit it again: %s", error)
+
+
+def _in_child(snapshot: Path, order: _Order) -> bytes:
+    """Its memory goes back to the system afterwards, and it never holds up an answer."""
+    log.info("fitting a model of %d conditions", len(order.conditions))
+    command = [sys.executable, "-P", "-m", __name__, str(snapshot), str(os.getpid())]
+    child = subprocess.run(command, input=msgspec.msgpack.encode(order), capture_output=True)
+    if child.returncode:
+        cause = child.stderr.decode(errors="replace").strip().rpartition("\n")[2]
+        raise ConcordanceError(f"fitting ended with status {child.returncode}: {cause}")
+    return child.stdout
+
+
+def _end_with(parent: int) -> None:
+    while os.getppid() == parent:
+        threading.Event().wait(1)
+    os._exit(1)
+
+
+def _be_child(snapshot: Path, parent: int) -> None:
+    os.nice(_NICENESS)
+    threading.Thread(target=_end_with, args=[parent], daemon=True).start()
+    order = msgspec.msgpack.decode(sys.stdin.buffer.read(), type=_Order)
+    sys.stdout.buffer.write(_encoded(order.fit(Index(snapshot, read_manifest(snapshot)))))
+
+
+if __name__ == "__main__":
+    _be_child(Path(sys.argv[1]), int(sys.argv[2]))

@@ -1,0 +1,203 @@
+"""A hospital's model of a catalogue: what it learns, what it hides, and where it is kept."""
+
+import hashlib
+import json
+import random
+import shutil
+
+import numpy as np
+import pytest
+
+from concordance.errors import ConcordanceError
+from concordance.files.documents import Document
+from concordance.node.reading import Reader
+from concordance.node.search import _scoring, fitting, stored_models, wording
+from concordance.node.search.cases import find_cases
+from concordance.node.search.cells import CellChooser
+from concordance.node.search.layout import term_of
+from concordance.node.search.scorer import open_scorer
+from concordance.wire.catalogue import Condition
+from tests.search.corpora import scorer_of, snapshot_of
+
+NAMES = ["asthma", "gout", "migraine", "colic", "eczema", "angina"]
+CATALOGUE = [Condition(name, f"K{place}0") for place, name in enumerate(NAMES)]
+SIGNS = ["wheeze", "podagra", "aura", "cramp", "itch", "pallor", "nausea", "fever"]
+JOBS = ["baker", "sailor", "nurse", "clerk", "farmer", "tailor"]
+READER = Reader(term_of)
+
+
+def told(condition, dice):
+    """A condition has its own sign often, the next one's less often, and the others seldom."""
+    rates = [{0: 0.7, 1: 0.35}.get(place - condition, 0.08) for place in range(len(SIGNS))]
+    signs = [sign for sign, rate in zip(SIGNS, rates, strict=True) if dice.random() < rate]
+    return ", ".join([dice.choice(JOBS), *signs])
+
+
+def hospital(coded=False, count=1500):
+    dice = random.Random(0)
+    for number in range(count):
+        text = told(place := number % len(NAMES), dice)
+        if coded:
+            yield Document(str(number), text, diagnoses=(CATALOGUE[place].id,))
+        else:
+            yield Document(str(number), f"{text}. Diagnosis: {NAMES[place]}.")
+
+
+def chances(ranker, question):
+    places, weights = ranker.best(question, 50)
+    return np.array(weights)[np.argsort(places)] / sum(weights)
+
+
+def opened(snapshot):
+    return open_scorer("test", {"snapshot": str(snapshot)})
+
+
+def cases_of(scorer, conditions):
+    candidates = [scorer._read(each.text, each.id, each.synonyms) for each in conditions]
+    return find_cases(scorer._index, candidates, 5)
+
+
+def features(text):
+    return _scoring.loose_vector(*READER.read_question(text), wording.little_words())
+
+
+@pytest.mark.parametrize("coded", [False, True])
+def test_weights_are_the_chances_of_new_cases(tmp_path, coded):
+    ranker, dice = scorer_of(tmp_path, hospital(coded)).for_catalogue(CATALOGUE), random.Random(1)
+    answers = np.arange(3000) % len(NAMES)
+    given = np.array([chances(ranker, told(answer, dice)) for answer in answers])
+    is_right = given.argmax(axis=1) == answers
+    assert is_right.mean() > 0.55
+    assert given.max(axis=1).mean() == pytest.approx(is_right.mean(), abs=0.07)
+    assert np.log(given[np.arange(len(answers)), answers]).mean() > -1.25
+
+
+def test_a_condition_that_nobody_has_is_not_excluded(tmp_path):
+    conditions = [*CATALOGUE, Condition("tophaceous gout"), Condition("kuru")]
+    ranker = scorer_of(tmp_path, hospital()).for_catalogue(conditions)
+    *known, relative, unheard_of = chances(ranker, "podagra")
+    assert known[1] > relative > unheard_of > 0
+
+
+def test_little_words_and_the_order_of_a_pair_do_not_count():
+    for word in wording._SKIPPED.split():
+        assert features(f"pain {word} knee") == features("knee pain"), word
+    for word in wording._JOINERS.split():
+        assert features(f"pain {word} knee") == features("knee, pain") != features("knee pain")
+    assert len({features(each) for each in ("rash", "no rash", "history of rash")}) == 3
+
+
+@pytest.mark.parametrize(
+    ("text", "codes", "expected"),
+    [
+        ("Cough.", ("K00", "K10"), ["asthma"]),
+        ("Cough.", ("Z99", "K00"), []),
+        ("PMH: gout. Impression: asthma.", ("K10", "K00"), ["asthma"]),
+        ("Impression: gout.", ("K10", "K00"), ["gout"]),
+        ("Impression: asthma. Gout, stable.", ("K00", "K10"), ["asthma"]),
+        ("PMH: gout. Impression: asthma.", (), ["asthma"]),
+    ],
+)
+def test_the_first_diagnosis_is_the_main_one_unless_the_note_says_otherwise(
+    tmp_path, text, codes, expected
+):
+    """Gout is mostly a comorbidity here."""
+    usual = [("Asthma. PMH: gout.", ("K00", "K10"))] * 20 + [("Gout.", ("K10",))] * 6
+    usual += [("Asthma.", ())] * 5
+    notes = [
+        Document(str(number), each, diagnoses=coded)
+        for number, (each, coded) in enumerate([(text, codes), *usual])
+    ]
+    scorer = scorer_of(tmp_path, notes)
+    cases, index = cases_of(scorer, CATALOGUE), scorer._index
+    names = cases.names[cases.patients == index.patients[index.sources == 0]]
+    assert [NAMES[cases.owners[name][0]] for name in names] == expected
+
+
+def test_a_case_has_neither_its_name_nor_what_follows_its_assessment(tmp_path):
+    note = "Swollen knee, hot, red. Knee pain from knee gout. Start colchicine."
+    cases = cases_of(scorer_of(tmp_path, [note] * 5), [Condition("knee gout")])
+    expected = READER.read(["Swollen knee, hot, red. Knee pain from"] * 5)
+    assert cases.texts.terms.tolist() == expected.terms.tolist()
+    assert cases.texts.ends.tolist() == expected.ends.tolist()
+
+
+def cells_of(folder, extra, conditions=CATALOGUE):
+    scorer = scorer_of(folder, [*hospital(), *extra])
+    cases = cases_of(scorer, conditions)
+    return CellChooser(scorer._index, 5, 0).choose(cases, np.arange(len(cases.names)))
+
+
+def test_neither_a_rare_word_nor_a_coincidence_gets_a_weight(tmp_path):
+    rare = ["Quill, chancre. Syphilis."] * 4 + ["chancre, baker. Syphilis."] * 6
+    cells = cells_of(tmp_path, rare, [*CATALOGUE, Condition("syphilis")])
+    weighed = set(cells.features[cells.names == len(NAMES)].tolist())
+    words = READER.read(["chancre Quill baker"]).terms.tolist()
+    assert [word in weighed for word in words] == [True, False, False]
+
+
+def test_the_counts_of_a_small_group_are_coarse(tmp_path):
+    def shown(patients):
+        extra = ["chancre. Syphilis."] * patients + ["chancre"] * (30 - patients)
+        cells = cells_of(tmp_path, extra, [Condition("syphilis")])
+        return cells.patients.tolist(), cells.shares.tolist()
+
+    assert shown(17) == shown(18) != shown(30)
+
+
+def test_one_patients_details_change_no_weight_whatever_their_diagnosis(tmp_path):
+    """A village is in the catalogue, and one villager has gout. Its postcode must not show that."""
+
+    def postcodes_weight(village):
+        notes = [f"{each}shire. Lives in {each}." for each in ("Ash", "Elm") for _ in range(60)]
+        notes += [f"{village}shire, podagra. Diagnosis: gout."]
+        scorer = scorer_of(tmp_path, [*hospital(), *notes])
+        conditions = [Condition("Ash"), Condition("Elm"), *CATALOGUE]
+        ash, elm, *_ = chances(scorer.for_catalogue(conditions), "Ashshire, Elmshire")
+        return np.log(ash / elm)
+
+    assert postcodes_weight("Ash") == pytest.approx(postcodes_weight("Elm"), abs=0.15)
+
+
+def test_a_restart_fits_nothing_and_a_damaged_model_is_fitted_again(tmp_path, monkeypatch):
+    snapshot, fit, fits = snapshot_of(tmp_path, hospital()), fitting.Fitter.fit, []
+    monkeypatch.setattr(fitting.Fitter, "fit", lambda self: fits.append(1) or fit(self))
+
+    def restart(conditions=CATALOGUE):
+        return opened(snapshot).for_catalogue(conditions).best("wheeze, aura", 9), len(fits)
+
+    expected, _ = restart()
+    assert restart() == (expected, 1)
+    [path] = snapshot.glob("model-*")
+    path.write_bytes(path.read_bytes()[:-1] + b"?")
+    assert restart() == restart() == (expected, 2)
+    monkeypatch.setattr(stored_models, "_MOST_STORED", 1)
+    assert restart(CATALOGUE[1:])[1] == 3
+    assert not path.exists()
+
+
+def test_a_child_process_fits_the_same_bits_and_its_failure_is_told(tmp_path, monkeypatch):
+    here = snapshot_of(tmp_path, hospital())
+    apart = shutil.copytree(here, tmp_path / "apart")
+    opened(here).for_catalogue(CATALOGUE)
+    monkeypatch.setattr(stored_models, "_TERMS_WORTH_A_CHILD", 0)
+    monkeypatch.setattr(fitting.Fitter, "fit", None)
+    (scorer := opened(apart)).for_catalogue(CATALOGUE)
+    [first], [second] = (each.glob("model-*") for each in (here, apart))
+    assert first.read_bytes() == second.read_bytes()
+    (apart / "snapshot.json").unlink()
+    with pytest.raises(ConcordanceError, match=r"fitting ended .* unusable"):
+        scorer.for_catalogue(CATALOGUE[1:])
+
+
+def test_every_machine_fits_these_bits(tmp_path):
+    """If a change alters them, it must alter `_METHOD` too."""
+    ranker = scorer_of(tmp_path, hospital()).for_catalogue(CATALOGUE)
+    replies = json.dumps([ranker.best(told(place, random.Random(2)), 6) for place in range(6)])
+    assert hashlib.sha256(replies.encode()).hexdigest()[:16] == "4f50698c18bec82f"
+
+
+@pytest.mark.parametrize("conditions", [[], [Condition("kuru")], CATALOGUE[:1], [Condition("?")]])
+def test_a_catalogue_with_little_to_learn_is_still_served(tmp_path, conditions):
+    ranker = scorer_of(tmp_path, hospital(count=1100)).for_catalogue(conditions)
+    assert ranker.best("wheeze", 5) == ([0] * len(conditions), [1] * len(conditions))
