@@ -48,7 +48,7 @@ class Size:
     load_s: float
 
 
-FULL = Size(40, 8, DEFAULT_DOCUMENTS, 2500, 600, 4)
+FULL = Size(40, 8, DEFAULT_DOCUMENTS, 1000, 400, 2)
 SMALL = Size(7, 2, 1000, 1000, 400, 1)
 
 
