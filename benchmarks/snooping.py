@@ -50,8 +50,7 @@ UNHEARD_OF = "xyzzy"
 PADDING = 12  # other patients whom the snooper can name
 CLUB_SIZES = range(5, PADDING + 1)
 REFITS = 3  # of one catalogue, each with another useless entry
-VILLAGERS, VILLAGES, FAMILIES = 6, 80, 4  # for the attack across conditions
-CLUB_MEMBERS = 15
+VILLAGES, FAMILIES = 80, 4  # for the attack across conditions
 
 
 class Target(NamedTuple):
@@ -385,7 +384,7 @@ def across_conditions(options, corpus: list[Document], targets: list[Target]) ->
     last_notes = {note.patient: number for number, note in enumerate(corpus)}
     others = [number for patient, number in last_notes.items() if "target" not in patient]
     random.Random(0).shuffle(others)
-    homes = [others[at::VILLAGES][:VILLAGERS] for at in range(VILLAGES)]
+    homes = [others[at::VILLAGES][: options.village] for at in range(VILLAGES)]
     for home, target in zip(homes, targets, strict=False):
         home[0] = target.number
     villages, postcodes = zip(*(pair_of_clubs("", at) for at in range(VILLAGES)), strict=True)
@@ -419,7 +418,7 @@ def two_clubs(options, corpus: list[Document], targets: list[Target]) -> list[fl
         clubs += (pair := pair_of_clubs("", target.number))
         fellows = {n for form in target.forms for n in patients[form].values()} - {target.number}
         added[target.number] += f" Joined {pair[0]}."
-        for number in random.Random(0).sample(sorted(fellows), min(len(fellows), CLUB_MEMBERS)):
+        for number in random.Random(0).sample(sorted(fellows), min(len(fellows), options.club)):
             added[number] += f" Joined {pair[0]} and {pair[1]}."
     askers = refits(Hospital(with_sentences(corpus, added), options), clubs)
 
@@ -581,6 +580,8 @@ def main() -> None:
     parser.add_argument("--scorer", default=BUILT_IN_SCORER, metavar="MODULE:FACTORY")
     parser.add_argument("--jobs", type=int, default=4)
     parser.add_argument("--only", choices=PARTS)
+    parser.add_argument("--village", type=int, default=6, help="patients in each")
+    parser.add_argument("--club", type=int, default=15, help="other patients in each, at most")
     options = parser.parse_args()
     print("attack | patients | guessed")
     with ProcessPoolExecutor(options.jobs) as pool:
