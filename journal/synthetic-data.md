@@ -54,6 +54,16 @@ A live cluster of 40 hospitals and 4,000 notes, at a privacy floor of 5 with no 
 - **Hospitals code to different degrees**, and a third not at all, so that neither codes nor mentions are enough.
 - **The fault tests and the published figures stay on plain notes.** Their limits were set on those bytes.
 
+## General hospitals
+
+The harder notes had one code each, and a short tail. The default is now general hospitals, which
+keep those difficulties and add a long tail, codes for lasting conditions, an assessment and shorter questions.
+
+Prevalence falls by the same factor from each condition to the next. That needs only a running product, so every machine gets the same
+bytes. I expected 500 such conditions to be too many for 4,000 notes, and tried fewer first. With 40 hospitals at floor 5 and no
+list, an early fitted scorer gave sets of 3.4 of 200 and 5.1 of 500. So the world stayed the same as the plain one. The cost is that
+the rarest 1% of cases spread over 212 conditions, and the demo lists nearly all of those as not excluded.
+
 ## What it doesn't show
 
 The notes are short, share a few templates and have a few thousand distinct words. The reading rules and the
