@@ -478,7 +478,7 @@ def snoop(options, common: dict[tuple[str, ...], list[str]], is_fitted: bool, nu
         credit(alone(hospital, corpus, each, options), each.truth)
         for each in targets[: LONE_TARGETS if options.documents <= 20_000 else 0]
     ]
-    return results | ({} if is_fitted else chosen_catalogues(options, number)), usual, seen
+    return results, usual, seen
 
 
 def alone(hospital: Hospital, corpus: list[Document], target: Target, options) -> np.ndarray:
@@ -557,8 +557,8 @@ def asking(pool: ProcessPoolExecutor, options, is_fitted: bool) -> dict[str, lis
     return {"Fitted: " * is_fitted + label: credits for label, credits in results.items()}
 
 
-def grouping(pool: ProcessPoolExecutor, options) -> dict[str, list[float]]:
-    return pooled(list(pool.map(partial(chosen_groups, options), range(options.hospitals))))
+def choosing(pool: ProcessPoolExecutor, options, attacks: Callable) -> dict[str, list[float]]:
+    return pooled(list(pool.map(partial(attacks, options), range(options.hospitals))))
 
 
 def pooled(hospitals: list[dict[str, list[float]]]) -> dict[str, list[float]]:
@@ -567,8 +567,9 @@ def pooled(hospitals: list[dict[str, list[float]]]) -> dict[str, list[float]]:
 
 PARTS = {
     "lists": partial(asking, is_fitted=False),
+    "catalogues": partial(choosing, attacks=chosen_catalogues),
     "fitted": partial(asking, is_fitted=True),
-    "groups": grouping,
+    "groups": partial(choosing, attacks=chosen_groups),
 }
 
 

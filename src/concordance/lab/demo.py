@@ -19,7 +19,6 @@ from concordance.files.catalogue import read_catalogue
 from concordance.files.questions import read_questions
 from concordance.lab.cluster.cluster import Cluster
 from concordance.lab.cluster.layout import Recipe
-from concordance.lab.synth.sizes import DEFAULT_DOCUMENTS
 from concordance.lab.synth.workload import write_workload
 from concordance.lab.workload import CATALOGUE
 from concordance.measure.evaluation.asking import evaluate
@@ -48,7 +47,7 @@ class Size:
     load_s: float
 
 
-FULL = Size(40, 8, DEFAULT_DOCUMENTS, 1000, 400, 2)
+FULL = Size(40, 8, 2000, 1000, 400, 2)
 SMALL = Size(7, 2, 1000, 1000, 400, 1)
 
 
