@@ -201,3 +201,11 @@ def test_every_machine_fits_these_bits(tmp_path):
 def test_a_catalogue_with_little_to_learn_is_still_served(tmp_path, conditions):
     ranker = scorer_of(tmp_path, hospital(count=1100)).for_catalogue(conditions)
     assert ranker.best("wheeze", 5) == ([0] * len(conditions), [1] * len(conditions))
+
+
+@pytest.mark.parametrize("text", ["", "Unwell.", "Gout. Asthma. " * 3, "No gout? " + "and " * 50])
+@pytest.mark.parametrize("floor", [1, 5, 400])
+def test_notes_that_tell_nothing_favour_nothing(tmp_path, text, floor):
+    notes = [Document(str(n), text, diagnoses=(CATALOGUE[n % 2].id,)) for n in range(1000)]
+    ranker = scorer_of(tmp_path, notes, min_patients=floor).for_catalogue(CATALOGUE[:2])
+    assert chances(ranker, "unwell") == pytest.approx([0.5, 0.5], abs=0.15)

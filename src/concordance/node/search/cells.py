@@ -14,7 +14,7 @@ from concordance.node.search.arithmetic import Floats, Integers, Lots, log, plac
 from concordance.node.search.cases import Cases, count_patients
 from concordance.node.search.index import Features, Index
 from concordance.node.search.privacy import IMAGINED_PATIENTS, LEAST_LIFT, coarse
-from concordance.node.search.wording import Counter
+from concordance.node.search.wording import Counter, rows_in
 
 _ORDINARY_PATIENTS = 3  # imagined in each group
 _SMALL_GROUP = 8  # times the floor
@@ -63,11 +63,9 @@ class CellChooser:
         features, having = map(np.concatenate, zip(*tallies, strict=True))
         names = np.arange(len(tallies)).repeat([len(each) for each, _ in tallies])
 
-        rows = self._common.searchsorted(features)
-        is_common = np.append(self._common, np.uint64(0))[rows] == features
-        notes = np.append(self._notes, 0)[rows] * is_common
+        notes = np.append(self._notes, 0)[rows_in(self._common, features)]
         expected = np.maximum(notes, having) / self._surveyed * patients[names]
-        is_lifted = (is_common | (having >= floor)) & (having >= LEAST_LIFT * expected)
+        is_lifted = ((notes > 0) | (having >= floor)) & (having >= LEAST_LIFT * expected)
         # A job or a drug is common in some groups by chance, but far beyond chance in none.
         surprise = having * log(having / expected) - having + expected
         is_telling = is_lifted & (surprise > _TELLING * log(self._surveyed))

@@ -10,13 +10,14 @@ patient's postcode would weigh less for their village if the catalogue had their
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from concordance.node.search import _descent
 from concordance.node.search.arithmetic import Floats, Integers, Lots, log
 from concordance.node.search.cases import Cases
 from concordance.node.search.cells import Cells
 from concordance.node.search.index import Features
-from concordance.node.search.wording import little_words
+from concordance.node.search.wording import little_words, rows_in
 
 _MOST_PASSES = 6
 _ENOUGH_SCRAPS = 2_000_000
@@ -64,12 +65,7 @@ def descend(
     by_name = np.zeros((3, len(known)), np.float32)
     by_name[0], by_name[2] = priors - unshown(cells)[known], 10
 
-    shared = np.zeros((len(known), len(vocabulary) // 8 + 1), np.uint8)
-    for row, name in zip(shared, known.tolist(), strict=True):
-        is_shared = np.zeros(8 * len(row), np.bool_)
-        is_shared[np.intersect1d(vocabulary, cells.shared[name], True, True)[1]] = True
-        row[:] = np.packbits(is_shared, bitorder="little")
-
+    shared = np.array([_bits(vocabulary, cells.shared[name]) for name in known.tolist()], np.uint8)
     numbers = by_feature, by_cell, by_name
     at_once = max(_TERMS_AT_ONCE * len(cases.names) // max(len(cases.texts.terms), 1), 1)
     for first in range(0, len(order), at_once):
@@ -82,6 +78,13 @@ def descend(
     biases[known], slopes[known] = by_name[0] - priors, by_name[1]
     weights = scales * by_cell["ratio"] + by_cell["correction"]
     return Weights(weights.astype(np.float64), biases, slopes)
+
+
+def _bits(vocabulary: Features, features: Features) -> NDArray[np.uint8]:
+    """A bit for each of the vocabulary, which is set if it is among the features."""
+    is_set = np.zeros(len(vocabulary) + 1, np.bool_)
+    is_set[rows_in(vocabulary, features)] = True
+    return np.packbits(is_set, bitorder="little")
 
 
 def unshown(cells: Cells) -> Floats:

@@ -10,6 +10,7 @@ import os
 import subprocess
 import sys
 import threading
+import time
 import zlib
 from collections.abc import Sequence
 from contextlib import suppress
@@ -31,6 +32,7 @@ _TERMS_WORTH_A_CHILD = 2_000_000
 _MOST_STORED = 4
 _NICENESS = 10
 _DIGEST_BYTES = 32
+_ONE_FIT = threading.Lock()  # hubs may want several catalogues, and each fit can take gigabytes
 
 
 class _Order(msgspec.Struct):
@@ -59,16 +61,15 @@ def model_of(
     if not is_worth_fitting(index):
         return order.fit(index)
     path = snapshot / f"model-{order.digest().hex()[:32]}.bin"
-    content = _stored(path)
-    if content is None:
-        is_large = len(index.terms) >= _TERMS_WORTH_A_CHILD
-        content = _in_child(snapshot, order) if is_large else _encoded(order.fit(index))
-        _store(path, content)
+    if (content := _stored(path)) is None:
+        with _ONE_FIT:
+            content = _stored(path) or _store(path, _fitted(snapshot, index, order))
     return msgspec.msgpack.decode(content, type=Model)
 
 
-def _encoded(model: Model) -> bytes:
-    return msgspec.msgpack.encode(model)
+def _fitted(snapshot: Path, index: Index, order: _Order) -> bytes:
+    is_large = len(index.terms) >= _TERMS_WORTH_A_CHILD
+    return _in_child(snapshot, order) if is_large else msgspec.msgpack.encode(order.fit(index))
 
 
 def _stored(path: Path) -> bytes | None:
@@ -82,7 +83,7 @@ def _stored(path: Path) -> bytes | None:
     return content if hashlib.sha256(content).digest() == digest else None
 
 
-def _store(path: Path, content: bytes) -> None:
+def _store(path: Path, content: bytes) -> bytes:
     """Only the models that were used last stay. A node serves on even if its disk is full."""
     try:
         write_durably(path, hashlib.sha256(content).digest() + content, private=True)
@@ -91,6 +92,7 @@ def _store(path: Path, content: bytes) -> None:
             unused.unlink()
     except OSError as error:
         log.warning("the fitted model was not stored, so a restart will fit it again: %s", error)
+    return content
 
 
 def _in_child(snapshot: Path, order: _Order) -> bytes:
@@ -106,7 +108,7 @@ def _in_child(snapshot: Path, order: _Order) -> bytes:
 
 def _end_with(parent: int) -> None:
     while os.getppid() == parent:
-        threading.Event().wait(1)
+        time.sleep(1)
     os._exit(1)
 
 
@@ -114,7 +116,8 @@ def _be_child(snapshot: Path, parent: int) -> None:
     os.nice(_NICENESS)
     threading.Thread(target=_end_with, args=[parent], daemon=True).start()
     order = msgspec.msgpack.decode(sys.stdin.buffer.read(), type=_Order)
-    sys.stdout.buffer.write(_encoded(order.fit(Index(snapshot, read_manifest(snapshot)))))
+    model = order.fit(Index(snapshot, read_manifest(snapshot)))
+    sys.stdout.buffer.write(msgspec.msgpack.encode(model))
 
 
 if __name__ == "__main__":

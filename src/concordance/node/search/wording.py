@@ -42,6 +42,14 @@ def is_joiner(terms: NDArray[np.uint32]) -> NDArray[np.bool_]:
     return found
 
 
+def rows_in(vocabulary: Features, features: Features) -> Integers:
+    """Each feature's row in a rising vocabulary, or the row after the last if it has none."""
+    rows = vocabulary.searchsorted(features)
+    if len(vocabulary):
+        rows[vocabulary.take(rows, mode="clip") != features] = len(vocabulary)
+    return rows
+
+
 class Counter:
     """Counts the patients who have each feature in some texts."""
 
