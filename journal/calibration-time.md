@@ -103,4 +103,4 @@ would if a thread loses the processor while it holds the GIL. The likely cause i
 of the hub's TLS calls must win it back, but I did not find which steps matter.
 
 Four threads are a compromise between ending a flood and the wait. A build in a child process, which hands
-the table back in shared memory, should avoid the choice. It was not built.
+the table back in shared memory, should avoid the choice. It was [built later](table-builds.md).

@@ -48,6 +48,15 @@ def make_cluster(tmp_path_factory, small_workload):
         yield make
 
 
+@pytest.fixture(scope="module", autouse=True)
+def _free_kept_tables(tmp_path_factory):
+    """Pytest keeps the files of its last runs, and a whole cluster's tables take 660 MB."""
+    yield
+    for pattern in ("*/data/*/tables/*", "*/*/data/*/tables/*"):
+        for path in tmp_path_factory.getbasetemp().glob(pattern):
+            path.unlink(missing_ok=True)
+
+
 @pytest.fixture(scope="session")
 def shared_cluster(tmp_path_factory, small_workload):
     """One calibrated cluster for all the tests that change nothing in it."""
