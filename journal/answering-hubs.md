@@ -63,6 +63,8 @@ removed hub's link stays for 2 s, for summaries alone. Without that, removal wou
   Nodes got `routes`, since `chaos` must put a relay before an address that no configuration holds.
 - **Links to the replicas would be all that it needs.** Hubs tell each other of nodes that fall silent
   over a question. Two answering-only hubs have no link, so replicas pass that on.
+- **A proposer could wait for its table as for a replica's.** Then one with a full disk would hold up every
+  muting for 15 s. It now gets 1 s after the replicas, and callers use the others until it has caught up.
 
 ## Checks
 

@@ -24,6 +24,7 @@ from concordance.hub.orders.tokens import Tokens, hash_token
 from concordance.hub.refusal import HubRefusal
 from concordance.hub.waiting import Changes
 from concordance.node.pin import Pin
+from concordance.version import __version__
 from concordance.wire.messages import Consensus, OrdersPin
 from tests.epoch.builders import make_calibration, make_draft
 
@@ -110,7 +111,7 @@ class Node:
 class Channel:
     """One end of a connection between two hubs. It ends with either hub's life."""
 
-    version, close_reason = "0.2.0", None
+    version, close_reason = __version__, None
 
     def __init__(self, hub, other):
         self.hub, self.other, self.peers = hub, other, hub.peers

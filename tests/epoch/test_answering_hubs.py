@@ -91,6 +91,18 @@ async def test_an_order_that_only_it_still_holds_comes_back_to_the_replicas(worl
     await world.until(lambda: not extra.orders.quarantined)
 
 
+@story(answering=1)
+async def test_an_epoch_waits_a_moment_for_its_table_and_no_longer(world):
+    a, [extra], clock = world.hubs[0], world.answering, asyncio.get_running_loop().time
+    extra.table_s = 0.7
+    assert (await a.calibrate()).acknowledged
+    assert extra.replication._tables[extra.name] == 1
+    extra.table_s, started_s = 60, clock()
+    assert (await a.calibrate("second")).acknowledged
+    assert clock() - started_s < 2
+    assert await extra.ask() is None
+
+
 @pytest.mark.long
 def test_the_simulation_notices_answering_hubs_that_vouch(tmp_path, monkeypatch):
     def announcement(self):

@@ -138,10 +138,11 @@ class Replication:
             return f"this replica has no sound copy of epoch {self.settled.number}"
         return None
 
-    def peers_have_table(self, number: int) -> bool:
-        """Whether every linked hub has built its table for this epoch or a later one."""
-        linked = filter(self._peers.is_connected, self._peers.channels)
-        return all(self._tables[peer] >= number for peer in linked)
+    def peers_have_table(self, *, answering: bool) -> bool:
+        """Whether every linked replica, or else answering-only hub, has the saved epoch's table."""
+        names = self._peers.answering if answering else self._peers.names
+        linked = filter(self._peers.is_connected, names)
+        return all(self._tables[peer] >= self.saved.number for peer in linked)
 
     def jitter(self, wait_s: float) -> float:
         """A wait that differs between replicas, so that they don't act at the same moment."""
@@ -154,6 +155,9 @@ class Replication:
         if not self._peers.reach_majority:
             away = ", ".join(self._peers.away())
             raise HubRefusal("not_saved", f"no majority of hub replicas: cannot reach {away}")
+        if old := ", ".join(sorted(self._peers.without_confirmations)):  # which is version 0.2.0
+            detail = f"upgrade {old} first, or it could not read the new epoch and would not answer"
+            raise HubRefusal("conflict", detail)
 
     async def reserve(self) -> int:
         """A number that only this replica may use, or 0 if another outbid it.

@@ -53,6 +53,7 @@ _FIRST_BACKOFF_S = 0.05
 _MAX_BACKOFF_S = 2.0
 _OWN_TABLE_S = 300.0
 _OTHER_TABLES_S = 15.0
+_ANSWERING_TABLES_S = 1.0  # after the replicas', since callers can do without such a hub
 _PINS_S = 10.0
 _TAKEOVER_S = 3.0  # for another hub's proposal to move, before finishing it here
 _SWITCH_WAIT_S = 0.5
@@ -335,12 +336,13 @@ class Epochs:
             saved = replication.saved
             return saved in self._prepared and saved > entry_of(replication.state.stored)
 
+        def need_not_wait(*, answering: bool) -> bool:
+            return not is_due() or replication.peers_have_table(answering=answering)
+
         while True:
             await self.changes.until(is_due)
-            await self.changes.until(
-                lambda: not is_due() or replication.peers_have_table(replication.saved.number),
-                _OTHER_TABLES_S,
-            )
+            await self.changes.until(lambda: need_not_wait(answering=False), _OTHER_TABLES_S)
+            await self.changes.until(lambda: need_not_wait(answering=True), _ANSWERING_TABLES_S)
             if is_due():
                 replication.activate()
 
