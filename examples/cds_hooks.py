@@ -7,6 +7,9 @@ FILE`) or a default list (`--candidates FILE`). The guarantee holds only if the 
 questions were worded as `question_for` words them. It listens on loopback and checks no caller:
 put it behind a gateway that verifies the EHR's token. It refuses every web page but those at an
 `--origin`, since a page in a browser on this host would otherwise ask with the service's token.
+
+The audit record names the request's `context.userId`, on this service's word. With `--sign-on` it
+asks with the request's own bearer token instead, and the hubs verify that: see docs/sign-on.md.
 """
 
 import argparse
@@ -153,14 +156,20 @@ def card(summary, *paragraphs):
     return {"summary": summary, "detail": detail, "indicator": "info", "source": source}
 
 
-async def card_for(client, question, wait_s=WAIT_S):
+async def card_for(client, question, wait_s=WAIT_S, **who):
     """A failure gets a card too, as silence would read as "nothing to consider"."""
     try:
-        answer = await asyncio.wait_for(client.ask(question), wait_s)
+        answer = await asyncio.wait_for(client.ask(question, **who), wait_s)
     except TimeoutError:
         return card("Concordance could not answer", f"No hub replied within {wait_s:g} s.")
     except ConcordanceError as error:
         return card("Concordance could not answer", as_plain_markdown(str(error)))
+    shown = card_of(answer)
+    detail = f"{shown['detail']}\n\nThe answer's id: {as_plain_markdown(answer.answer_id)}"
+    return {**shown, "detail": detail, "extension": {"concordance.answer_id": answer.answer_id}}
+
+
+def card_of(answer):
     backed = [each for each in answer.not_excluded if each.backed]
     unbacked = len(answer.not_excluded) - len(backed)
     not_excluded = (
@@ -185,7 +194,7 @@ async def card_for(client, question, wait_s=WAIT_S):
     return card(summary, unusual, supported, precautions, note, *not_excluded)
 
 
-async def cards_for(client, bundle, wait_s=WAIT_S, days=DAYS):
+async def cards_for(client, bundle, wait_s=WAIT_S, days=DAYS, **who):
     try:
         question = question_for(bundle, days)
         unclear = list(findings_in(bundle, days).values()).count(None)
@@ -196,20 +205,25 @@ async def cards_for(client, bundle, wait_s=WAIT_S, days=DAYS):
         return [card("Concordance could not read this patient's findings", str(cause))]
     if not question:
         return []
-    shown = await card_for(client, question, wait_s)
+    shown = await card_for(client, question, wait_s, **who)
     return [{**shown, "detail": f"{shown['detail']}\n\n{left_out}"} if unclear else shown]
 
 
-def make_app(client, origins=(), wait_s=WAIT_S, days=DAYS):
+def make_app(client, origins=(), wait_s=WAIT_S, days=DAYS, sign_on=False):
     async def discover(request):
         return web.json_response({"services": [SERVICE]})
 
     async def call(request):
         try:
-            prefetch = (await request.json()).get("prefetch", {})
+            body = await request.json()
+            prefetch, who = body.get("prefetch", {}), {}
+            if sign_on:  # with no token, the hubs refuse
+                who["token"] = request.headers.get("Authorization", "").partition(" ")[2]
+            elif user := body.get("context", {}).get("userId"):
+                who["on_behalf_of"] = user
             if "findings" not in prefetch:
                 return web.json_response({"error": "the prefetch `findings` is needed"}, status=412)
-            cards = await cards_for(client, prefetch["findings"] or {}, wait_s, days)
+            cards = await cards_for(client, prefetch["findings"] or {}, wait_s, days, **who)
         except (ValueError, AttributeError, LookupError, TypeError, RecursionError):
             error = "not a CDS Hooks request with a FHIR bundle"
             return web.json_response({"error": error}, status=400)
@@ -251,8 +265,9 @@ if __name__ == "__main__":
     )
     parser.add_argument("--wait", type=float, default=WAIT_S, help="seconds to wait for the hubs")
     parser.add_argument("--days", type=int, default=DAYS, help="how old a finding may be")
+    parser.add_argument("--sign-on", action="store_true", help="pass on each caller's own token")
     given = parser.parse_args()
     service = make_app(
-        AsyncClient.from_profile(given.profile), given.origin, given.wait, given.days
+        AsyncClient.from_profile(given.profile), given.origin, given.wait, given.days, given.sign_on
     )
     web.run_app(service, host="127.0.0.1", port=given.port)

@@ -221,7 +221,7 @@ def test_what_is_not_excluded_is_shown_apart_from_the_set():
         assert card["summary"] == "Diagnoses to consider: 1"
         the_set, rest = card["detail"].split("Not ruled out")
         assert "- a" in the_set and "- b" in rest and "- c" not in card["detail"]
-        assert rest.endswith("nor rule out: 1.")
+        assert rest.endswith("nor rule out: 1.\n\nThe answer's id: id")
 
     with_service(test)
 

@@ -184,6 +184,7 @@ def test_schemathesis_finds_no_mismatch_with_the_document(make_cluster, tmp_path
         *("--header", f"Authorization: Bearer {cluster.admin_token}", "--seed", "0"),
         *("--checks", "all", "--exclude-checks", excused, "--max-examples", "50"),
         *("--request-timeout", "60", "--suppress-health-check", "all"),
+        *("--exclude-operation-id", "add_issuer"),  # the hub would connect to made-up hosts
     ]
     if calibrated:
         calibrate(cluster)

@@ -25,7 +25,7 @@ from concordance.client.errors import (
 )
 from concordance.client.hubs import Hubs, successes
 from concordance.client.liveness import WatchedHub
-from concordance.client.profile import Profile, ProfileError, read_profile
+from concordance.client.profile import Profile, ProfileError, check_token, read_profile
 from concordance.client.racing import Failure
 from concordance.client.transport import Request
 from concordance.errors import ConcordanceError
@@ -77,23 +77,29 @@ class AsyncClient:
         *,
         min_epoch: int = 0,
         trace: bool = False,
+        token: str | None = None,
+        on_behalf_of: str | None = None,
     ) -> api.Answer:
         """The set for one question.
 
         In an open epoch, `candidates` only filters the set. Otherwise it is the list to choose
         from, and the epoch's default list stands in for it.
         `trace` adds every node's reply, and needs the admin token.
+        For the audit record to name a clinician, give their own `token`, or else `on_behalf_of`.
         """
         if isinstance(candidates, str):
             raise TypeError("candidates must be a list, not one string")
         listed = None if candidates is None else list(candidates)
-        token = self._admin_token if trace else self._any_token
+        if token is None:
+            token = self._admin_token if trace else self._any_token
+        check_token(token or "")
         give_up_s = time.monotonic() + _EPOCH_WAIT_S
         may_drop = True
         await self._epoch_queue.wait_behind_others(max(min_epoch, self.highest_epoch), give_up_s)
         while True:
             wanted = max(min_epoch, self.highest_epoch)
             body = {"question": question, "candidates": listed, "min_epoch": wanted, "trace": trace}
+            body |= {} if on_behalf_of is None else {"on_behalf_of": on_behalf_of}
             try:
                 answer = await self._answer(Request("POST", "/v1/answers", token, _encode(body)))
             except EpochNotReady as refusal:
@@ -251,6 +257,25 @@ class AsyncClient:
     async def tokens(self) -> list[api.TokenInfo]:
         """The tokens' names, roles, rates and ends, but not their text."""
         return await self._read("/v1/tokens", self._admin_token, list[api.TokenInfo])
+
+    async def add_issuer(self, name: str, issuer: api.Issuer) -> api.Done:
+        """Lets a hospital's sign-on tokens ask, or changes the terms on which they do."""
+        call = Request("PUT", f"/v1/issuers/{_segment(name)}", self._admin_token, _encode(issuer))
+        return _decode(await self._hubs.once(await self._choose(), call), api.Done)
+
+    async def remove_issuer(self, name: str) -> api.Done:
+        """Ends all its tokens. Raises `NotSaved` if no majority of hubs holds that yet."""
+        return await self._act("DELETE", f"/v1/issuers/{_segment(name)}")
+
+    async def bar(self, clinician: str, *, lift: bool = False) -> api.Done:
+        """Refuses every token of ISSUER/PERSON or, with `lift`, accepts them again."""
+        name, _, person = clinician.partition("/")
+        path = f"/v1/issuers/{_segment(name)}/bars?{urlencode({'person': person})}"
+        return await self._act("DELETE" if lift else "PUT", path)
+
+    async def issuers(self) -> list[api.IssuerInfo]:
+        """The issuers and their bars, as one hub holds them."""
+        return await self._read("/v1/issuers", self._admin_token, list[api.IssuerInfo])
 
     async def audit(
         self, *, caller: str | None = None, since_ms: int = 0, until_ms: int = api.LAST_MS

@@ -113,12 +113,21 @@ class Client:
         *,
         min_epoch: int = 0,
         trace: bool = False,
+        token: str | None = None,
+        on_behalf_of: str | None = None,
     ) -> Answer:
         """The set for one question. See `AsyncClient.ask`."""
         if candidates is not None and not isinstance(candidates, str):
             candidates = list(candidates)
         while True:
-            asking = self._client.ask(question, candidates, min_epoch=min_epoch, trace=trace)
+            asking = self._client.ask(
+                question,
+                candidates,
+                min_epoch=min_epoch,
+                trace=trace,
+                token=token,
+                on_behalf_of=on_behalf_of,
+            )
             answer = self._run(asking)
             # Another thread may have been handed a newer epoch while this one was waking.
             if answer.epoch >= self.highest_epoch:
@@ -144,6 +153,10 @@ class Client:
     issue_token = _blocking(AsyncClient.issue_token)
     revoke_token = _blocking(AsyncClient.revoke_token)
     tokens = _blocking(AsyncClient.tokens)
+    add_issuer = _blocking(AsyncClient.add_issuer)
+    remove_issuer = _blocking(AsyncClient.remove_issuer)
+    bar = _blocking(AsyncClient.bar)
+    issuers = _blocking(AsyncClient.issuers)
     audit = _blocking(AsyncClient.audit)
     audit_summary = _blocking(AsyncClient.audit_summary)
     audit_entry = _blocking(AsyncClient.audit_entry)

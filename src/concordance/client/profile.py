@@ -33,8 +33,8 @@ class Profile(Struct, frozen=True, forbid_unknown_fields=True):
         tokens = [token for token in (self.token, self.admin_token) if token]
         if not tokens:
             raise ProfileError("a profile needs `token` or `admin_token`")
-        if not all(token.isascii() and token.isprintable() for token in tokens):
-            raise ProfileError("a token holds only printable ASCII characters")
+        for token in tokens:
+            check_token(token)
 
     def __repr__(self) -> str:
         """Leaves out the tokens, which would otherwise reach logs and tracebacks."""
@@ -50,6 +50,12 @@ def read_profile(path: str | os.PathLike[str] | None = None) -> Profile:
         return read_settings(Path(path), Profile)
     except OSError as error:
         raise ProfileError(f"can't read the profile {path}: {error.strerror}") from None
+
+
+def check_token(token: str) -> None:
+    """Refuses text that can't stand in a header."""
+    if not (token.isascii() and token.isprintable()):
+        raise ProfileError("a token holds only printable ASCII characters")
 
 
 def check_url(url: str) -> None:

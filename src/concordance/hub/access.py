@@ -43,8 +43,8 @@ from concordance.hub.consensus.peers import MAJORITY_S, NoMajority, Peers
 from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.orders.pins import OrderPins
 from concordance.hub.orders.standing import StandingOrders, Values
-from concordance.hub.orders.tokens import Tokens, UnknownToken
-from concordance.hub.refusal import HubRefusal
+from concordance.hub.orders.tokens import Tokens
+from concordance.hub.refusal import HubRefusal, UnknownToken
 from concordance.hub.waiting import Changes
 from concordance.wire.api import Role
 
@@ -131,9 +131,11 @@ class Access:
         try:
             caller = self._tokens.check(authorization, role)
         except UnknownToken:
-            self._next_round = self._next_round or asyncio.create_task(self._gathered_round())
-            if not await asyncio.shield(self._next_round):
-                raise HubRefusal(code, _MAY_BE_NEW) from None
+            if not await self._tokens.learn(authorization):
+                self._next_round = self._next_round or asyncio.create_task(self._gathered_round())
+                if not await asyncio.shield(self._next_round):
+                    raise HubRefusal(code, _MAY_BE_NEW) from None
+                await self._tokens.learn(authorization)  # its issuer may be new too
             caller = self._tokens.check(authorization, role)
         if role == "admin":
             if not await self._confirm():

@@ -126,6 +126,7 @@ class Hub:
             epochs.run,
             tables.run,
             access.run,
+            tokens.sign_on.run,
             confirmations.run,
             drift.run,
             muting.run,

@@ -34,6 +34,10 @@ class HubRefusal(ConcordanceError):
         return type(self).__new__, (type(self), *self.args), vars(self)
 
 
+class UnknownToken(HubRefusal):
+    """The token is false, or newer than this replica's orders."""
+
+
 def overloaded() -> HubRefusal:
     """The refusal of a question that no node has seen, for load."""
     return HubRefusal("overloaded", "this hub has as many questions as it can answer in time")

@@ -27,6 +27,10 @@ CandidateText = Annotated[str, Meta(min_length=1, max_length=MAX_CANDIDATE_CHARA
 CandidateTexts = Annotated[list[CandidateText], Meta(min_length=1, max_length=MAX_CANDIDATES)]
 DeadlineMs = Annotated[int, Meta(ge=5, le=60_000)]
 Role = Literal["ask", "admin"]
+Rate = Annotated[float, Meta(gt=0, le=1_000_000)]  # requests a second, at each hub
+ShortText = Annotated[str, Meta(min_length=1, max_length=255)]
+_SECURE_ORIGIN = r"(https://[A-Za-z0-9.-]+|http://(localhost|127\.0\.0\.1))(:[0-9]{1,5})?"
+SecureUrl = Annotated[str, Meta(pattern=rf"^{_SECURE_ORIGIN}(/[!-~]*)?(?!\n)$", max_length=1_000)]
 # An absent node never took the question. An unfinished one took it, and gave no valid scores.
 ResponseStatus = Literal["replied", "absent", "unfinished", "quarantined"]
 
@@ -52,6 +56,7 @@ STATUSES = {
     "not_calibrated": 503,
     "overloaded": 503,
     "not_saved": 503,
+    "provider_unavailable": 503,
 }
 
 
@@ -90,6 +95,7 @@ class AskRequest(Struct, forbid_unknown_fields=True, omit_defaults=True):
     ) = None
     min_epoch: Annotated[int, Meta(ge=0)] | None = None
     trace: bool = False  # needs the admin role
+    on_behalf_of: ShortText | None = None  # the audit record then names TOKEN:PERSON
 
 
 def _always_sent_false() -> bool:
@@ -374,6 +380,8 @@ class Done(Struct, omit_defaults=True):
     PUT and DELETE  /v1/members/{name}
     PUT             /v1/revocations/{serial}   (a certificate's serial number, in hexadecimal)
     DELETE          /v1/tokens/{name}
+    PUT and DELETE  /v1/issuers/{name}
+    PUT and DELETE  /v1/issuers/{name}/bars?person=PERSON
     DELETE          /v1/confirmations/{answer_id}
     """
 
@@ -397,7 +405,7 @@ class TokenRequest(Struct, forbid_unknown_fields=True, omit_defaults=True):
 
     name: Name
     role: Role = "ask"
-    rate_per_s: Annotated[float, Meta(gt=0, le=1_000_000)] = 1_000
+    rate_per_s: Rate = 1_000
     expires_in_s: Annotated[int, Meta(ge=1, le=100 * 365 * 86_400)] | None = None  # None: never
 
 
@@ -410,6 +418,40 @@ class TokenInfo(Struct, omit_defaults=True):
     token: str | None = None
     expires_s: int | None = None  # Unix time
     remark: str | None = None  # as in `Done`, when it is issued
+
+
+class Issuer(Struct, frozen=True, forbid_unknown_fields=True):
+    """PUT /v1/issuers/{name}: a hospital's OpenID Connect provider, whose tokens may ask."""
+
+    url: SecureUrl  # exactly as in its tokens' `iss`
+    audience: ShortText
+    name_claim: ShortText = "sub"
+    required: dict[ShortText, ShortText] = {}  # each claim must be this value, or list it
+    page_client_id: ShortText | None = None  # None: the page does not offer this issuer
+    keys_url: SecureUrl | None = None  # None: from its discovery document, on its own host
+    authority: Annotated[str, Meta(max_length=32_768)] | None = None  # PEM. None: the system's
+    rate_per_s: Rate = 1_000  # for all its clinicians together
+    clinician_rate_per_s: Rate = 10
+
+
+class IssuerInfo(Struct):
+    """GET /v1/issuers lists these."""
+
+    name: str
+    issuer: Issuer
+    barred: list[str]
+    problem: str | None  # why this hub's last fetch of its keys failed
+
+
+def is_person(name: str) -> bool:
+    """Whether a clinician's name can stand in a line of the audit record or a log."""
+    return 0 < len(name) <= 255 and name.isprintable() and name == name.strip()
+
+
+def account_of(caller: str) -> str:
+    """Whose share a caller uses: `north/` for `north/PERSON`, and `ehr` for `ehr:PERSON`."""
+    name, slash, _ = caller.partition(":")[0].partition("/")
+    return name + slash
 
 
 class AuditEntry(Struct):

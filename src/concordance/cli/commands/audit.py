@@ -19,7 +19,12 @@ _WHEN = "such as 2027-01-31 or 2027-01-31T14:30; in UTC, unless it has an offset
 
 @app.command()
 def audit(
-    caller: Annotated[str | None, typer.Option(metavar="NAME", help="A token's name.")] = None,
+    caller: Annotated[
+        str | None,
+        typer.Option(
+            metavar="NAME", help="A token, a clinician as ISSUER/PERSON, or all of ISSUER/."
+        ),
+    ] = None,
     since: Annotated[str | None, typer.Option(metavar="DATE", help=f"The start, {_WHEN}.")] = None,
     until: Annotated[
         str | None, typer.Option(metavar="DATE", help="The end. A whole day is included.")

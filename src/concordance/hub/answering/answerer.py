@@ -25,7 +25,7 @@ from concordance.hub.nodes.links import NodeLinks
 from concordance.hub.nodes.outcome import Asked, Outcome
 from concordance.hub.refusal import HubRefusal, refuse_identifiers
 from concordance.merge.sparse import gather
-from concordance.wire.api import Answer, AskRequest, AuditEntry, Trace
+from concordance.wire.api import Answer, AskRequest, AuditEntry, Trace, account_of
 
 _ASKED = "the question or its list"
 _MAX_ATTEMPTS = 3
@@ -61,7 +61,7 @@ class Answerer:
 
         The question is asked again if the epoch or the orders changed while it was out.
         """
-        question = request.question
+        question, account = request.question, account_of(caller)
         if question.isspace():
             raise HubRefusal("invalid_request", "the question is blank")
         for attempt in range(_MAX_ATTEMPTS):
@@ -73,7 +73,7 @@ class Answerer:
                 raise await self._suggestions.refusal(unknown) from None
             refuse_identifiers(_ASKED, question, choices.unnumbered)
             load = epoch.panel, question, choices.unnumbered
-            stay = self.admission.enter(caller, time.monotonic(), *load, again=attempt > 0)
+            stay = self.admission.enter(account, time.monotonic(), *load, again=attempt > 0)
             closed, bans = asyncio.Future[Outcome](), self._links.bans
             outcome = await self._fanout.ask(
                 epoch.panel, question, choices.asked, stay, closed.set_result
@@ -82,7 +82,7 @@ class Answerer:
                 self.admission.note_answered(choices.unnumbered)
             await self._links.wait_for_orders()  # the replies may have shown newer ones
             if bans == self._links.bans and not self._was_caught_by_switch(epoch, outcome):
-                asked = Asked(caller, question, choices.asked)
+                asked = Asked(account, question, choices.asked)
                 closed.add_done_callback(partial(self._observe, epoch, asked))
                 return self._decide(epoch, request, caller, choices, outcome)
         raise HubRefusal("epoch_not_ready", "the epoch or the orders kept changing meanwhile")

@@ -20,7 +20,7 @@ from msgspec.structs import astuple
 from concordance.durable import make_folder
 from concordance.epoch.store import DiskError, leave_room_for_epochs
 from concordance.hub.consensus.summary_blocks import NAMES, day_of, names_in, summaries_in
-from concordance.wire.api import AuditPage, AuditSummary, Candidate
+from concordance.wire.api import AuditPage, AuditSummary, Candidate, account_of
 from concordance.wire.messages import AuditBlock
 
 FORMAT_VERSION = 1
@@ -141,7 +141,7 @@ class SummaryStore:
                 if items >= _PAGE_ITEMS and time_ms > last_ms:
                     return AuditPage(found, time_ms)
                 items, last_ms = items + 1, time_ms
-                if caller in (None, summary.caller):
+                if caller in (None, summary.caller, account_of(summary.caller)):
                     found.append(summary.named(names(block.volume)))
                     items += len(summary.answers) + len(summary.not_excluded or ())
         return AuditPage(found, None)

@@ -12,7 +12,7 @@ from concordance.hub.http.services import Services
 from concordance.hub.http.status import status_of
 from concordance.hub.orders.tokens import require_admin
 from concordance.hub.refusal import HubRefusal
-from concordance.wire.api import AskRequest, Done
+from concordance.wire.api import AskRequest, Done, account_of, is_person
 
 _SHORT_REQUEST_BYTES = 4 << 10  # worth reading, even from a token that has had its share
 
@@ -29,11 +29,11 @@ class Asking:
         started_s = time.monotonic()
         answerer = self._hub.answerer
         is_short = (request.head.length or 0) <= _SHORT_REQUEST_BYTES
-        answerer.admission.check(caller.name, started_s, may_be_cheap=is_short)
+        answerer.admission.check(account_of(caller.name), started_s, may_be_cheap=is_short)
         asked = await read_body(request, AskRequest)
         if asked.trace:
             require_admin(caller)
-        answer = await answerer.answer(asked, caller.name)
+        answer = await answerer.answer(asked, _asker(caller, asked.on_behalf_of))
         self._hub.tokens.check_again(caller)
         # A trace is an operator's measurement, for which no diagnosis will come.
         if not asked.trace and (epoch := self._hub.epochs.active):
@@ -72,3 +72,14 @@ class Asking:
         if not enough(len(links), confirmed, len(panel.names), panel.budget):
             raise HubRefusal("epoch_not_ready", "too few nodes have heard from a majority of hubs")
         return as_json(Done("ready"))
+
+
+def _asker(caller: TokenEntry, person: str | None) -> str:
+    """The name for the audit record. A token's word for a person stands under its own name."""
+    if person is None:
+        return caller.name
+    if account_of(caller.name) != caller.name:
+        raise HubRefusal("invalid_request", "a clinician's own token takes no `on_behalf_of`")
+    if not is_person(person):
+        raise HubRefusal("invalid_request", "`on_behalf_of` is 1 to 255 printable characters")
+    return f"{caller.name}:{person}"

@@ -20,6 +20,8 @@ _encode = msgspec.json.Encoder().encode
 class Caller(Protocol):
     """The connection that a request came on."""
 
+    address: str
+
     async def read_body(self, limit_bytes: int) -> bytearray:
         """Waits for the whole body. Refuses one that is over the limit or too slow."""
 

@@ -16,6 +16,7 @@ from concordance.wire.api import (
     ConfirmationRequest,
     Confirmed,
     Done,
+    account_of,
     time_of_answer,
 )
 from concordance.wire.catalogue import Catalogue, fold
@@ -101,7 +102,7 @@ class Confirming:
 
 
 def _require_asker(caller: TokenEntry, asker: str) -> None:
-    if caller.name != asker and caller.role != "admin":
+    if caller.name not in (asker, account_of(asker)) and caller.role != "admin":
         raise HubRefusal("forbidden", "this needs the token that asked, or an admin token")
 
 

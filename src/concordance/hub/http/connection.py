@@ -68,7 +68,7 @@ class Connection(asyncio.BufferedProtocol):
 
     def __init__(self, shared: Shared, address: str, context: ssl.SSLContext | None) -> None:
         self._shared = shared
-        self._address = address
+        self.address = address
         self._context = context
         self._loop = asyncio.get_running_loop()
         self._token_name: str | None = None
@@ -149,7 +149,7 @@ class Connection(asyncio.BufferedProtocol):
             self._queued_s = time.monotonic()
             self._set_reading(False)
             self._account()
-            self._shared.handshakes.add(self._address, self._begin_tls)
+            self._shared.handshakes.add(self.address, self._begin_tls)
         else:
             self._step_soon()
 
@@ -416,7 +416,7 @@ class Connection(asyncio.BufferedProtocol):
 
     @property
     def _owner(self) -> str:
-        return self._token_name or self._address
+        return self._token_name or self.address
 
     @property
     def _budget(self) -> ConnectionBudget:

@@ -21,6 +21,7 @@ _PARAMETERS = {
     "answer_id": {"type": "string"},
 }
 _FORCE = {"name": "force", "in": "query", "schema": {"type": "boolean"}}
+_PERSON = {"name": "person", "in": "query", "required": True, "schema": {"type": "string"}}
 _AUDIT_QUERY = tuple(
     {"name": name, "in": "query", "schema": {"type": kind}}
     for name, kind in (("caller", "string"), ("since_ms", "integer"), ("until_ms", "integer"))
@@ -96,6 +97,13 @@ _OPERATIONS = {
         "post", "/v1/tokens", "Issue a token", api.TokenInfo, api.TokenRequest, ("conflict",)),
     "revoke_token": _Operation(
         "delete", "/v1/tokens/{name}", "Revoke a token", codes=("conflict",)),
+    "issuers": _Operation("get", "/v1/issuers", "List the sign-on issuers", list[api.IssuerInfo]),
+    "add_issuer": _Operation(
+        "put", "/v1/issuers/{name}", "Let a provider's tokens ask", body=api.Issuer,
+        codes=("conflict",)),
+    "remove_issuer": _Operation("delete", "/v1/issuers/{name}", "Refuse a provider's tokens"),
+    "bar": _Operation("put", "/v1/issuers/{name}/bars", "Bar a clinician", query=(_PERSON,)),
+    "lift_bar": _Operation("delete", "/v1/issuers/{name}/bars", "Lift a bar", query=(_PERSON,)),
 }
 # fmt: on
 
@@ -129,7 +137,8 @@ def document() -> dict[str, Any]:
 def _describe(operation: _Operation, schema_of: dict[Any, Any]) -> dict[str, Any]:
     names = re.findall(r"{(\w+)}", operation.path)
     is_write = operation.role == "admin" and operation.method != "get"
-    codes = [*_EVERY_CALL, "epoch_not_ready", *operation.codes, *(_NAMED if names else ())]
+    codes = [*_EVERY_CALL, "epoch_not_ready", "provider_unavailable", *operation.codes]
+    codes += _NAMED if names else ()
     codes += ["forbidden"] if operation.role == "admin" or operation.body else []
     codes += ["not_saved"] if is_write else []
     codes += ["not_a_replica"] if is_write and operation.path != "/v1/explanations" else []

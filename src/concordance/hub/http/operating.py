@@ -68,7 +68,7 @@ class Operating:
             return {key_of("switch", PRUNED_BEFORE): str(max(first, known))}
 
         outcome = f"every replica deletes the calibrations from before epoch {first}"
-        return _done(caller, outcome, await self._access.give(change, caller))
+        return done(caller, outcome, await self._access.give(change, caller))
 
     async def epoch(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """GET /v1/epochs/N: the settings, and the support that set the cutoffs."""
@@ -134,7 +134,7 @@ class Operating:
 
     async def quarantine(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """PUT or DELETE /v1/quarantines/NAME. Going past the budget needs `force`."""
-        name, status = _name(request), status_of(self._hub)
+        name, status = name_in(request), status_of(self._hub)
         force = request.query_params.get("force", "false")
         if force not in ("true", "false"):
             raise HubRefusal("invalid_request", "`force` is true or false")
@@ -143,7 +143,7 @@ class Operating:
             raise HubRefusal("not_found", f"no node is named {name}")
         if request.method == "DELETE":
             remark = await self._access.give(lambda: self._hub.orders.lifting(name), caller)
-            return _done(caller, f"{name} is no longer quarantined", remark)
+            return done(caller, f"{name} is no longer quarantined", remark)
         if node and node.member and not node.missing and status.epoch:
             after, budget = status.budget_in_use + 1, status.epoch.budget
             if after > budget and force == "false":
@@ -156,14 +156,14 @@ class Operating:
             remark = await self._access.restrict(self._hub.orders.quarantining(name, caller.name))
         except NoMajority as unsaved:
             remark = str(unsaved)
-        return _done(caller, f"{name} is quarantined, and counts as missing", remark)
+        return done(caller, f"{name} is quarantined, and counts as missing", remark)
 
     async def mute(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """PUT or DELETE /v1/mutes/NAME, which makes a new epoch."""
-        name, muting = _name(request), self._hub.muting
+        name, muting = name_in(request), self._hub.muting
         if request.method == "DELETE":
-            return _done(caller, *await muting.lift(name))
-        return _done(caller, *await muting.mute(name, caller.name))
+            return done(caller, *await muting.lift(name))
+        return done(caller, *await muting.mute(name, caller.name))
 
     async def automatic_muting(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """PUT or DELETE /v1/automatic-muting, to switch it on or off on every hub."""
@@ -172,11 +172,11 @@ class Operating:
             lambda: {key_of("switch", AUTOMATIC_MUTING): state}, caller
         )
         stay = "; nodes that are muted stay so until you lift it" if state == "off" else ""
-        return _done(caller, f"automatic muting is {state}{stay}", remark)
+        return done(caller, f"automatic muting is {state}{stay}", remark)
 
     async def member(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """PUT or DELETE /v1/members/NAME, which acts at the next calibration."""
-        name, joins, orders = _name(request), request.method == "PUT", self._hub.orders
+        name, joins, orders = name_in(request), request.method == "PUT", self._hub.orders
 
         def change() -> Values:
             if not (joins or name in self._hub.config.members or name in orders.of("member")):
@@ -185,7 +185,7 @@ class Operating:
 
         remark = await self._access.give(change, caller)
         standing = "a member" if joins else "no member"
-        return _done(caller, f"{name} is {standing} from the next calibration", remark)
+        return done(caller, f"{name} is {standing} from the next calibration", remark)
 
     async def revoke_certificate(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """PUT /v1/revocations/SERIAL. It acts at once, even with no majority."""
@@ -194,7 +194,7 @@ class Operating:
             raise HubRefusal("invalid_request", "a serial number is up to 40 hexadecimal digits")
         key = key_of("revocation", f"{int(serial, 16):x}")
         remark = await self._access.restrict({key: caller.name})
-        return _done(caller, f"certificate {serial} is revoked", remark)
+        return done(caller, f"certificate {serial} is revoked", remark)
 
     async def move_hubs(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """Pass on the authority's word of where the hubs are, and name the nodes that miss it."""
@@ -204,7 +204,7 @@ class Operating:
         nodes = status_of(self._hub).nodes
         if away := [node.name for node in nodes if not node.connected]:
             outcome += f"; not connected, and told when they next reach a hub: {', '.join(away)}"
-        return _done(caller, outcome, remark)
+        return done(caller, outcome, remark)
 
     async def tokens(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """GET /v1/tokens lists the tokens, and POST issues one."""
@@ -221,11 +221,11 @@ class Operating:
 
     async def revoke_token(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """DELETE /v1/tokens/NAME. It acts at once, even with no majority."""
-        name, tokens = _name(request), self._hub.tokens
+        name, tokens = name_in(request), self._hub.tokens
         if not tokens.has_name(name):  # it may be newer than this hub's orders
             await self._access.read_majority()
         remark = await self._access.restrict(tokens.revoking(name))
-        return _done(caller, f"the token {name} is revoked", remark)
+        return done(caller, f"the token {name} is revoked", remark)
 
     async def _epoch(self, request: ReceivedRequest) -> tuple[EpochRecord, Calibration]:
         number = request.path_params["number"]
@@ -234,14 +234,16 @@ class Operating:
         return await self._hub.epochs.load(int(number))
 
 
-def _name(request: ReceivedRequest) -> str:
+def name_in(request: ReceivedRequest) -> str:
+    """The name in the path, or a refusal."""
     name = request.path_params["name"]
     if not re.fullmatch(api.NAME_PATTERN, name):
         raise HubRefusal("invalid_request", "a name is 1 to 63 letters, digits, dots, - and _")
     return name
 
 
-def _done(caller: TokenEntry, outcome: str, remark: str | None) -> Response:
-    done = api.Done.of(outcome, remark)
-    log.info("%s: %s", caller.name, done.message)
-    return as_json(done)
+def done(caller: TokenEntry, outcome: str, remark: str | None) -> Response:
+    """Logs an action's outcome, and replies with it."""
+    reply = api.Done.of(outcome, remark)
+    log.info("%s: %s", caller.name, reply.message)
+    return as_json(reply)

@@ -8,10 +8,12 @@ from dataclasses import dataclass, replace
 from urllib.parse import quote
 
 from concordance.hub.config import TokenEntry
+from concordance.hub.http.access_log import AccessLog
 from concordance.hub.http.actions import Endpoint, RepeatedActions
 from concordance.hub.http.asking import Asking
 from concordance.hub.http.bodies import Caller, ReceivedRequest, Response, as_json, as_problem
 from concordance.hub.http.confirming import Confirming
+from concordance.hub.http.issuers import Issuers
 from concordance.hub.http.metrics import Metrics
 from concordance.hub.http.openapi import document
 from concordance.hub.http.operating import Operating
@@ -19,7 +21,7 @@ from concordance.hub.http.page.files import PAGE_PATHS, Page
 from concordance.hub.http.parsing import Head
 from concordance.hub.http.services import Services
 from concordance.hub.refusal import HubRefusal
-from concordance.wire.api import Role
+from concordance.wire.api import Role, account_of
 from concordance.wire.bucket import Bucket
 
 log = logging.getLogger(__name__)
@@ -44,11 +46,14 @@ class Routes:
         self._hub = hub
         self._access = hub.access
         self._actions = RepeatedActions()
+        self._access_log = AccessLog()
         self._metrics = Metrics(hub)
         self._complaints = Bucket(rate_per_s=0.1, burst=5)
-        self._page = Page(lambda: [each.url for each in hub.addresses.hubs.values()])
+        self._page = Page(
+            lambda: [each.url for each in hub.addresses.hubs.values()], hub.tokens.sign_on
+        )
         asking, operating = Asking(hub, self._metrics), Operating(hub)
-        confirming, route = Confirming(hub), self._guarded
+        confirming, issuers, route = Confirming(hub), Issuers(hub), self._guarded
         self._routes = [
             route("POST", "/v1/answers", "ask", asking.answer),
             _route("GET", "/health/live", asking.live),
@@ -77,6 +82,9 @@ class Routes:
             route("PUT", "/v1/addresses", "admin", operating.move_hubs),
             route("GET POST", "/v1/tokens", "admin", operating.tokens),
             route("DELETE", "/v1/tokens/{name}", "admin", operating.revoke_token),
+            route("GET", "/v1/issuers", "admin", issuers.listed),
+            route("PUT DELETE", "/v1/issuers/{name}", "admin", issuers.issuer),
+            route("PUT DELETE", "/v1/issuers/{name}/bars", "admin", issuers.bar),
         ]
 
     async def respond(self, head: Head, caller: Caller) -> Response:
@@ -108,15 +116,20 @@ class Routes:
 
     def _guarded(self, methods: str, path: str, role: Role, endpoint: Endpoint) -> _Route:
         async def guarded(request: ReceivedRequest) -> Response:
+            shown = request.head.headers.get("authorization", "")
             try:
-                shown = request.head.headers.get("authorization", "")
                 writes = request.method not in ("GET", "HEAD")
                 token = await self._access.authorize(shown, role, writes=writes)
-                request.caller.identified(token.name)
+                request.caller.identified(account_of(token.name))
                 if writes and not (self._hub.peers.is_replica or path in _SAVING_NOTHING):
                     return self._to_replica(request.head)
-                return await self._actions.run(endpoint, request, token)
+                response = await self._actions.run(endpoint, request, token)
+                if role == "admin" and request.method == "GET":
+                    self._access_log.downloaded(request, token.name)
+                return response
             except HubRefusal as refusal:
+                if refusal.problem.code in ("unauthorized", "forbidden") and _is_bearer(shown):
+                    self._access_log.refused(request, path, refusal)
                 # A token that is over its rate waits its turn like a caller with none.
                 if refusal.problem.code in ("unauthorized", "rate_limited"):
                     request.caller.identified(None)
@@ -148,8 +161,12 @@ def _challenge(refusal: HubRefusal, head: Head) -> Mapping[str, str]:
         return {"WWW-Authenticate": f'{_CHALLENGE}, error="insufficient_scope", scope="admin"'}
     if refusal.problem.code != "unauthorized":
         return {}
-    has_token = head.headers.get("authorization", "").lower().startswith("bearer ")
+    has_token = _is_bearer(head.headers.get("authorization", ""))
     return {"WWW-Authenticate": f'{_CHALLENGE}, error="invalid_token"' if has_token else _CHALLENGE}
+
+
+def _is_bearer(authorization: str) -> bool:
+    return authorization.lower().startswith("bearer ")
 
 
 async def _openapi(request: ReceivedRequest, caller: TokenEntry) -> Response:

@@ -1,4 +1,4 @@
-"""The operator's standing orders: quarantines, members, revocations, tokens and switches.
+"""The operator's standing orders: quarantines, members, revocations, tokens, issuers and switches.
 
 They are a map from keys such as `member/north` to a value and a version. For each key the highest
 version wins, so replicas converge in whatever order they hear things. A withdrawn order stays in
@@ -28,7 +28,7 @@ CONFIRMATIONS_FOLDER = "confirmations"  # holds a second map: see hub/answering/
 
 Kind = (
     Literal["quarantine", "hold", "member", "revocation", "token", "expiring-token", "switch"]
-    | Literal["sampled", "confirmed"]
+    | Literal["issuer", "bar", "sampled", "confirmed"]
 )
 Values = Mapping[str, str | None]  # by key. None withdraws the order.
 

@@ -5,16 +5,19 @@ import secrets
 import time
 from collections import defaultdict
 from dataclasses import dataclass
+from functools import lru_cache
 
 import msgspec
 
 from concordance.hub.config import TokenEntry
+from concordance.hub.orders.sign_on import SignOn
 from concordance.hub.orders.standing import StandingOrders, Values, key_of
-from concordance.hub.refusal import HubRefusal
-from concordance.wire.api import Role, TokenInfo, TokenRequest
+from concordance.hub.refusal import HubRefusal, UnknownToken
+from concordance.wire.api import Role, TokenInfo, TokenRequest, account_of
 from concordance.wire.bucket import Bucket
 
 _SMALLEST_BURST = 1
+_MOST_BUCKETS = 100_000  # the one that has been idle for longest is forgotten
 _HOW_TO_SEND = "send a valid token as `Authorization: Bearer TOKEN`"
 # A token that ends is an order of its own kind, so that a hub of version 0.1.0 never accepts it.
 _LASTING, _EXPIRING = key_of("token", ""), key_of("expiring-token", "")
@@ -30,17 +33,13 @@ def hash_token(token: str) -> str:
     return hashlib.sha256(token.encode()).hexdigest()
 
 
-class UnknownToken(HubRefusal):
-    """This replica has never held the token. It is false, or newer than the replica's orders."""
-
-
 @dataclass(slots=True)
 class _Token:
-    """A token that is not revoked, and what it has spent of its rate."""
+    """A token that is not revoked."""
 
     entry: TokenEntry
     expires_s: int | None = None  # Unix time
-    bucket: Bucket | None = None  # from its first use
+    shared_rate_per_s: float | None = None  # of a clinician's issuer
 
     @property
     def has_expired(self) -> bool:
@@ -55,26 +54,28 @@ class Tokens:
         self._orders_read = 0  # a place in `orders.log`
         self._by_key: dict[str, list[_Token]] = defaultdict(list)
         self._by_hash: dict[str, _Token] = {}
-        self._withdrawn: set[str] = set()  # hashes, since this process began
+        self._withdrawn: dict[str, str] = {}  # names by hash, since this process began
+        self._bucket = lru_cache(_MOST_BUCKETS)(_new_bucket)
+        self.sign_on = SignOn(orders)
         for entry in configured:
             self._add(_LASTING + entry.name, _Token(entry))
         self._follow_orders()
 
     def check(self, authorization: str, role: Role) -> TokenEntry:
         """The caller, whose rate this request counts against."""
-        scheme, _, text = authorization.partition(" ")
-        if scheme.lower() != "bearer" or not text:
-            raise HubRefusal("unauthorized", _HOW_TO_SEND)
-        token = self._valid(hash_token(text.strip()))
-        entry, now_s = token.entry, time.monotonic()
+        token = self._valid(hash_token(_bearer(authorization)))
+        entry = token.entry
         if role == "admin":
             require_admin(entry)
-        if token.bucket is None:
-            token.bucket = Bucket(entry.rate_per_s, max(entry.rate_per_s, _SMALLEST_BURST))
-        if not token.bucket.take(now_s):
-            detail = f"the token {entry.name} is limited to {entry.rate_per_s:g} requests a second"
-            raise HubRefusal("rate_limited", detail, retry_after_s=token.bucket.wait_s(now_s))
+        self._spend(f"the token {entry.name}", entry.rate_per_s)
+        if token.shared_rate_per_s:  # second, so that one clinician's excess costs the rest nothing
+            self._spend(f"the issuer {account_of(entry.name)}", token.shared_rate_per_s)
         return entry
+
+    async def learn(self, authorization: str) -> bool:
+        """Verifies or refuses a token from one of the issuers. False if it is from none."""
+        text = _bearer(authorization)
+        return await self.sign_on.verify(text, hash_token(text))
 
     def check_again(self, caller: TokenEntry) -> None:
         """For a request during which this replica may have learned of a revocation."""
@@ -119,11 +120,20 @@ class Tokens:
     def _valid(self, sha256: str) -> _Token:
         self._follow_orders()
         if (token := self._by_hash.get(sha256)) is None:
-            kind = HubRefusal if sha256 in self._withdrawn else UnknownToken
-            raise kind("unauthorized", _HOW_TO_SEND)
+            if name := self._withdrawn.get(sha256):
+                raise HubRefusal("unauthorized", f"the token {name} is revoked")
+            if (held := self.sign_on.holder(sha256)) is None:
+                raise UnknownToken("unauthorized", _HOW_TO_SEND)
+            token = _Token(held.entry, held.expires_s, held.provider.issuer.rate_per_s)
         if token.has_expired:
             raise HubRefusal("unauthorized", f"the token {token.entry.name} has expired")
         return token
+
+    def _spend(self, spender: str, rate_per_s: float) -> None:
+        bucket, now_s = self._bucket(spender, rate_per_s), time.monotonic()
+        if not bucket.take(now_s):
+            detail = f"{spender} is limited to {rate_per_s:g} requests a second"
+            raise HubRefusal("rate_limited", detail, retry_after_s=bucket.wait_s(now_s))
 
     def _named(self, name: str) -> list[_Token]:
         self._follow_orders()
@@ -143,7 +153,7 @@ class Tokens:
             if key.startswith((_LASTING, _EXPIRING)):
                 for token in self._by_key.pop(key, ()):
                     self._by_hash.pop(token.entry.sha256, None)
-                    self._withdrawn.add(token.entry.sha256)
+                    self._withdrawn[token.entry.sha256] = token.entry.name
                 if value := self._orders.entries[key].value:
                     self._add(key, _decode(key, value))
         self._orders_read = len(log)
@@ -164,7 +174,19 @@ def draw_token(request: TokenRequest) -> tuple[TokenEntry, TokenInfo]:
 def require_admin(caller: TokenEntry) -> None:
     """Refuses with `forbidden` unless the caller's token has the admin role."""
     if caller.role != "admin":
-        raise HubRefusal("forbidden", "this needs an admin token")
+        raise HubRefusal("forbidden", f"this needs an admin token, and {caller.name} is none")
+
+
+def _bearer(authorization: str) -> str:
+    scheme, _, text = authorization.partition(" ")
+    if scheme.lower() != "bearer" or not text:
+        raise HubRefusal("unauthorized", _HOW_TO_SEND)
+    return text.strip()
+
+
+def _new_bucket(spender: str, rate_per_s: float) -> Bucket:
+    """`spender` is only the cache's key."""
+    return Bucket(rate_per_s, max(rate_per_s, _SMALLEST_BURST))
 
 
 def _is_lasting_admin(token: _Token) -> bool:

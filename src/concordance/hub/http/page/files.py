@@ -1,9 +1,11 @@
 """Serves the page's files, and lets the page of one hub call the others.
 
-The files hold no data, so they need no token. They name the hubs' URLs, which are public.
+The files hold no data, so they need no token. They name the hubs' URLs and the sign-on
+providers', which are public.
 """
 
 import html
+import json
 from collections.abc import Callable, Mapping, Sequence
 from importlib.resources import files
 from pathlib import PurePath
@@ -11,6 +13,7 @@ from urllib.parse import urlsplit
 
 from concordance.hub.http.bodies import ReceivedRequest, Response
 from concordance.hub.http.parsing import Head
+from concordance.hub.orders.sign_on import SignOn
 
 _MEDIA_TYPES = {".html": "text/html", ".css": "text/css", ".js": "text/javascript"}
 _FILES = {
@@ -31,14 +34,28 @@ _PREFLIGHT_HEADERS = {
 class Page:
     """The page, for a consortium whose hubs are now at `hub_urls()`."""
 
-    def __init__(self, hub_urls: Callable[[], Sequence[str]]) -> None:
+    def __init__(self, hub_urls: Callable[[], Sequence[str]], sign_on: SignOn) -> None:
         self._hub_urls = hub_urls
+        self._sign_on = sign_on
 
     async def file(self, request: ReceivedRequest) -> Response:
-        """Serves one of the page's files, under a policy that lets it reach only the hubs."""
+        """Serves one of the page's files, which may reach only the hubs and sign-on providers."""
         content, media_type = _FILES[request.head.path]
         urls = self._hub_urls()
         content = content.replace(b"{{hubs}}", html.escape(" ".join(urls)).encode())
+        offered = [
+            (
+                each.name,
+                client_id,
+                each.issuer.url,
+                found.authorization_endpoint,
+                found.token_endpoint,
+            )
+            for each in self._sign_on.providers()
+            if (client_id := each.issuer.page_client_id) and (found := each.endpoints)
+        ]
+        content = content.replace(b"{{issuers}}", html.escape(json.dumps(offered)).encode())
+        urls = [*urls, *(token_endpoint for *_, token_endpoint in offered)]
         headers = {
             # Trusted Types makes the browser itself refuse to parse any string as markup.
             "Content-Security-Policy": (

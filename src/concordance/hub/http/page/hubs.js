@@ -12,6 +12,7 @@ const PASSING = [
   "epoch_not_ready",
   "not_calibrated",
   "not_saved",
+  "provider_unavailable",
   "internal_error",
   "unreachable",
 ];

@@ -5,6 +5,7 @@ import { byId, number, show } from "./dom.js";
 import { Hubs } from "./hubs.js";
 import { ListField } from "./list.js";
 import { refusalText, showAnswer, showAsking, showNothing, showRefusal } from "./results.js";
+import { offerIssuers, tokenFor, whenIdle } from "./session.js";
 
 const LONGEST_QUESTION = 20_000;
 const LONGEST_NAME = 1_000;
@@ -42,7 +43,7 @@ async function signIn(token) {
   const refusal = await refresh(through);
   if (through !== hubs) return;
   if (refusal) {
-    byId("token").value = token;
+    if (!token.includes(".")) byId("token").value = token; // a provider's token was never typed
     return askForToken(refusal);
   }
   sessionStorage.setItem("token", token);
@@ -75,13 +76,16 @@ function signOut() {
 }
 
 // A token lasts as long as the tab, and leaves the address bar at once.
-function takeToken() {
+async function takeToken() {
   const given = new URLSearchParams(location.hash.slice(1)).get("token");
-  const token = given ?? sessionStorage.getItem("token");
+  const reply = new URLSearchParams(location.search);
   history.replaceState(null, "", location.pathname);
   clear();
+  const isBack = reply.has("issuer");
+  if (isBack) sessionStorage.removeItem("token");
+  const token = isBack ? await tokenFor(reply) : (given ?? sessionStorage.getItem("token"));
   if (token) signIn(token);
-  else askForToken(null);
+  else askForToken(isBack ? { code: "sign_on_failed" } : null);
 }
 
 // Asking.
@@ -181,4 +185,10 @@ startConfirming(
   (query) => list.search(query),
 );
 addEventListener("hashchange", takeToken);
+offerIssuers();
+whenIdle(() => {
+  const wasSignedIn = hubs;
+  signOut();
+  if (wasSignedIn) show("token-problem", refusalText({ code: "idle" }));
+});
 takeToken();

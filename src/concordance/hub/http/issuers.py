@@ -1,0 +1,54 @@
+"""The admin's endpoints for hospitals' sign-on: which issuers count, and who is barred."""
+
+from functools import partial
+
+from concordance.hub.config import TokenEntry
+from concordance.hub.http.bodies import ReceivedRequest, Response, as_json, read_body
+from concordance.hub.http.operating import done, name_in
+from concordance.hub.http.services import Services
+from concordance.hub.orders.provider import Provider
+from concordance.hub.orders.standing import key_of
+from concordance.hub.refusal import HubRefusal
+from concordance.wire.api import Issuer, is_person
+
+
+class Issuers:
+    """Removing an issuer and barring a clinician act at once, as revoking a token does."""
+
+    def __init__(self, hub: Services) -> None:
+        self._access, self._orders, self._sign_on = hub.access, hub.orders, hub.tokens.sign_on
+
+    async def listed(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
+        """GET /v1/issuers."""
+        return as_json(self._sign_on.listed())
+
+    async def issuer(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
+        """PUT or DELETE /v1/issuers/NAME. The hub first tries a new issuer's keys."""
+        if request.method == "DELETE":
+            name = await self._known(request)
+            remark = await self._access.restrict({key_of("issuer", name): None})
+            return done(caller, f"the issuer {name} is removed", remark)
+        name, issuer = name_in(request), await read_body(request, Issuer)
+        await (trial := Provider(name, issuer)).fetch()
+        if not trial.keys:
+            raise HubRefusal("invalid_request", trial.problem or "it lists no key for signatures")
+        remark = await self._access.give(partial(self._sign_on.adding, name, issuer), caller)
+        return done(caller, f"tokens from {issuer.url} may ask, as {name}/PERSON", remark)
+
+    async def bar(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
+        """PUT or DELETE /v1/issuers/NAME/bars?person=PERSON."""
+        if not is_person(person := request.query_params.get("person", "")):
+            raise HubRefusal("invalid_request", "`person` is 1 to 255 printable characters")
+        name = f"{await self._known(request)}/{person}"
+        if request.method == "DELETE":
+            remark = await self._access.give(partial(self._sign_on.barring, name, None), caller)
+            return done(caller, f"{name} is not barred", remark)
+        remark = await self._access.restrict(self._sign_on.barring(name, caller.name))
+        return done(caller, f"{name} is barred", remark)
+
+    async def _known(self, request: ReceivedRequest) -> str:
+        if (name := name_in(request)) not in self._orders.of("issuer"):
+            await self._access.read_majority()  # it may be newer than this hub's orders
+        if name not in self._orders.of("issuer"):
+            raise HubRefusal("not_found", f"no issuer is named {name}")
+        return name

@@ -1,0 +1,71 @@
+// Signing on at a hospital's provider (an authorization code, with PKCE), and noticing idleness.
+
+import { button, byId } from "./dom.js";
+
+const IDLE_MS = 15 * 60_000;
+const IDLE_CHECK_MS = 5_000;
+
+const issuers = JSON.parse(document.querySelector("meta[name=issuers]").content);
+const base64url = (bytes) =>
+  btoa(String.fromCharCode(...new Uint8Array(bytes))).replace(/[+/=]/g, (each) => SAFE[each]);
+const SAFE = { "+": "-", "/": "_", "=": "" };
+const random = () => base64url(crypto.getRandomValues(new Uint8Array(32)));
+// Each issuer has an address of its own, so that one can't have another's code sent to it.
+const returnUrl = (name) => `${location.origin}${location.pathname}?issuer=${name}`;
+
+export function offerIssuers() {
+  const offer = (issuer) => button(() => leaveFor(issuer), {}, `Sign in with ${issuer[0]}`);
+  byId("issuers").append(...issuers.map(offer));
+  byId("issuers").hidden = !issuers.length;
+}
+
+async function leaveFor([name, clientId, , authorizeUrl]) {
+  const [state, verifier, target] = [random(), random(), new URL(authorizeUrl)];
+  sessionStorage.setItem("signing-on", JSON.stringify({ name, state, verifier }));
+  const digest = await crypto.subtle.digest("SHA-256", new TextEncoder().encode(verifier));
+  const query = {
+    response_type: "code",
+    client_id: clientId,
+    redirect_uri: returnUrl(name),
+    scope: "openid profile email",
+    state,
+    code_challenge: base64url(digest),
+    code_challenge_method: "S256",
+    prompt: "login", // on a shared computer, the provider may still know the last clinician
+  };
+  for (const [key, value] of Object.entries(query)) target.searchParams.set(key, value);
+  location.assign(target);
+}
+
+// Resolves to the clinician's token, or to nothing unless this tab began that very sign-on.
+export async function tokenFor(reply) {
+  const began = JSON.parse(sessionStorage.getItem("signing-on"));
+  sessionStorage.removeItem("signing-on");
+  const [name, clientId, url, , tokenUrl] = issuers.find(([name]) => name === began?.name) ?? [];
+  const isFromIt = reply.get("issuer") === name && (reply.get("iss") ?? url) === url;
+  if (!isFromIt || reply.get("state") !== began.state || !reply.has("code")) return null;
+  const body = new URLSearchParams({
+    grant_type: "authorization_code",
+    code: reply.get("code"),
+    client_id: clientId,
+    redirect_uri: returnUrl(name),
+    code_verifier: began.verifier,
+  });
+  return fetch(tokenUrl, { method: "POST", body, signal: AbortSignal.timeout(10_000) })
+    .then(async (response) => (await response.json()).id_token)
+    .catch(() => null);
+}
+
+// It goes by the stored time of the last use, since timers stop in a sleeping or reloaded tab.
+export function whenIdle(signOut) {
+  const noteUse = () => sessionStorage.setItem("used", Date.now());
+  const check = () => {
+    if (Date.now() - (sessionStorage.getItem("used") ?? Date.now()) < IDLE_MS) return;
+    noteUse();
+    signOut();
+  };
+  const use = () => (check(), noteUse());
+  for (const kind of ["pointerdown", "keydown", "input", "wheel"]) addEventListener(kind, use, true);
+  setInterval(check, IDLE_CHECK_MS);
+  use();
+}

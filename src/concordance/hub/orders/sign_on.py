@@ -1,0 +1,167 @@
+"""Clinicians' tokens, signed by the issuers that the standing orders name.
+
+A token's signature is verified once, and its hash is then remembered. Every request checks what
+can change afterwards: the issuer's order, the key, the token's end, and any bar on the clinician.
+"""
+
+import asyncio
+from collections import OrderedDict
+from typing import Any, NamedTuple
+
+import jwt
+import msgspec
+
+from concordance.hub.config import TokenEntry
+from concordance.hub.orders.provider import ALGORITHMS, Key, Provider
+from concordance.hub.orders.standing import StandingOrders, Values, key_of
+from concordance.hub.refusal import HubRefusal, UnknownToken
+from concordance.wire.api import Issuer, IssuerInfo, is_person
+
+_REMEMBERED = 100_000  # tokens. One that is forgotten is verified again.
+_SKEW_S = 60  # by which a provider's clock may be ahead. A token's end gets no such grace.
+_MALFORMED = (jwt.PyJWTError, TypeError, ValueError, OverflowError, RecursionError)
+
+
+class Clinician(NamedTuple):
+    """The holder of a token whose signature has been verified."""
+
+    entry: TokenEntry  # named ISSUER/PERSON
+    expires_s: int
+    provider: Provider
+    key: Key
+
+
+class SignOn:
+    """The issuers and bars in this replica's orders, and the tokens verified under them."""
+
+    def __init__(self, orders: StandingOrders) -> None:
+        self._orders = orders
+        self._orders_read = 0  # a place in `orders.log`
+        self._providers: dict[str, tuple[Provider, asyncio.Task[None]]] = {}
+        self._verified: OrderedDict[str, Clinician] = OrderedDict()  # by the token's hash
+
+    async def run(self) -> None:
+        """Keeps each issuer's keys fresh, from when its order arrives, until cancelled."""
+        try:
+            while True:
+                self._follow_orders()
+                await self._orders.changes.next()
+        finally:
+            for _, task in self._providers.values():
+                task.cancel()
+
+    def providers(self) -> list[Provider]:
+        """One for each issuer, by name."""
+        self._follow_orders()
+        return [self._providers[name][0] for name in sorted(self._providers)]
+
+    def listed(self) -> list[IssuerInfo]:
+        """Each issuer, with its barred clinicians and this hub's trouble in reaching it."""
+        bars = sorted(name for name, by in self._orders.of("bar").items() if by)
+        return [
+            IssuerInfo(
+                each.name,
+                each.issuer,
+                [b for b in bars if b.startswith(f"{each.name}/")],
+                each.problem,
+            )
+            for each in self.providers()
+        ]
+
+    def adding(self, name: str, issuer: Issuer) -> Values:
+        """The order that adds or changes an issuer. A second name would get round its bars."""
+        for each in self.providers():
+            if each.issuer.url == issuer.url and each.name != name:
+                raise HubRefusal("conflict", f"the issuer {each.name} has this URL already")
+        return {key_of("issuer", name): msgspec.json.encode(issuer).decode()}
+
+    def barring(self, caller: str, operator: str | None) -> Values:
+        """The order that bars ISSUER/PERSON or, with no operator, lifts that."""
+        return {key_of("bar", _folded(caller)): operator}
+
+    def holder(self, sha256: str) -> Clinician | None:
+        """None unless the token was verified under an order and a key that both still stand."""
+        self._follow_orders()
+        if (found := self._verified.get(sha256)) is None or found.key not in found.provider.keys:
+            return None
+        self._verified.move_to_end(sha256)
+        if self._orders.of("bar").get(_folded(found.entry.name)):
+            raise HubRefusal("unauthorized", f"{found.entry.name} is barred")
+        return found
+
+    async def verify(self, token: str, sha256: str) -> bool:
+        """Remembers the token or refuses it. False if it is from no issuer that this hub knows."""
+        try:
+            unverified = jwt.decode_complete(token, options={"verify_signature": False})
+        except _MALFORMED:
+            return False
+        url, key_id = unverified["payload"].get("iss"), unverified["header"].get("kid")
+        provider = next((each for each in self.providers() if each.issuer.url == url), None)
+        if provider is None:
+            return False
+        try:
+            signed = _decode(token, key_id, provider)
+            if signed is None and not await provider.refreshed():
+                detail = f"this hub can't learn the keys of the issuer {provider.name} just now"
+                raise HubRefusal("provider_unavailable", detail)
+            if not (signed := signed or _decode(token, key_id, provider)):
+                raise ValueError("none of its keys signed it")
+            key, claims = signed
+            name, issuer = f"{provider.name}/{_person(claims, provider.issuer)}", provider.issuer
+            entry = TokenEntry(name, "ask", sha256, issuer.clinician_rate_per_s)
+            self._verified[sha256] = Clinician(entry, int(claims["exp"]), provider, key)
+        except _MALFORMED as error:
+            detail = f"this is no valid token of the issuer {provider.name}: {error!s:.200}"
+            raise UnknownToken("unauthorized", detail) from None
+        if len(self._verified) > _REMEMBERED:
+            self._verified.popitem(last=False)
+        return True
+
+    def _follow_orders(self) -> None:
+        log = self._orders.log
+        for key in log[self._orders_read :]:
+            kind, _, name = key.partition("/")
+            if kind == "issuer":
+                if name in self._providers:
+                    provider, task = self._providers.pop(name)
+                    task.cancel()
+                    provider.keys = {}
+                if value := self._orders.entries[key].value:
+                    provider = Provider(name, msgspec.json.decode(value, type=Issuer))
+                    self._providers[name] = provider, asyncio.create_task(provider.run())
+        self._orders_read = len(log)
+
+
+def _decode(token: str, key_id: object, provider: Provider) -> tuple[Key, dict[str, Any]] | None:
+    """The key that signed the token, and its claims. None if the hub holds no such key."""
+    issuer = provider.issuer
+    named = [key for key in provider.keys if key_id in (key.kid, None)]
+    if len(named) != 1:  # a token need name its key only if there are several
+        return None
+    try:
+        return named[0], jwt.decode(
+            token,
+            provider.keys[named[0]],
+            ALGORITHMS,
+            {"require": ["exp"], "enforce_minimum_key_length": True},
+            audience=[issuer.audience, issuer.page_client_id or issuer.audience],
+            issuer=issuer.url,
+            leeway=_SKEW_S,
+        )
+    except jwt.InvalidSignatureError:  # the provider may have a new key under the old name
+        return None
+
+
+def _person(claims: dict[str, Any], issuer: Issuer) -> str:
+    for claim, wanted in issuer.required.items():
+        if wanted not in (held if isinstance(held := claims.get(claim), list) else [held]):
+            raise ValueError(f"its claim `{claim}` lacks `{wanted}`")
+    if not isinstance(person := claims.get(issuer.name_claim), str) or not is_person(person):
+        raise ValueError(f"its claim `{issuer.name_claim}` is not 1 to 255 printable characters")
+    return person
+
+
+def _folded(caller: str) -> str:
+    """A bar ignores the case of a person's name, as directories do."""
+    issuer, _, person = caller.partition("/")
+    return f"{issuer}/{person.casefold()}"

@@ -1,0 +1,86 @@
+"""Signing in through a provider, and being signed out when idle."""
+
+import pytest
+from playwright.sync_api import expect
+
+from concordance import Client
+from concordance.files.catalogue import read_catalogue
+from concordance.wire.api import Issuer
+from tests.clusters import calibrate, eventually
+from tests.page.stage import ask, https_cluster
+from tests.providers import provider
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory, small_workload):
+    with https_cluster(tmp_path_factory.mktemp("page"), small_workload) as cluster:
+        calibrate(cluster, catalogue=read_catalogue(small_workload / "catalogue.jsonl"))
+        with provider() as url, Client.from_profile(cluster.profile) as client:
+            client.add_issuer("north", Issuer(url, "hubs", page_client_id="page"))
+            eventually(lambda: not any(client.issuers()[0].problem for _ in cluster.hubs))
+            yield cluster
+
+
+@pytest.fixture
+def page(browser, cluster):
+    page, faults = browser.new_page(ignore_https_errors=True), []
+    page.on("pageerror", faults.append)
+    # The provider's own form would load its styles from the web.
+    page.route(lambda url: "//127.0.0.1:" not in url, lambda route: route.abort())
+    yield page
+    page.close()
+    assert not faults
+
+
+def leave_for_provider(page, cluster):
+    page.goto(cluster.urls["hub-0"])
+    page.get_by_role("button", name="Sign in with north").click()
+    page.locator("[name=sub]").first.wait_for()
+
+
+def test_a_clinician_signs_on_and_asks_under_their_own_name(page, cluster):
+    leave_for_provider(page, cluster)
+    assert "code_challenge_method=S256" in page.url
+    page.locator("input[name=sub]").fill("ann")
+    page.get_by_role("button", name="Authorize").click()
+    expect(page.locator("#question")).to_be_focused()
+    assert page.url == f"{cluster.urls['hub-0']}/"
+    ask(page, "fever")
+    with Client.from_profile(cluster.profile) as client:
+        eventually(lambda: client.audit(caller="north/ann").answers)
+
+
+@pytest.mark.parametrize("changed", [("state=", "state=x"), ("issuer%3Dnorth", "issuer%3Dsouth")])
+def test_a_code_from_a_sign_on_that_this_tab_did_not_begin_is_not_sent(page, cluster, changed):
+    leave_for_provider(page, cluster)
+    sent = []
+    page.on("request", lambda request: sent.append(request.url))
+    page.goto(page.url.replace(*changed))
+    page.locator("input[name=sub]").fill("ann")
+    page.get_by_role("button", name="Authorize").click()
+    expect(page.locator("#token-problem")).to_contain_text("did not finish")
+    assert not [url for url in sent if url.endswith("/token")]
+
+
+def test_an_idle_page_signs_out_and_forgets_the_question(page, cluster):
+    page.clock.install()
+    page.goto(f"{cluster.urls['hub-0']}/#token={cluster.token}")
+    for _ in range(2):
+        page.locator("#question").fill("fever")
+        page.clock.fast_forward("14:00")
+        expect(page.locator("#question")).to_have_value("fever")
+    page.clock.fast_forward("01:10")
+    expect(page.locator("#token-problem")).to_contain_text("15 minutes")
+    expect(page.locator("#question")).to_have_value("")
+    page.reload()
+    expect(page.locator("#token")).to_be_focused()
+
+
+def test_a_tab_that_comes_back_after_a_long_time_is_signed_out(page, cluster):
+    page.clock.install()
+    page.goto(f"{cluster.urls['hub-0']}/#token={cluster.token}")
+    expect(page.locator("#question")).to_be_focused()
+    page.goto(f"{cluster.urls['hub-0']}/page.css")
+    page.clock.fast_forward("16:00")
+    page.goto(cluster.urls["hub-0"])
+    expect(page.locator("#token")).to_be_focused()
