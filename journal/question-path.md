@@ -39,6 +39,14 @@ The places, the shares and the scorers' room all stay. [sharing-nodes.md](sharin
 [waiting.md](waiting.md#shedding-load-for-slow-scorers) each have a run that fails without them. I also thought of counting the
 shares once, in places. But a token with cheap questions could then put hundreds before a scorer that has room for twelve.
 
+`benchmarks/sharing.py` ran once afterwards, as the load average rose from 28 to 99. The other token got all its answers in six
+scenarios, and 449 of 450 in the seventh. But only 89 to 100% of them were whole, which is how
+[starved nodes](sharing-nodes.md#what-went-wrong-on-the-way) look. Run side by side at a load of over 100, the old and new code answered
+the same share of the other token's questions in three scenarios: all, all, and 170 and 169 of 300. It still needs a quiet machine.
+
+At such loads `test_stalling_hub.py` fails too, on its limit of 5% for answers that lack a node. With half its pauses, and side by
+side, the old code had 9.3% and the new 6.7%.
+
 ## The probes stay
 
 `probes.py` stalls 1 to 3 of 40 nodes, and asks one hub 6,000 questions for each cell, on a simulated clock.

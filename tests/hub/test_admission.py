@@ -1,10 +1,9 @@
-"""The room that slow scorers report, as one token meets it."""
-
 from contextlib import suppress
 
 from concordance.hub.nodes.admission import Admission
 from concordance.hub.nodes.outcome import Panel
 from concordance.hub.refusal import HubRefusal
+from concordance.wire.channel import WITH_NODE
 from concordance.wire.messages import Capacity
 
 NAMES = [f"node-{number}" for number in range(40)]
@@ -50,3 +49,12 @@ def test_the_tolerated_nodes_can_neither_shut_the_door_nor_hold_it_open():
     assert admitted(room_with([swamped] * 11), 0) == 1_000
     assert admitted(room_with([swamped] * 11 + [Capacity(0, 1, 10_000)] * 29), 0) == 16
     assert admitted(room_with([idle] * 11 + [Capacity(0, 1, 10_000)] * 29), 0) == 16
+
+
+def test_however_many_tokens_take_their_shares_what_is_out_fits_in_a_link():
+    door, panel, question = Admission(), Panel(1, NAMES, [""] * 40, 8, 60_000), "x" * 20_000
+    for token in map(str, range(200)):
+        with suppress(HubRefusal):
+            while True:
+                door.enter(token, 0, panel, question)
+    assert 0.5 < door.admitted * len(question) / WITH_NODE.backlog_limit_bytes < 1
