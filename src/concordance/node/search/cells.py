@@ -17,8 +17,8 @@ from concordance.node.search.privacy import IMAGINED_PATIENTS, LEAST_LIFT, coars
 from concordance.node.search.wording import Counter, rows_in
 
 _ORDINARY_PATIENTS = 3  # imagined in each group
-_SMALL_GROUP = 8  # times the floor
-_LEFT_OUT = 0.15  # of a small group's patients
+_SMALL_COUNT = 8  # times the floor
+_LEFT_OUT = 0.15  # of a group's patients
 _SURVEYED_TERMS = 30_000_000
 _SURVEYED_PER_PATIENT = 4  # passages
 _TELLING = 1.1  # times the logarithm of the notes: a surprise that chance hardly ever gives
@@ -79,12 +79,12 @@ class CellChooser:
         return Cells(features[kept], names[kept], rounded, shares, usual, sizes, shared)
 
     def _is_counted(self, patients: Integers) -> NDArray[np.bool_]:
-        """A small group leaves out a few patients, by lots that change with any one of them.
+        """A group leaves out a few patients, by lots that change with any one of them.
 
         So two snapshots, or two groups one patient apart, differ in more than that patient.
         """
         distinct, rows = np.unique(patients, return_inverse=True)
-        if self._floor == 1 or not self._floor <= len(distinct) < _SMALL_GROUP * self._floor:
+        if self._floor == 1 or len(distinct) < self._floor:
             return np.full(len(patients), len(distinct) >= self._floor)
         lots = Lots(zlib.crc32(distinct.tobytes(), self._seed))
         return (lots.draw(len(distinct)) >= _LEFT_OUT)[rows]
@@ -96,4 +96,4 @@ class CellChooser:
         least = coarse(counts, self._floor)
         small = least * np.where(counts < self._floor, 0.7, 1.3)
         large = (np.floor(4 * counts / least) + 0.5) * least / 4
-        return np.where(counts < _SMALL_GROUP * self._floor, small, large)
+        return np.where(counts < _SMALL_COUNT * self._floor, small, large)
