@@ -51,9 +51,11 @@ def offer(profile, questions, rate_per_s, seconds, name, fault=None):
 
 def highest_rate(profile, questions):
     rate_per_s = FIRST_RATE_PER_S
-    while offer(profile, questions, STEP * rate_per_s, STEP_S, "climbing").p99_ms <= LIMIT_MS:
+    while offer(profile, questions, rate_per_s, STEP_S, "climbing").p99_ms <= LIMIT_MS:
         rate_per_s *= STEP
-    return rate_per_s
+    if rate_per_s == FIRST_RATE_PER_S:
+        raise SystemExit("even the first rate is too much for this machine: give --highest")
+    return rate_per_s / STEP
 
 
 def main():
