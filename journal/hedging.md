@@ -101,3 +101,19 @@ to every hub.
 - A call to a hub whose probe hangs is held unsent, and a refused connection stands for 50 ms.
 
 The queue's busiest second is now when the hubs return, and 3,000 waiting questions are asked within 2 s.
+
+## A hub lost at 80% of the highest rate
+
+`benchmarks/lost_hub.py --seconds 20 --repeats 1`, in an open epoch on the 32-core VM. Other work kept its load
+average between 48 and 73, so the rates are a small part of what the machine can do. Each cell is one run's p99.
+
+| Nodes | Rate | No fault | Killed | Paused | Unanswered |
+|---|---|---|---|---|---|
+| 40, with 2 paused | 400 | 100 ms | 101 ms | 112 ms | 0 of 24,321 |
+| 10, with 1 paused | 781 | 116 ms | 61 ms | 79 ms | 0 of 46,908 |
+
+Nothing was lost, and none of 600 sampled sets was wrong. The waits measure the machine, since the runs with no
+fault are as slow. They neither meet the 100 ms target nor miss it.
+
+One limit is arithmetic. If the hubs set the highest rate, two of three hold only 67% of it. Losing one at 80%
+then needs five hubs or more.
