@@ -20,8 +20,8 @@ The exchange gained a limit on a page's size. The file gained `secure_delete`, a
 file of every hub. The price is that all of it is in memory, and that tombstones stay. So the text of an answer that was not
 sampled is not kept, which is better for patients anyway.
 
-An erasure was first an ordinary withdrawal. But a correction that a cut-off hub never saved can have a higher version, and
-would bring the text back. So would a request that sat in a paused hub. Making the version leap fixes only the first. An erasure now
+I first meant an erasure to be an ordinary withdrawal. But a correction that a cut-off hub never saved can have a higher version, and
+would bring the text back. So would a request that sat in a paused hub. Making the version leap fixes only the first. An erasure
 has the highest version there is, and so is final.
 
 A map is saved when a majority hold exactly the same, which [an open loop of writes can starve](standing-orders.md). Each hub
@@ -30,7 +30,7 @@ therefore waits for its last change to be saved before it makes more. Draws don'
 ## The sample
 
 No fixed rate suits both 50 answers a day and 26 million. A rate for each hub would favour the callers of quiet hubs. Counting the
-summaries would give the consortium's volume, but takes 90 s for a busy day. Instead each draw goes into the map with its chance,
+summaries would give the consortium's volume, but would take about 90 s for a busy day. Instead each draw goes into the map with its chance,
 and the sum of 1 / chance estimates the volume. That also makes the map the denominator, so summaries needed no new field.
 
 The chance changes slowly, and the figures are not weighted by it. Weights would let one answer from a busy day outvote a
@@ -91,5 +91,5 @@ answers that still await a diagnosis.
 
 `experiments/confirmations/live.py` ran once, on 3 hubs and 7 nodes, on a machine with a load of 45 on 32 cores. One caller's
 confirmation took a median of 46 ms, and 32 callers got 171 a second. Hubs were upgraded from 0.2.0 one at a time, with no alert, and
-refused confirmations until the last. After 1,400 or so usual questions, reworded ones raised `questions_unusual` at the 28th, and
+refused confirmations until the last. After 1,489 usual questions, reworded ones raised `questions_unusual` at the 28th, and
 `coverage_low` at the 35th.
