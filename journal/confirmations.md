@@ -14,7 +14,7 @@ These were weighed, and only the last was built.
 | Beside the audit summaries | Blocks never change, so a text could not be erased. And they wait for no majority. |
 | As standing orders | Nodes pin the orders' mark, and a hub that lacks an order refuses every token. So any ask token could stop a hub that is cut off from the other hubs. A hub of 0.2.0 would also copy the texts, in pages that can pass the frame limit. |
 | A new store and protocol | It would need its own recovery, its own proof and its own backup. |
-| **A second map of orders, which no node pins** | Chosen. The store and the exchange are the same code. |
+| **A second map of orders, which no node pins** | Chosen. The store is the same code, and so is most of the exchange. |
 
 The exchange gained a limit on a page's size. The file gained `secure_delete`, and the test looks for the bytes in every
 file of every hub. The price is that all of it is in memory, and that tombstones stay. So the text of an answer that was not
@@ -24,8 +24,14 @@ I first meant an erasure to be an ordinary withdrawal. But a correction that a c
 would bring the text back. So would a request that sat in a paused hub. Making the version leap fixes only the first. An erasure
 has the highest version there is, and so is final.
 
-A map is saved when a majority hold exactly the same, which [an open loop of writes can starve](standing-orders.md). Each hub
-therefore waits for its last change to be saved before it makes more. Draws don't wait, but they soon become rare.
+Orders are saved when a majority hold exactly the same map, which [an open loop of writes can starve](standing-orders.md). Draws are
+such a loop, and only the nodes' mark needs that equality. So this map counts which of a hub's entries are on each other disk, and
+a replica that starts waits only for what the others held.
+
+I made that change after seeing a median of 4.2 s for confirmations, at 300 questions a second with every sampled answer confirmed at
+once and a hub restarted. The guess was mostly wrong: the median stayed over 2 s. Timing each step showed that every search of
+the summaries forced a write of its own. Sharing those gave 0.6 s. The change was kept for the restarted hub, which was ready after
+4 and 16 s before it, and about 2 s in four runs after. The machine's load was 35 to 65 on 32 cores, so all these are rough.
 
 ## The sample
 
@@ -89,7 +95,7 @@ answers that still await a diagnosis.
 
 ## On a cluster
 
-`experiments/confirmations/live.py` ran once, on 3 hubs and 7 nodes, on a machine with a load of 45 on 32 cores. One caller's
+`experiments/confirmations/live.py` ran once, before the changes to saving above, on 3 hubs and 7 nodes, on a machine with a load of 45 on 32 cores. One caller's
 confirmation took a median of 46 ms, and 32 callers got 171 a second. Hubs were upgraded from 0.2.0 one at a time, with no alert, and
 refused confirmations until the last. After 1,489 usual questions, reworded ones raised `questions_unusual` at the 28th, and
 `coverage_low` at the 35th.

@@ -184,6 +184,8 @@ class OrdersReport(Struct, frozen=True, array_like=True):
     voting: bool
     summary: bytes  # of the orders on the sender's disk
     mark: bytes  # on its disk
+    sent: int = 0  # a place in the sender's log, before which the receiver now has everything
+    stored: int = 0  # the receiver's last such place, up to which all is on the sender's disk
 
 
 class Orders(Message, tag=7):

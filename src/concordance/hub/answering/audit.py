@@ -80,7 +80,7 @@ class Audit:
 
     async def search(self, since_ms: int, until_ms: int, caller: str | None = None) -> AuditPage:
         """The first summaries in that time, of any hub's answers."""
-        await asyncio.shield(self._save())
+        await asyncio.shield(self._save(until_ms))
         try:
             return await asyncio.to_thread(self.summaries.search, since_ms, until_ms, caller)
         except DiskError as error:
@@ -120,10 +120,15 @@ class Audit:
             self._added.clear()
             await asyncio.shield(self._save())
 
-    async def _save(self) -> None:
-        """Packs the new summaries, unless too many blocks wait, and writes the blocks."""
+    async def _save(self, until_ms: int | None = None) -> None:
+        """Packs the new summaries, unless too many blocks wait, and writes the blocks.
+
+        With `until_ms`, it does so only if one is from before then, so that searches share a write.
+        """
         store = self.summaries
         async with self._saving:
+            if until_ms is not None and all(each.time_ms >= until_ms for _, each in self._new):
+                return
             if len(store.unsaved) >= _MAX_UNSAVED_BLOCKS and self.exchange.are_copied(store.counts):
                 store.unsaved, self._packer = (), Packer()  # they are copied back later
             if self._new and len(store.unsaved) < _MAX_UNSAVED_BLOCKS:

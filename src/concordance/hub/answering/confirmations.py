@@ -26,12 +26,12 @@ import msgspec
 
 from concordance.durable import make_folder
 from concordance.epoch.store import DiskError
-from concordance.hub.consensus.orders import OrderExchange
+from concordance.hub.consensus.orders import ConfirmationExchange
 from concordance.hub.consensus.peers import MAJORITY_S, NoMajority, Peers
 from concordance.hub.orders.standing import CONFIRMATIONS_FOLDER, StandingOrders, key_of
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import Candidate, time_of_answer
-from concordance.wire.messages import HIGHEST_VERSION, Confirmations, Order
+from concordance.wire.messages import HIGHEST_VERSION, Order
 
 SAMPLED_A_DAY = 400
 HIGHEST_CHANCE = 0.25
@@ -135,9 +135,8 @@ class ConfirmationStore:
         self._entries = StandingOrders(data_dir / CONFIRMATIONS_FOLDER)
         with suppress(DiskError):  # so that a backup can tell having none from a lost file
             self._entries.write(*self._entries.unwritten())
-        self._exchange = OrderExchange(self._entries, peers, Confirmations)
+        self._exchange = ConfirmationExchange(self._entries, peers)
         self._peers = peers
-        self._unsaved = 0  # the revision of this hub's last change
         self.sample = Sample(self._entries)
 
     @property
@@ -167,9 +166,6 @@ class ConfirmationStore:
 
     async def confirm(self, answer_id: str, confirmation: Confirmation) -> None:
         """Replaces any earlier one. Call `read_majority` first."""
-        # Replicas count a map as saved when they hold the same, so changes go in batches.
-        last = self._unsaved
-        await self._wait(lambda: self._exchange.saved_revision >= last, "nothing was changed")
         key, entries = key_of("confirmed", answer_id), self._entries.entries
         if self.is_erased(answer_id):
             raise HubRefusal("conflict", "this answer's confirmation was erased, which is final")
@@ -186,11 +182,10 @@ class ConfirmationStore:
 
     async def _save(self) -> list[str]:
         """Waits until all that this hub holds is saved. Returns the hubs that may yet lack it."""
-        exchange = self._exchange
-        revision = self._unsaved = self.sample.revision
-        await self._wait(lambda: exchange.saved_revision >= revision, "it may still take effect")
+        exchange, revision = self._exchange, self.sample.revision
+        await self._wait(lambda: exchange.is_stored(revision), "it may still take effect")
         # The other hubs in reach are awaited too, so that an erasure is complete when it returns.
-        lacking = partial(exchange.lacking, self._entries.mark)
+        lacking = partial(exchange.lacking, revision)
         await self._entries.changes.until(
             lambda: not any(map(self._peers.is_connected, lacking())), _SHORT_WAIT_S
         )

@@ -19,14 +19,15 @@ waits for it when recovering, so it can't tell what is saved, and takes marks on
 
 import asyncio
 import logging
+from collections import deque
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from concordance.epoch.store import DiskError
 from concordance.hub.consensus.peers import Peers
 from concordance.hub.orders.standing import StandingOrders, Values
 from concordance.wire.channel import Channel
-from concordance.wire.messages import Order, Orders, OrdersReport
+from concordance.wire.messages import Confirmations, Order, Orders, OrdersReport
 
 log = logging.getLogger(__name__)
 
@@ -45,14 +46,18 @@ class _ReplicaLink:
     sent: int = 0  # a place in this replica's log, before which the other has everything
     pages: int = 0
     answered: int = 0  # the highest round that the other has answered as a voter
+    had_all: int | None = None  # the revision at which this hub first held all that the other did
+    stored: int = 0  # a place in the other's log, before which everything is on this disk
+    # Later such places, each with the revision that this disk must reach first.
+    unstored: deque[tuple[int, int]] = field(default_factory=deque)
 
 
 class OrderExchange:
     """The only writer of a running hub's orders. Wait on the orders' `changes` for its news."""
 
-    def __init__(self, orders: StandingOrders, peers: Peers, kind: type[Orders] = Orders) -> None:
-        """`kind` is the message that carries this map. Confirmations are a second one."""
-        self._kind = kind
+    _kind: type[Orders] = Orders  # the message that carries this map
+
+    def __init__(self, orders: StandingOrders, peers: Peers) -> None:
         self.is_recovered = False
         self.saved_revision = -1  # the orders before this place in the log are saved
         self.disk_error: DiskError | None = None
@@ -99,15 +104,6 @@ class OrderExchange:
         """Whether every linked replica that has reported holds at least this mark."""
         reports = self._reports()
         return all(reports[name].mark >= mark for name in self._peers.linked() if name in reports)
-
-    def lacking(self, mark: bytes) -> list[str]:
-        """The other hubs that aren't known to have this mark on disk."""
-        links = (
-            (name, self._links.get(name)) for name in self._peers.names + self._peers.answering
-        )
-        return [
-            name for name, link in links if not (link and link.theirs and link.theirs.mark >= mark)
-        ]
 
     def apply(self, values: Values) -> int:
         """Put orders in force here, above any known. Returns the revision that includes them."""
@@ -159,13 +155,18 @@ class OrderExchange:
             link.sent = len(orders.log)
         if is_same or report.complete:
             orders.raise_mark(report.mark)
+            link.had_all = len(orders.log) if link.had_all is None else link.had_all
             link.answered = max(link.answered, report.heard if report.voting else 0)
+        if report.sent > (link.theirs.sent if link.theirs else 0):
+            link.unstored.append((report.sent, len(orders.log)))
         link.theirs = report
 
     def _send(self, link: _ReplicaLink) -> None:
         """Send the next page once the last was taken, and a report whenever it changes."""
         theirs, on_disk = link.theirs, self._orders.on_disk
         page = self._next_page(link) if theirs and theirs.pages_heard == link.pages else {}
+        while link.unstored and link.unstored[0][1] <= on_disk.revision:
+            link.stored, _ = link.unstored.popleft()
         report = OrdersReport(
             round=self._round,
             heard=theirs.round if theirs else 0,
@@ -175,6 +176,8 @@ class OrderExchange:
             voting=self.is_recovered,
             summary=on_disk.summary,
             mark=on_disk.mark,
+            sent=link.sent,
+            stored=link.stored,
         )
         if report != link.ours:
             link.ours = report
@@ -193,7 +196,7 @@ class OrderExchange:
         if not self._peers.is_replica:
             return
         orders, on_disk = self._orders, self._orders.on_disk
-        if not self.is_recovered and on_disk == orders.holdings and not self.unmatched():
+        if not self.is_recovered and self._has_recovered():
             self.is_recovered = True
             orders.changes.notify()
         if self.saved_revision < on_disk.revision and self._has_majority(
@@ -202,6 +205,9 @@ class OrderExchange:
             self.saved_revision = on_disk.revision
             orders.raise_mark(on_disk.summary)
             orders.changes.notify()
+
+    def _has_recovered(self) -> bool:
+        return self._orders.on_disk == self._orders.holdings and not self.unmatched()
 
     async def _keep_on_disk(self) -> None:
         orders = self._orders
@@ -230,3 +236,34 @@ class OrderExchange:
     def _has_majority(self, holds: Callable[[OrdersReport], bool], holds_here: bool) -> bool:
         others = sum(report.voting and holds(report) for report in self._reports().values())
         return others + (self.is_recovered and holds_here) >= self._peers.majority
+
+
+class ConfirmationExchange(OrderExchange):
+    """For a map that never stops changing, so that replicas may never hold exactly the same.
+
+    No node pins it, and so it needs no mark. An entry is *stored* once its writer's disk has it,
+    and a majority of voters have. A replica that starts votes once its disk has all that each other
+    has held since then. That includes every entry that was stored with the help of its old vote.
+    """
+
+    _kind = Confirmations
+
+    def is_stored(self, revision: int) -> bool:
+        """Whether a majority of voters, and this disk, have all of this log before that place."""
+        is_here = self._orders.on_disk.revision >= revision
+        return is_here and self._has_majority(lambda report: report.stored >= revision, True)
+
+    def lacking(self, revision: int) -> list[str]:
+        """The other hubs whose disks aren't known to have all of this log before that place."""
+        stored = {name: link.theirs.stored for name, link in self._links.items() if link.theirs}
+        hubs = self._peers.names + self._peers.answering
+        return [name for name in hubs if stored.get(name, 0) < revision]
+
+    def unmatched(self) -> list[str]:
+        """The replicas that may have held, since this one started, what its disk lacks."""
+        revision = self._orders.on_disk.revision
+        had_all = {name: link.had_all for name, link in self._links.items()}
+        return [n for n in self._peers.names if (at := had_all.get(n)) is None or at > revision]
+
+    def _has_recovered(self) -> bool:
+        return not self.unmatched()

@@ -1,0 +1,130 @@
+"""Saving confirmations while every hub keeps drawing answers, on a simulated clock and network."""
+
+import asyncio
+import random
+from itertools import count
+from unittest import mock
+
+import pytest
+
+from concordance.epoch.store import DiskError
+from concordance.hub.answering.confirmations import Confirmation, ConfirmationStore, Sample
+from concordance.hub.consensus.peers import Peers
+from concordance.hub.orders.standing import CONFIRMATIONS_FOLDER, StandingOrders
+from concordance.hub.refusal import HubRefusal
+from concordance.wire.api import MAX_QUESTION_CHARACTERS, Candidate
+from concordance.wire.frames import frames_of
+from concordance.wire.messages import MAX_HUB_FRAME_BYTES
+from tests.epoch.actors import change_disk
+from tests.epoch.builders import make_consortium
+from tests.epoch.clock import SimulatedLoop
+from tests.hub.test_audit_summaries import Link
+
+GOUT = Confirmation("ward", Candidate("gout"), True, "a swollen toe", False)
+NUMBERS = count(1)
+
+
+class Hub:
+    def __init__(self, name, folder):
+        self.name, self.folder, self.is_linked = name, folder / name, True
+
+    def start(self):
+        self.peers = Peers(self.name, make_consortium(3)[0])
+        self.store = ConfirmationStore(self.folder, self.peers)
+        self.tasks = [asyncio.create_task(each) for each in (self.store.run(), self._draw())]
+
+    async def _draw(self):
+        """Faster than a disk writes, so that no two replicas ever hold the same."""
+        for _ in range(300):
+            self.store.sample.draw(f"{self.name}-1-{next(NUMBERS):x}", "", 1)
+            await asyncio.sleep(0.0003)
+
+    async def confirm(self, answer_id, confirmation=GOUT):
+        await self.store.read_majority()
+        await self.store.confirm(answer_id, confirmation)
+
+    def has_on_disk(self, answer_id):
+        return bool(
+            Sample(StandingOrders(self.folder / CONFIRMATIONS_FOLDER)).confirmation(answer_id)
+        )
+
+    def fill_disk(self):
+        self.store._entries.write = mock.Mock(side_effect=DiskError("the disk is full"))
+
+
+class End(Link):
+    """The exchange takes a message only from the channel that it sends on."""
+
+    def send(self, message):
+        assert len(frames_of([message], MAX_HUB_FRAME_BYTES)) <= MAX_HUB_FRAME_BYTES
+        if self.responsive:
+            asyncio.get_running_loop().call_later(0.001, self.peers.received, self.far, [message])
+
+
+def link(first, second):
+    near, far = End(first, second), End(second, first)
+    near.far, far.far = far, near
+    first.peers.opened(near)
+    second.peers.opened(far)
+
+
+def run(folder, seed, story):
+    async def main():
+        hubs = [Hub(each.name, folder) for each in make_consortium(3)[0].hubs]
+        for hub in hubs:
+            hub.start()
+        for at in range(3):
+            link(hubs[at - 1], hubs[at])
+        await story(*hubs)
+
+    with asyncio.Runner(loop_factory=lambda: SimulatedLoop(random.Random(seed))) as runner:
+        runner.run(main())
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_it_is_acknowledged_while_the_draws_go_on(tmp_path, seed):
+    async def story(a, b, c):
+        await a.confirm("first")
+        assert not a.tasks[1].done()
+        assert a.has_on_disk("first") and b.has_on_disk("first") and c.has_on_disk("first")
+
+    run(tmp_path, seed, story)
+
+
+def test_it_is_not_acknowledged_while_a_majority_hold_it_only_in_memory(tmp_path):
+    async def story(a, b, c):
+        await asyncio.sleep(1)
+        c.fill_disk()
+        await a.confirm("first")
+        assert await a.store.erase("first") == [c.name]
+        b.fill_disk()
+        with pytest.raises(HubRefusal, match="may still take effect"):
+            await a.confirm("second")
+        assert b.store.sample.confirmation("second") == GOUT
+
+    run(tmp_path, 0, story)
+
+
+def test_a_wiped_replica_votes_only_once_it_has_back_what_it_vouched_for(tmp_path):
+    longest = Confirmation("ward", Candidate("gout"), True, "\1" * MAX_QUESTION_CHARACTERS, False)
+
+    async def story(a, b, c):
+        await asyncio.sleep(1)
+        c.is_linked = False
+        for number in range(40):  # more than fits a frame
+            await a.confirm(f"answer-{number}", longest)
+        for task in b.tasks:
+            task.cancel()
+        await asyncio.sleep(1)
+        change_disk(b.folder, True, None)
+        b.start()
+        c.is_linked = True
+        link(b, c)
+        with pytest.raises(HubRefusal, match="nothing was changed"):
+            await b.confirm("other")
+        assert a.name in b.store.problem
+        link(a, b)
+        await b.store._entries.changes.until(lambda: not b.store.problem)
+        assert b.has_on_disk("answer-39")
+
+    run(tmp_path, 0, story)
