@@ -95,7 +95,7 @@ answers that still await a diagnosis.
 
 ## On a cluster
 
-`experiments/confirmations/live.py` ran once, before the changes to saving above, on 3 hubs and 7 nodes, on a machine with a load of 45 on 32 cores. One caller's
-confirmation took a median of 46 ms, and 32 callers got 171 a second. Hubs were upgraded from 0.2.0 one at a time, with no alert, and
-refused confirmations until the last. After 1,489 usual questions, reworded ones raised `questions_unusual` at the 28th, and
-`coverage_low` at the 35th.
+`experiments/confirmations/live.py` ran on 3 hubs and 7 nodes, on a machine with a load of 59 on 32 cores. One caller's confirmation
+took a median of 35 ms, and 32 callers got 276 a second. Hubs were upgraded from 0.2.0 one at a time, with no alert, and refused
+confirmations until the last. After 1,489 usual questions, reworded ones raised `coverage_low` at the 22nd, which ends the run. In an
+earlier run that took 35, and `questions_unusual` rose at the 28th, since each of the three hubs needs 10.
