@@ -6,6 +6,7 @@ from contextlib import contextmanager
 from unittest.mock import patch
 from urllib.parse import parse_qsl, urlencode, urlsplit
 from urllib.request import urlopen
+from uuid import uuid4
 
 import flask
 import oidc_provider_mock
@@ -27,7 +28,7 @@ def serving(app, tls=None):
 @contextmanager
 def provider():
     """Gives its URL. The hooks add what a page needs: a client with no secret, PKCE and CORS."""
-    app, challenges = oidc_provider_mock.app(), []
+    app, challenges = oidc_provider_mock.app(require_nonce=True), []
 
     @app.before_request
     def check_pkce():
@@ -52,7 +53,7 @@ def provider():
 def sign_on(url, person, client_id="concordance"):
     """The person's ID token, by the authorization code flow."""
     client = {"client_id": client_id, "redirect_uri": f"{url}/"}
-    query = urlencode({**client, "response_type": "code", "scope": "openid email"})
+    query = urlencode({**client, "response_type": "code", "scope": "openid", "nonce": uuid4()})
     with urlopen(f"{url}/oauth2/authorize?{query}", urlencode({"sub": person}).encode()) as back:
         code = dict(parse_qsl(urlsplit(back.url).query))["code"]
     form = urlencode({**client, "grant_type": "authorization_code", "code": code})

@@ -74,7 +74,7 @@ def test_audit_names_clinicians_and_only_they_confirm_their_answers(cluster, cli
     listed = run(cluster, "audit", "--caller", "north/Zoë O'Neil@north", "--until", today).stdout
     assert f"  north/Zoë O'Neil@north  {answer.answer_id}  " in listed
     assert listed.endswith("\n1 answer\n")
-    exported = json.loads(run(cluster, "audit", "--caller", "north/", "--json").stdout)["answers"]
+    exported = json.loads(run(cluster, "audit", "--caller", "north", "--json").stdout)["answers"]
     assert {each["caller"] for each in exported} >= {"north/Zoë O'Neil@north", "north/bob"}
     assert "downloads '/v1/audit?since_ms=0" in logs(cluster)
 

@@ -62,6 +62,14 @@ def test_a_code_from_a_sign_on_that_this_tab_did_not_begin_is_not_sent(page, clu
     assert not [url for url in sent if url.endswith("/token")]
 
 
+def test_a_token_for_another_nonce_is_not_used(page, cluster):
+    leave_for_provider(page, cluster)
+    page.goto(page.url.replace("nonce=", "nonce=x"))
+    page.locator("input[name=sub]").fill("ann")
+    page.get_by_role("button", name="Authorize").click()
+    expect(page.locator("#token-problem")).to_contain_text("did not finish")
+
+
 def test_an_idle_page_signs_out_and_forgets_the_question(page, cluster):
     page.clock.install()
     page.goto(f"{cluster.urls['hub-0']}/#token={cluster.token}")

@@ -21,9 +21,7 @@ _WHEN = "such as 2027-01-31 or 2027-01-31T14:30; in UTC, unless it has an offset
 def audit(
     caller: Annotated[
         str | None,
-        typer.Option(
-            metavar="NAME", help="A token, a clinician as ISSUER/PERSON, or all of ISSUER/."
-        ),
+        typer.Option(metavar="NAME", help="A token, an issuer, or ISSUER/PERSON."),
     ] = None,
     since: Annotated[str | None, typer.Option(metavar="DATE", help=f"The start, {_WHEN}.")] = None,
     until: Annotated[

@@ -78,5 +78,7 @@ def bar(
     """Refuse all of one clinician's tokens, present and future."""
     from concordance.client.blocking import Client
 
+    if "/" not in clinician:
+        raise ConcordanceError("name the clinician as `audit` does, such as north/ann")
     with Client.from_profile(profile) as client:
         say_orders([client.bar(clinician, lift=lift)])

@@ -141,7 +141,7 @@ class SummaryStore:
                 if items >= _PAGE_ITEMS and time_ms > last_ms:
                     return AuditPage(found, time_ms)
                 items, last_ms = items + 1, time_ms
-                if caller in (None, summary.caller, account_of(summary.caller)):
+                if caller in (None, summary.caller, account_of(summary.caller).removesuffix("/")):
                     found.append(summary.named(names(block.volume)))
                     items += len(summary.answers) + len(summary.not_excluded or ())
         return AuditPage(found, None)

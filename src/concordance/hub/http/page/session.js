@@ -6,9 +6,10 @@ const IDLE_MS = 15 * 60_000;
 const IDLE_CHECK_MS = 5_000;
 
 const issuers = JSON.parse(document.querySelector("meta[name=issuers]").content);
-const base64url = (bytes) =>
-  btoa(String.fromCharCode(...new Uint8Array(bytes))).replace(/[+/=]/g, (each) => SAFE[each]);
-const SAFE = { "+": "-", "/": "_", "=": "" };
+const SWAPPED = { "+": "-", "/": "_", "=": "", "-": "+", _: "/" };
+const swap = (text) => text.replace(/[-+/=_]/g, (each) => SWAPPED[each]); // to base64url, or back
+const base64url = (bytes) => swap(btoa(String.fromCharCode(...new Uint8Array(bytes))));
+const claimsOf = (token) => JSON.parse(atob(swap(token.split(".")[1])));
 const random = () => base64url(crypto.getRandomValues(new Uint8Array(32)));
 // Each issuer has an address of its own, so that one can't have another's code sent to it.
 const returnUrl = (name) => `${location.origin}${location.pathname}?issuer=${name}`;
@@ -20,8 +21,8 @@ export function offerIssuers() {
 }
 
 async function leaveFor([name, clientId, , authorizeUrl]) {
-  const [state, verifier, target] = [random(), random(), new URL(authorizeUrl)];
-  sessionStorage.setItem("signing-on", JSON.stringify({ name, state, verifier }));
+  const [state, nonce, verifier, target] = [random(), random(), random(), new URL(authorizeUrl)];
+  sessionStorage.setItem("signing-on", JSON.stringify({ name, state, nonce, verifier }));
   const digest = await crypto.subtle.digest("SHA-256", new TextEncoder().encode(verifier));
   const query = {
     response_type: "code",
@@ -29,6 +30,7 @@ async function leaveFor([name, clientId, , authorizeUrl]) {
     redirect_uri: returnUrl(name),
     scope: "openid profile email",
     state,
+    nonce,
     code_challenge: base64url(digest),
     code_challenge_method: "S256",
     prompt: "login", // on a shared computer, the provider may still know the last clinician
@@ -53,6 +55,7 @@ export async function tokenFor(reply) {
   });
   return fetch(tokenUrl, { method: "POST", body, signal: AbortSignal.timeout(10_000) })
     .then(async (response) => (await response.json()).id_token)
+    .then((token) => (claimsOf(token).nonce === began.nonce ? token : null))
     .catch(() => null);
 }
 
