@@ -44,6 +44,11 @@ I had suspected the freeing of large buffers, the replays and the switch itself.
 took one turn of 12–14 ms, and the switch never showed. An automatic muting still checks its proposal on up to 1,024
 sets in a thread.
 
+Afterwards, through two calibrations and two mutings on 4,000 questions, the longest turn that I saw once the links were up
+took 21 ms. The machine was never quiet enough to show what callers gain: with no calibration at all, the p99 at 300 a
+second was 114–233 ms. In the one run whose traffic met builds, it was 164 ms as usual and 273 ms beside mutings, on 14 cores
+that were already short.
+
 ## Getting the table back
 
 | Option | Outcome |
@@ -88,7 +93,7 @@ The choice of cap was the suspect, and is a twentieth of the work.
 
 The fill found each cutoff by halving a range of *votes*, which are capped support scaled up to about 1,024. At a cap of
 an eighth, the last three halvings could tell nothing. It now counts in capped support, and scales only what it stores.
-The checksums stayed the same. A smaller cap should gain more.
+The checksums stayed the same. The machine's load varied, so part of that gain may be chance.
 
 A floor is whatever its proof reaches within a fixed count of work. So no step can be skipped or reordered without
 changing the sets of stored epochs, and only the time for each step is free. I rewrote the proof with a question in each
@@ -116,6 +121,9 @@ of one second costs a node few of its scores, and each lost score makes sets lar
 I worked through a limit on open questions in its place, which would hurry only while every node replies. It fails for
 the case that matters: a hub soon stops asking a stalled node, so its questions close at once and the limit never binds.
 An operator whose nodes are steady can pass `--rate`.
+
+The least busy run, at a load of 33–54 on 32 cores, took 19.2 s for 4,000 questions. Asking took 11.6 s, choosing the cap
+and saving 1.2, and the three builds 4.5. Two mutings then took 4.1 and 4.4 s.
 
 ## A liar that sets the pace
 
