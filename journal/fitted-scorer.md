@@ -2,8 +2,8 @@
 
 **Decision:** with a catalogue, a hospital of 1,000 patients or more fits a sparse logistic model, and blends it with its
 profiles on held-out patients. Lists keep to profiles, in which no word is now worth much less than naive Bayes makes it.
-The privacy rules cost about a third in set size at 50,000 notes, and about a seventh at a million, so **the targets
-of 20 and 7 are probably missed**. One attack still does better than it did against profiles.
+Beside the prototype, it loses about 40% in set size at 50,000 notes, and up to 30% in one hospital of a million, so **the
+targets of 20 and 7 are probably missed**. One attack still does better than it did against profiles.
 
 ## The problem
 
@@ -39,15 +39,19 @@ I expected to need the profiles' test for coincidences, which costs half as much
 the same job: it is jobs and drugs that leak, and they mark out nothing. Leaving patients out was turned down for profiles, since it could lose a
 condition with exactly 5. Here the floor is counted first, and only words are counted without them.
 
-Two attacks that choose the catalogue then broke it: see [fitted-snoopers.md](fitted-snoopers.md). A villager's diagnosis showed in the weight of
-the village's postcode, 63% of the time, because his note was a negative example for the village. Rounding can't help, as the descent is the leak.
+Two attacks that choose the catalogue then broke it. A villager's diagnosis showed in the weight of
+the village's postcode, 63% of the time, because his note was a negative example for the village. Rounding can't help, as the descent is the leak. With the mask below it is 18%.
+Two clubs that differ by one member still give that member away 33% of the time, or 35% for clubs of 50, where profiles give 27% and 32%.
 
 | With the fault mended | 10 hospitals of 50,000 | One of 1.3 million |
 |---|---|---|
 | The prototype | 16.4 | 8.0 |
 | Rounding, leaving out, and usual shares from the whole hospital | 20.8 | 8.5, with corrections to every cell |
-| **... and a scrap keeps only what 3 of its name's patients share** | FINAL50 | FINAL2M |
+| **... and a scrap keeps only what 3 of its name's patients share** | 22.1; 23.2 once every group was thinned | 9.1; see below |
 | ... but nobody is left out | 20.9 | |
+
+The prototype's two figures come from rounded support, and the others from unrounded weights. With rounded support, the final scorer gets 10.5 for
+the large hospital, and is right first 62.6% of the time to the prototype's 64.1%. Its snoopers get 26.6 / 31.9.
 
 Hiding such features only from the gradient was worse than hiding them from the whole step, at 26.9 against 25.6. The mask makes scraps cleaner
 than questions. Putting random usual features in place of the hidden ones might win that back, and was not tried.
@@ -77,6 +81,9 @@ same features, which shows a snooper no new count. Cells are the rule's mean set
 | ... with no test for coincidences | 5.2 | 24.9 | 16.2 | 6.7 | 5.0 | 2.7 | 1.4 |
 | ... by a blend for each workload | 4.8 | 24.8 | 15.7 | 6.5 | 5.9 | 2.5 | 1.6 |
 | **Each word gets the larger of its two weights** | 4.8 | 24.6 | 16.2 | 5.6 | 8.1 | 5.4 | |
+
+On three kinds of text that were kept out of tuning, lists then came out 10–17% *larger* than before, in one draw. I did not find whether this change or the
+next section's caused that.
 
 A sum counts the evidence twice where profiles already work. The larger of the two changes only diffuse profiles, which normalising had flattened, and costs a
 question nothing. The last three cells of that row had a cost of 0.8 on the prior, where 0.7 was chosen. Keeping 1,000 features and not 384 took Presentations to 3.8, but makes
