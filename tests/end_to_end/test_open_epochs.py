@@ -169,3 +169,32 @@ def test_a_catalogue_or_a_default_list_stays_until_another_is_given(make_cluster
     assert calibrated(files["named"]) == whole
     assert "--own-lists" in calibrated(files["listed"], check=False)
     assert calibrated(files["listed"], "--own-lists") == (0, 0)
+
+
+def test_stored_cases_are_listed_removed_exported_and_mapped(make_cluster, tmp_path):
+    cluster = make_cluster(hubs=1)
+    catalogue = read_catalogue(cluster.workload / "catalogue.jsonl")
+    calibrate(cluster, 400, catalogue=catalogue)
+
+    def run(*arguments):
+        return concordance(*arguments, "--profile", cluster.profile, cwd=tmp_path).stdout
+
+    def stored():
+        return json.loads(run("cases", "list", "--json"))["cases"]
+
+    gone, *others = stored()
+    run("cases", "remove", gone["id"])
+    run("cases", "export", "--out", "cases.jsonl")
+    with (tmp_path / "cases.jsonl").open("a") as file:
+        file.write('{"question": "swollen all over", "answer": "dropsy", "occurrence": 1}\n')
+    assert json.loads(run("calibrate", "cases.jsonl", "--json"))["lacking"] == 1
+    assert stored() == others
+    assert "lacks the answers of 1 more" in run("evaluate", "cases.jsonl")
+
+    old = others[0]["case"]["answer"]
+    edition = [{"text": e.text, "id": e.id} for e in catalogue if old not in (e.id, e.text)]
+    (tmp_path / "new.jsonl").write_text("\n".join(map(json.dumps, edition)))
+    (tmp_path / "map.csv").write_text(f'old,new\n"{old}","{edition[0]["text"]}"\n')
+    run("calibrate", "--catalogue", "new.jsonl", "--map", "map.csv", "--force")
+    assert len(mapped := stored()) == len(others)
+    assert mapped[0]["case"]["answer"] in edition[0].values()

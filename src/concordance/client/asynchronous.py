@@ -175,6 +175,11 @@ class AsyncClient:
         """The text of every question that the epoch was calibrated on."""
         return await self._read(f"/v1/epochs/{epoch}/questions", self._admin_token, list[str])
 
+    async def cases(self, epoch: int) -> list[api.StoredCase]:
+        """The labelled cases that the epoch was calibrated on."""
+        path = f"/v1/epochs/{epoch}/cases"
+        return await self._read(path, self._admin_token, list[api.StoredCase])
+
     async def calibrate(
         self,
         request: api.CalibrationRequest,

@@ -141,6 +141,7 @@ class Client:
     catalogue = _blocking(AsyncClient.catalogue)
     epoch = _blocking(AsyncClient.epoch)
     calibration_questions = _blocking(AsyncClient.calibration_questions)
+    cases = _blocking(AsyncClient.cases)
     calibrate = _blocking(AsyncClient.calibrate)
     quarantine = _blocking(AsyncClient.quarantine)
     mute = _blocking(AsyncClient.mute)

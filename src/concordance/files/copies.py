@@ -20,9 +20,16 @@ _CASES_IN_A_COPIED_FILE = 5
 Case = tuple[str, str]  # a question and its answer
 
 
-def originals(cases: Sequence[Case]) -> list[int]:
-    """For each case, its own index or, if it is a copy, that of the first case like it."""
+def originals(cases: Sequence[Case], occurrences: Sequence[int | None] = ()) -> list[int]:
+    """For each case, its own index or, if it is a copy, that of the first case like it.
+
+    An export numbers the patients whose cases read alike, and then nothing has to be estimated.
+    """
     cases = _folded(cases)
+    if occurrences and all(occurrences):
+        firsts: dict[object, int] = {}
+        numbered = zip(cases, occurrences, strict=True)
+        return [firsts.setdefault(each, index) for index, each in enumerate(numbered)]
     left = _patients(Counter(cases))
     first: dict[Case, int] = {}
     indices = []

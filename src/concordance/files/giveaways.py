@@ -6,7 +6,7 @@ them hides that.
 
 import re
 from collections.abc import Sequence
-from functools import cache
+from functools import cache, partial
 
 import Stemmer  # type: ignore[import-not-found]
 
@@ -36,22 +36,25 @@ def objection_to_giveaways(
 
 def giveaways(cases: Sequence[tuple[str, str]], catalogue: Catalogue | None) -> int:
     """How many cases hold all the words of their answer's text, id or a synonym, beyond chance."""
-    stem = Stemmer.Stemmer("english").stemWords
-
-    def words(text: str) -> set[str]:
-        return set(stem([each for each in _WORD.findall(fold(text)) if each not in _NOT_WRITTEN]))
-
-    @cache
-    def names_of(answer: str) -> list[set[str]]:
-        names = [answer]
-        if catalogue and (place := catalogue.place_of(answer)) is not None:
-            condition = catalogue.conditions[place]
-            names = [condition.text, condition.id or "", *condition.synonyms]
-        return [found for name in names if (found := words(_REMARK.sub(" ", name)))]
-
+    names = cache(partial(names_of, catalogue=catalogue))
     count, half = 0, len(cases) // 2
     for (question, answer), (_, other) in zip(cases, [*cases[half:], *cases[:half]], strict=True):
-        said, own, by_chance = words(question), names_of(answer), names_of(other)
+        said, own, by_chance = words_of(question), names(answer), names(other)
         count += any(map(said.issuperset, own))
         count -= by_chance != own and any(map(said.issuperset, by_chance))
     return count
+
+
+def words_of(text: str) -> set[str]:
+    """The stems of the words that a name is told by."""
+    words = [each for each in _WORD.findall(fold(text)) if each not in _NOT_WRITTEN]
+    return set(Stemmer.Stemmer("english", 0).stemWords(words))
+
+
+def names_of(answer: str, catalogue: Catalogue | None) -> list[set[str]]:
+    """The words of the answer's text, id and synonyms."""
+    names = [answer]
+    if catalogue and (place := catalogue.place_of(answer)) is not None:
+        condition = catalogue.conditions[place]
+        names = [condition.text, condition.id or "", *condition.synonyms]
+    return [found for name in names if (found := words_of(_REMARK.sub(" ", name)))]

@@ -9,6 +9,7 @@ from pathlib import Path
 
 import msgspec
 
+from concordance.errors import ConcordanceError
 from concordance.files.catalogue import read_conditions
 from concordance.files.copies import originals
 from concordance.files.rows import NULLS, CsvRows, is_json, json_objects, split_cell
@@ -29,6 +30,10 @@ _BLANKS = NULLS - {"None"}  # which may be a real answer
 _fold = lru_cache(1 << 16)(fold)  # the same candidates come in row after row
 
 
+class WrongCatalogue(ConcordanceError):
+    """It lacks the answers of most of the cases."""
+
+
 @dataclass(frozen=True)
 class QuestionFile:
     """The labelled questions of one file."""
@@ -36,6 +41,7 @@ class QuestionFile:
     questions: list[LabelledQuestion]  # one for each patient, in the file's order
     repeats: int  # the copies that were left out
     rows: list[int]  # for each row of the file, copies too: its index in `questions`
+    lacking: int = 0  # the cases that were left out, since the catalogue lacks their answers
 
 
 class _Row(msgspec.Struct):
@@ -43,6 +49,7 @@ class _Row(msgspec.Struct):
     answer: str | int
     candidates: list[str] | None = None
     group: str | int | None = None
+    occurrence: int | None = None
 
 
 def read_questions(
@@ -51,13 +58,14 @@ def read_questions(
     catalogue: Catalogue | None = None,
     *,
     skips_identifying: bool = False,
+    keeps_lacking: bool = False,
 ) -> QuestionFile:
     """Reads JSON Lines or CSV. Each row is a patient, unless it is a copy of another.
 
     With a catalogue, an answer is one of its ids or texts, and comes back as the text. Otherwise
     it is among the row's candidates or, if there are none, the default ones. None stands for a
     default list or a catalogue that only the hub knows. A case that identifies a patient is an
-    error, unless it is to be skipped.
+    error, unless it is to be skipped. So is an answer that the catalogue lacks, unless it is kept.
     """
     text = read_text(path)
     defaults = (
@@ -70,7 +78,7 @@ def read_questions(
         json_objects(path, text, _Row) if is_json(path, text) else _csv_rows(path, text)
     ):
         try:
-            question = _checked(row, defaults, catalogue)
+            question = _checked(row, defaults, catalogue, keeps_lacking)
         except ValueError as error:
             raise error_at(path, line, error) from None
         if question.group:  # "Rare" and "rare" are one group, spelt as it first was
@@ -85,8 +93,27 @@ def read_questions(
         raise UnreadableFile(f"{path}: the file holds no questions")
     indices: dict[int, int] = {}
     cases = [(each.question, each.answer) for each in questions]
-    rows = [indices.setdefault(original, len(indices)) for original in originals(cases)]
+    found = originals(cases, [each.occurrence for each in questions])
+    rows = [indices.setdefault(original, len(indices)) for original in found]
     return QuestionFile([questions[at] for at in indices], len(rows) - len(indices), rows)
+
+
+def in_catalogue(
+    labelled: Sequence[LabelledQuestion], catalogue: Catalogue | None, noun: str = "question"
+) -> tuple[list[LabelledQuestion], list[str]]:
+    """The cases whose answers it has, and the others' answers, which must not be most."""
+    lacking = {
+        number: each.answer
+        for number, each in enumerate(labelled, 1)
+        if catalogue and catalogue.place_of(each.answer) is None
+    }
+    if 2 * len(lacking) > len(labelled):
+        number, answer = min(lacking.items())
+        raise WrongCatalogue(
+            f"the answer to {noun} {number}, {answer[:80]!r}, is no id or text in the catalogue, "
+            f"which lacks the answers of {len(lacking):,} of those {len(labelled):,} cases"
+        )
+    return [each for at, each in enumerate(labelled, 1) if at not in lacking], [*lacking.values()]
 
 
 def read_candidates(path: Path) -> list[str]:
@@ -95,6 +122,29 @@ def read_candidates(path: Path) -> list[str]:
         return list(_by_folded([condition.text for condition in read_conditions(path)]).values())
     except ValueError as error:
         raise UnreadableFile(f"{path}: {error}") from None
+
+
+def read_successors(path: Path) -> dict[str, str]:
+    """A table of `old` conditions and the `new` ones that take their place."""
+    table = CsvRows(path, io.StringIO(read_text(path)), [("old", "new")])
+    table.check_distinct("old", "new")
+    successors: dict[str, str] = {}
+    for line, cells in table:
+        old, new = (cells[table.names.index(name)].strip() for name in ("old", "new"))
+        if not (old and new):
+            raise error_at(path, line, "a row needs both an old and a new condition")
+        if successors.setdefault(fold(old), new) != new:
+            cause = f"{old[:80]!r} has two successors; export its cases, and label each again"
+            raise error_at(path, line, cause)
+    return successors
+
+
+def check_new_file(path: Path) -> None:
+    """A file of cases may have been reviewed, so none is ever replaced."""
+    if path.exists():
+        raise ConcordanceError(f"{path} exists; name a new file")
+    if not path.parent.is_dir():
+        raise ConcordanceError(f"{path.parent}: no such folder")
 
 
 def _identifying_error(path: Path, kinds_by_line: dict[int, list[str]]) -> UnreadableFile:
@@ -106,7 +156,7 @@ def _identifying_error(path: Path, kinds_by_line: dict[int, list[str]]) -> Unrea
 
 
 def _checked(
-    row: _Row, defaults: dict[str, str] | None, catalogue: Catalogue | None
+    row: _Row, defaults: dict[str, str] | None, catalogue: Catalogue | None, keeps_lacking: bool
 ) -> LabelledQuestion:
     question, answer = row.question.strip(), str(row.answer).strip()
     if not question or not answer:
@@ -117,9 +167,10 @@ def _checked(
         raise ValueError(f"the answer is over {MAX_CANDIDATE_CHARACTERS:,} characters")
     own = _by_folded(row.candidates) if row.candidates else None
     if catalogue is not None:
-        if (place := catalogue.place_of(answer)) is None:
+        if (place := catalogue.place_of(answer)) is not None:
+            answer = catalogue.texts[place]
+        elif not keeps_lacking:
             raise ValueError(f"the answer {answer[:80]!r} is no id or text in the catalogue")
-        answer = catalogue.texts[place]
     elif (listed := own or defaults) is not None:
         if not listed:
             raise ValueError("the question has no candidates, and there is no default list")
@@ -129,7 +180,8 @@ def _checked(
         answer = listed[_fold(answer)]
     group = "" if row.group is None else str(row.group).strip()
     candidates = list(own.values()) if own else None
-    return LabelledQuestion(question, answer, candidates, None if group in _BLANKS else group)
+    named = None if group in _BLANKS else group
+    return LabelledQuestion(question, answer, candidates, named, row.occurrence)
 
 
 def _by_folded(texts: list[str]) -> dict[str, str]:

@@ -8,23 +8,31 @@ from msgspec import structs
 from concordance.client.blocking import Client
 from concordance.errors import ConcordanceError
 from concordance.files.giveaways import objection_to_giveaways
-from concordance.files.questions import QuestionFile, read_questions
+from concordance.files.questions import QuestionFile, in_catalogue, read_questions
 from concordance.wire.api import LabelledQuestion
 from concordance.wire.catalogue import Catalogue
 
 
 def read_for_epoch(
-    client: Client, path: Path, with_lists: bool, allow_named_diagnoses: bool = True
+    client: Client,
+    path: Path,
+    with_lists: bool,
+    allow_named_diagnoses: bool = True,
+    skips_lacking: bool = False,
 ) -> QuestionFile:
     """In an open epoch, answers and candidates come back as the catalogue's texts.
 
-    A row's own list then filters its set, unless `with_lists` is false.
+    A row's own list then filters its set, unless `with_lists` is false. With `skips_lacking`,
+    cases whose answers the catalogue lacks are left out, and `rows` no longer fits.
     """
     epoch = client.status().epoch
     catalogue = Catalogue(client.catalogue()) if epoch and epoch.conditions else None
     if epoch and not (catalogue or with_lists):
         raise ConcordanceError("--no-lists needs an open epoch; use `calibrate --catalogue`")
-    labelled = read_questions(path, epoch.default_candidates if epoch else (), catalogue)
+    default = epoch.default_candidates if epoch else ()
+    labelled = read_questions(path, default, catalogue, keeps_lacking=skips_lacking)
+    known, lacking = in_catalogue(labelled.questions, catalogue)
+    labelled = replace(labelled, questions=known, lacking=len(lacking))
     cases = [(each.question, each.answer) for each in labelled.questions]
     if not allow_named_diagnoses and (objection := objection_to_giveaways(cases, catalogue)):
         raise ConcordanceError(f"{path}: {objection}")

@@ -191,8 +191,8 @@ def _corpus_digest(corpus: Path) -> str:
 
 
 @contextmanager
-def _new_snapshot(data_dir: Path) -> Iterator[Path]:
-    """An empty folder, which becomes the newest snapshot if the block ends without an error."""
+def locked(data_dir: Path) -> Iterator[Path]:
+    """The folder of snapshots, while no other process indexes or changes the exclusions."""
     folder = data_dir / "snapshots"
     make_folder(folder, 0o700)
     with (folder / "lock").open("w") as lock:
@@ -200,6 +200,13 @@ def _new_snapshot(data_dir: Path) -> Iterator[Path]:
             fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
             raise ConcordanceError(f"another process is already indexing into {folder}") from None
+        yield folder
+
+
+@contextmanager
+def _new_snapshot(data_dir: Path) -> Iterator[Path]:
+    """An empty folder, which becomes the newest snapshot if the block ends without an error."""
+    with locked(data_dir) as folder:
         for leftover in folder.glob(".*"):
             shutil.rmtree(leftover, ignore_errors=True)
         building = folder / ".building"

@@ -195,6 +195,15 @@ class LabelledQuestion(Struct, omit_defaults=True):
     answer: CandidateText  # with a catalogue, a condition's id or text
     candidates: CandidateTexts | None = None  # None: the default list. A catalogue overrides it.
     group: str | None = None
+    occurrence: int | None = None  # numbers the patients whose cases read alike, from 1
+
+
+class StoredCase(Struct):
+    """One of GET /v1/epochs/N/cases. Cases with the same wording and answer share an id."""
+
+    id: str
+    kind: Literal["file", "extra", "confirmed"]
+    case: LabelledQuestion
 
 
 class ConfirmedRequest(Struct, forbid_unknown_fields=True, omit_defaults=True):
@@ -219,6 +228,8 @@ class CalibrationRequest(Struct, forbid_unknown_fields=True, omit_defaults=True)
         Annotated[list[LabelledQuestion], Meta(max_length=MAX_CALIBRATION_QUESTIONS)] | None
     ) = None  # None: the stored ones
     add: bool = False  # `questions` join the stored ones, and win where they repeat one
+    remove: list[str] = []  # the ids of stored cases
+    successors: dict[str, str] = {}  # of stored cases' answers in a new `catalogue`, by id or text
     # At most one of the next three. With none, the newest epoch's list or catalogue stays.
     default_candidates: CandidateTexts | None = None
     catalogue: Annotated[list[Condition], Meta(max_length=MAX_CONDITIONS)] | None = None
@@ -268,6 +279,7 @@ class CalibrationReport(Struct, kw_only=True):
     epoch: int | None  # None after a trial
     questions: int = 0
     repeats: int = 0
+    lacking: int = 0  # cases that were left out, since the catalogue lacks their answers
     rank: int = 0
     budget: int = 0
     spare: int = 0

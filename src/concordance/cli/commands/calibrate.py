@@ -67,6 +67,12 @@ def calibrate(
         Path | None,
         typer.Option(metavar="FILE", help="All the conditions. Questions then need no list."),
     ] = None,
+    successors: Annotated[
+        Path | None,
+        typer.Option(
+            "--map", metavar="FILE", help="With --catalogue: stored cases' old and new answers."
+        ),
+    ] = None,
     own_lists: Annotated[
         bool, typer.Option("--own-lists", help="Drop the stored catalogue or default list.")
     ] = False,
@@ -107,11 +113,13 @@ def calibrate(
     """
     from concordance.client.blocking import Client
     from concordance.files.catalogue import read_catalogue
-    from concordance.files.questions import read_candidates, read_questions
+    from concordance.files.questions import read_candidates, read_questions, read_successors
     from concordance.wire.api import LAST_MS, CalibrationRequest, ConfirmedRequest
 
     if file and add:
         raise ConcordanceError("FILE replaces the stored questions and --add keeps them; give one")
+    if file and successors:
+        raise ConcordanceError("--map is for the stored cases, which FILE would replace")
     if not confirmed and (since or until or newest or arrive_regardless):
         raise ConcordanceError("that option is for confirmed cases, so it needs --confirmed")
     period = ConfirmedRequest(
@@ -125,6 +133,7 @@ def calibrate(
         add=add is not None,
         default_candidates=read_candidates(candidates) if candidates else None,
         catalogue=read_catalogue(catalogue) if catalogue else None,
+        successors=read_successors(successors) if successors else {},
         own_lists=own_lists,
         confirmed=period if confirmed else None,
         budget=budget,
@@ -142,12 +151,20 @@ def calibrate(
     with Client.from_profile(profile) as client:
         if extra:
             _, conditions = _answers(request, client)
-            request.extra_questions = read_questions(extra, None, conditions).questions
+            labelled = read_questions(extra, None, conditions, keeps_lacking=True)
+            request.extra_questions = labelled.questions
         if file:
-            labelled = read_questions(file, *_answers(request, client))
+            labelled = read_questions(file, *_answers(request, client), keeps_lacking=True)
             request.questions, repeats = labelled.questions, labelled.repeats
-        with progress("Calibrating") as show:
-            report = client.calibrate(request, lambda now: show(now.done, now.total))
+        run_calibration(client, request, repeats, as_json=as_json)
+
+
+def run_calibration(
+    client: "Client", request: "CalibrationRequest", repeats: int = 0, *, as_json: bool = False
+) -> None:
+    """Shows its progress, and then its report. `repeats` were left out of the request."""
+    with progress("Calibrating") as show:
+        report = client.calibrate(request, lambda now: show(now.done, now.total))
     report.repeats += repeats
     if as_json:
         say_json(report)

@@ -40,9 +40,12 @@ def evaluate(
     if report and report.resolve() == file.resolve():
         raise ConcordanceError(f"--report {report} would overwrite the questions")
     with Client.from_profile(profile) as client:
-        labelled = read_for_epoch(client, file, with_lists, allow_named_diagnoses)
+        labelled = read_for_epoch(
+            client, file, with_lists, allow_named_diagnoses, skips_lacking=True
+        )
     with progress("Asking") as show:
         found = asking.evaluate(client.profile, labelled.questions, show, repeats=labelled.repeats)
+    found.lacking = labelled.lacking
     if report and found.answered:  # first, since a closed pipe ends the command
         report.write_text(render(found, file.name), encoding="utf-8")
     if as_json:

@@ -1,8 +1,8 @@
-"""`concordance node index`."""
+"""`concordance node index` and `node cases`, which read the same sources."""
 
 from dataclasses import replace
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 from typer import Option
@@ -10,17 +10,38 @@ from typer import Option
 from concordance.cli.app import node_app
 from concordance.cli.terminal import say
 
+if TYPE_CHECKING:
+    from concordance.files.documents import ReadOptions
+    from concordance.files.plain import Columns
+    from concordance.node.config import NodeConfig
+
+Config = Annotated[Path, typer.Argument(help="The node's configuration file.")]
+Sources = Annotated[
+    list[Path],
+    typer.Argument(
+        help="JSON Lines, CSV or Parquet files, FHIR or OMOP exports, folders of .txt files, "
+        "or - for standard input."
+    ),
+]
+IdColumn = Annotated[str, Option(help="The column or JSON key of a note's id.")]
+TextColumn = Annotated[str, Option(help="That of its text.")]
+PatientColumn = Annotated[str | None, Option(help="That of its patient.", show_default="patient")]
+DiagnosesColumn = Annotated[
+    str | None, Option(help="That of its coded diagnoses.", show_default="diagnoses")
+]
+Quotes = Annotated[
+    bool | None,
+    Option(help="Whether double quotes in CSV and TSV enclose cells, or are ordinary text."),
+]
+SkipWithoutPatient = Annotated[
+    bool, Option("--skip-without-patient", help="Leave out notes that name no patient.")
+]
+
 
 @node_app.command()
 def index(
-    config: Annotated[Path, typer.Argument(help="The node's configuration file.")],
-    sources: Annotated[
-        list[Path],
-        typer.Argument(
-            help="JSON Lines, CSV or Parquet files, FHIR or OMOP exports, folders of .txt files, "
-            "or - for standard input."
-        ),
-    ],
+    config: Config,
+    sources: Sources,
     exclude_patients: Annotated[
         list[Path] | None, Option(help="A file of patients to leave out, one id on each line.")
     ] = None,
@@ -33,21 +54,12 @@ def index(
     forget_exclusions: Annotated[
         bool, Option("--forget-exclusions", help="Drop the ids that earlier runs excluded.")
     ] = False,
-    id_column: Annotated[str, Option(help="The column or JSON key of a note's id.")] = "id",
-    text_column: Annotated[str, Option(help="That of its text.")] = "text",
-    patient_column: Annotated[
-        str | None, Option(help="That of its patient.", show_default="patient")
-    ] = None,
-    diagnoses_column: Annotated[
-        str | None, Option(help="That of its coded diagnoses.", show_default="diagnoses")
-    ] = None,
-    quotes: Annotated[
-        bool | None,
-        Option(help="Whether double quotes in CSV and TSV enclose cells, or are ordinary text."),
-    ] = None,
-    skip_without_patient: Annotated[
-        bool, Option("--skip-without-patient", help="Leave out notes that name no patient.")
-    ] = False,
+    id_column: IdColumn = "id",
+    text_column: TextColumn = "text",
+    patient_column: PatientColumn = None,
+    diagnoses_column: DiagnosesColumn = None,
+    quotes: Quotes = None,
+    skip_without_patient: SkipWithoutPatient = False,
     allow_shrink: Annotated[
         bool,
         Option(
@@ -63,7 +75,6 @@ def index(
     from concordance.files.omissions import Omissions
     from concordance.files.plain import Columns
     from concordance.files.settings import read_settings
-    from concordance.files.streams import STANDARD_INPUT
     from concordance.node import snapshots
     from concordance.node.config import NodeConfig
     from concordance.node.search.manifest import read_manifest
@@ -76,9 +87,7 @@ def index(
 
     settings = read_settings(config, NodeConfig)
     columns = Columns(id_column, text_column, patient_column, diagnoses_column)
-    options = replace(settings.reading, columns=columns, quoted=quotes)
-    if skip_without_patient:
-        options = replace(options, without_patient="skip")
+    options = _reading(settings, columns, quotes, skip_without_patient)
     exclusions = Exclusions(
         patients=ids(exclude_patients), notes=ids(exclude_notes), either=ids(exclude)
     )
@@ -87,7 +96,7 @@ def index(
         with Console(stderr=True).status("Reading") as status:
             snapshot = snapshots.build(
                 settings.data_dir,
-                [STANDARD_INPUT if str(source) == "-" else source for source in sources],
+                _paths(sources),
                 exclusions,
                 lambda count: status.update(f"{count:,} documents read"),
                 options=options,
@@ -106,3 +115,57 @@ def index(
     )
     if manifest.without_patient:
         say(f"{manifest.without_patient:,} name no patient, so each counts as its own.")
+
+
+@node_app.command()
+def cases(
+    config: Config,
+    sources: Sources,
+    out: Annotated[Path, Option(metavar="FILE", help="The new file, in JSON Lines.")],
+    catalogue: Annotated[
+        Path | None, Option(metavar="FILE", help="The consortium's, which gives codes their names.")
+    ] = None,
+    count: Annotated[
+        int | None, Option(min=1, help="Visits to draw. Default: 200, or a fifth of the patients.")
+    ] = None,
+    id_column: IdColumn = "id",
+    text_column: TextColumn = "text",
+    patient_column: PatientColumn = None,
+    diagnoses_column: DiagnosesColumn = None,
+    quotes: Quotes = None,
+    skip_without_patient: SkipWithoutPatient = False,
+) -> None:
+    """Draw labelled cases from coded visits, for review, and exclude their patients."""
+    from concordance.files.catalogue import read_catalogue
+    from concordance.files.plain import Columns
+    from concordance.files.settings import read_settings
+    from concordance.node.config import NodeConfig
+    from concordance.node.first_cases import write_cases
+    from concordance.wire.catalogue import Catalogue
+
+    settings = read_settings(config, NodeConfig)
+    columns = Columns(id_column, text_column, patient_column, diagnoses_column)
+    options = _reading(settings, columns, quotes, skip_without_patient)
+    conditions = Catalogue(read_catalogue(catalogue)) if catalogue else None
+    write_cases(settings.data_dir, _paths(sources), out, options, conditions, count, say)
+    say(
+        "The node remembers these patients as excluded. Its index still holds them until "
+        "`concordance node index` runs again, so run that before anyone calibrates."
+    )
+    say(
+        "These cases will leave the hospital: the hubs store them, and every hospital sees their "
+        "text. Read each one first, and take out whatever could identify a patient."
+    )
+
+
+def _reading(
+    settings: "NodeConfig", columns: "Columns", quotes: bool | None, skips: bool
+) -> "ReadOptions":
+    options = replace(settings.reading, columns=columns, quoted=quotes)
+    return replace(options, without_patient="skip") if skips else options
+
+
+def _paths(sources: list[Path]) -> list[Path]:
+    from concordance.files.streams import STANDARD_INPUT
+
+    return [STANDARD_INPUT if str(source) == "-" else source for source in sources]

@@ -195,7 +195,7 @@ class Calibrator:
             scored = Epoch(replace(outline, calibration_digest=digest), calibration)
             down = scoring.down_seats(await self._tables.study(_answered_shares, *scored))
             report = await self._conclude(plan, scored, down)
-        report.repeats = questions.repeats
+        report.repeats, report.lacking = questions.repeats, questions.lacking
         report.notes += questions.notes + scoring.notes
         return report
 

@@ -11,6 +11,8 @@ from concordance.epoch.lengths import length_bands
 from concordance.epoch.record import Calibration, CalibrationQuestion, LengthBand, ScoredQuestion
 from concordance.files.copies import also_in, originals
 from concordance.files.giveaways import objection_to_giveaways
+from concordance.files.questions import WrongCatalogue, in_catalogue
+from concordance.hub.calibration import stored_cases
 from concordance.hub.muting.caps import fewest_to_choose
 from concordance.hub.refusal import HubRefusal, refuse_identifiers
 from concordance.merge.rank import fewest_questions
@@ -29,6 +31,7 @@ class CalibrationPlan(NamedTuple):
     bands: tuple[LengthBand, ...]  # of the cutoff questions' lists
     repeats: int  # the copies that were left out
     notes: list[str]
+    lacking: int = 0  # the cases that were left out, since the catalogue lacks their answers
 
     @property
     def everything(self) -> list[CalibrationQuestion]:
@@ -79,13 +82,29 @@ def questions_for(
     has_strata = bool(catalogue and catalogue.strata)
     if request.extra_questions and not has_strata:
         raise HubRefusal("invalid_request", "extra cases need a catalogue that has a stratum")
-    given, given_extra = (
-        without_copies(all_as_asked(labelled or (), default, catalogue, noun), catalogue)
-        for labelled, noun in (
-            (request.questions, "question"),
-            (request.extra_questions, "extra case"),
-        )
-    )
+    if request.successors and (request.catalogue is None or not (stored and stored.catalogue)):
+        raise HubRefusal("invalid_request", "successors need a stored catalogue and a new one")
+    notes, lacking = [], list[str]()
+    if stored and request.remove:
+        stored = stored_cases.without(stored, request.remove)
+        notes.append("Earlier epochs and backups hold the removed cases until they are pruned")
+
+    def answerable(labelled: Sequence[LabelledQuestion], noun: str) -> list[LabelledQuestion]:
+        try:
+            known, answers = in_catalogue(labelled, catalogue, noun)
+        except WrongCatalogue as error:
+            raise HubRefusal("invalid_request", str(error)) from error
+        lacking.extend(answers)
+        return known
+
+    def once_each(labelled: Sequence[LabelledQuestion], noun: str) -> list[CalibrationQuestion]:
+        known = answerable(labelled, noun)
+        numbers = [each.occurrence for each in known]
+        return without_copies(all_as_asked(known, default, catalogue, noun), catalogue, numbers)
+
+    given = once_each(request.questions or (), "question")
+    given_extra = once_each(request.extra_questions or (), "extra case")
+    given_lacking = len(lacking)
     adds = request.add or request.questions is None
     old: Sequence[ScoredQuestion] = ()
     old_extra = stored.extra if stored and has_strata and request.extra_questions is None else ()
@@ -93,9 +112,13 @@ def questions_for(
         old = stored.cutoff + stored.set_aside if adds else _added(first or stored, stored)
     elif adds:
         raise HubRefusal("not_calibrated", "no questions are stored yet; give a file of them")
-    kept, kept_extra = (
-        _asked_again(each, stored, default, catalogue) if stored else []
+    again = [
+        _labelled_again(each, stored, catalogue, request.successors) if stored else []
         for each in (old, old_extra)
+    ]
+    kept, kept_extra = (
+        all_as_asked(answerable(each, "stored question"), default, catalogue, "stored question")
+        for each in again
     )
     newer, older = (given, kept) if adds else (kept, given)
     questions = newer + not_in(older, newer, catalogue)
@@ -106,15 +129,23 @@ def questions_for(
         asked = [[each.asked for each in part] for part in (old, old_extra)]
         if not (stored and stored_was_checked and _objection_to(stored.catalogue, *asked)):
             raise HubRefusal("invalid_request", objection)
-    notes = []
-    if identifying := len(old) + len(old_extra) - len(kept) - len(kept_extra):
+    if identifying := len(old) + len(old_extra) - sum(map(len, again)):
         notes.append(f"{identifying:,} stored cases were left out, as they identify patients")
         if len(questions) < fewest_questions(alpha):
-            raise HubRefusal("invalid_request", f"{notes[0]}; give a file of cases that don't")
+            raise HubRefusal("invalid_request", f"{notes[-1]}; give a file of cases that don't")
     bands = () if catalogue else _bands(questions, default, alpha)
     offered = request.questions or (), request.extra_questions or (), kept, kept_extra
-    repeats = sum(map(len, offered)) - len(questions) - len(extras)
-    return CalibrationPlan(questions, extras, default, catalogue, bands, repeats, notes)
+    repeats = sum(map(len, offered)) - given_lacking - len(questions) - len(extras)
+    if lacking:
+        share = len(lacking) / (len(lacking) + len(questions) + len(extras))
+        commonest = ", ".join(repr(each[:80]) for each, _ in Counter(lacking).most_common(3))
+        notes.append(
+            f"{len(lacking):,} cases ({share:.1%}) were left out, as the catalogue lacks their "
+            f"answers, such as {commonest}. The {1 - alpha:.0%} does not cover such patients"
+        )
+    return CalibrationPlan(
+        questions, extras, default, catalogue, bands, repeats, notes, len(lacking)
+    )
 
 
 def all_as_asked(
@@ -147,10 +178,13 @@ def _objection_to(catalogue: Catalogue | None, *parts: Sequence[CalibrationQuest
 
 
 def without_copies(
-    questions: Sequence[CalibrationQuestion], catalogue: Catalogue | None
+    questions: Sequence[CalibrationQuestion],
+    catalogue: Catalogue | None,
+    occurrences: Sequence[int | None] = (),
 ) -> list[CalibrationQuestion]:
     """Each patient's case, once."""
-    return [questions[at] for at in dict.fromkeys(originals(cases_of(questions, catalogue)))]
+    found = originals(cases_of(questions, catalogue), occurrences)
+    return [questions[at] for at in dict.fromkeys(found)]
 
 
 def not_in(
@@ -164,12 +198,12 @@ def not_in(
 
 
 def _added(first: Calibration, stored: Calibration) -> list[ScoredQuestion]:
-    """What `stored` has beyond `first`, unless it has replaced that."""
+    """What `stored` has beyond `first`, unless it has replaced most of that."""
     before, now = (
         cases_of((scored.asked for scored in each.cutoff + each.set_aside), each.catalogue)
         for each in (first, stored)
     )
-    if stored is first or not all(also_in(before, now)):
+    if stored is first or 2 * sum(also_in(before, now)) <= len(before):
         return []
     found = zip(stored.cutoff + stored.set_aside, also_in(now, before), strict=True)
     return [each for each, is_old in found if not is_old]
@@ -207,27 +241,24 @@ def _default_and_catalogue(
     return tuple(without_respellings(stored.default_candidates)), stored.catalogue
 
 
-def _asked_again(
+def _labelled_again(
     scored: Sequence[ScoredQuestion],
     stored: Calibration,
-    default: Sequence[str],
     catalogue: Catalogue | None,
-) -> list[CalibrationQuestion]:
-    """Stored questions, less any with identifiers. An answer's id outlasts a change of its text."""
-
-    def answer(asked: CalibrationQuestion) -> str:
-        if stored.catalogue and catalogue:
-            code = stored.catalogue.conditions[asked.answer].id
-            if code and catalogue.place_of(code) is not None:
-                return code
-        return stored.answer_text(asked)
-
-    labelled = [
-        LabelledQuestion(asked.question, answer(asked), [*asked.candidates] or None)
+    successors: dict[str, str],
+) -> list[LabelledQuestion]:
+    """Stored questions, less any with identifiers."""
+    old = stored.catalogue
+    answers = stored_cases.answers_in(catalogue, old, successors) if catalogue and old else None
+    return [
+        LabelledQuestion(
+            asked.question,
+            answers[asked.answer] if answers else stored.answer_text(asked),
+            [*asked.candidates] or None,
+        )
         for asked in (each.asked for each in scored)
         if not identifiers_in(asked.question, asked.candidates)
     ]
-    return all_as_asked(labelled, default, catalogue, "stored question")
 
 
 def _open(labelled: LabelledQuestion, catalogue: Catalogue, place: str) -> CalibrationQuestion:

@@ -72,6 +72,8 @@ _OPERATIONS = {
         "get", "/v1/epochs/{number}/calibration", "An epoch's questions and replies", None),
     "calibration_questions": _Operation(
         "get", "/v1/epochs/{number}/questions", "The texts of an epoch's questions", list[str]),
+    "cases": _Operation(
+        "get", "/v1/epochs/{number}/cases", "An epoch's labelled cases", list[api.StoredCase]),
     "audit": _Operation(
         "get", "/v1/audit", "Who asked, when, and what came back", api.AuditPage,
         codes=_NAMED, query=_AUDIT_QUERY),

@@ -14,6 +14,7 @@ import numpy as np
 from concordance.epoch.record import Calibration, EpochRecord, encode_record
 from concordance.epoch.rule import support_for_answers
 from concordance.hub.answering.explaining import explain
+from concordance.hub.calibration import stored_cases
 from concordance.hub.calibration.questions import settings_in
 from concordance.hub.config import TokenEntry
 from concordance.hub.consensus.archive import PRUNED_BEFORE, stored_form
@@ -98,6 +99,11 @@ class Operating:
         _, calibration = await self._epoch(request)
         scored = calibration.cutoff + calibration.set_aside + calibration.extra
         return as_json([each.asked.question for each in scored])
+
+    async def cases(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
+        """GET /v1/epochs/N/cases: the labelled cases, with the ids that remove them."""
+        epoch = await self._epoch(request)
+        return as_json(await self._hub.epochs.tables.study(stored_cases.listed, *epoch))
 
     async def audit_entry(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """GET /v1/answers/ID. Only the hub that gave the answer has it."""

@@ -71,6 +71,7 @@ class Routes:
             route("GET", "/v1/epochs/{number}/record", "admin", operating.record),
             route("GET", "/v1/epochs/{number}/calibration", "admin", operating.calibration),
             route("GET", "/v1/epochs/{number}/questions", "admin", operating.questions),
+            route("GET", "/v1/epochs/{number}/cases", "admin", operating.cases),
             route("GET", "/v1/audit", "admin", operating.audit),
             route("GET", "/v1/answers/{id}", "admin", operating.audit_entry),
             route("POST", "/v1/explanations", "admin", operating.explain),

@@ -80,6 +80,7 @@ class Evaluation(Struct, kw_only=True):
     mean_not_excluded: float
     mean_backed: float  # of those
     nodes: list[NodeFigures]
+    lacking: int = 0  # cases that were not asked, since the catalogue lacks their answers
 
 
 @dataclass

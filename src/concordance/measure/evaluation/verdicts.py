@@ -50,6 +50,11 @@ def warnings(found: Evaluation) -> list[str]:
         for each in found.strata
         if each.clearly_under
     ]
+    if found.lacking:
+        lines.append(
+            f"The catalogue lacks the answers of {found.lacking:,} more cases, which were left "
+            f"out. The {found.target * 100:g}% does not cover such patients."
+        )
     if found.seen_in_calibration:
         lines.append(
             f"The calibration used {found.seen_in_calibration:,} of these questions, so the "

@@ -24,7 +24,7 @@ _PASSAGES_AT_ONCE = 20_000
 _MOST_PER_PATIENT = 4  # cases of one name, so that a long stay can't sway its weights
 _MOST_PER_NAME = 6000
 _MOST_TERMS = 150_000_000  # of all cases
-_EARLY = 0.4  # a name in this share of a note is no assessment
+EARLY = 0.4  # a name in this share of a note is no assessment
 _LEAST_KEPT, _MOST_KEPT = 0.1, 0.6  # of a text's clauses, in a scrap
 _SHORTEST_SCRAP = 7  # terms, on average
 
@@ -176,7 +176,7 @@ def _texts(index: Index, found: np.ndarray, kin: Integers, words: Integers) -> R
     """A question has neither its answer's name nor what follows an assessment, so those go."""
     stops, lengths = index.ends[2 * found["passage"]], index.lengths(2 * found["passage"])
     starts = stops - lengths
-    is_assessment = (found["told"] >= 0.5) & (found["stop"] - starts > _EARLY * lengths)
+    is_assessment = (found["told"] >= 0.5) & (found["stop"] - starts > EARLY * lengths)
     lengths = np.where(is_assessment, found["stop"] - starts, lengths)
     total = int(lengths.sum())
     texts = Reading(np.empty(total, np.uint32), np.empty(total, np.uint8), lengths.cumsum())

@@ -1,0 +1,83 @@
+"""`concordance cases`, for the labelled cases that hubs store."""
+
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from concordance.cli.app import JsonOption, ProfileOption, group
+from concordance.cli.commands.calibrate import run_calibration
+from concordance.cli.terminal import say, say_json, say_table
+from concordance.errors import ConcordanceError
+
+if TYPE_CHECKING:
+    from concordance.wire.api import StoredCase
+
+cases_app = group("cases", "List, export and remove the stored labelled cases.")
+
+EpochOption = Annotated[int | None, typer.Option(min=1, help="Default: the active epoch.")]
+
+
+@cases_app.command("list")
+def list_cases(
+    epoch: EpochOption = None, as_json: JsonOption = False, profile: ProfileOption = None
+) -> None:
+    """Show each stored case, with the id that `cases remove` takes."""
+    cases = _stored(epoch, profile)
+    if as_json:
+        return say_json({"cases": cases})
+    rows = [(each.id, each.kind, each.case.answer, each.case.question) for each in cases]
+    return say_table([("Id", "Kind", "Answer", "Question"), *rows])
+
+
+@cases_app.command()
+def export(
+    out: Annotated[Path, typer.Option(metavar="FILE", help="The new file, in JSON Lines.")],
+    extra: Annotated[
+        bool, typer.Option("--extra", help="Write the strata's extra cases instead.")
+    ] = False,
+    epoch: EpochOption = None,
+    profile: ProfileOption = None,
+) -> None:
+    """Write the cases that came from files, in a form that `calibrate` reads."""
+    import msgspec
+
+    from concordance.durable import write_durably
+    from concordance.files.questions import check_new_file
+
+    check_new_file(out)
+    cases = _stored(epoch, profile)
+    wanted = [each.case for each in cases if each.kind == ("extra" if extra else "file")]
+    write_durably(out, msgspec.json.Encoder().encode_lines(wanted), private=True)
+    say(f"Wrote {len(wanted):,} of the {len(cases):,} stored cases to {out}")
+    if not extra and any(each.kind == "extra" for each in cases):
+        say("--extra writes the extra cases.")
+    if any(each.kind == "confirmed" for each in cases):
+        say("Confirmed cases stay on the hubs, where `calibrate --confirmed` finds them.")
+
+
+@cases_app.command()
+def remove(
+    ids: Annotated[list[str], typer.Argument(help="As `cases list` shows them.")],
+    force: Annotated[
+        bool, typer.Option("--force", help="Save even if every candidate would always be kept.")
+    ] = False,
+    profile: ProfileOption = None,
+) -> None:
+    """Calibrate again without these cases."""
+    from concordance.client.blocking import Client
+    from concordance.wire.api import CalibrationRequest
+
+    with Client.from_profile(profile) as client:
+        run_calibration(client, CalibrationRequest(remove=ids, force=force))
+
+
+def _stored(epoch: int | None, profile: Path | None) -> "list[StoredCase]":
+    from concordance.client.blocking import Client
+
+    with Client.from_profile(profile) as client:
+        if epoch is None:
+            if (active := client.status().epoch) is None:
+                raise ConcordanceError("no epoch is active; run `concordance calibrate`")
+            epoch = active.number
+        return client.cases(epoch)

@@ -1,0 +1,225 @@
+"""Draws labelled cases from a hospital's coded notes, for a consortium that has none yet.
+
+The draw looks at no text, and nothing takes the place of a case that can't be used. So the counts
+of what was changed or left out show how far the file is from a fair sample.
+"""
+
+import random
+import re
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from heapq import nsmallest
+from pathlib import Path
+
+import msgspec
+
+from concordance.durable import replacing
+from concordance.errors import ConcordanceError
+from concordance.files.documents import Document, ReadOptions, read_documents
+from concordance.files.exclusions import ExclusionFilter, Exclusions, remember, remembered
+from concordance.files.giveaways import names_of, words_of
+from concordance.files.omissions import Omissions
+from concordance.files.questions import check_new_file
+from concordance.node import snapshots
+from concordance.node.reading import Reader
+from concordance.node.search.cases import EARLY
+from concordance.node.search.layout import term_of
+from concordance.wire.api import MAX_QUESTION_CHARACTERS, LabelledQuestion
+from concordance.wire.catalogue import Catalogue
+from concordance.wire.codes import read_diagnosis
+from concordance.wire.identifiers import identifiers_in
+
+_USUAL_COUNT = 200
+_USUAL_MOST_SHARE = 0.2  # of the patients, since the index loses them
+_SHORTEST_ID = 4  # a shorter one may be an age or a dose
+_NOTES_TO_LEARN_FROM = 200  # for each code
+_LEAST_NAMING_SHARE = 0.03  # of those. Rarer openings come from wrong codes.
+
+_TITLE = (
+    r"(?:(?:final|discharge|primary|principal|main|working|clinical|admi\w{5,6}|differential) )?"
+    r"(?:assessment|impressions?|imp|a ?[/&] ?p|diagnos[ie]s|d?dx|differentials?|summary|opinion"
+    r"|conclusions?|mdm|medical decision making|(?:hospital|ed) course|disposition|management"
+    r"|plan|recommendations?|next steps)(?: ?(?:and|&|/) ?\w+)?(?: ?\(\w+\))?"
+)
+_HEADING = re.compile(
+    rf"(?im)\b{_TITLE}[* ]{{0,3}}:|^[#*=\d. ]{{0,8}}(?:{_TITLE}[*=. \r]{{0,8}}(?:$|[-–—] )|A:)"
+)
+_VERDICT = re.compile(r"(?i)\b(?:diagnos|impression|consistent with|treat(?:ed|ing) (?:as|for))")
+# Not after a title, an initial or a label, which would part an identifier from its sign.
+_SENTENCE_END = re.compile(
+    r"(?i)(?<=[.!?])(?<!\b[a-z]\.)(?<!\b(?:m[rsx]|dr|no|pt)\.)(?<!\b(?:mrs|tel|dob)\.)\s+"
+    r"|(?<![:\s])\s*\n\s*"
+)
+
+
+class _Unusable(Exception):
+    """Its message completes "Left out drawn visits ..."."""
+
+
+def write_cases(
+    data_dir: Path,
+    sources: Sequence[Path],
+    out: Path,
+    options: ReadOptions,
+    catalogue: Catalogue | None,
+    count: int | None,
+    tell: Callable[[str], None],
+) -> None:
+    """The node remembers the cases' patients as excluded, and only then writes the file."""
+    check_new_file(out)
+    omissions, cutter = Omissions(), CaseCutter(catalogue)
+    with snapshots.locked(data_dir) as scratch, replacing(out) as file:
+        earlier = remembered(data_dir)
+        excluding = ExclusionFilter(earlier)
+        documents = read_documents(sources, options, omissions, scratch, excluding.known_as)
+        documents = cutter.learning_from(excluding.apply(documents, omissions))
+        drawn = draw_visits(documents, count, omissions)
+        cases = {}
+        for visit in drawn:
+            try:
+                cases[visit] = cutter.case_of(visit)
+            except _Unusable as reason:
+                omissions.add(f"drawn visits {reason}", visit.id)
+        for line in omissions.lines():
+            tell(line)
+        if not cases:
+            raise ConcordanceError("no visit gave a case, so nothing was written or excluded")
+        patients = frozenset(each.patient for each in cases if each.patient)
+        notes = frozenset(each.id for each in cases if not each.patient)
+        remember(data_dir, earlier.plus(Exclusions(patients=patients, notes=notes)))
+        file.write(msgspec.json.Encoder().encode_lines(cases.values()))
+    tell(f"Wrote {len(cases):,} cases to {out}, from {len(drawn):,} visits drawn at random.")
+    for remark, cases_with_it in cutter.remarks.items():
+        tell(f"Cases that {remark}: {cases_with_it:,}.")
+    if len(cases) < len(drawn):
+        tell("The visits that were left out may differ from the rest, and no case stands for them.")
+
+
+def draw_visits(
+    documents: Iterable[Document], count: int | None, omissions: Omissions
+) -> list[Document]:
+    """Each coded note gets a lot. The lowest lots win, but only one for each patient."""
+    room = count or _USUAL_COUNT
+    lowest: dict[str, tuple[float, Document]] = {}
+    patients = set()
+    for document in documents:
+        if not any(read_diagnosis(each).certain for each in document.diagnoses):
+            omissions.add("notes with no confirmed diagnosis")
+            continue
+        patient, lot = document.patient or f"\0{document.id}", random.random()
+        patients.add(patient)
+        if patient not in lowest or lot < lowest[patient][0]:
+            lowest[patient] = lot, document
+        if len(lowest) > 2 * room:
+            lowest = dict(nsmallest(room, lowest.items(), key=lambda each: each[1][0]))
+    count = count or min(room, max(1, int(_USUAL_MOST_SHARE * len(patients))))
+    return [each for _, each in nsmallest(count, lowest.values(), key=lambda each: each[0])]
+
+
+class CaseCutter:
+    """Makes a case of a note. `remarks` counts the cases that are less than they seem."""
+
+    def __init__(self, catalogue: Catalogue | None) -> None:
+        self._catalogue = catalogue
+        self._reader = Reader(term_of)
+        self.remarks: Counter[str] = Counter()
+        self._openings: dict[str, list[frozenset[str]]] = defaultdict(list)
+
+    def learning_from(self, documents: Iterable[Document]) -> Iterator[Document]:
+        """With no catalogue, a bare code's names are what its notes' assessments open with."""
+        for document in documents:
+            if document.diagnoses and self._catalogue is None:
+                openings = self._openings[document.diagnoses[0]]
+                if len(openings) < _NOTES_TO_LEARN_FROM:
+                    openings.append(frozenset(words_of(_parts(document.text)[1] or "")))
+            yield document
+
+    def case_of(self, visit: Document) -> LabelledQuestion:
+        """What was known before the assessment, with the main diagnosis as its answer."""
+        text, opening = _parts(visit.text)
+        main = self._main(visit.diagnoses, opening or "")
+        answer, names, before = self._answer(main), self._names(main), _sentences(text)
+        is_bare = not (self._catalogue or read_diagnosis(main).words)
+        names += names_of(opening, None) if is_bare and opening else []
+        known = _before_verdict(before, names) if opening is None else before
+        unnamed = [each for each in known if not _is_named(names, each)]
+        kept = [each for each in unnamed if not _identifies(each, visit)]
+        whole = " ".join(" ".join(kept).split())
+        question = whole[:MAX_QUESTION_CHARACTERS]
+        if not question:
+            raise _Unusable("with nothing to keep before their assessment")
+        if identifiers_in(question):
+            raise _Unusable("that still identify a patient")
+        remarks = {
+            "lost a sentence which named their diagnosis": unnamed != known,
+            "lost a sentence which identified a patient": kept != unnamed,
+            f"were cut at {MAX_QUESTION_CHARACTERS:,} characters": question != whole,
+            "have no heading for an assessment, so read them with care": opening is None,
+            "have a bare code, whose names only --catalogue gives for sure": is_bare,
+        }
+        self.remarks.update(remark for remark, holds in remarks.items() if holds)
+        return LabelledQuestion(question, answer)
+
+    def _main(self, diagnoses: Sequence[str], opening: str) -> str:
+        """The first, unless the assessment opens by affirming another and not the first."""
+        certain = [each for each in diagnoses if read_diagnosis(each).certain]
+        affirmed = self._reader.split_denied(opening)[0]
+        named = (each for each in certain if _is_named(self._names(each), affirmed))
+        return next(named, certain[0])
+
+    def _answer(self, diagnosis: str) -> str:
+        if self._catalogue is None:
+            if not read_diagnosis(diagnosis).names_a_disease:
+                raise _Unusable("whose main diagnosis is a symptom or a placeholder")
+            return diagnosis
+        if (place := self._place(diagnosis)) is None:
+            raise _Unusable("whose main diagnosis the catalogue lacks")
+        return self._catalogue.texts[place]
+
+    def _place(self, diagnosis: str) -> int | None:
+        if self._catalogue is None:
+            return None
+        place = self._catalogue.place_of(diagnosis)
+        by_words = self._catalogue.find(read_diagnosis(diagnosis).words)
+        return by_words[0] if place is None and len(by_words) == 1 else place
+
+    def _names(self, diagnosis: str) -> list[set[str]]:
+        """The words of each name that the record, the catalogue or else other notes have for it."""
+        names, place = names_of(read_diagnosis(diagnosis).words, None), self._place(diagnosis)
+        if not names:
+            openings = Counter(self._openings.get(diagnosis, ()))
+            least = _LEAST_NAMING_SHARE * openings.total()
+            names = [set(each) for each, count in openings.items() if each and count >= least]
+        if self._catalogue and place is not None:
+            names += names_of(self._catalogue.texts[place], self._catalogue)
+        return names
+
+
+def _parts(text: str) -> tuple[str, str | None]:
+    """All before the assessment's heading and, if there is one, the sentence after it."""
+    if (heading := _HEADING.search(text)) is None:
+        return text, None
+    return text[: heading.start()], "".join(_sentences(text[heading.end() :])[:1])
+
+
+def _sentences(text: str) -> list[str]:
+    return list(filter(None, map(str.strip, _SENTENCE_END.split(text))))
+
+
+def _is_named(names: list[set[str]], sentence: str) -> bool:
+    return any(map(words_of(sentence).issuperset, names))
+
+
+def _before_verdict(sentences: list[str], names: list[set[str]]) -> list[str]:
+    """With no heading, an assessment begins at a verdict, or at a name that is not early."""
+    for at, each in enumerate(sentences):
+        if _VERDICT.search(each) or (at + 1 > EARLY * len(sentences) and _is_named(names, each)):
+            return sentences[:at]
+    if not names:
+        raise _Unusable("whose assessment can't be found without --catalogue")
+    return sentences
+
+
+def _identifies(sentence: str, visit: Document) -> bool:
+    has_id = len(visit.patient) >= _SHORTEST_ID and visit.patient in sentence
+    return has_id or bool(identifiers_in(sentence))

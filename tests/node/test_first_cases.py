@@ -1,0 +1,157 @@
+import json
+import random
+from collections import Counter
+
+import pytest
+
+from concordance.errors import ConcordanceError
+from concordance.files.documents import Document, ReadOptions
+from concordance.files.exclusions import remembered
+from concordance.files.omissions import Omissions
+from concordance.files.questions import read_questions
+from concordance.node import first_cases, snapshots
+from concordance.node.first_cases import CaseCutter, draw_visits, write_cases
+from concordance.node.search.documents import stored_documents
+from concordance.wire.catalogue import Catalogue, Condition
+from tests.clusters import concordance
+
+CATALOGUE = Catalogue([Condition("Gout", "M10"), Condition("Heart failure", "I50", ("CHF",))])
+
+
+def case_of(text, *diagnoses, catalogue=CATALOGUE):
+    cutter = CaseCutter(catalogue)
+    case = cutter.case_of(Document("1", text, "K-4417", diagnoses or ("I50.9",)))
+    return case.question, case.answer, list(cutter.remarks)
+
+
+def write_notes(folder, *others):
+    text = "Breathless for {} days.\nAssessment: heart failure."
+    rows = [
+        {"id": f"n{n}", "patient": f"p{n % 20}", "text": text.format(n), "diagnoses": ["I50"]}
+        for n in range(60)
+    ]
+    (path := folder / "notes.jsonl").write_text("\n".join(map(json.dumps, [*rows, *others])))
+    return path
+
+
+@pytest.mark.parametrize(
+    "rest",
+    [
+        "\nAssessment: fluid overload.\nPlan: furosemide.",
+        " A/P: furosemide.",
+        "\r\n\r\nIMPRESSION AND PLAN\r\nFurosemide.",
+        "\n## Hospital course\nGiven furosemide.",
+        "\nA: overloaded\nP: furosemide",
+        " Final diagnosis: overload.",
+        " This is consistent with overload. Furosemide.",
+        " Likely CHF. Furosemide.",
+    ],
+)
+def test_nothing_from_the_assessment_on_is_kept(rest):
+    assert case_of(f"Breathless. Falls assessment done.{rest}")[:2] == (
+        "Breathless. Falls assessment done.",
+        "Heart failure",
+    )
+
+
+@pytest.mark.parametrize(
+    ("sentence", "remark"),
+    [
+        ("PMH: CHF, asthma.", "named their diagnosis"),
+        ("Mrs. Okafor is tired.", "identified a patient"),
+        ("Seen with Mr. J. Smith today.", "identified a patient"),
+        ("DOB:\n3/4/1961\n", "identified a patient"),
+        ("Re K-4417.", "identified a patient"),
+    ],
+)
+def test_a_sentence_that_gives_too_much_away_goes_and_is_counted(sentence, remark):
+    question, _, remarks = case_of(f"Breathless. {sentence} Ankles swollen.\nImp: overload")
+    assert (question, remarks) == (
+        "Breathless. Ankles swollen.",
+        [f"lost a sentence which {remark}"],
+    )
+
+
+@pytest.mark.parametrize(
+    ("assessment", "answer"),
+    [
+        ("CHF. Gout, stable.", "Heart failure"),
+        ("Unclear. CHF, stable.", "Gout"),
+        ("No CHF.", "Gout"),
+        ("CHF and gout.", "Gout"),
+    ],
+)
+def test_the_first_diagnosis_is_the_main_one_unless_the_note_says_otherwise(assessment, answer):
+    assert case_of(f"Unwell.\nAssessment: {assessment}", "?J18", "M10", "I50")[1] == answer
+
+
+def test_without_a_catalogue_the_records_own_words_name_the_diagnosis():
+    text, coded = "Sore toe. Known gout.\nPlan: rest", "ICD10|M10.0|Gout, unspecified"
+    assert case_of(text, coded, catalogue=None)[:2] == ("Sore toe.", coded)
+    assert "only --catalogue" in case_of(text, "M10.0", catalogue=None)[2][0]
+
+
+def test_a_bare_codes_names_are_learnt_from_the_assessments_of_its_notes():
+    cutter = CaseCutter(None)
+    others = [("CHF", "I50"), ("Heart failure", "I50"), ("Gout", "M10")]
+    list(cutter.learning_from(Document("", f"Imp: {name}.", "", (code,)) for name, code in others))
+    text = "Breathless. PMH: CHF. Known gout. Imp: likely heart failure."
+    case = cutter.case_of(Document("", text, "", ("M10", "I50")))
+    assert (case.question, case.answer) == ("Breathless. Known gout.", "I50")
+
+
+def test_visits_have_even_chances_and_no_patient_has_two():
+    random.seed(0)
+    notes = [Document(f"{n}", "", f"{max(n, 99)}", ("I50",)) for n in range(1000)]
+    draws = [draw_visits(notes, 3, Omissions()) for _ in range(300)]
+    assert all(len({each.patient for each in drawn}) == 3 for drawn in draws)
+    tenths = Counter(int(each.id) // 100 for drawn in draws for each in drawn)
+    assert all(55 < tenths[tenth] < 125 for tenth in range(10))
+
+
+def test_what_is_left_out_is_counted_and_not_excluded(tmp_path):
+    others = [
+        {"id": "a", "patient": "a", "text": "Diagnosis: gout. Sore toe.", "diagnoses": ["M10"]},
+        {"id": "b", "patient": "b", "text": "Cough. Plan: rest", "diagnoses": ["J18", "M10"]},
+        {"id": "c", "patient": "c", "text": "Mrs\nOkafor aches. Plan: rest", "diagnoses": ["M10"]},
+    ]
+    notes, out, said = write_notes(tmp_path, *others), tmp_path / "cases.jsonl", []
+    write_cases(tmp_path, [notes], out, ReadOptions(), CATALOGUE, 99, said.append)
+    assert sum(line.startswith("Left out drawn visits") for line in said) == 3
+    assert f"Wrote 20 cases to {out}, from 23 visits drawn at random." in said
+    assert remembered(tmp_path).patients == {f"p{n}" for n in range(20)}
+
+
+def test_no_file_appears_unless_its_patients_are_remembered(tmp_path, monkeypatch):
+    def draw():
+        write_cases(tmp_path, [write_notes(tmp_path)], out, ReadOptions(), None, 5, print)
+
+    def fail(*_):
+        raise OSError("the disk is full")
+
+    out = tmp_path / "cases.jsonl"
+    with snapshots.locked(tmp_path), pytest.raises(ConcordanceError, match="already indexing"):
+        draw()
+    monkeypatch.setattr(first_cases, "remember", fail)
+    with pytest.raises(OSError, match="full"):
+        draw()
+    assert {each.name for each in tmp_path.iterdir()} == {"notes.jsonl", "snapshots"}
+
+
+def test_the_command_draws_new_patients_each_time_and_the_next_index_lacks_them(
+    tmp_path, make_cluster
+):
+    cluster, notes = make_cluster(start=False), write_notes(tmp_path)
+    config, data_dir = cluster.config_path("hospital-00"), cluster.config("hospital-00").data_dir
+    first, second = tmp_path / "first.jsonl", tmp_path / "second.jsonl"
+    said = concordance("node", "cases", config, notes, "--out", first).stdout
+    assert "still holds them" in said
+    assert "will leave the hospital" in said
+    concordance("node", "cases", config, notes, "--out", second, "--count", 6)
+    again = concordance("node", "cases", config, notes, "--out", first, check=False)
+    assert "exists" in again.stderr
+    cases = [e for path in (first, second) for e in read_questions(path, (), CATALOGUE).questions]
+    drawn = {f"p{int(each.question.split()[2]) % 20}" for each in cases}
+    assert len(drawn) == 4 + 6
+    kept = {each.patient for each in stored_documents(snapshots.build(data_dir, [notes]))}
+    assert kept == {f"p{n}" for n in range(20)} - drawn
