@@ -3,6 +3,7 @@
 import asyncio
 import threading
 import time
+from dataclasses import replace
 from types import SimpleNamespace
 
 import msgspec
@@ -182,6 +183,22 @@ async def test_a_preparation_outlasts_a_lost_link_and_goes_when_no_hub_wants_it(
     assert other.prepared == again.prepared == (PAIR,)
     again.say(CataloguesWanted(()))
     assert other.prepared == again.prepared == ()
+
+
+@in_loop
+async def test_a_new_snapshot_is_prepared_before_any_calibration_asks_for_it():
+    """A calibration waits only briefly for the last nodes, and the largest fit for minutes."""
+    node, newer = node_with(Ranking()), replace(opened(Ranking()), fingerprint="e" * 32)
+    await (hub := Hub(node)).prepare()
+    versions = {FINGERPRINT: node._versions.find(FINGERPRINT), newer.fingerprint: newer, "": newer}
+    node._catalogues._find = versions.get
+    node.versions_changed()
+    await hub.until(lambda: len(hub.prepared) == 2)
+    hub.say(CataloguesWanted((PAIR, later := Preparation(newer.fingerprint, CATALOGUE.digest))))
+    assert hub.prepared == (PAIR, later)
+    assert newer.scorer.preparations == 1
+    hub.say(CataloguesWanted(()))
+    assert hub.prepared == ()
 
 
 def test_what_the_pinned_epoch_uses_is_kept_within_the_bound(monkeypatch):

@@ -95,7 +95,9 @@ class Catalogues:
 
     def reconcile(self) -> None:
         """Start what is wanted and drop what is not. Call it when the scorers have changed."""
-        wanted = chain(filter(None, [self._in_use]), *reversed(self._wanted.values()))
+        wanted = list(chain(filter(None, [self._in_use]), *reversed(self._wanted.values())))
+        if newest := self._find(""):  # the next calibration will want it, and may not wait for it
+            wanted += [Preparation(newest.fingerprint, each.catalogue) for each in wanted]
         found = {each: scorer for each in wanted if (scorer := self._find(each.fingerprint))}
         scorers = dict(list(found.items())[:MAX_PREPARATIONS])
         for preparation, work in list(self._work.items()):
