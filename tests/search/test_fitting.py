@@ -190,6 +190,17 @@ def test_a_child_process_fits_the_same_bits_and_its_failure_is_told(tmp_path, mo
         scorer.for_catalogue(CATALOGUE[1:])
 
 
+@pytest.mark.parametrize("terms", [0, 10**9])
+def test_a_deleted_snapshots_model_stays_out_of_one_with_its_name(tmp_path, monkeypatch, terms):
+    monkeypatch.setattr(stored_models, "_TERMS_WORTH_A_CHILD", terms)
+    scorer = opened(snapshot := snapshot_of(tmp_path, hospital()))
+    shutil.rmtree(snapshot)
+    snapshot_of(tmp_path, hospital(count=1400)).rename(snapshot)
+    with pytest.raises(ConcordanceError, match="replaced"):
+        scorer.for_catalogue(CATALOGUE)
+    assert not list(snapshot.glob("model-*"))
+
+
 def test_every_machine_fits_these_bits(tmp_path):
     """If a change alters them, it must alter `_METHOD` too."""
     ranker = scorer_of(tmp_path, hospital()).for_catalogue(CATALOGUE)

@@ -43,7 +43,9 @@ class ProfileScorer:
         self._read = CandidateReader(index, self._reader, min_patients).read
         self._profiler = Profiler(index, self._rarities, min_patients)
         self._familiar = FamiliarCandidates(self._read, self._profiler, index.seal)
-        self._model_of = partial(model_of, snapshot, index, self.fingerprint, min_patients)
+        self._model_of = partial(
+            model_of, snapshot, manifest, index, self.fingerprint, min_patients
+        )
 
     def score(self, question: str, candidates: Sequence[str]) -> list[float]:
         """One weight for each candidate, by how well its profile matches the question."""

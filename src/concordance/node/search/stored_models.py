@@ -22,7 +22,7 @@ from concordance.durable import write_durably
 from concordance.errors import ConcordanceError
 from concordance.node.search.fitting import Fitter, is_worth_fitting
 from concordance.node.search.index import Index
-from concordance.node.search.manifest import read_manifest
+from concordance.node.search.manifest import Manifest, read_manifest
 from concordance.node.search.model import Model
 from concordance.wire.catalogue import Condition
 
@@ -53,7 +53,12 @@ class _Order(msgspec.Struct):
 
 
 def model_of(
-    snapshot: Path, index: Index, fingerprint: str, floor: int, conditions: Sequence[Condition]
+    snapshot: Path,
+    manifest: Manifest,
+    index: Index,
+    fingerprint: str,
+    floor: int,
+    conditions: Sequence[Condition],
 ) -> Model:
     """The stored model, or else a new one. `fingerprint` covers the snapshot and the method."""
     index.seal.check()
@@ -63,13 +68,16 @@ def model_of(
     path = snapshot / f"model-{order.digest().hex()[:32]}.bin"
     if (content := _stored(path)) is None:
         with _ONE_FIT:
-            content = _stored(path) or _store(path, _fitted(snapshot, index, order))
+            content = _stored(path) or _store(path, _fitted(snapshot, manifest, index, order))
     return msgspec.msgpack.decode(content, type=Model)
 
 
-def _fitted(snapshot: Path, index: Index, order: _Order) -> bytes:
+def _fitted(snapshot: Path, manifest: Manifest, index: Index, order: _Order) -> bytes:
     is_large = len(index.terms) >= _TERMS_WORTH_A_CHILD
-    return _in_child(snapshot, order) if is_large else msgspec.msgpack.encode(order.fit(index))
+    content = _in_child(snapshot, order) if is_large else msgspec.msgpack.encode(order.fit(index))
+    if read_manifest(snapshot) != manifest:  # a deleted snapshot's name can be given out again
+        raise ConcordanceError(f"{snapshot} was replaced during the fit")
+    return content
 
 
 def _stored(path: Path) -> bytes | None:
