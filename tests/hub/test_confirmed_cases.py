@@ -10,8 +10,12 @@ from msgspec.structs import replace
 
 from concordance.epoch.record import Calibration, ConfirmedCases, EpochRecord, digest
 from concordance.epoch.rule import EpochRule, rank_in, support_for_answers
+from concordance.hub.answering.confirmations import Confirmation
+from concordance.hub.calibration.confirmed_cases import joined
+from concordance.hub.calibration.questions import CalibrationPlan
 from concordance.hub.muting.terms import Mutes
 from concordance.merge.rank import paid_rank
+from concordance.wire.api import Candidate
 from tests.hub.made_up_epochs import (
     BUDGET,
     CATALOGUE,
@@ -52,6 +56,14 @@ def test_one_more_question_earns_at_most_one_rank(muted, parts):
     """So an unconfirmed answer that would not have been a case is safe to count as one."""
     sizes = {"nodes": 40, "budget": 8, "muted": muted, "parts": parts}
     assert np.diff([paid_rank(n, 0.05, **sizes) for n in range(135, 1_500)]).max() == 1
+
+
+def test_a_confirmation_that_came_before_its_draw_has_no_question_and_is_paid_for():
+    plan = CalibrationPlan([], [], (), CATALOGUE, (), 0, [])
+    diagnosis = Candidate(CATALOGUE.texts[0])
+    sampled = [(0, Confirmation("ward", diagnosis, False, text, False)) for text in ("why", None)]
+    _, period = joined(plan, ConfirmedCases(0, 1, False), sampled, None)
+    assert (period.cases, period.unconfirmed) == (1, 1)
 
 
 def test_a_record_of_format_4_opens_and_its_mutings_pay_for_the_unconfirmed():

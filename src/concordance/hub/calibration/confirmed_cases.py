@@ -48,7 +48,8 @@ def joined(
     if len(sampled) > (most := newest or MAX_CALIBRATION_QUESTIONS):
         sampled = sampled[-most:]
         period = replace(period, since_ms=sampled[0][0])
-    confirmed = [each for _, each in sampled if each]
+    # One that was confirmed before its draw reached the replica has no question.
+    confirmed = [each for _, each in sampled if each and each.question]
     cases, outside = [], 0
     for each in (each for each in confirmed if not each.is_repeat):
         places = map(catalogue.place_of, filter(None, (each.diagnosis.id, each.diagnosis.text)))
