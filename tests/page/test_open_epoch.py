@@ -149,7 +149,7 @@ def test_a_correction_drops_no_other_name_on_its_line(page, between):
 
 
 def test_known_names_between_slashes_are_all_read(page, case):
-    known = texts(case[1].answers)
+    known = [*dict.fromkeys([*texts(case[1].answers), MOUTH, DIABETES])]
     for between in (" / ", "/"):
         paste(page, between.join(known))
         expect(names(page, "read")).to_have_text(known)

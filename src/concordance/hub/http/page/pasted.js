@@ -51,20 +51,25 @@ function readItem(item, catalogue, commasInNames) {
   const entries = [];
   for (let first = 0, last; first < pieces.length; first = last + 1) {
     last = Math.min(first + MOST_PIECES_IN_A_NAME, pieces.length) - 1;
-    while (last > first && !lookUp(joined(first, last), catalogue).length) last--;
+    while (last > first && !conditionsIn(joined(first, last), catalogue)) last--;
     entries.push(...readName(joined(first, last), catalogue));
   }
   return entries;
 }
 
 function readName(written, catalogue) {
-  const text = undecorated(written);
-  const parts = text.split(/ (?:and|or|vs\.?) |[/&+]/i).map((part) => lookUp(part, catalogue));
-  const several = parts.every((part) => part.length) ? parts.flat() : [];
-  const conditions = [lookUp(written, catalogue), several].find((found) => found.length);
+  const [text, conditions] = [undecorated(written), conditionsIn(written, catalogue)];
   if (conditions) return conditions.map((condition) => ({ text: condition.text, known: true }));
   // A table's row number is no name, but a long number may be a code.
   return /\p{L}|\d{5}/u.test(text) ? [{ text, known: false }] : [];
+}
+
+// One known name, or several that are joined. Names can hold "and", so slashes alone go first.
+function conditionsIn(written, catalogue) {
+  const text = undecorated(written);
+  const readings = [[written], text.split("/"), text.split(/ (?:and|or|vs\.?) |[/&+]/i)];
+  const found = readings.map((parts) => parts.map((part) => lookUp(part, catalogue)));
+  return found.find((parts) => parts.every((part) => part.length))?.flat();
 }
 
 function lookUp(written, catalogue) {
