@@ -16,11 +16,12 @@ from concordance.errors import ConcordanceError
 from concordance.files.settings import read_settings
 from concordance.hub.app import Hub
 from concordance.hub.config import HubConfig
+from concordance.hub.http.server import Server
 from concordance.hub.http.status import status_of
 from concordance.hub.http.tls import HttpsCertificate, TlsSession
 from concordance.provision.founding import found
 from concordance.provision.plan import parse_hub
-from tests.hub.http_stage import write_certificate
+from tests.hub.http_stage import echo, write_certificate
 
 
 @pytest.fixture
@@ -48,6 +49,23 @@ def test_a_stop_while_a_caller_is_being_accepted_strands_nothing(config, caplog,
 
     assert uvloop.run(run()) == set()
     assert caplog.text == ""
+
+
+def test_a_hub_that_stops_finishes_the_requests_that_it_has_begun():
+    async def run():
+        async def stop_and_reply(head, caller):
+            stopping.set()
+            await asyncio.sleep(0.1)
+            return await echo(head, caller)
+
+        server, stopping = Server("127.0.0.1:0", None, stop_and_reply), asyncio.Event()
+        with socket.create_connection(server.address, 30) as caller:
+            caller.sendall(b"GET /last HTTP/1.1\r\nHost: hub\r\n\r\n")
+            await server.serve_until(stopping)
+            return caller.recv(1 << 16)
+
+    reply = uvloop.run(run())
+    assert reply.startswith(b"HTTP/1.1 200") and reply.endswith(b"/last")
 
 
 def test_it_starts_on_a_python_that_has_no_name_for_a_socket_option(pytestconfig):
