@@ -47,7 +47,7 @@ class Size:
     load_s: float
 
 
-FULL = Size(40, 8, 2000, 1000, 400, 2)
+FULL = Size(40, 8, 2000, 600, 300, 2)
 SMALL = Size(7, 2, 1000, 1000, 400, 1)
 
 
