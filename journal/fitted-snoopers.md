@@ -7,7 +7,7 @@ leaks. A blind guess is right 20% of the time. The limits were 29% with one snap
 
 The snooper asks single words, pairs, and the note less each clause, beside the disease's usual findings so that rounding hides little. It
 averages three fits, which it gets by adding a useless entry to the catalogue. I expected this to be the weak point, and it was not. No such
-question did better than 24%, and a classifier trained on all of them got about 25%. With an earlier snapshot too, it got 28.9% at 4,000 notes.
+question did better than 25%, and a classifier trained on all of them got about 25%. With an earlier snapshot too, it got 28.9% at 4,000 notes.
 At 50,000 notes it got 32.6%, where profiles gave 26.6%, on 1,200 patients.
 
 ## Choosing the groups
@@ -15,7 +15,7 @@ At 50,000 notes it got 32.6%, where profiles gave 26.6%, on 1,200 patients.
 An admin chooses what the model is fitted to, and any phrase that five patients share is a condition. Two attacks use that.
 
 - **The village.** The catalogue has the patient's village, and one form of the disease. The village's postcode marks the village out. If
-  the patient has that form, his note teaches the fit that the postcode can mean something else, and its weight falls. That reads a count of one.
+  the patient has that form, their note teaches the fit that the postcode can mean something else, and its weight falls. That reads a count of one.
 - **Two clubs.** Both have the same 15 patients with the disease, and the first has the target too. The snooper asks each diagnosis, and sees
   where the first club leads.
 

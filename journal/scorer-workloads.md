@@ -25,12 +25,12 @@ Mean set size as no attack / flood, with 40 hospitals and the cap that a hub wou
 
 ## What it shows
 
-- **With no list, every kind is better or level.** The gain is 2.3 to 6 times on the tuning kinds, and 1.4 to 2.3 times on five of the
+- **With no list and no attack, every kind is better or level.** The gain is 2.3 to 6 times on the tuning kinds, and 1.4 to 2.3 times on five of the
   others. Hospitals that are too small to fit gain nothing.
 - **Lists gained only on the tuning kinds.** Lists are still served by profiles, whose weights were changed for those three. On `uncoded`,
   `templates` and `comorbid` the sets grew by 11 to 17%. On `uncoded` and `templates`, a list of 50 now gives larger sets than no list does.
 - **Heavy comorbidity coding is the worst case.** These notes never name their main condition, so the order of the codes is the only sign of it.
-- **One draw is rough.** Between 6b38b9d and 0f529eb only the lots and the leaving out of patients changed. Sizes with no list moved by
+- **One draw is rough.** Between 6b38b9d and 0f529eb, which differ little, sizes with no list moved by
   up to 27%, in both directions, partly since the hub chose another cap.
 
 ## Wrong turns

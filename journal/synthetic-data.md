@@ -62,7 +62,10 @@ keep those difficulties and add a long tail, codes for lasting conditions, an as
 Prevalence falls by the same factor from each condition to the next. That needs only a running product, so every machine gets the same
 bytes. I expected 500 such conditions to be too many for 4,000 notes, and tried fewer first. With 40 hospitals at floor 5 and no
 list, an early fitted scorer gave sets of 3.4 of 200 and 5.1 of 500. So the world stayed the same as the plain one. The cost is that
-the rarest 1% of cases spread over 212 conditions, and the demo lists nearly all of those as not excluded.
+the rarest 1% of cases spread over 212 conditions, and answers list nearly all of those as not excluded.
+
+With hospitals that fit models, the demo's 4,000 notes and 2,500 calibration questions no longer fitted in two minutes on two cores. On a busy
+machine, 2,000 notes and 1,000 questions took 139 s, and 600 questions took 100 s. Sets grew from 5.3 to 5.8, of 250 conditions.
 
 ## What it doesn't show
 
