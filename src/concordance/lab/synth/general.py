@@ -44,8 +44,7 @@ _MOST_NOTES = 60  # for one patient
 def general_world(hospitals: int, documents: int, seed: int) -> World:
     """Each condition is rarer than the one before by the same factor, in a random order."""
     world, dice = make_world(hospitals, documents, seed), Dice(seed, 5)
-    count = len(world.names)
-    rising = np.cumprod(np.full(count, 1 + _TAIL / count))
+    rising = np.cumprod(np.full(count := len(world.names), 1 + _TAIL / count))
     shares, ranks = rising.cumsum() / rising.cumsum()[-1], dice.shuffled(count)
     levels = np.searchsorted([_RARE_SHARE, _UNCOMMON_SHARE], shares[ranks])
     prevalence = np.diff(shares, prepend=0)[ranks]
@@ -99,8 +98,7 @@ def _block(world: World, hospital: int, first: int, count: int) -> Iterator[Docu
 
 def _patients(count: int, dice: Dice) -> Integers:
     """Each note's patient. Most patients have one note, and a few have dozens."""
-    # The chance of n notes or more is 1 / n ** 1.5, found without a power that could round
-    # differently on another machine.
+    # The chance of n notes or more is 1 / n ** 1.5. A power might round differently elsewhere.
     numbers = np.arange(1.0, _MOST_NOTES + 2)
     visits = 1 + dice.weighted(-np.diff(1 / (numbers * np.sqrt(numbers))), count)
     return np.arange(count).repeat(visits)[:count]
@@ -125,8 +123,7 @@ def _codes(
     """Some are finer than the catalogue's, as I50.91 is finer than I50.9."""
     shares = [coded_share, _FINER_CODE_SHARE, _MAIN_FIRST_SHARE]
     draws = (dice.uniform(len(labels), len(shares)) < shares).tolist()
-    for label, others, drawn in zip(labels.tolist(), lasting.tolist(), draws, strict=True):
-        is_coded, is_finer, is_first = drawn
+    for label, others, (coded, finer, first) in zip(labels, lasting.tolist(), draws, strict=True):
         codes = [code(each) for each in dict.fromkeys(others) if each not in (label, none)]
-        codes.insert(0 if is_first else len(codes), code(label) + "1" * is_finer)
-        yield tuple(codes) if is_coded else ()
+        codes.insert(0 if first else len(codes), code(label) + "1" * finer)
+        yield tuple(codes) if coded else ()

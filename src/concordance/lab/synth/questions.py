@@ -27,10 +27,7 @@ _BURST_FACTOR = 3
 
 
 def questions(world: World, *, short: bool = False) -> Iterator[dict[str, object]]:
-    """An endless stream of distinct questions, each drawn like every other.
-
-    A `short` one leaves out some of its case's findings, and may deny others.
-    """
+    """Endless distinct questions, all drawn alike. A `short` one omits and denies findings."""
     seen: set[str] = set()
     for block in count():
         dice = Dice(world.seed, 2, block)
