@@ -14,6 +14,7 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [Which list lengths a calibration vouches for](list-lengths.md)
 - [Open epochs](open-epochs.md)
 - [Which labelled cases count](labelled-cases.md)
+- [Confirmed diagnoses](confirmations.md)
 
 ## Liars and muting
 
@@ -21,6 +22,7 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [Attacks on the cap](vote-attacks.md)
 - [Attacks in an open epoch](open-attacks.md)
 - [Muting: keeping sets small while 8 nodes lie](muting.md)
+- [Muting by a forecast from a secret fifth](muting-forecast.md)
 
 ## Slow hospitals and load
 
@@ -34,6 +36,10 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 ## Scoring and privacy
 
 - [The default scorer: search, profiles, or both](scorer.md)
+- [The fitted scorer: a model for each catalogue, within the privacy rules](fitted-scorer.md)
+- [The scorer on text that it was not tuned for](scorer-workloads.md)
+- [Snoopers on a fitted model](fitted-snoopers.md)
+- [Snapshots of format 2](snapshot-migration.md)
 - [A sentence model as a scorer](model-scorer.md)
 - [The privacy floor: counting patients is not enough](privacy.md)
 - [A condition's names pass the floor one by one](names-and-the-floor.md)
@@ -53,6 +59,7 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [Standing orders get a majority](standing-orders.md)
 - [Two things kept outside the epoch protocol](replays-and-orders.md)
 - [Moving a hub](moving-hubs.md)
+- [Answering-only hubs](answering-hubs.md)
 - [The audit record on a full disk](audit-disk.md)
 - [Keeping who asked, and what came back](audit-summaries.md)
 - [What a long history slows](long-history.md)
@@ -66,6 +73,7 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [Hedging: a probe, not a timer](hedging.md)
 - [The client behind firewalls and proxies](client-networks.md)
 - [The examples for integrators](integrations.md)
+- [Naming the clinician who asked](sign-on.md)
 - [The page, when its hub dies](page-failover.md)
 - [Telling a clinician that a question resembles nothing](resemblance.md)
 - [Provisioning: plain files, and the same steps for tests](provisioning.md)
@@ -74,6 +82,10 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 
 - [The baseline](baseline.md)
 - [Where a hub's core goes](hub-speed.md)
+- [One path for a question](question-path.md)
+- [Building tables beside live answers](table-builds.md)
+- [A hub on several cores](hub-cores.md)
+- [Where forty nodes' processor time goes](node-speed.md)
 - [Where a large calibration's time goes](calibration-time.md)
 - [On separate machines](separate-machines.md)
 - [How `bench` and `evaluate` load a cluster](load-method.md)
@@ -81,6 +93,7 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 ## Testing and layout
 
 - [Testing the promises on real processes](fault-testing.md)
+- [Testing P6 under chaos](chaos-slack.md)
 - [An independent check of the promises](independent-check.md)
 - [End to end: 43 processes under attack](end-to-end.md)
 - [The test cluster: knowing its processes, its ports and when it is ready](test-cluster.md)
