@@ -1,9 +1,9 @@
 """How well cases from `node cases` stand in for typed questions.
 
-    python benchmarks/first_cases.py WORKLOAD --count 300 --budget 2
+    python benchmarks/first_cases.py WORKLOAD --count 250 --budget 2
 
 Each hospital draws its cases and indexes the rest. The epoch is open, and no node lies. It is
-calibrated once on those cases and once on as many typed questions, and then asked typed ones.
+calibrated on each kind of case in turn, and on as many typed questions, and is asked typed ones.
 """
 
 import argparse
@@ -30,13 +30,17 @@ from concordance.node.scorer import OpenScorer
 from concordance.node.search.scorer import open_scorer
 from concordance.wire.catalogue import Catalogue
 
-WAYS = ("with-catalogue", "without-catalogue")
+WAYS = ("with-catalogue", "without-catalogue", "shortened")
+TYPED_WORDS = 32  # the mean, in the general hospitals' workload
 
 
 def draw(corpus: Path, folder: Path, catalogue: Catalogue, count: int) -> None:
-    for way, known in zip(WAYS, (catalogue, None), strict=True):
+    ways = zip(WAYS, (catalogue, None, catalogue), (None, None, TYPED_WORDS), strict=True)
+    for way, known, words in ways:
         out, lines = folder / f"{corpus.stem}.{way}", []
-        write_cases(folder / corpus.stem, [corpus], out, ReadOptions(), known, count, lines.append)
+        write_cases(
+            folder / corpus.stem, [corpus], out, ReadOptions(), known, count, lines.append, words
+        )
         print(*lines, sep="\n", flush=True)
     snapshots.build(folder / corpus.stem, [corpus])
 
@@ -54,7 +58,7 @@ def score(name: str, folder: Path, catalogue: Catalogue, parts: dict) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__.partition("\n")[0])
     parser.add_argument("workload", type=Path)
-    parser.add_argument("--count", type=int, default=300, help="cases from each hospital")
+    parser.add_argument("--count", type=int, default=250, help="cases from each hospital")
     parser.add_argument("--budget", type=int, default=2)
     parser.add_argument("--asked", type=int, default=4000)
     options = parser.parse_args()

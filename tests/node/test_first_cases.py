@@ -91,6 +91,10 @@ def test_without_a_catalogue_the_records_own_words_name_the_diagnosis():
     assert "only --catalogue" in case_of(text, "M10.0", catalogue=None)[2][0]
 
 
+def test_only_a_catalogue_says_that_a_symptoms_code_is_no_answer():
+    assert case_of("Tight chest. Plan: rest", "R07.4", catalogue=None)[1] == "R07.4"
+
+
 def test_a_bare_codes_names_are_learnt_from_the_assessments_of_its_notes():
     cutter = CaseCutter(None)
     others = [("CHF", "I50"), ("Heart failure", "I50"), ("Gout", "M10")]
@@ -147,11 +151,12 @@ def test_the_command_draws_new_patients_each_time_and_the_next_index_lacks_them(
     said = concordance("node", "cases", config, notes, "--out", first).stdout
     assert "still holds them" in said
     assert "will leave the hospital" in said
-    concordance("node", "cases", config, notes, "--out", second, "--count", 6)
+    concordance("node", "cases", config, notes, "--out", second, "--count", 6, "--words", 3)
     again = concordance("node", "cases", config, notes, "--out", first, check=False)
     assert "exists" in again.stderr
     cases = [e for path in (first, second) for e in read_questions(path, (), CATALOGUE).questions]
     drawn = {f"p{int(each.question.split()[2]) % 20}" for each in cases}
+    assert [len(each.question.split()) for each in cases] == [4] * 4 + [3] * 6
     assert len(drawn) == 4 + 6
     kept = {each.patient for each in stored_documents(snapshots.build(data_dir, [notes]))}
     assert kept == {f"p{n}" for n in range(20)} - drawn

@@ -64,10 +64,11 @@ def write_cases(
     catalogue: Catalogue | None,
     count: int | None,
     tell: Callable[[str], None],
+    words: int | None = None,
 ) -> None:
     """The node remembers the cases' patients as excluded, and only then writes the file."""
     check_new_file(out)
-    omissions, cutter = Omissions(), CaseCutter(catalogue)
+    omissions, cutter = Omissions(), CaseCutter(catalogue, words)
     with snapshots.locked(data_dir) as scratch, replacing(out) as file:
         earlier = remembered(data_dir)
         excluding = ExclusionFilter(earlier)
@@ -119,8 +120,9 @@ def draw_visits(
 class CaseCutter:
     """Makes a case of a note. `remarks` counts the cases that are less than they seem."""
 
-    def __init__(self, catalogue: Catalogue | None) -> None:
+    def __init__(self, catalogue: Catalogue | None, words: int | None = None) -> None:
         self._catalogue = catalogue
+        self._words = words
         self._reader = Reader(term_of)
         self.remarks: Counter[str] = Counter()
         self._openings: dict[str, list[frozenset[str]]] = defaultdict(list)
@@ -144,7 +146,7 @@ class CaseCutter:
         known = _before_verdict(before, names) if opening is None else before
         unnamed = [each for each in known if not _is_named(names, each)]
         kept = [each for each in unnamed if not _identifies(each, visit)]
-        whole = " ".join(" ".join(kept).split())
+        whole = " ".join(" ".join(kept).split()[: self._words])
         question = whole[:MAX_QUESTION_CHARACTERS]
         if not question:
             raise _Unusable("with nothing to keep before their assessment")
@@ -169,8 +171,6 @@ class CaseCutter:
 
     def _answer(self, diagnosis: str) -> str:
         if self._catalogue is None:
-            if not read_diagnosis(diagnosis).names_a_disease:
-                raise _Unusable("whose main diagnosis is a symptom or a placeholder")
             return diagnosis
         if (place := self._place(diagnosis)) is None:
             raise _Unusable("whose main diagnosis the catalogue lacks")

@@ -128,6 +128,9 @@ def cases(
     count: Annotated[
         int | None, Option(min=1, help="Visits to draw. Default: 200, or a fifth of the patients.")
     ] = None,
+    words: Annotated[
+        int | None, Option(min=1, help="Keep only a case's first words, as many as people type.")
+    ] = None,
     id_column: IdColumn = "id",
     text_column: TextColumn = "text",
     patient_column: PatientColumn = None,
@@ -147,7 +150,7 @@ def cases(
     columns = Columns(id_column, text_column, patient_column, diagnoses_column)
     options = _reading(settings, columns, quotes, skip_without_patient)
     conditions = Catalogue(read_catalogue(catalogue)) if catalogue else None
-    write_cases(settings.data_dir, _paths(sources), out, options, conditions, count, say)
+    write_cases(settings.data_dir, _paths(sources), out, options, conditions, count, say, words)
     say(
         "The node remembers these patients as excluded. Its index still holds them until "
         "`concordance node index` runs again, so run that before anyone calibrates."
@@ -155,6 +158,10 @@ def cases(
     say(
         "These cases will leave the hospital: the hubs store them, and every hospital sees their "
         "text. Read each one first, and take out whatever could identify a patient."
+    )
+    say(
+        "Cases that tell more than typed questions do can give those under 95% coverage. "
+        "--words shortens them, and only confirmed answers show the real figure."
     )
 
 

@@ -1,0 +1,55 @@
+# The first cases, and keeping them
+
+A pilot could not start: nothing made labelled cases, nothing showed or removed the stored ones, and one answer
+that a catalogue lacked stopped a whole calibration. docs/cases.md describes what was built.
+
+## Do cases from notes stand in for typed questions?
+
+Not reliably. `benchmarks/first_cases.py` draws 250 cases at each of 10 general hospitals of about 50,000 notes,
+indexes the rest, calibrates an open epoch with a budget of 2, and asks 4,000 typed questions. The labels are
+model-labelled. Each cell has the coverage and the mean set size of every draw that was made.
+
+| Calibrated on 2,500 | The generator as it is | With no wrong or shuffled codes |
+|---|---|---|
+| Typed questions | 96.9%, 43; 96.7%, 33 | 96.3%, 31; 96.5%, 32; 96.6%, 34 |
+| Cases, with a catalogue | 95.8%, 26; 96.8%, 36 | 92.5%, 14; 92.1%, 13; 91.5%, 13 |
+| Cases, without one | 97.1%, 40; 97.0%, 40 | 91.9%, 12; 92.1%, 15; 91.5%, 12 |
+| Their first 32 words | 98.2%, 86 | 95.6%, 24; 96.3%, 32 |
+
+The first column was measured first, and looked like a success. It is two errors cancelling: a note tells more findings
+than a question does, and a wrong code makes a case hard. The second column sets `MISCODED` to 0 and `MAIN_FIRST` to 1 in the
+generator, and the 95% then fails. A hospital that codes well would get the worse guarantee.
+
+Cutting each case to the length of a typed question restores it here, and with wrong codes makes sets 2.4 times as large.
+It is the option `--words`, which the docs advise, and not a default. The number 32 came from the very questions
+that were then asked, and these notes open with the complaint. A real note's first 32 words may be a letterhead.
+
+With 10,000 notes a hospital, typed questions gave a zero cutoff, and every set was the whole catalogue. Cases from notes gave
+96.2% with 110. So that size says little, and was dropped.
+
+## A bare code has no name
+
+The first version looked for a diagnosis's name only in the record's words and the catalogue. With bare codes and no
+catalogue, 309 of 2,000 cases still named their diagnosis, mostly in the past history, and `calibrate` would have refused
+the file. Now a code's names are the sentences with which 3% or more of its notes' assessments open. That leaves 11 to 44 of
+2,500, against 4 to 23 with a catalogue. A symptom that often opens an assessment is taken for a name, so a catalogue turns this off.
+
+It also left out symptoms' and external causes' codes when it had no catalogue. Every code of the `synth` workload looks like
+one, so it made no case at all. Only a catalogue can say what is no answer.
+
+## Choices that were not measured
+
+- **Drop the sentence, not the case.** 12% of the cases name their diagnosis before the assessment. Those are largely
+  patients who have come before, so leaving them out would change the mixture. Nothing replaces a case that is left out.
+- **A lot for each note, and each patient's lowest.** Drawing patients evenly would under-count those who come often.
+- **Removal is a calibration.** A client that exported, edited and replaced would lose what another hub added meanwhile.
+  The request names ids, and is planned again from the newest epoch like any other. A slow replacement used to take
+  any missing case as a sign that another file had replaced them all. It now needs half to be missing.
+- **An id is a hash of the wording and the answer.** A position would name another case after a concurrent change.
+- **An export numbers like cases.** Copies are otherwise estimated from wordings, and estimating again can drop patients.
+- **Confirmed cases are not exported.** Read back as a file, they would escape erasure and the charge for unconfirmed answers.
+
+## Left
+
+Documents have no visit or date, so a stay's later note can be drawn. A map does not reach confirmed cases.
+`bench`, `node score` and `compare` still stop at an answer that the catalogue lacks.
