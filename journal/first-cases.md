@@ -21,8 +21,9 @@ than a question does, and a wrong code makes a case hard. The second column sets
 generator, and the 95% then fails. A hospital that codes well would get the worse guarantee.
 
 Cutting each case to the length of a typed question restores it here, and with wrong codes makes sets 2.4 times as large.
-It is the option `--words`, which the docs advise, and not a default. The number 32 came from the very questions
-that were then asked, and these notes open with the complaint. A real note's first 32 words may be a letterhead.
+It was first only an option, since the number 32 came from the very questions that were then asked, and a real note's first
+32 words may be a letterhead. But that mistake costs size, and shows at once in the report. Whole cases cost coverage, in silence.
+So 32 is the default.
 
 With 10,000 notes a hospital, typed questions gave a zero cutoff, and every set was the whole catalogue. Cases from notes gave
 96.2% with 110. So that size says little, and was dropped.

@@ -1,6 +1,8 @@
 """`hub add` and `hub remove`, on a real cluster in which nothing else gets an edit or a restart."""
 
+import os
 import shutil
+import signal
 import subprocess
 import sys
 from contextlib import contextmanager
@@ -30,7 +32,7 @@ def running(config, log):
     command = [sys.executable, "-P", "-m", "concordance", "hub", "run", config]
     with log.open("ab") as file, subprocess.Popen(command, stderr=file) as process:
         try:
-            yield
+            yield process
         finally:
             process.terminate()
 
@@ -57,14 +59,17 @@ def test_one_command_adds_a_hub_and_one_makes_its_certificate_useless(make_clust
                 except ConcordanceError:
                     return None
 
-            with running(config, log):
+            with running(config, log) as process:
                 eventually(answer)
                 assert "answering only" in concordance("status", "--profile", caller).stdout
                 assert "only answers" in concordance("doctor", config).stdout
                 checked = concordance("doctor", cluster.config_path(cluster.nodes[0])).stdout
                 assert f"extra at {link} accepts this certificate" in checked
                 assert client.issue_token(TokenRequest("through-extra")).remark is None
+                process.send_signal(signal.SIGSTOP)  # or a file could vanish while it is copied
+                os.waitpid(process.pid, os.WUNTRACED)
                 before = shutil.copytree(config.parent / "data", tmp_path / "before")
+                process.send_signal(signal.SIGCONT)
 
                 last = answer()
                 concordance("hub", "remove", operator, "extra", "--caller", caller)

@@ -160,3 +160,16 @@ def test_the_command_draws_new_patients_each_time_and_the_next_index_lacks_them(
     assert len(drawn) == 4 + 6
     kept = {each.patient for each in stored_documents(snapshots.build(data_dir, [notes]))}
     assert kept == {f"p{n}" for n in range(20)} - drawn
+
+
+def test_by_default_a_case_is_no_longer_than_a_typed_question(tmp_path, make_cluster):
+    config, notes = make_cluster(start=False).config_path("hospital-00"), tmp_path / "notes.jsonl"
+    note = {
+        "id": "1",
+        "patient": "p1",
+        "diagnoses": ["gout"],
+        "text": "Sore. " * 40 + "Plan: x",
+    }
+    notes.write_text(json.dumps(note))
+    concordance("node", "cases", config, notes, "--out", tmp_path / "cases.jsonl")
+    assert len(json.loads((tmp_path / "cases.jsonl").read_text())["question"].split()) == 32

@@ -129,8 +129,8 @@ def cases(
         int | None, Option(min=1, help="Visits to draw. Default: 200, or a fifth of the patients.")
     ] = None,
     words: Annotated[
-        int | None, Option(min=1, help="Keep only a case's first words, as many as people type.")
-    ] = None,
+        int, Option(min=1, help="Keep only a case's first words, as many as people type.")
+    ] = 32,
     id_column: IdColumn = "id",
     text_column: TextColumn = "text",
     patient_column: PatientColumn = None,
@@ -161,7 +161,7 @@ def cases(
     )
     say(
         "Cases that tell more than typed questions do can give those under 95% coverage. "
-        "--words shortens them, and only confirmed answers show the real figure."
+        "Set --words to what people type. Only confirmed answers show the real figure."
     )
 
 
