@@ -94,3 +94,31 @@ At 1,000 a second, a question took the one hub 1.0 ms, and the four 2.3 ms in al
 
 Every hub sends each node its own batches, so more hubs mean smaller batches and more work for the nodes.
 Each builds and holds its own table. Only replicas' traffic leads to mutings.
+
+## On separate machines
+
+Three machines of 8 cores each ran a replica and four answering-only hubs, over HTTPS, at caba752. results.md has the table. They
+answer a little more than the fronts did, 10,700 a second on one machine against 8,500, but **never with a p99 under 100 ms**, where the
+fronts held 6,000 to 7,000. The two were measured on different machines, and the first of these took 1.6 times as long as ours over a
+plain Python loop, so the comparison is rough. Three things showed:
+
+- **A send's fixed cost is paid by every hub.** At 750 questions a second, a hub spent 1,120 µs on each, which is 84% of a core. At 1,800 it
+  spent 490. So five hubs on a machine are all busy long before the machine is useful, and the median wait was 44 to 89 ms. How long a hub
+  gathers questions should follow how busy it is.
+- **A question costs 450 to 530 µs at best.** A profile is flat: the loop and its system calls 12%, deciding 10%, the audit threads 10%,
+  reading replies 12%, and the HTTP reply 14%. Nothing in it is worth a native module.
+- **Overload is no longer shed.** The fronts refused the excess in 3 ms. Admission sees only the time that questions spend with the nodes,
+  and now the queue is in the sockets before that. Offered 6,000 a second, one replica answered 1,038, and 21,209 calls had no reply in time.
+  Admission needs the loop's own lag as a signal.
+
+With the fronts, at e7e2229:
+
+| Questions a second, three runs | Target | 0.1.0, lists | Lists | Open epoch | |
+|---|---|---|---|---|---|
+| One hub: the highest step with p99 at most 100 ms | 10,000 | 4,500, 3,500, 5,000 | 6,000, 7,000, 6,000 | 6,000, and twice none from 5,000 up | **Missed** |
+| One hub: the most answered | | 4,940, 5,000, 5,000 | 8,510, 8,360, 8,820 | 7,700, 7,740, 7,880 | |
+| Three hubs: the highest such step | 2.7 times one | 9,000, 10,500, 10,500 | 15,000, 18,000, and once none from 15,000 up | 18,000, one run | **Missed** in two runs |
+| Three hubs: answered of 24,000 | | Not offered | 23,740, 23,450, 23,240 | 23,430, one run | |
+| One hub offered 16,000, or 9,000 for 0.1.0: answered | 90% of the highest | 3,640, 4,220, 3,410, some after 3 s | 8,510, 8,360, 8,760 | 7,700, 6,850, 7,880 | Met |
+| The time to refuse the rest, median | 10 ms | None was refused | 1.6, 3.3, 2.6 ms | 2.8, 1.6, 3.4 ms | Met |
+| The same, p99 | 10 ms | | 3.6, 50, 37 ms | 39, 4.6, 9.3 ms | **Missed** in half the runs |
