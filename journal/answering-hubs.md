@@ -108,8 +108,8 @@ plain Python loop, so the comparison is rough. Three things showed:
 - **A question costs 450 to 530 µs at best.** A profile is flat: the loop and its system calls 12%, deciding 10%, the audit threads 10%,
   reading replies 12%, and the HTTP reply 14%. Nothing in it is worth a native module.
 - **Overload is no longer shed.** The fronts refused the excess in 3 ms. Admission sees only the time that questions spend with the nodes,
-  and now the queue is in the sockets before that. Offered 6,000 a second, one replica answered 1,038, and 21,209 calls had no reply in time.
-  Admission needs the loop's own lag as a signal.
+  and the queue is now probably in the sockets before that. Offered 6,000 a second, one replica answered 1,038, and 21,209 calls had no reply in time.
+  The loop's own lag is the signal to try next.
 
 With the fronts, at e7e2229:
 
