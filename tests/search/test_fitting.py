@@ -103,7 +103,7 @@ def test_the_first_diagnosis_is_the_main_one_unless_the_note_says_otherwise(
 ):
     """Gout is mostly a comorbidity here."""
     usual = [("Asthma. PMH: gout.", ("K00", "K10"))] * 20 + [("Gout.", ("K10",))] * 6
-    usual += [("Asthma.", ())] * 5
+    usual += [("Asthma.", ())] * 5 + [("Wheeze.", ("K00",))] * 10
     notes = [
         Document(str(number), each, diagnoses=coded)
         for number, (each, coded) in enumerate([(text, codes), *usual])
@@ -159,6 +159,34 @@ def test_one_patients_details_change_no_weight_whatever_their_diagnosis(tmp_path
     assert postcodes_weight("Ash") == pytest.approx(postcodes_weight("Elm"), abs=0.15)
 
 
+@pytest.mark.parametrize("members", [8, 50])
+def test_two_groups_that_differ_by_one_patient_do_not_show_that_patient(tmp_path, members):
+    """Enough members have kuru or scurvy that one more would change its weight."""
+    illnesses = ["kuru"] * 4 + ["scurvy"] * 4 + ["unwell"] * (members - 8)
+    notes = [f"{each}. Ash, Elm." for each in illnesses] + ["kuru. Ash.", "kuru", "scurvy"]
+    scorer = scorer_of(tmp_path, [*hospital(), *notes])
+    ash, elm = scorer.score("kuru", ["Ash", "Elm"])
+    assert ash == elm
+    for clubs in (["Ash"], ["Elm"], ["Ash", "Elm"]):
+        cases = cases_of(scorer, list(map(Condition, clubs)))
+        sources = scorer._index.sources[np.isin(scorer._index.patients, cases.patients)]
+        assert sorted(sources) == list(range(1500, 1500 + members))
+
+
+def test_twins_never_take_a_group_under_the_floor(tmp_path):
+    signs = ["wheeze", "itch", "cramp"]
+    notes = [f"{', '.join(signs[:n] + signs[n + 1 :])}. Kuru." for n in range(7)]
+    assert len(cases_of(scorer_of(tmp_path, notes), [Condition("kuru")]).patients) == 7
+
+
+def test_a_word_that_all_of_a_wards_notes_have_costs_its_conditions_nothing(tmp_path):
+    template = ", ".join(f"form{first}{second}" for first in "bcdfghjklm" for second in "bcdfghjk")
+    notes = [f"Tremor. {template}. Diagnosis: kuru."] * 40 + ["Bruising. Diagnosis: scurvy."] * 40
+    scorer = scorer_of(tmp_path, [*hospital(), *notes])
+    kuru, scurvy = scorer.score("unwell", ["kuru", "scurvy"])
+    assert kuru == pytest.approx(scurvy, rel=0.1)
+
+
 def test_a_restart_fits_nothing_and_a_damaged_model_is_fitted_again(tmp_path, monkeypatch):
     snapshot, fit, fits = snapshot_of(tmp_path, hospital()), fitting.Fitter.fit, []
     monkeypatch.setattr(fitting.Fitter, "fit", lambda self: fits.append(1) or fit(self))
@@ -205,7 +233,7 @@ def test_every_machine_fits_these_bits(tmp_path):
     """If a change alters them, it must alter `_METHOD` too."""
     ranker = scorer_of(tmp_path, hospital()).for_catalogue(CATALOGUE)
     replies = json.dumps([ranker.best(told(place, random.Random(2)), 6) for place in range(6)])
-    assert hashlib.sha256(replies.encode()).hexdigest()[:16] == "616cb8e63159a0f1"
+    assert hashlib.sha256(replies.encode()).hexdigest()[:16] == "21d572f88bd81c89"
 
 
 @pytest.mark.parametrize("conditions", [[], [Condition("kuru")], CATALOGUE[:1], [Condition("?")]])

@@ -14,7 +14,8 @@
 /* These are the dtypes in descent.py. `squares` sums the squares of a number's gradients. */
 typedef struct {
     uint32_t name;
-    float ratio, correction, squares;
+    float ratios[2]; /* in other names' scraps, and in its own name's */
+    float correction, squares;
 } Cell;
 
 typedef struct {
@@ -61,7 +62,8 @@ static void step(Model model, const size_t *rows, size_t count, float length, ui
         const Feature *feature = model.features + rows[at];
         const Cell *cell = model.cells + feature->first_cell, *end = model.cells + feature[1].first_cell;
         for (float scale = feature->scale; cell < end; cell++)
-            errors[cell->name] += damping * (scale * cell->ratio + cell->correction);
+            errors[cell->name] +=
+                damping * (scale * cell->ratios[cell->name == label] + cell->correction);
     }
     softmax(errors, model.name_count);
     errors[label] -= 1;
@@ -71,7 +73,7 @@ static void step(Model model, const size_t *rows, size_t count, float length, ui
         float total = 0;
         for (; cell < end; cell++) {
             float gradient = errors[cell->name] * damping;
-            total += gradient * cell->ratio;
+            total += gradient * cell->ratios[cell->name == label];
             if (fabsf(gradient) > NEGLIGIBLE) {
                 cell->squares += gradient * gradient;
                 cell->correction -= model.cell_rate * pace * gradient / sqrtf(cell->squares);

@@ -17,7 +17,7 @@ from concordance.node.search.arithmetic import Integers, Lots, places_among, ran
 from concordance.node.search.candidates import IndexedCandidate, Name
 from concordance.node.search.index import Index
 from concordance.node.search.labelling import OTHER_DIAGNOSES, in_scope
-from concordance.node.search.patients import find_group
+from concordance.node.search.patients import find_group, is_shared_with_twins
 from concordance.node.search.wording import is_joiner
 
 _PASSAGES_AT_ONCE = 20_000
@@ -77,6 +77,7 @@ def find_cases(index: Index, candidates: Sequence[IndexedCandidate], floor: int)
     # Names of one condition tell of each other: its words say whether a code is the main one.
     kin = np.array([each[0] for each in owners], np.int64)
     found = np.concatenate([np.empty(0, _FOUND), *_labels(index, names, kin)])
+    found = found[_is_shared(index, found, floor)]
     found = found[_is_main(found, len(names))]
     found = found[places_among(found["name"] << 32 | _patients(index, found)) < _MOST_PER_PATIENT]
     found = found[count_patients(found["name"], _patients(index, found))[found["name"]] >= floor]
@@ -145,6 +146,13 @@ def _labels(index: Index, names: list[Name], kin: Integers) -> Iterator[np.ndarr
         found["stop"][is_told] = start + bounds[sentences[told] + 1]
         index.page_out()
         yield found
+
+
+def _is_shared(index: Index, found: np.ndarray, floor: int) -> NDArray[np.bool_]:
+    order, is_shared = np.argsort(found["name"], kind="stable"), np.empty(len(found), np.bool_)
+    for rows in np.split(order, np.flatnonzero(np.diff(found["name"][order])) + 1):
+        is_shared[rows] = is_shared_with_twins(index, found["passage"][rows], floor)
+    return is_shared
 
 
 def _is_main(found: np.ndarray, count: int) -> NDArray[np.bool_]:

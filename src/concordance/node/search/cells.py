@@ -31,6 +31,7 @@ class Cells(NamedTuple):
     names: Integers
     having: Floats  # how many of the name's patients have the feature
     shares: Floats  # that, as a share
+    is_marginal: NDArray[np.bool_]  # under the floor, so with one patient fewer it may not be here
     usual: Floats  # the share of all notes that have it
     patients: Floats  # for each name, or 0 if it has too few
     shared: list[Features]  # for each name, all that enough of its patients have
@@ -75,8 +76,8 @@ class CellChooser:
         sizes = self._rounded(patients) * (patients >= floor)
         rounded, usual = self._rounded(having[kept]), self._rounded(notes[kept]) / self._surveyed
         shares = (rounded + _ORDINARY_PATIENTS * usual) / (sizes[names[kept]] + _ORDINARY_PATIENTS)
-        shared = [each for each, _ in tallies]
-        return Cells(features[kept], names[kept], rounded, shares, usual, sizes, shared)
+        shared, marginal = [each for each, _ in tallies], having[kept] < floor
+        return Cells(features[kept], names[kept], rounded, shares, marginal, usual, sizes, shared)
 
     def _is_counted(self, patients: Integers) -> NDArray[np.bool_]:
         """A group leaves out a few patients, by lots that change with any one of them.

@@ -28,7 +28,7 @@ _TERMS_AT_ONCE = 2_000_000
 _FEWEST_CORRECTED = 20  # patients in a cell
 
 # As in _descent.c.
-_CELL = np.dtype([("name", "u4"), ("ratio", "f4"), ("correction", "f4"), ("squares", "f4")])
+_CELL = np.dtype([("name", "u4"), ("ratios", "f4", 2), ("correction", "f4"), ("squares", "f4")])
 _FEATURE = np.dtype([("first_cell", "u4"), ("scale", "f4"), ("squares", "f4")])
 
 
@@ -56,7 +56,9 @@ def descend(
     paces = (1 - np.arange(len(order)) / max(len(order), 1)).astype(np.float32)
 
     by_cell = np.zeros(len(cells.names), _CELL)
-    by_cell["name"], by_cell["ratio"] = renumbered[cells.names], log(cells.shares / cells.usual)
+    ratios = log(cells.shares / cells.usual)
+    by_cell["name"] = renumbered[cells.names]
+    by_cell["ratios"] = np.column_stack([ratios, _without_one(cells)])
     by_cell["squares"] = np.where(cells.having >= _FEWEST_CORRECTED, 1, np.inf)
     by_feature = np.ones(len(vocabulary) + 1, _FEATURE)
     by_feature["first_cell"] = np.append(cells.features.searchsorted(vocabulary), len(by_cell))
@@ -76,8 +78,17 @@ def descend(
     scales = by_feature["scale"][vocabulary.searchsorted(cells.features)]
     biases, slopes = np.zeros((2, len(cells.patients)))
     biases[known], slopes[known] = by_name[0] - priors, by_name[1]
-    weights = scales * by_cell["ratio"] + by_cell["correction"]
+    weights = scales * ratios + by_cell["correction"]
     return Weights(weights.astype(np.float64), biases, slopes)
+
+
+def _without_one(cells: Cells) -> Floats:
+    """Each cell's ratio without one of its patients, for that patient's own scraps.
+
+    Otherwise the fit would trust small cells, which always match the patients who made them.
+    """
+    ratios = log(np.maximum(cells.shares * (1 - 1 / cells.having) / cells.usual, 1))
+    return np.where(cells.is_marginal, ratios / 2, ratios)
 
 
 def _bits(vocabulary: Features, features: Features) -> NDArray[np.uint8]:

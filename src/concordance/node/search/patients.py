@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from concordance.node.reading import BREAK, Names, Step, steps_of
-from concordance.node.search import layout
+from concordance.node.search import _features, layout
 from concordance.node.search.arithmetic import Integers
 from concordance.node.search.index import Index
 from concordance.node.search.labelling import Scope, in_scope
@@ -70,6 +70,7 @@ def find_group(
     )
     for certainty in _falling(weights):
         passages = notes[weights >= certainty] >> 1
+        passages = passages[is_shared_with_twins(index, passages, floor)]
         counted = _running_count(index.patients[passages])
         if counted[-1] >= floor:
             within = counted[2 * passages <= reach].max(initial=0)
@@ -77,6 +78,31 @@ def find_group(
             taken = _sample_size(index.lengths(2 * passages), counted, floor)
             return Group(2 * passages[:taken], int(counted[taken - 1]), in_hospital, certainty)
     return None
+
+
+def is_shared_with_twins(index: Index, passages: Integers, floor: int) -> NDArray[np.bool_]:
+    """For each of a group's passages, in order, whether its patient is in all the group's twins.
+
+    A *twin* is a word, pair or code whose patients differ from the group's by fewer than the floor.
+    Comparing the two would show those few. So both leave them out, unless too few would remain.
+    """
+    patients = index.patients[passages]
+    kept = members = set(patients.tolist())
+    if 1 < floor < len(members) < layout.POSTINGS_PER_FEATURE:
+        firsts = 2 * passages[_running_count(patients) < 2 * floor]  # a twin has most of these
+        corpus = index.terms, index.marks, index.ends, index.patients
+        found = _features.tally(*corpus, np.add.outer(firsts, [0, 1]).ravel(), floor)[0]
+        features = np.frombuffer(found, np.uint64)
+        users = index.users(features).astype(np.int64)
+        near = abs(users - len(members)) < floor
+        postings = index.postings(features[near].tolist())
+        for count, segments in zip(users[near], postings, strict=True):
+            shared = members.intersection(index.patients[segments >> 1].tolist())
+            if len(members) + count - 2 * len(shared) < floor:
+                kept = kept & shared
+    if len(members) > len(kept) >= floor:
+        return np.isin(patients, list(kept))
+    return np.ones(len(patients), np.bool_)
 
 
 def _mentions(

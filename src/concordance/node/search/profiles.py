@@ -32,6 +32,7 @@ _PRIOR_POWER = 0.2
 _LEAST_WEIGHT = 0.5
 _FEW_PATIENTS = 10
 _RAISED_COST = 0.7
+_MOST_RAISED_SHARE = 0.6
 _NONE: frozenset[bytes] = frozenset()
 
 
@@ -133,7 +134,8 @@ class Profiler:
         """Normalised, but with no word worth much less than naive Bayes would make it.
 
         Otherwise a condition that shows itself in many ways could never match a question well. It
-        pays for that in its prior, as a question has more chances to match it.
+        pays for that in its prior, as a question has more chances to match it. A word that most of
+        its patients have is left alone: it may be their ward's template, which no question has.
         """
         even = own.normalised(_FINDINGS_PIVOT)
         rarities = np.maximum(self._rarities.of(own.features).weights, 1)
@@ -141,7 +143,8 @@ class Profiler:
         lifts = np.square(1 + own.weights / rarities / np.sqrt(usual))
         trust = patients / (patients + _FEW_PATIENTS)
         least = _LEAST_WEIGHT * trust * log(lifts) / rarities
-        rows = np.flatnonzero((least > even.weights) & (own.features < 1 << 32))
+        may_rise = (own.features < 1 << 32) & (usual * lifts < _MOST_RAISED_SHARE)
+        rows = np.flatnonzero(may_rise & (least > even.weights))
         shares = (usual * (lifts - 1))[rows] * (1 - even.weights[rows] / least[rows])
         even.weights[rows] = least[rows]
         return even, _RAISED_COST * trust * math.sqrt(math.fsum(shares.tolist()))

@@ -23,7 +23,7 @@ from concordance.node.search.weighing import SCALE
 from concordance.wire.catalogue import Condition
 
 # Part of the fingerprint. Change it with any change that could alter a score.
-_METHOD = "fitted-2"
+_METHOD = "fitted-3"
 
 
 class ProfileScorer:
