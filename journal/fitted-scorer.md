@@ -3,7 +3,7 @@
 **Decision:** with a catalogue, a hospital of 1,000 patients or more fits a sparse logistic model, and blends it with its
 profiles on held-out patients. Lists keep to profiles, in which no word is now worth much less than naive Bayes makes it.
 Beside the prototype, it loses about 40% in set size at 50,000 notes, and up to 30% in one hospital of a million, so **the
-targets of 20 and 7 are probably missed**. One attack still does better than it did against profiles.
+targets of 20 and 7 are probably missed**. One attack still did better than against profiles, until [the second design](refitting.md).
 
 ## The problem
 

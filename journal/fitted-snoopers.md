@@ -37,7 +37,7 @@ With patients left out of every group, these were tried on 960 and 480 patients:
 
 | | Clubs of 15, 4,000 notes | Clubs of 50, 20,000 notes |
 |---|---|---|
-| 15% left out, which is what ships | 33% | 35% |
+| 15% left out | 33% | 35% |
 | 40% left out | 31% | 34% |
 | A random threshold for each feature | 32% | 34% |
 | A feature needs 5 patients, unless 30% of the group have it | 33% | 36% |
@@ -46,6 +46,6 @@ With patients left out of every group, these were tried on 960 and 480 patients:
 
 **None reaches 29%, and profiles don't either.** A random threshold fails because a diagnosis is several features, whose lots average out. Any
 rule that turns a count of 2 or 3 into a weight shows the patient who tips it. The attack needs two common names that differ by exactly the
-patient, and the benchmark plants those. How often real notes have such a pair was not measured.
+patient, and the benchmark plants those. How often real notes have such a pair was not measured. [A later rule](refitting.md#two-clubs) takes that patient out.
 
 [results.md](../docs/results.md#what-a-snooper-learns) has the figures for the scorer that ships.

@@ -29,6 +29,7 @@ Mean set size as no attack / flood, with 40 hospitals and the cap that a hub wou
   others. Hospitals that are too small to fit gain nothing.
 - **Lists gained only on the tuning kinds.** Lists are still served by profiles, whose weights were changed for those three. On `uncoded`,
   `templates` and `comorbid` the sets grew by 11 to 17%. On `uncoded` and `templates`, a list of 50 now gives larger sets than no list does.
+  [The cause was found later](refitting.md#why-lists-got-worse), by tuning on those three and on seed 1.
 - **Heavy comorbidity coding is the worst case.** These notes never name their main condition, so the order of the codes is the only sign of it.
 - **One draw is rough.** Between 6b38b9d and 0f529eb, which differ little, sizes with no list moved by
   up to 27%, in both directions, partly since the hub chose another cap.

@@ -32,7 +32,9 @@ def attack(way, hospital):
     for target in targets:
         clubs += (pair := snooping.pair_of_clubs("", target.number))
         fellows = {n for form in target.forms for n in patients[form].values()} - {target.number}
-        others = [n for n, note in enumerate(corpus) if target.forms[0].split()[-1] not in note.text]
+        others = [
+            n for n, note in enumerate(corpus) if target.forms[0].split()[-1] not in note.text
+        ]
         padding = random.Random(target.number).sample(others, 4 * (way == "padded"))
         for number in [target.number, *padding]:
             added[number] += f" Joined {pair[0]}."
