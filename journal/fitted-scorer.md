@@ -2,8 +2,8 @@
 
 **Decision:** with a catalogue, a hospital of 1,000 patients or more fits a sparse logistic model, and blends it with its
 profiles on held-out patients. Lists keep to profiles, in which no word is now worth much less than naive Bayes makes it.
-Beside the prototype, it loses about 40% in set size at 50,000 notes, and up to 30% in one hospital of a million, so **the
-targets of 20 and 7 are probably missed**. One attack still did better than against profiles, until [the second design](refitting.md).
+Beside the prototype, it loses about 40% in set size at 50,000 notes, and up to 30% in one hospital of a million, and **the
+targets of 20 and 7 are missed**, at [26 and 8.7](#forty-hospitals). One attack still did better than against profiles, until [the second design](refitting.md).
 
 ## The problem
 
@@ -103,3 +103,16 @@ notes for each condition. The limit of 1,000 is cautious: a limit on patients fo
 
 scikit-learn's logistic regression can't tie weights to shared scales or limit them to allowed cells, and its sums go through BLAS. The descent is 150 lines of C with no
 function beyond a square root. A test pins a fit's bits, but only x86-64 has run it.
+
+## Forty hospitals
+
+Seed 12, on which nothing was tuned, by the real rule. Each of 21 machines wrote, indexed and fitted one or two hospitals, which had 0.6 to 4.8 million
+notes. Sizes are with nobody absent, and the worst attack is with 3.
+
+| Scores, at 2 million notes | No cap | Chosen cap | Worst attack |
+|---|---|---|---|
+| The prototype, which has weaker privacy rules | 7.8 | 8.9 | 19.9 |
+| The first design, 0f529eb | 8.8 | 10.8 | 27.6 |
+| [The second](refitting.md) | 8.7 | 10.6 | 24.8 |
+
+One hospital's plain average had suggested a loss of 20 to 30% beside the prototype. Across forty it is 12%. At 50,000 notes the second design gets 26.
