@@ -101,3 +101,58 @@ gave the links a buffer. But real hubs and nodes take under one page fault for a
   scorers that cost nothing, and a live hub adds 1 ms to read what has arrived.
 - With 220 nodes, a hub that gets 100 questions a second gathers them for 21 ms, so a p99 of 30 ms is unlikely. A shorter wait
   means more sends, each of which costs 220 writes. `gathering.py` compares source trees at that size.
+
+## On a quiet machine
+
+docs/results.md has d48cfc5 against 0dfa52a at 80 million documents. The redesign made the path plainer, and not faster. At 300 a second it
+takes about one core more, and the median wait is 1 to 2 ms longer. Three hubs now share the questions where one took them all, so there are more
+sends, which is the likely cause. The p99 with hot questions and bursts rose from 28-33 ms to 42-52, and we don't know why. What did
+improve is a calibration, from 326-412 ms to 89-128, and the p99 at 2,000 a second, though the median there went from 16 ms to 43.
+
+Before this round, results.md said the following of commit e71d01a.
+
+40 hospitals of 2 million synthetic documents, 3 hubs and the load generator share one 32-core AMD
+EPYC VM. Settings are the defaults: a privacy floor of 5, a 400 ms deadline, muting and the audit
+record. Version 0.1.0 and commit e71d01a ran alternately, three times each, with 6 s for each figure.
+*Stalls* pause 1 to 3 honest nodes at every moment. Cores leave out the load generator.
+
+    concordance synth W --plain --documents 2000000 --seed 29 --indexed --jobs 30 --heldout 60000
+    python benchmarks/cluster.py W honest ladder liars open honest ladder liars \
+        --slow --seconds 6 --rates 2000 3000 4000 5000 6000 8000
+
+| 300 a second, 8 hiding liars | 0.1.0 | Lists | Open epoch | Target |
+|---|---|---|---|---|
+| Cores, calm | 10.3, 10.2, 9.8 | 5.3, 5.7, 5.4 | 6.0, 6.4, 5.5 | Half: **missed**, at 0.53 and 0.59 |
+| The same, without the liars' processes | 8.0, 7.9, 7.5 | 3.9, 4.1, 4.0 | 3.9, 4.1, 3.6 | |
+| Cores, with stalls | 10.2, 9.9, 9.8 | 5.3, 5.5, 5.3 | 5.4, 6.3, 5.1 | Half: **missed**, at 0.54 and 0.55 |
+| p99 in ms, calm | 14, 14, 15 | 20, 34, 20 | 31, 36, 23 | 15: **missed** |
+| p99, with stalls | 412, 411, 410 | 34, 30, 27 | 51, 38, 25 | 15: **missed** |
+| p99, with 30% on 20 hot questions | 16, 14, 14, calm | 31, 25, 29, with stalls | 33, 32, 31, with stalls | |
+| p99 in the liars' first 12 s, calm for 0.1.0 only | 19, 15, 16 | 536, 1,417, 292 | 409, 411, 413 | |
+
+A calm consortium now waits longer than on 0.1.0: the median is about 10 ms, and was 7. Quiet clients
+share one hub, which gathers questions for 2 ms and saves processor time by it. The last row starts
+as the liars restart, and all but one of its runs include a change of epoch.
+
+Two things have changed since that commit, and this section has not been measured again. Clients now leave
+a hub that uses over 0.7 of a core, which should shorten these waits and cost more cores. A hub also builds
+an epoch on 4 threads, where it had 8.
+
+| No liars, p99 in ms | 0.1.0, calm | Lists, with stalls | Open epoch, with stalls |
+|---|---|---|---|
+| 300 a second | 15, 14, 16 | 54, 82, 37 | 42, 37, 30 |
+| 1,000 | 36, 51, 37 | | |
+| 1,500 | 270, 204, 256 | | |
+| 2,000 | | 239, 125, 97 | 76, 116, 67 |
+| 3,000 | | 144 | 94, 92 |
+| 4,000 | | | 1,710, 123 |
+
+A run stops at its first p99 over 100 ms. The target is twice 0.1.0's highest rate, which lies between
+1,000 and 1,500 a second. With lists that is **missed**. An open epoch held 3,000 in two runs of three.
+Version 0.1.0 takes 23 cores at 1,000 a second. Today 2,000 take 14 with lists, and 12 in an open epoch.
+
+![Wait against rate](wait-against-rate.png)
+
+Every question was answered, and every sampled set equalled the rule's. Coverage was 95.0% in the worst
+run, of about 1,800 questions, and at least 95.5% in the others. The largest node held 620 MB with
+lists, and 90 MB in an open epoch.

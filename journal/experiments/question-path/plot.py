@@ -1,6 +1,6 @@
 """Plots wait against rate from lines that cluster.py printed.
 
-python benchmarks/plot.py benchmarks/ladder.txt docs/wait-against-rate.png
+python plot.py ladder.txt ../../wait-against-rate.png
 """
 
 import re
