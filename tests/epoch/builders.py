@@ -1,8 +1,10 @@
 """Small calibrations, drafts and consortia for the epoch tests."""
 
+import hashlib
+
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from concordance.epoch.codec import calibration_digest
+from concordance.epoch.codec import encode_calibration
 from concordance.epoch.record import (
     Calibration,
     CalibrationQuestion,
@@ -55,3 +57,8 @@ def make_consortium(hubs):
         for name, key in keys.items()
     )
     return Consortium("test", tuple(entries)), keys
+
+
+def calibration_digest(calibration):
+    """By which a record names its calibration."""
+    return hashlib.sha256(b"".join(encode_calibration(calibration))).digest()

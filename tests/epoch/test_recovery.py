@@ -7,12 +7,11 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from concordance.epoch.codec import calibration_digest
 from concordance.hub.consensus.archive import Epoch
 from concordance.hub.consensus.backup import restore
 from concordance.hub.consensus.peers import NoMajority
 from concordance.hub.refusal import HubRefusal
-from tests.epoch.builders import make_calibration
+from tests.epoch.builders import calibration_digest, make_calibration
 from tests.epoch.world import simulate, story
 
 

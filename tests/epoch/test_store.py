@@ -14,7 +14,7 @@ import pytest
 from msgspec.structs import replace
 
 from concordance.epoch import store as store_module
-from concordance.epoch.codec import calibration_digest, decode_calibration, encode_calibration
+from concordance.epoch.codec import decode_calibration, encode_calibration
 from concordance.epoch.state import Promise, State
 from concordance.epoch.store import Damaged, DiskError, Store, calibration_name
 from concordance.errors import ConcordanceError
@@ -22,7 +22,7 @@ from concordance.hub.consensus.backup import back_up, restore
 from concordance.hub.consensus.summary_store import SummaryStore
 from concordance.hub.orders.standing import StandingOrders
 from concordance.wire.messages import Order
-from tests.epoch.builders import make_calibration
+from tests.epoch.builders import calibration_digest, make_calibration
 from tests.epoch.world import simulate
 
 SAMPLES = Path(__file__).parent.parent / "samples"

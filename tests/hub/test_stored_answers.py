@@ -10,7 +10,7 @@ from types import SimpleNamespace
 
 import msgspec
 
-from concordance.epoch.codec import calibration_digest, decode_calibration
+from concordance.epoch.codec import decode_calibration
 from concordance.epoch.record import EpochRecord, digest
 from concordance.epoch.rule import EpochRule
 from concordance.epoch.store import Store, calibration_name, record_name, records_among
@@ -21,6 +21,7 @@ from concordance.hub.consensus.archive import Epoch
 from concordance.hub.consensus.summary_store import SummaryStore
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import LAST_MS, Answer
+from tests.epoch.builders import calibration_digest
 
 SAMPLES = Path(__file__).parents[1] / "samples"
 SERVED = msgspec.json.decode((SAMPLES / "audit-2" / "served.json").read_bytes(), type=list[Answer])

@@ -11,7 +11,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from concordance.epoch.codec import calibration_digest, encode_calibration
+from concordance.epoch.codec import encode_calibration
 from concordance.epoch.record import Calibration, Mute
 from concordance.epoch.rule import EpochRule, Responses
 from concordance.hub.epochs import building
@@ -20,6 +20,7 @@ from concordance.hub.epochs.table_files import TableFiles
 from concordance.hub.epochs.tables import Tables
 from concordance.hub.refusal import HubRefusal, refuse_identifiers
 from concordance.hub.worker import Worker
+from tests.epoch.builders import calibration_digest
 from tests.hub.made_up_epochs import CATALOGUE, open_question, record_for
 
 SECRET = b"a secret of the hubs"

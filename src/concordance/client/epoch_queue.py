@@ -33,9 +33,8 @@ class EpochQueue:
             async with asyncio.timeout(give_up_s - time.monotonic()):
                 await released.wait()
         except TimeoutError:
-            if (
-                released in self._waiting
-            ):  # or else a hub has answered, and only its turn is to come
+            # Otherwise a hub has answered, and only this question's turn is still to come.
+            if released in self._waiting:
                 raise EpochNotReady(refusal) from None
         finally:
             self._waiting.pop(released, None)

@@ -7,7 +7,6 @@ The bytes are one MessagePack map. Format 1 holds the questions as they are in m
 holds each candidate's text once, and every reply in sparse form.
 """
 
-import hashlib
 from collections.abc import Callable, Iterator, Sequence
 from typing import Any, Literal
 
@@ -66,14 +65,6 @@ def encode_calibration(calibration: Calibration) -> Iterator[bytes]:
     yield from _list_field("default_candidates", calibration.default_candidates)
     catalogue = calibration.catalogue
     yield from _list_field("catalogue", catalogue.conditions if catalogue else ())
-
-
-def calibration_digest(calibration: Calibration) -> bytes:
-    """The SHA-256 of the stored form, by which a record names its calibration."""
-    checksum = hashlib.sha256()
-    for piece in encode_calibration(calibration):
-        checksum.update(piece)
-    return checksum.digest()
 
 
 def decode_calibration(data: bytes | memoryview) -> Calibration:

@@ -46,22 +46,26 @@ class Holdups:
         self._debts = np.zeros(self._members)  # reviews in which it left questions unfinished
 
     def late(self, batch: Sequence[Observation]) -> NDArray[np.bool_]:
-        """Which members held up each question, and in a last column whether its answer was late."""
-        waits_ms = [(*each.waits_ms, each.answer_ms) for each in batch]
-        waits = np.nan_to_num(np.clip(waits_ms, 0, self._deadline_ms))
-        usual = np.sort(waits[:, :-1], axis=1)[:, [-self._tolerated - 1]]
+        """Which members held up which questions, as (questions, members)."""
+        return self._lateness(batch)[0]
+
+    def _lateness(self, batch: Sequence[Observation]) -> tuple[NDArray[np.bool_], list[bool]]:
+        """`late`, and for each question whether its answer was late by the same measure."""
+        waits = np.nan_to_num(np.clip([e.waits_ms for e in batch], 0, self._deadline_ms))
+        answers = np.minimum([each.answer_ms for each in batch], self._deadline_ms)
+        usual = np.sort(waits, axis=1)[:, [-self._tolerated - 1]]
         # A far node takes twice as long as a usual one, and twice that again to resend a packet.
         most = usual + self._deadline_ms / 8 + (3 * usual).clip(0, self._deadline_ms / 3)
-        return np.asarray(waits > most)
+        return waits > most, (answers > most[:, 0]).tolist()
 
     def add(self, batch: Sequence[Observation]) -> None:
         """Notes which nodes held up each of one review's questions."""
         holdups = []
-        for seen, row in zip(batch, self.late(batch), strict=True):
-            if nodes := frozenset(np.flatnonzero(row[:-1]).tolist()):
+        for seen, row, delayed in zip(batch, *self._lateness(batch), strict=True):
+            if nodes := frozenset(np.flatnonzero(row).tolist()):
                 unfinished = nodes.intersection(seen.responses.unfinished), seen.precautions
                 replies = list(map(hash, seen.responses.replies))
-                holdups.append(_Holdup(seen.caller, seen.key, replies, nodes, *unfinished, row[-1]))
+                holdups.append(_Holdup(seen.caller, seen.key, replies, nodes, *unfinished, delayed))
         self._debts = (self._debts - len(batch) / _DEBT_LASTS_QUESTIONS).clip(0)
         self._debts[list(set().union(*(each.unfinished for each in holdups)))] += 1
         self._asked.append(Counter(each.caller for each in batch))
