@@ -74,10 +74,11 @@ The other token's median wait is 130 to 190 ms while it shares a queue with the 
    from hubs whose nodes had room. A trace showed each hub cutting its limit from 4,096 to about 24 as the callers stopped, with no slow
    answer at all. Only prompt answers broke a run of expiries, and in a lull there are none. A slow question now counts only if no later
    one of its size was prompt. A hub that is sent nothing but such questions still takes them for a queue.
-7. **A regression that was the machine.** One afternoon the other token got all 450 answers under Chinese questions, but only 342 to
+7. **A regression that I blamed on the machine.** One afternoon the other token got all 450 answers under Chinese questions, but only 342 to
    387 were whole, at a median of 300 ms. I searched the commits for a cause. The same code on six cores of its own gave 450 whole
    answers three times, at 161 to 191 ms, and 448 to 450 in the other rows. Six busy loops on those cores brought the symptom back:
-   357 whole, at 298 ms, and 20 refused. Starved nodes take twice the time that the weights assume.
+   357 whole, at 298 ms, and 20 refused. Starved nodes take twice the time that the weights assume. But that is not the whole
+   cause, as the first item below shows.
 8. **That fault test once had 8.1% of its answers lack a sound node**, where it allows 5%, with three clusters and the short tests on one
    machine. My first guess was a trap in the node: slow calls finish last, so they might fill its median and make it refuse everything.
    It can't, since a node always takes as many questions as it has threads. Starving the cluster does reproduce it: 2 to 12% on ten shared
@@ -86,6 +87,11 @@ The other token's median wait is 130 to 190 ms while it shares a queue with the 
 
 ## What is still missed
 
+- After the path was redesigned, on an idle machine, the other token got all 450 answers under Chinese questions, but only 381, 406 and 441
+  were whole. We have not found why.
+- With `--scorer tests.faults.scorers:Scripted`, a plug-in that can't prepare candidates apart from scoring, the other token got 397 of 450
+  under Chinese questions. **When both sent new candidates it got 8 of 450, and the greedy token none.** That is one run. We don't know whether
+  the redesign caused it, since that plug-in was not run on the code before.
 - With that plug-in, the other token still lost 11 to 16% of its answers, where it had lost 78 to 100%. A hub can't know
   what a plug-in spends on a question, so it starts with a wide limit and has to narrow it.
 - The limit follows all but the tolerated nodes, so the slowest nodes can still fall behind. In the fifth row above, 167 of
