@@ -1,12 +1,19 @@
 """The replay check's verdicts."""
 
 import asyncio
+import random
 from functools import partial
+from itertools import pairwise
 
+import pytest
 from msgspec.structs import replace
 
+from concordance.epoch.record import Calibration, CalibrationQuestion, ScoredQuestion
 from concordance.hub.nodes.drift import DRIFTED, SILENT, DriftCheck, replay_key
 from concordance.hub.nodes.links import UNCHECKED
+from concordance.hub.nodes.repeats import differs
+from concordance.merge.scaling import pack
+from concordance.merge.sparse import pack_sparse
 from concordance.wire.numbering import Numbering
 from tests.epoch.builders import make_calibration, make_draft
 from tests.hub.benches import NAMES, make_bench, until
@@ -18,7 +25,8 @@ def make_epoch(number, label):
 
 
 def faithful(question):
-    return bytes(4)  # within the tolerance of what `make_calibration` records
+    """What `make_calibration` records for the first node."""
+    return int(question.text.split()[-1]).to_bytes(2, "little") * 2
 
 
 def test_p1_a_node_counts_only_once_it_repeats_its_scores_and_silence_clears_no_drift(tmp_path):
@@ -100,3 +108,82 @@ def test_identifiers_in_a_stored_calibration_are_not_sent_again(tmp_path):
         running.cancel()
 
     asyncio.run(run())
+
+
+CANDIDATES = tuple(f"candidate {place:02}" for place in range(50))
+NOISE = random.Random(1)
+
+
+def weights_of(text, low, high):
+    """The first candidate is the right one, and has the highest weight."""
+    draw = random.Random(text)
+    return [high, *(draw.uniform(low, (low + high) / 2) for _ in CANDIDATES[1:])]
+
+
+def with_noise(weights, size):
+    return [each * (1 + NOISE.uniform(-size, size)) for each in weights]
+
+
+def evened_out(weights):
+    small = [each for each in weights if each < sum(weights) / 64]
+    return [sum(small) / len(small) if each in small else each for each in weights]
+
+
+def verdicts_after(folder, changes, low, high):
+    """On a node that was calibrated with weights in this range, and restarts with each change."""
+
+    async def run():
+        asked = (CalibrationQuestion(f"case {index}", CANDIDATES, 0) for index in range(300))
+        replies = lambda text: (pack(weights_of(text, low, high), 8),) * len(NAMES)  # noqa: E731
+        calibration = Calibration(tuple(ScoredQuestion(a, replies(a.question)) for a in asked), ())
+        record, bench = make_draft(calibration, NAMES, 1), make_bench(folder)
+        replays = DriftCheck(bench.links, bench.fanout)
+        running = asyncio.create_task(replays.run())
+        await replays.include(record, calibration)
+        absence = partial(bench.links.absence, "a", "fingerprint", replay_key(record))
+        verdicts = []
+        for change in changes:
+            bench.connect("a", lambda q, c=change: pack(c(weights_of(q.text, low, high)), 8))
+            await until(lambda: absence() != UNCHECKED)
+            verdicts.append(absence())
+        bench.connect("a", lambda question: pack(weights_of(question.text, low, high), 8))
+        await until(lambda: absence() is None)  # once mended, it counts again
+        running.cancel()
+        return verdicts
+
+    return asyncio.run(run())
+
+
+@pytest.mark.parametrize(
+    ("low", "high", "change"),
+    [
+        (0.5, 0.85, lambda weights: weights[::-1]),  # a range of under 16
+        (0.0, 1.0, evened_out),  # by less than a whole vote at a cap of 1%
+        (0.97, 1.02, lambda weights: weights[::-1]),  # a range of one step
+    ],
+)
+def test_p1_a_change_is_caught_however_narrow_the_scorers_range(tmp_path, low, high, change):
+    assert verdicts_after(tmp_path, [list, change, change], low, high) == [None, DRIFTED, DRIFTED]
+
+
+@pytest.mark.parametrize(("low", "high"), [(0.0, 1.0), (0.0, 0.001), (0.97, 1.02)])
+def test_noise_in_the_last_bits_is_no_drift(tmp_path, low, high):
+    noisy = partial(with_noise, size=1e-4)
+    assert verdicts_after(tmp_path, [noisy] * 10, low, high) == [None] * 10
+
+
+@pytest.mark.parametrize("step", [1, 2, 4, 8, 16])
+def test_rounding_explains_the_next_value_and_no_other(step):
+    asked = CalibrationQuestion("case", CANDIDATES[:2], 0)
+    replies = [pack([support, 1024 - support], step)[:2] for support in range(1025)]
+    assert not any(differs(*pair, asked) for pair in pairwise(replies))
+    coarsest = list(dict.fromkeys(pack([each, 1024 - each], 16)[:2] for each in range(1025)))
+    assert all(differs(*pair, asked) for pair in zip(coarsest, coarsest[2:], strict=False))
+
+
+def test_only_a_near_tie_may_swap_the_last_place_of_a_sparse_reply():
+    asked, weights = CalibrationQuestion("case", (), 0), [200, *[10] * 49]
+    recorded = pack_sparse(range(50), weights)
+    assert not differs(pack_sparse([*range(49), 70], weights), recorded, asked)
+    assert differs(pack_sparse([70, *range(1, 50)], weights), recorded, asked)
+    assert differs(pack_sparse([0, 2], [99, 1]), pack_sparse([0, 1], [99, 1]), asked)

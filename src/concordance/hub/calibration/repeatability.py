@@ -7,15 +7,16 @@ the questions are asked again, alone and in new company.
 
 import asyncio
 import random
+from collections import defaultdict
 from collections.abc import Callable, Collection, Sequence
 from itertools import cycle
 
 from msgspec.structs import replace
 
 from concordance.epoch.record import ScoredQuestion
-from concordance.hub.nodes.drift import differs
 from concordance.hub.nodes.fanout import Fanout
 from concordance.hub.nodes.outcome import Outcome, Panel
+from concordance.hub.nodes.repeats import Lean, differs
 
 _SHARE_ASKED_AGAIN = 0.1
 _FEWEST, _MOST = 34, 500
@@ -38,13 +39,16 @@ async def unrepeatable_seats(
         await asyncio.sleep(max(_BATCH_SIZES) / min(rate_per_s, _HIGHEST_PER_S))
         check()
         asked += [fanout.ask(panel, p.asked.question, list(p.asked.candidates)) for p in batch]
-    seats = set()
+    seats, leans = set(), defaultdict[int, Lean](Lean)
     for probe, outcome in zip(probes, asked, strict=True):
         replies = zip((await outcome).replies, probe.replies, strict=True)
         for seat, (now, then) in enumerate(replies):
-            if now is not None and then is not None and now != then and differs(now, then, probe):
+            if now is None or then is None or now == then:
+                continue
+            leans[seat].note(now, then, probe)
+            if differs(now, then, probe.asked):
                 seats.add(seat)
-    return sorted(seats)
+    return sorted(seats | {seat for seat, lean in leans.items() if lean.suspects()})
 
 
 def without_replies_of(

@@ -15,13 +15,12 @@ from dataclasses import dataclass, field
 from itertools import islice
 
 import msgspec
-import numpy as np
 
 from concordance.epoch.record import Calibration, EpochRecord, ScoredQuestion
 from concordance.hub.nodes.fanout import Fanout
 from concordance.hub.nodes.links import Link, NodeLinks
 from concordance.hub.nodes.outcome import Panel
-from concordance.merge.sparse import gather
+from concordance.hub.nodes.repeats import Lean, differs
 from concordance.wire.bucket import Bucket
 from concordance.wire.catalogue import Catalogue
 from concordance.wire.identifiers import identifiers_in
@@ -33,8 +32,7 @@ SILENT = "it gave no scores when calibration questions were replayed"
 
 _PROBES = 4
 _DRAWS = 64
-# Noise in a weight's last bits can move support by one rounding step, which is at most this.
-_TOLERANCE = 16
+_MOST_ROUNDS = 16  # of probes in one check, while a node's replies are near but not the same
 _SHORTEST_DEADLINE_MS = 1_500
 _TICK_S = 0.1  # checks fall due with time, and heartbeats come back without notice
 _AGAIN_AFTER_S = {None: 30.0, DRIFTED: 1.0, SILENT: 0.25}
@@ -56,6 +54,7 @@ class _Subject:
     due_s: dict[Link, float] = field(default_factory=dict)
     # A node must pass the question that it failed, and not just a luckier draw.
     failed: dict[str, ScoredQuestion] = field(default_factory=dict)
+    leans: dict[str, Lean] = field(default_factory=lambda: defaultdict(Lean))
 
     @property
     def deadline_ms(self) -> int:
@@ -124,7 +123,7 @@ class DriftCheck:
 
     async def _check(self, subject: _Subject, seat: int, link: Link) -> None:
         key = replay_key(subject.record)
-        verdict = await self._judge(subject, seat)
+        verdict = await self._judge(subject, seat, link.verdicts.get(key, SILENT) is None)
         if verdict == SILENT:  # says nothing new about drift
             verdict = link.verdicts.get(key, SILENT)
         name = link.channel.peer.name
@@ -135,9 +134,37 @@ class DriftCheck:
         wait_s = _AGAIN_AFTER_S[verdict] * self._random.uniform(0.5, 1)
         subject.due_s[link] = time.monotonic() + wait_s
 
-    async def _judge(self, subject: _Subject, seat: int) -> str | None:
+    async def _judge(self, subject: _Subject, seat: int, has_passed: bool) -> str | None:
+        """Asks on while there is doubt. Until a link has passed, any difference is cause for it."""
+        name = subject.record.members[seat].name
+        lean = subject.leans[name]
+        for _ in range(_MOST_ROUNDS):
+            probes = self._probes(subject, seat)
+            replies = await self._replay(subject, seat, probes)
+            is_in_doubt = False
+            for probe, reply in zip(probes, replies, strict=True):
+                if reply is None:
+                    continue
+                recorded = probe.replies[seat] or b""
+                if differs(reply, recorded, probe.asked):
+                    subject.failed[name] = probe
+                    return DRIFTED
+                is_in_doubt |= lean.note(reply, recorded, probe)
+                is_in_doubt |= reply != recorded and not has_passed
+            telling = replies[:1] if name in subject.failed else replies
+            if probes and all(reply is None for reply in telling):
+                return SILENT
+            subject.failed.pop(name, None)
+            if lean.suspects():
+                return DRIFTED
+            if not is_in_doubt:
+                break
+        return None
+
+    async def _replay(
+        self, subject: _Subject, seat: int, probes: list[ScoredQuestion]
+    ) -> list[bytes | None]:
         member = subject.record.members[seat]
-        probes = self._probes(subject, seat)
         panel = Panel(
             -subject.record.number,
             [member.name],
@@ -149,16 +176,7 @@ class DriftCheck:
         outcomes = await asyncio.gather(
             *(self._fanout.ask(panel, p.asked.question, list(p.asked.candidates)) for p in probes)
         )
-        replies = [outcome.replies[0] for outcome in outcomes]
-        for probe, reply in zip(probes, replies, strict=True):
-            if reply is not None and differs(reply, probe.replies[seat] or b"", probe):
-                subject.failed[member.name] = probe
-                return DRIFTED
-        telling = replies[:1] if member.name in subject.failed else replies
-        if probes and all(reply is None for reply in telling):
-            return SILENT
-        subject.failed.pop(member.name, None)
-        return None
+        return [outcome.replies[0] for outcome in outcomes]
 
     def _probes(self, subject: _Subject, seat: int) -> list[ScoredQuestion]:
         """A few questions that the node answered, preferring those that it found evidence for.
@@ -169,12 +187,7 @@ class DriftCheck:
         answered = [each for each in drawn if each.replies[seat] is not None]
         answered.sort(key=lambda each: not any(each.replies[seat] or b""))
         clean = (e for e in answered if not identifiers_in(e.asked.question, e.asked.candidates))
-        failed = subject.failed.get(subject.record.members[seat].name)
-        return [failed, *islice(clean, _PROBES - 1)] if failed else list(islice(clean, _PROBES))
-
-
-def differs(reply: bytes, recorded: bytes, probe: ScoredQuestion) -> bool:
-    """Whether two replies to one question are further apart than noise could put them."""
-    both = [reply, recorded] if probe.asked.candidates else gather([reply, recorded], [0])[1]
-    now, then = (np.frombuffer(each or b"", "<u2").astype(int) for each in both)
-    return bool(np.abs(now - then).max() > _TOLERANCE)
+        name = subject.record.members[seat].name
+        again = [subject.failed[name]] if name in subject.failed else []
+        again += subject.leans[name].suspects()[: _PROBES // 2]
+        return [*again, *islice(clean, _PROBES - len(again))]
