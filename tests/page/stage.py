@@ -1,5 +1,6 @@
 """Hubs that serve HTTPS, and a clinician who uses their page."""
 
+import shutil
 from contextlib import contextmanager, suppress
 
 from msgspec.structs import replace
@@ -14,6 +15,10 @@ from tests.clusters import PATIENT_DEADLINE_MS, eventually
 
 PHONE, DESKTOP = {"width": 360, "height": 740}, {"width": 1280, "height": 800}
 expect.set_options(timeout=30_000)
+
+
+def chromium_path():
+    return shutil.which("chromium") or shutil.which("chromium-browser")
 
 
 @contextmanager

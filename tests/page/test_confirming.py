@@ -47,3 +47,34 @@ def test_a_diagnosis_is_confirmed_and_later_corrected_through_another_hub(browse
         page.locator("#answer-question").fill(first.question)
         expect(confirm(page, second.answer)).to_contain_text(f"Saved: {second.answer}")
         assert client.audit_summary(answer_id).diagnosis.text == second.answer
+
+
+def test_a_form_never_stays_open_under_another_patients_set(browser, cluster):
+    first, second = labelled(cluster)[:2]
+    with visit(browser, cluster) as page:
+        ask(page, first.question)
+        page.get_by_role("button", name="Confirm the diagnosis").click()
+        expect(confirm(page, "  ")).to_contain_text("fill in all three")
+        expect(confirm(page, first.answer)).to_contain_text("Saved")
+        ask(page, second.question)
+        expect(page.locator("#asked")).to_have_text(second.question)
+        expect(page.locator("#diagnosis")).to_be_hidden()
+        expect(page.locator("#answer-id")).to_have_value("")
+
+
+def test_a_save_that_fails_after_the_next_patient_is_reported_and_can_be_repeated(browser, cluster):
+    case, held = labelled(cluster)[0], []
+    with visit(browser, cluster) as page:
+        ask(page, case.question)
+        page.get_by_role("button", name="Confirm the diagnosis").click()
+        answer_id = page.locator("#answer-id").input_value()
+        page.route("**/v1/confirmations", lambda route: held.append(route), times=1)
+        with page.expect_request("**/v1/confirmations"):
+            confirm(page, case.answer)
+        page.locator("#clear").click()
+        held[0].fulfill(status=413, json={"code": "too_large"})
+        expect(page.locator("#unsaved")).to_contain_text(answer_id)
+        page.get_by_role("button", name="Show it again").click()
+        page.locator("#diagnosis").press("Enter")
+        expect(page.locator("#confirmed")).to_contain_text(f"Saved: {case.answer}")
+        expect(page.locator("#unsaved")).to_be_hidden()

@@ -148,6 +148,40 @@ def test_a_correction_drops_no_other_name_on_its_line(page, between):
     expect(page.locator("#unknown li > bdi")).to_have_text(["zzz"])
 
 
+def test_a_correction_keeps_the_other_name_in_a_quoted_cell(page):
+    paste(page, '"T2DM, coli infection"')
+    page.get_by_role("button", name=f"Use {COLI}").click()
+    expect(names(page, "read")).to_have_text([DIABETES, COLI])
+
+
+@pytest.mark.parametrize(
+    ("pasted", "read", "unknown"),
+    [
+        (f"{COLI} (or T2DM)", [COLI, DIABETES], []),
+        (f"{COLI} (type 1)", [], [f"{COLI} (type 1)"]),
+        (f"{COLI} (2nd: T2DM)", [], [f"{COLI} (2nd: T2DM)"]),
+        (f"{COLI} (E11)", [], [f"{COLI} (E11)"]),
+        (f"250.00, 486, {COLI}", [COLI], ["250.00", "486"]),
+        (f"100\t{COLI}", [COLI], []),
+    ],
+)
+def test_no_bracket_or_code_is_dropped_in_silence(page, pasted, read, unknown):
+    paste(page, pasted)
+    expect(names(page, "read")).to_have_text(read)
+    expect(page.locator("#unknown li > bdi")).to_have_text(unknown)
+
+
+def test_the_question_is_shown_with_its_own_spaces(page):
+    ask(page, "fever  and\tcough")
+    assert page.locator("#asked").inner_text() == "fever  and\tcough"
+
+
+def test_a_barred_clinician_is_told_so(page):
+    reply_with(page, {"code": "unauthorized", "detail": "north/ann is barred"}, 401)
+    ask(page, "q")
+    expect(page.locator("#token-problem")).to_contain_text("barred this account")
+
+
 def test_known_names_between_slashes_are_all_read(page, case):
     known = [*dict.fromkeys([*texts(case[1].answers), MOUTH, DIABETES])]
     for between in (" / ", "/"):
@@ -163,13 +197,14 @@ def test_what_a_list_hides_is_in_the_same_parts_as_the_set(page):
     paste(page, COLI)
     ask(page, "q")
     expect(page.locator("#outcome")).to_contain_text("hides 119 of the set, 1 of them with assured")
+    expect(page.locator("#outside summary")).to_have_text("Hidden by your list (121)")
     page.locator("#outside summary").click()
     expect(page.locator("#outside h3")).to_have_text(
         [
             "Supported by the hospitals (1)",
             "In the set, with support from few hospitals or none (1)",
             "Kept as a precaution (117)",
-            "Too rare to exclude (1)",
+            "Too rare to exclude (2)",
         ]
     )
     expect(names(page, "outside section:first-of-type")).to_have_text(["gout"])
@@ -182,8 +217,9 @@ def test_a_refusal_counts_and_names_the_missing_hospitals(page):
     expect(page.locator("#outcome")).to_contain_text(f"from 3 of 7: {', '.join(missing)}.")
 
 
-def test_a_token_with_one_call_a_second_signs_in_and_asks(page, cluster, client, case):
-    token = client.issue_token(TokenRequest("kiosk", rate_per_s=1)).token
+@pytest.mark.parametrize("rate_per_s", [1, 0.2])
+def test_a_token_with_a_low_rate_signs_in_and_asks(page, cluster, client, case, rate_per_s):
+    token = client.issue_token(TokenRequest(f"kiosk-{rate_per_s}", rate_per_s=rate_per_s)).token
     page.get_by_role("button", name="Sign out").click()
     page.get_by_label("Access token").fill(token)
     page.keyboard.press("Enter")

@@ -7,7 +7,7 @@ from concordance import Client
 from concordance.files.catalogue import read_catalogue
 from concordance.wire.api import Issuer
 from tests.clusters import calibrate, eventually
-from tests.page.stage import ask, https_cluster
+from tests.page.stage import ask, chromium_path, https_cluster
 from tests.providers import provider
 
 
@@ -92,3 +92,41 @@ def test_a_tab_that_comes_back_after_a_long_time_is_signed_out(page, cluster):
     page.clock.fast_forward("16:00")
     page.goto(cluster.urls["hub-0"])
     expect(page.locator("#token")).to_be_focused()
+
+
+@pytest.fixture
+def caching_page(browser):
+    """Playwright turns off the back/forward cache, which every user's browser has."""
+    with browser.browser_type.launch(
+        executable_path=chromium_path(),
+        args=["--ignore-certificate-errors"],
+        ignore_default_args=["--disable-back-forward-cache"],
+    ) as caching:
+        yield caching.new_page()
+
+
+@pytest.mark.parametrize("ending", ["signs out", "is idle", "stays"])
+def test_back_undoes_no_sign_out(caching_page, cluster, ending):
+    page, hub = caching_page, cluster.urls["hub-0"]
+    page.goto(f"{hub}/#token={cluster.token}")
+    ask(page, "fever")
+    expect(page.locator("#asked")).to_have_text("fever")
+    page.evaluate("addEventListener('pageshow', () => setTimeout(() => (window.isBack = true)))")
+    page.goto(f"{cluster.urls['hub-1']}/page.css")
+    page.goto(hub)
+    expect(page.locator("#question")).to_be_focused()
+    if ending == "signs out":
+        page.get_by_role("button", name="Sign out").click()
+    elif ending == "is idle":
+        page.evaluate("sessionStorage.setItem('used', 0)")
+    # Playwright's locators lose a page that comes back from the cache.
+    session = page.context.new_cdp_session(page)
+
+    def value_of(code):
+        return session.send("Runtime.evaluate", {"expression": code})["result"].get("value")
+
+    value_of("history.go(-2)")
+    eventually(lambda: value_of("window.isBack"))
+    form = "asking" if ending == "stays" else "sign-in"
+    eventually(lambda: value_of(f"!document.getElementById('{form}').hidden"))
+    assert "fever" not in value_of("document.body.textContent + question.value")

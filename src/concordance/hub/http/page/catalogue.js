@@ -43,13 +43,25 @@ export class Catalogue {
     const name = likeliest(this.#byName.keys(), (each) => likeness(triples, each), 0.4);
     if (!name) return undefined;
     const words = [...misspelled.slice(0, LONGEST_COMPARED).matchAll(/[\p{L}\p{M}\p{N}]+/gu)];
+    const isPart = words.map(([word]) => this.#mayBePartOf(name, word));
     const spans = words.flatMap((first, at) =>
-      words.slice(at).map((last) => [first.index, last.index + last[0].length]),
+      words
+        .slice(at)
+        .filter((_, more) => !more || isPart.slice(at, at + more + 1).every(Boolean))
+        .map((last) => [first.index, last.index + last[0].length]),
     );
     spans.sort((a, b) => a[1] - a[0] - (b[1] - b[0]));
     const span = likeliest(spans, (each) => likeness(triplesOf(misspelled.slice(...each)), name), 0);
     const [before, after] = [misspelled.slice(0, span?.[0] ?? 0), misspelled.slice(span?.[1])];
     return { text: this.#byName.get(name)[0].text, before, after };
+  }
+
+  // A correction must not swallow a neighbouring word that is another name.
+  #mayBePartOf(name, word) {
+    if (name.includes(fold(word))) return true;
+    const triples = triplesOf(word);
+    const shared = triples.filter((triple) => name.includes(triple));
+    return !this.find(word).length && 3 * shared.length >= triples.length;
   }
 }
 

@@ -5,11 +5,15 @@ import { button, byId, element, show } from "./dom.js";
 
 const SUGGESTIONS = 8;
 const NOT_SAVED = "It may not have been saved. Your text is kept, so try again in a while.";
+const FIELDS = ["answer-id", "answer-question", "diagnosis"];
 const REFUSALS = {
   not_found: "No such answer is on record. Check its id. Answers are usually kept for 90 days.",
   forbidden: "Only the token that asked this question can confirm it.",
   unauthorized: "This token is not valid. It may be expired or withdrawn.",
 };
+
+let shown = null; // the save that the form stands for, until the form changes
+const newest = new Map(); // by answer id: the last save that was sent, while it is open or has failed
 
 // Suggestions come from the whole catalogue, since the set's own would steer the clinician.
 export function startConfirming(send, search) {
@@ -17,21 +21,65 @@ export function startConfirming(send, search) {
     const found = target.value.trim() ? search(target.value).slice(0, SUGGESTIONS) : [];
     byId("diagnoses").replaceChildren(...found.map(({ text }) => element("option", { value: text })));
   });
-  byId("confirm").addEventListener("input", () => show("confirmed", ""));
+  byId("confirm").addEventListener("input", leaveSave);
   byId("confirm").addEventListener("submit", async (event) => {
     event.preventDefault();
-    const read = () => ["answer-id", "answer-question", "diagnosis"].map((id) => byId(id).value.trim());
-    const [answer_id, question, answer] = read();
+    const fields = FIELDS.map((id) => byId(id).value.trim());
+    const [answer_id, question, answer] = fields;
+    if (!fields.every(Boolean)) return show("confirmed", "Not saved: fill in all three fields.");
+    const save = (shown = { fields });
+    newest.set(answer_id, save);
+    showUnsaved();
     show("confirmed", "Saving…");
     const reply = await send({ answer_id, question, answer });
-    if (read()[0] === answer_id) show("confirmed", outcome(reply));
+    if (newest.get(answer_id) !== save) return;
+    if (shown === save) show("confirmed", outcome(reply));
+    if (shown === save || !reply.code) newest.delete(answer_id);
+    else save.hasFailed = true;
+    showUnsaved();
   });
+}
+
+function leaveSave() {
+  shown = null;
+  show("confirmed", "");
+}
+
+// A save that fails after the clinician has moved on is reported apart from the form.
+function showUnsaved() {
+  const notice = ([id, { fields }]) => {
+    const dismiss = () => (newest.delete(id), showUnsaved());
+    return element(
+      "li",
+      {},
+      `The diagnosis for the earlier answer ${id} may not have been saved. `,
+      fields && button(() => fill(fields), { className: "link" }, "Show it again"),
+      " ",
+      button(dismiss, { className: "link" }, "Dismiss"),
+    );
+  };
+  const failed = [...newest].filter(([, { hasFailed }]) => hasFailed);
+  byId("unsaved").replaceChildren(...failed.map(notice));
+  byId("unsaved").hidden = !failed.length;
+}
+
+function fill(fields) {
+  forgetConfirming();
+  fields.forEach((value, at) => (byId(FIELDS[at]).value = value));
+  byId("confirming").open = true;
+  byId("diagnosis").focus();
+}
+
+// Whoever signs in next may learn that a save failed, but not what it said.
+export function forgetSavedText() {
+  for (const save of newest.values()) delete save.fields;
+  showUnsaved();
 }
 
 export function forgetConfirming() {
   byId("confirm").reset();
   byId("diagnoses").replaceChildren();
-  show("confirmed", "");
+  leaveSave();
 }
 
 function outcome({ code, detail, answer, covered }) {
@@ -44,12 +92,6 @@ function outcome({ code, detail, answer, covered }) {
 
 // What goes under a set.
 export function invitation(question, { answer_id: id, sampled }) {
-  const fill = () => {
-    forgetConfirming();
-    [byId("answer-id").value, byId("answer-question").value] = [id, question];
-    byId("confirming").open = true;
-    byId("diagnosis").focus();
-  };
   const request =
     "This answer was picked at random to check the service. Please confirm its diagnosis once it is " +
     `known, whether or not it is above. To do so later, keep the question's exact text, and the id ${id}. ` +
@@ -58,6 +100,6 @@ export function invitation(question, { answer_id: id, sampled }) {
     "div",
     { id: "invitation", className: sampled ? "notice" : "" },
     sampled && element("p", {}, request),
-    button(fill, { className: "link" }, "Confirm the diagnosis"),
+    button(() => fill([id, question]), { className: "link" }, "Confirm the diagnosis"),
   );
 }

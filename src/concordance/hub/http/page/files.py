@@ -24,6 +24,7 @@ _FILES = {
 PAGE_PATHS = list(_FILES)
 _CALLED_PATHS = ("/v1/answers", "/v1/status", "/v1/catalogue", "/v1/confirmations")
 _DEFAULT_PORTS = {"http": ":80", "https": ":443"}
+_REPLY_HEADERS = {"Access-Control-Expose-Headers": "Retry-After"}
 _PREFLIGHT_HEADERS = {
     "Access-Control-Allow-Methods": "GET, POST",
     "Access-Control-Allow-Headers": "Authorization, Content-Type",
@@ -75,8 +76,8 @@ class Page:
         if head.path in _CALLED_PATHS:
             for origin in map(_origin_of, self._hub_urls()):
                 if origin == head.headers["origin"]:
-                    preflight = _PREFLIGHT_HEADERS if head.method == "OPTIONS" else {}
-                    return {"Access-Control-Allow-Origin": origin, "Vary": "Origin", **preflight}
+                    more = _PREFLIGHT_HEADERS if head.method == "OPTIONS" else _REPLY_HEADERS
+                    return {"Access-Control-Allow-Origin": origin, "Vary": "Origin", **more}
         return {}
 
 

@@ -61,7 +61,7 @@ export class Hubs {
     for (let tries = 1; ; tries++) {
       const reply = await call();
       if (reply.code !== "rate_limited" || (tries >= LIMITED_TRIES && !insists())) return reply;
-      await pause(LIMITED_PAUSE_MS);
+      await pause(reply.waitMs || LIMITED_PAUSE_MS);
     }
   }
 
@@ -106,7 +106,8 @@ export class Hubs {
       });
       if (!body) clearTimeout(timer); // a large catalogue may take long on a slow network
       const reply = await response.json();
-      if (!response.ok) return reply.code ? reply : { code: "unreachable" };
+      const waitMs = 1_000 * response.headers.get("Retry-After");
+      if (!response.ok) return reply.code ? { ...reply, waitMs } : { code: "unreachable" };
       return url.endsWith("answers") ? this.#inOrder(reply) : reply;
     } catch {
       return { code: "unreachable" };

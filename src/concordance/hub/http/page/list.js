@@ -7,7 +7,7 @@ import { asLine, readList } from "./pasted.js";
 const MATCHES_SHOWN = 8;
 const ENTRIES_SHOWN = 1_000;
 const UNKNOWN_SHOWN = 10;
-const LOOSE_ENDS = /^[\s/&+:–—-]+|[\s/&+:–—-]+$/g;
+const LOOSE_ENDS = /^[\s/&+:,;)–—-]+|[\s/&+:,;(–—-]+$/g;
 
 // The text box holds the list. Choosing a match or removing an entry only rewrites that text.
 export class ListField {

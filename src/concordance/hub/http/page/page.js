@@ -1,6 +1,6 @@
 // The clinician's page: signing in, asking, and keeping each set with its own question.
 
-import { forgetConfirming, startConfirming } from "./confirm.js";
+import { forgetConfirming, forgetSavedText, startConfirming } from "./confirm.js";
 import { byId, number, show } from "./dom.js";
 import { Hubs } from "./hubs.js";
 import { ListField } from "./list.js";
@@ -70,9 +70,17 @@ function showSignedIn(isShown) {
 }
 
 function signOut() {
-  clear();
-  byId("token").value = "";
+  forgetUser();
   askForToken(null);
+}
+
+// Leaves nothing of the clinician or their patients in this copy of the page.
+function forgetUser() {
+  hubs = status = null;
+  clear();
+  forgetSavedText();
+  byId("token").value = "";
+  showSignedIn(false);
 }
 
 // A token lasts as long as the tab, and leaves the address bar at once.
@@ -80,7 +88,7 @@ async function takeToken() {
   const given = new URLSearchParams(location.hash.slice(1)).get("token");
   const reply = new URLSearchParams(location.search);
   history.replaceState(null, "", location.pathname);
-  clear();
+  forgetUser();
   const isBack = reply.has("issuer");
   if (isBack) sessionStorage.removeItem("token");
   const token = isBack ? await tokenFor(reply) : (given ?? sessionStorage.getItem("token"));
@@ -151,6 +159,9 @@ async function submit(event) {
   event.preventDefault();
   if (turn?.isWaiting) return;
   const mine = (turn = { question: byId("question").value.trim(), isWaiting: true });
+  // Under the new set, a form for an earlier answer would pass for this patient's.
+  forgetConfirming();
+  byId("confirming").open = false;
   showAsking();
   const reply = await ask(mine.question, () => turn === mine);
   if (turn !== mine) return;
@@ -191,4 +202,7 @@ whenIdle(() => {
   signOut();
   if (wasSignedIn) show("token-problem", refusalText({ code: "idle" }));
 });
+// A browser keeps a page that was left, and Back shows it again, though the tab may have signed out.
+addEventListener("pagehide", forgetUser);
+addEventListener("pageshow", ({ persisted }) => persisted && takeToken());
 takeToken();

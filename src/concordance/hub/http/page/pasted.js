@@ -8,6 +8,7 @@ import { fold } from "./catalogue.js";
 const MOST_PIECES_IN_A_NAME = 8;
 const MARKER = /^(?:[•·▪◦‣*–—-]+\s*|\/\s+|\(?\d{1,4}[.):](?!\d)\s*|\(?[a-z]\)\s*)/u;
 const LETTER_MARKER = /^[a-z]\. /i; // or the start of "E. coli", so it goes only if that finds a name
+const ROW_NUMBER = /^\s*\d{1,4}\t\s*\S/;
 // Quoted text, brackets, and the commas of "2,8-" and "46,XY" are never cut. A slash cuts
 // only between spaces, as "HIV/AIDS" is one name.
 const PIECE = /\s*["“][^"“”]*["”]|(?:\([^()]*\)|\d,(?=\d-|X[XY])|(?!\s\/\s)[^,;\t|•，；、])+/gu;
@@ -52,7 +53,9 @@ function readItem(item, catalogue, commasInNames) {
   for (let first = 0, last; first < pieces.length; first = last + 1) {
     last = Math.min(first + MOST_PIECES_IN_A_NAME, pieces.length) - 1;
     while (last > first && !conditionsIn(joined(first, last), catalogue)) last--;
-    entries.push(...readName(joined(first, last), catalogue));
+    const named = readName(joined(first, last), catalogue);
+    const isRowNumber = !first && ROW_NUMBER.test(item) && !named[0]?.known;
+    if (!isRowNumber) entries.push(...named);
   }
   return entries;
 }
@@ -60,8 +63,8 @@ function readItem(item, catalogue, commasInNames) {
 function readName(written, catalogue) {
   const [text, conditions] = [undecorated(written), conditionsIn(written, catalogue)];
   if (conditions) return conditions.map((condition) => ({ text: condition.text, known: true }));
-  // A table's row number is no name, but a long number may be a code.
-  return /\p{L}|\d{5}/u.test(text) ? [{ text, known: false }] : [];
+  // A short number only counts the names, but a longer one may be a code.
+  return /\p{L}|\d{3}|\d\.\d/u.test(text) ? [{ text, known: false }] : [];
 }
 
 // One known name, or several that are joined. Names can hold "and", so slashes alone go first.
@@ -74,10 +77,19 @@ function conditionsIn(written, catalogue) {
 
 function lookUp(written, catalogue) {
   const bare = undecorated(written);
-  const withoutCode = bare.replace(/ ?\([^()]*\d[^()]*\)$/, "");
-  const tries = [written, written.trim().replace(MARKER, ""), bare, withoutCode];
-  tries.push(bare.replace(LETTER_MARKER, ""));
-  return tries.map((name) => catalogue.find(name)).find((found) => found.length) ?? [];
+  const tries = [written, written.trim().replace(MARKER, ""), bare, bare.replace(LETTER_MARKER, "")];
+  const found = tries.map((name) => catalogue.find(name)).find((each) => each.length);
+  return found ?? withBracket(bare, catalogue);
+}
+
+// A bracket can change what a name means, so it is read only if the catalogue knows what it holds:
+// as the same condition's code or synonym, or after "or" as one more condition.
+function withBracket(text, catalogue) {
+  const [, name, isOther, inside] = /^(.*?) ?\((or |vs\.? )?([^()]+)\)$/i.exec(text) ?? [];
+  if (!name) return [];
+  const [named, bracketed] = [catalogue.find(name), catalogue.find(inside)];
+  if (isOther) return named.length && bracketed.length ? [...named, ...bracketed] : [];
+  return named.filter((each) => bracketed.includes(each));
 }
 
 function undecorated(written) {

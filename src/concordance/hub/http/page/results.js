@@ -25,6 +25,7 @@ const REFUSALS = {
   too_large: "The question and the list are too long to send. Shorten them.",
   invalid_request: "The service could not take this question and list. Check both, and try again.",
 };
+const BARRED = "The consortium has barred this account. Ask its operator why.";
 // What the hub's own alerts mean for a clinician.
 const DOUBTS = {
   coverage_low: "In recent checks, sets missed the right answer more often than they should.",
@@ -48,7 +49,8 @@ const paragraph = (className, ...text) => element("p", { className }, ...text);
 const caution = (...text) => paragraph("notice", ...text);
 const percent = (share) => `${Number((100 * share).toFixed(2))}%`;
 
-export function refusalText({ code, identifiers, missing, epoch }, knownEpoch) {
+export function refusalText({ code, detail, identifiers, missing, epoch }, knownEpoch) {
+  if (code === "unauthorized" && detail?.endsWith(" is barred")) return BARRED;
   if (identifiers) {
     return (
       `Your text seems to hold ${identifiers.join(" and ")}, so it was not sent to any hospital. ` +
@@ -88,7 +90,7 @@ export function showAnswer(question, answer, status, listed) {
   const everything = [...answer.answers, ...(answer.not_excluded ?? [])];
   const rare = (answer.not_excluded ?? []).filter(isShown);
   const hidden = answer.answers.filter((each) => !isShown(each));
-  const hiddenRare = (answer.not_excluded ?? []).filter((each) => !isShown(each) && each.backed);
+  const hiddenRare = (answer.not_excluded ?? []).filter((each) => !isShown(each));
   const isUnchecked = !isOpen && listed.some(({ known }) => !known);
   const returned = new Set(everything.map(({ text }) => text));
   const dropped = [...chosen].filter((text) => !returned.has(text)).map((text) => ({ text }));
@@ -229,7 +231,7 @@ function hiddenSection(hidden, rare, answer) {
       part(assuredTitle(answer), hidden.filter(isAssured), withBar),
       part(UNASSURED, hidden.filter((each) => !each.precaution && !isAssured(each))),
       part(PRECAUTIONS, hidden.filter((each) => each.precaution)),
-      part(RARE, rare),
+      part(RARE, [...rare].sort((a, b) => Boolean(b.backed) - Boolean(a.backed))),
     )
   );
 }

@@ -69,6 +69,7 @@ export function whenIdle(signOut) {
   };
   const use = () => (check(), noteUse());
   for (const kind of ["pointerdown", "keydown", "input", "wheel"]) addEventListener(kind, use, true);
+  addEventListener("pageshow", check);
   setInterval(check, IDLE_CHECK_MS);
   use();
 }
