@@ -96,7 +96,10 @@ def other_forgeries(history):
     highest = history.highest_rank(last["epoch"], len(history.cases(last["epoch"], "cutoff")))
     window = events["window"][0]
     early = [call for call in library if window["since"] < call["sent"] < window["at"]]
-    middle = next(c for c in history.answered[500:] if len(texts(c)) > 1)
+    # A caller's list could hide a forged entry's change, and a kill would excuse its loss.
+    excuse = checks.may_lose_summary(history)
+    whole = (c for c in history.answered[500:] if not (history.is_open and c["listed"]))
+    middle = next(c for c in whole if len(texts(c)) > 1 and not excuse(c))
     entry = history.audit[middle["answer"]["answer_id"]]
     forgeries = {
         checks.p1_epoch_settings: [[(record, "rank", highest + 1)], [(record, "spare", 2)]],
@@ -181,6 +184,8 @@ def keeping_forgeries(history):
     listing, excuse = history.events["summaries"][0], checks.may_lose_summary(history)
     name = next(c for c in history.answered[500:] if not excuse(c))["answer"]["answer_id"]
     summary = next(each for each in listing["found"] if each["answer_id"] == name)
+    risked = {call["answer"]["answer_id"] for call in checks.answered_as_killed(history)}
+    last = next((each for each in listing["found"] if each["answer_id"] in risked), None)
     sound, harmed = history.events["backup"][:2]
     return {
         checks.summaries_outlive_hubs_and_prunes: [
@@ -188,6 +193,9 @@ def keeping_forgeries(history):
             [(summary, "answers", 0)],
             [(summary, "caller", "another")],
             [(summary, "time_ms", summary["time_ms"] + 60_000)],
+        ],
+        checks.kills_lose_no_summary: [
+            [(listing, "found", [each for each in listing["found"] if each is not last])]
         ],
         checks.backups_are_whole_or_fail: [
             [(harmed, "code", 0)],

@@ -566,6 +566,40 @@ def summaries_outlive_hubs_and_prunes(history, seen):
         yield "a listing is missing"
 
 
+def answered_as_killed(history):
+    """The answers that a hub gave just before a kill which its disk survived."""
+    excuse, events = may_lose_summary(history), history.events
+    restores = [(e["since"] - AUDIT_GRACE_S, e["at"]) for e in events["every disk lost"]]
+    downtimes = {
+        (e["name"], e["since"], e["at"])
+        for e in events["fault"]
+        if e["cause"] == "killed" and e["name"] in HUBS
+    }
+    survived = [
+        (hub, since)
+        for hub, since, until in downtimes
+        if not any(e["name"] == hub and since < e["at"] < until for e in events["disk"])
+    ]
+    return [
+        call
+        for call in history.answered
+        if excuse(call)
+        and any(
+            hub == hub_of(call) and abs(at - call["done"]) < AUDIT_GRACE_S for hub, at in survived
+        )
+        and not any(since < call["done"] < until for since, until in restores)
+    ]
+
+
+def kills_lose_no_summary(history, seen):
+    """Who asked can't be replaced, so a hub whose disk survives keeps all that callers received."""
+    found = {summary["answer_id"] for summary in history.events["summaries"][0]["found"]}
+    for call in answered_as_killed(history):
+        seen["answers just before a kill"] += 1
+        if call["answer"]["answer_id"] not in found:
+            yield "lost", call["answer"]["answer_id"]
+
+
 def backups_are_whole_or_fail(history, seen):
     """A failed one says why in a line and leaves the earlier file. Only its owner may read one."""
     for event in history.events["backup"]:

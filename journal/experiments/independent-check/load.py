@@ -7,6 +7,7 @@ that identify a patient. It stops when stdin closes.
 import asyncio
 import contextlib
 import json
+import os
 import random
 import sys
 import time
@@ -21,7 +22,7 @@ import workload
 
 from concordance import AsyncClient, Client
 
-RATE_PER_S = 300
+RATE_PER_S = int(os.environ.get("RATE", 300))
 TOKEN_TRIES_PER_S = 30
 SLIPS_PER_S = 3
 SLIPS = {
