@@ -15,7 +15,7 @@ import numpy as np
 from concordance.files.catalogue import read_catalogue
 from concordance.files.documents import ReadOptions
 from concordance.files.giveaways import giveaways
-from concordance.hub.calibration.questions import cases_of
+from concordance.hub.calibration.choices import cases_of
 from concordance.lab.liars.band import Replies
 from concordance.lab.parallel import in_parallel
 from concordance.lab.simulation import SimulatedConsortium

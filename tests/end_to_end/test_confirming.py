@@ -14,7 +14,7 @@ from concordance.files.catalogue import read_catalogue
 from concordance.lab.cluster.cluster import Cluster
 from concordance.lab.cluster.layout import Recipe
 from concordance.merge.rank import paid_rank, rank
-from concordance.wire.api import TokenRequest
+from concordance.wire.api import CalibrationRequest, ConfirmedRequest, TokenRequest
 from tests.clusters import PATIENT_DEADLINE_MS, calibrate, concordance, eventually, labelled
 
 
@@ -169,7 +169,7 @@ def test_live_coverage_counts_the_sample_and_changed_questions_raise_both_alerts
 
     confirm_all(client, list(missed(["my tummy feels funny"] * 100)))
     assert client.status().live_coverage.repeats > 5
-    assert not alerts(client) & {"coverage_low", "questions_unusual"}
+    assert "questions_unusual" not in alerts(client)
     confirm_all(client, list(missed(f"my tummy feels funny{'!' * n}" for n in range(1, 150))))
     assert alerts(client) >= {"coverage_low", "questions_unusual"}
     assert "Live coverage is from" in run(cluster, "status").stdout
@@ -210,6 +210,21 @@ def test_calibration_takes_confirmed_cases_and_pays_for_the_rest(cluster, client
     assert stored() & set(texts) == set(texts[3:])
     assert calibrate(cluster).questions == 500
     assert not stored() & set(texts)
+
+
+def test_refused_questions_are_sampled_too_and_lower_the_rank(make_cluster):
+    cluster = make_cluster()
+    calibrate(cluster, 200, catalogue=read_catalogue(cluster.workload / "catalogue.jsonl"))
+    cluster.kill(*cluster.nodes[:3])
+    with Client.from_profile(cluster.profile) as client:
+        for each in cases(cluster)[:120]:
+            with pytest.raises(errors.TooManyMissing):
+                client.ask(each.question)
+        cluster.restart(*cluster.nodes[:3])
+        request = CalibrationRequest(confirmed=ConfirmedRequest(arrive_regardless=True))
+        with pytest.raises(errors.Refusal, match=r"\d+ sampled answers are unconfirmed, refused"):
+            client.calibrate(request)
+        assert client.status().live_coverage is None
 
 
 def test_an_answering_only_hub_samples_and_a_replica_takes_the_confirmation(make_cluster):

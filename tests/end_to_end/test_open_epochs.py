@@ -188,7 +188,8 @@ def test_stored_cases_are_listed_removed_exported_and_mapped(make_cluster, tmp_p
     with (tmp_path / "cases.jsonl").open("a") as file:
         file.write('{"question": "swollen all over", "answer": "dropsy", "occurrence": 1}\n')
     assert json.loads(run("calibrate", "cases.jsonl", "--json"))["lacking"] == 1
-    assert stored() == others
+    *scored, waiting = stored()
+    assert (scored, waiting["case"]["answer"]) == (others, "dropsy")
     assert "lacks the answers of 1 more" in run("evaluate", "cases.jsonl")
 
     old = others[0]["case"]["answer"]
@@ -196,5 +197,5 @@ def test_stored_cases_are_listed_removed_exported_and_mapped(make_cluster, tmp_p
     (tmp_path / "new.jsonl").write_text("\n".join(map(json.dumps, edition)))
     (tmp_path / "map.csv").write_text(f'old,new\n"{old}","{edition[0]["text"]}"\n')
     run("calibrate", "--catalogue", "new.jsonl", "--map", "map.csv", "--force")
-    assert len(mapped := stored()) == len(others)
+    assert len(mapped := stored()) == len(others) + 1
     assert mapped[0]["case"]["answer"] in edition[0].values()

@@ -1,7 +1,8 @@
 import pytest
 
 from concordance.epoch.record import Calibration, CalibrationQuestion, ScoredQuestion
-from concordance.hub.calibration.questions import all_as_asked, questions_for
+from concordance.hub.calibration.choices import all_as_asked
+from concordance.hub.calibration.questions import questions_for
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import CalibrationRequest, LabelledQuestion
 

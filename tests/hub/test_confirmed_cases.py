@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from concordance.epoch.record import Calibration, ConfirmedCases, EpochRecord, digest
 from concordance.epoch.rule import EpochRule, rank_in, support_for_answers
-from concordance.hub.answering.confirmations import Confirmation
+from concordance.hub.answering.confirmations import Confirmation, Drawn
 from concordance.hub.calibration.confirmed_cases import joined
 from concordance.hub.calibration.questions import CalibrationPlan
 from concordance.hub.muting.terms import Mutes
@@ -61,7 +61,9 @@ def test_one_more_question_earns_at_most_one_rank(muted, parts):
 def test_a_confirmation_that_came_before_its_draw_has_no_question_and_is_paid_for():
     plan = CalibrationPlan([], [], (), CATALOGUE, (), 0, [])
     diagnosis = Candidate(CATALOGUE.texts[0])
-    sampled = [(0, Confirmation("ward", diagnosis, False, text, False)) for text in ("why", None)]
+    sampled = [
+        Drawn(0, Confirmation("ward", diagnosis, False, text, False)) for text in ("why", None)
+    ]
     _, period = joined(plan, ConfirmedCases(0, 1, False), sampled, None)
     assert (period.cases, period.unconfirmed) == (1, 1)
 

@@ -15,8 +15,8 @@ DAY_MS = 86_400_000
 START_MS = 20_000 * DAY_MS
 
 
-def confirmed(covered, is_repeat=False):
-    return Confirmation("ward", Candidate("gout"), covered, "a swollen toe", is_repeat)
+def confirmed(covered, is_repeat=False, question="a swollen toe"):
+    return Confirmation("ward", Candidate("gout"), covered, question, is_repeat)
 
 
 def outcomes(dice, count, coverage, of_hits, of_misses):
@@ -64,6 +64,18 @@ def test_repeats_are_counted_and_move_neither_the_alarm_nor_the_truth_out_of_the
     assert live.repeats == 1_000
     assert live.low <= min(0.96, live.share) and max(0.96, live.share) <= live.high
     assert not misses_too_often(sampled, 0.05)
+
+
+def test_patients_who_read_alike_raise_the_alarm_and_a_case_that_is_asked_again_does_not():
+    detailed = [confirmed(True, False, f"man {n} has had a cough since Monday") for n in range(200)]
+    fevers = [Confirmation("ward", Candidate(f"flu {n}"), False, "fever", n > 0) for n in range(40)]
+    assert misses_too_often(detailed + fevers, 0.05)
+    again = [
+        confirmed(False, n > 0, f"girl {at} has had a rash since Friday")
+        for at in range(5)
+        for n in range(8)
+    ]
+    assert not misses_too_often(detailed + again, 0.05)
 
 
 def test_unusual_questions_raise_their_alarm_but_one_that_is_asked_again_does_not():

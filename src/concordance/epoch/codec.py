@@ -12,7 +12,7 @@ from typing import Any, Literal
 
 import msgspec
 
-from concordance.epoch.record import Calibration, CalibrationQuestion, ScoredQuestion
+from concordance.epoch.record import Calibration, CalibrationQuestion, ScoredQuestion, Unasked
 from concordance.merge.sparse import compact, expand
 from concordance.wire.catalogue import Catalogue, Condition
 
@@ -36,6 +36,7 @@ class _Outline(msgspec.Struct):
     extra: list[msgspec.Raw] = []
     texts: list[str] = []
     catalogue: list[Condition] = []
+    unasked: Unasked = Unasked()
 
 
 _decode_stored = msgspec.msgpack.Decoder(_StoredQuestion).decode
@@ -58,13 +59,17 @@ def encode_calibration(calibration: Calibration) -> Iterator[bytes]:
         indices = [texts.setdefault(text, len(texts)) for text in asked.candidates]
         return _StoredQuestion(asked.question, indices, asked.answer, replies)
 
-    yield _map_header(7) + _encode("format_version") + _encode(calibration.format_version)
+    has_unasked = calibration.unasked != Unasked()  # older calibrations keep their bytes
+    yield _map_header(7 + has_unasked)
+    yield _encode("format_version") + _encode(calibration.format_version)
     for name in ("cutoff", "set_aside", "extra"):
         yield from _list_field(name, getattr(calibration, name), stored)
     yield from _list_field("texts", list(texts))
     yield from _list_field("default_candidates", calibration.default_candidates)
     catalogue = calibration.catalogue
     yield from _list_field("catalogue", catalogue.conditions if catalogue else ())
+    if has_unasked:
+        yield _encode("unasked") + _encode(calibration.unasked)
 
 
 def decode_calibration(data: bytes | memoryview) -> Calibration:
@@ -97,6 +102,7 @@ class Decoding:
             self._catalogue,
             tuple(questions[extra_from:]),
             outline.format_version,
+            outline.unasked,
         )
 
     def _restored(self, raw: msgspec.Raw) -> ScoredQuestion:

@@ -42,6 +42,16 @@ class ScoredQuestion(msgspec.Struct, frozen=True, array_like=True, gc=False):
     replies: tuple[bytes | None, ...]
 
 
+class Unasked(msgspec.Struct, frozen=True, omit_defaults=True):
+    """What the next calibration must know of the cases, beyond those that the nodes scored."""
+
+    # The cases whose answers the catalogue lacks. Their `candidates` are its text, and any id.
+    lacking: tuple[CalibrationQuestion, ...] = ()
+    is_whole: bool = False  # no other case was left out for its answer
+    withheld: int = 0  # the cases that were removed since their file came. Each costs a rank.
+    successors: tuple[tuple[str, str], ...] = ()  # from every map so far, by folded id or text
+
+
 class Calibration(msgspec.Struct, frozen=True):
     """What the members said about the labelled questions, before any sharpening."""
 
@@ -51,6 +61,7 @@ class Calibration(msgspec.Struct, frozen=True):
     catalogue: Catalogue | None = None  # with one, the epoch is open
     extra: tuple[ScoredQuestion, ...] = ()  # further cases for the floors of the catalogue's strata
     format_version: int = CALIBRATION_FORMAT_VERSION  # of the bytes that its digest names
+    unasked: Unasked = Unasked()
 
     def choices(self, asked: CalibrationQuestion) -> int:
         """How many candidates the question has."""
@@ -58,7 +69,7 @@ class Calibration(msgspec.Struct, frozen=True):
 
     def answer_text(self, asked: CalibrationQuestion) -> str:
         """The text of the question's right answer, from the catalogue or its own list."""
-        return (self.catalogue.texts if self.catalogue else asked.candidates)[asked.answer]
+        return (asked.candidates or (self.catalogue.texts if self.catalogue else ()))[asked.answer]
 
 
 class LengthBand(msgspec.Struct, frozen=True):
@@ -90,13 +101,16 @@ class Membership(msgspec.Struct, frozen=True):
 
 
 class ConfirmedCases(msgspec.Struct, frozen=True):
-    """The period whose sampled answers a calibration took, and what became of them."""
+    """The period whose sampled answers a calibration took, and what became of them.
+
+    A calibration that has only removed cases to pay for has an empty period, which ends at 0.
+    """
 
     since_ms: int  # Unix time
     until_ms: int  # itself left out
     arrive_regardless: bool  # the operator stated that diagnoses do, whatever the set said
     cases: int = 0  # the first of the cutoff questions
-    unconfirmed: int = 0  # each lowers every rank by one. There are none to pay for if so stated.
+    unconfirmed: int = 0  # and refused, and removed. Each lowers every rank by one.
 
 
 class EpochRecord(msgspec.Struct, frozen=True, kw_only=True):
@@ -126,7 +140,7 @@ class EpochRecord(msgspec.Struct, frozen=True, kw_only=True):
     cap: float = 1.0  # as a share of a node's unit
     cap_is_fixed: bool = False  # by the operator, and not chosen from the scores
     risk_parts: int = 1  # a chosen cap has only one of so many parts of the risk
-    # From format 4, which only an epoch with confirmed cases has.
+    # From format 4, which only an epoch with confirmed or removed cases has.
     confirmed: ConfirmedCases | None = None
 
 

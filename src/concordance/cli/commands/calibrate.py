@@ -118,7 +118,7 @@ def calibrate(
 
     if file and add:
         raise ConcordanceError("FILE replaces the stored questions and --add keeps them; give one")
-    if file and successors:
+    if file and successors and not confirmed:
         raise ConcordanceError("--map is for the stored cases, which FILE would replace")
     if not confirmed and (since or until or newest or arrive_regardless):
         raise ConcordanceError("that option is for confirmed cases, so it needs --confirmed")

@@ -25,7 +25,7 @@ from concordance.hub.nodes.links import NodeLinks
 from concordance.hub.nodes.outcome import Asked, Outcome
 from concordance.hub.refusal import HubRefusal, refuse_identifiers
 from concordance.merge.sparse import gather
-from concordance.wire.api import Answer, AskRequest, AuditEntry, Trace, account_of
+from concordance.wire.api import Answer, AskRequest, AuditEntry, Trace, account_of, time_of_answer
 
 _ASKED = "the question or its list"
 _MAX_ATTEMPTS = 3
@@ -56,10 +56,17 @@ class Answerer:
         self.unanswered: Counter[str] = Counter()  # by node: questions without a valid reply
         self.set_sizes = SetSizes()
 
-    async def answer(self, request: AskRequest, caller: str) -> Answer:
+    def new_id(self) -> str:
+        """For an answer that is given now."""
+        return f"{self._name}-{time.time_ns() // 1_000_000:x}-{random.getrandbits(40):010x}"
+
+    async def answer(
+        self, request: AskRequest, caller: str, on_valid: Callable[[], object] = lambda: None
+    ) -> Answer:
         """Asks the nodes and applies the rule, or raises `HubRefusal`.
 
         The question is asked again if the epoch or the orders changed while it was out.
+        `on_valid` is called once only load or the nodes can still get it refused.
         """
         question, account = request.question, account_of(caller)
         if question.isspace():
@@ -72,6 +79,7 @@ class Answerer:
                 refuse_identifiers(_ASKED, question, [unknown.name])
                 raise await self._suggestions.refusal(unknown) from None
             refuse_identifiers(_ASKED, question, choices.unnumbered)
+            on_valid()
             load = epoch.panel, question, choices.unnumbered
             stay = self.admission.enter(account, time.monotonic(), *load, again=attempt > 0)
             closed, bans = asyncio.Future[Outcome](), self._links.bans
@@ -121,13 +129,12 @@ class Answerer:
         decision = epoch.rule.decision(responses, outcome.candidates)
         self.set_sizes.add(len(decision.kept), outcome.candidates)
         not_excluded = epoch.rule.not_excluded(responses, decision.kept)
-        time_ms = time.time_ns() // 1_000_000
-        answer_id = f"{self._name}-{time_ms:x}-{random.getrandbits(40):010x}"
+        answer_id = self.new_id()
         if self._audit is not None:
             self._audit.add(
                 AuditEntry(
                     answer_id,
-                    time_ms,
+                    time_of_answer(answer_id),
                     caller,
                     epoch.record.number,
                     epoch.summary.digest,

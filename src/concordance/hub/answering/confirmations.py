@@ -4,13 +4,14 @@ Both are entries in a map like that of the standing orders, with its own file an
 So a confirmation is saved on a majority, recovered and backed up as an order is. No node pins this
 map, and so a hub that lacks a part of it goes on answering.
 
-    sampled/ID     Written once, by the hub that gave the answer. These are the denominator.
+    sampled/ID     Written once, by the hub that took the question. These are the denominator.
     confirmed/ID   Written by any replica, and again to correct it. An erasure has the highest
                    version there is, so no stale disk, backup or late request can undo it.
 
-Each answer is drawn by the system's random source, after its set is decided. The chance depends
-only on how many answers the whole consortium gave in the last day, which the draws themselves tell:
-one that had a chance of 1 in 50 stands for 50 answers.
+Each question is drawn by the system's random source, whether it was answered or refused, since
+liars can choose which are refused. The chance depends only on how many questions the whole
+consortium took in the last day, which the draws themselves tell: one that had a chance of 1 in 50
+stands for 50 questions.
 """
 
 import random
@@ -35,6 +36,7 @@ from concordance.wire.messages import HIGHEST_VERSION, Order
 
 SAMPLED_A_DAY = 400
 HIGHEST_CHANCE = 0.25
+REFUSED = "refused"  # in place of a draw's `cases`
 _MOST_ENTRIES = 500_000  # all are in memory, so beyond this only sampled answers can be confirmed
 _HOUR_MS = 3_600_000
 _SHORT_WAIT_S = 1.5  # a little longer than it takes to notice that a link has gone quiet
@@ -64,6 +66,17 @@ class Sampled(NamedTuple):
     time_ms: int
     answer_id: str
     cases: str
+
+
+class Drawn(NamedTuple):
+    """What became of a sampled question."""
+
+    time_ms: int
+    confirmation: Confirmation | None
+    was_refused: bool = False
+
+
+Draws = list[Drawn]
 
 
 class Sample:
@@ -107,10 +120,12 @@ class Sample:
         self._follow()
         return self._sampled
 
-    def between(self, since_ms: int, until_ms: int) -> list[tuple[int, Confirmation | None]]:
-        """The time and the confirmation of each sampled answer in that period, oldest first."""
+    def between(self, since_ms: int, until_ms: int) -> Draws:
+        """Each sampled question of that period, oldest first."""
         period = (each for each in self.answers() if since_ms <= each.time_ms < until_ms)
-        return [(each.time_ms, self.confirmation(each.answer_id)) for each in period]
+        return [
+            Drawn(e.time_ms, self.confirmation(e.answer_id), e.cases == REFUSED) for e in period
+        ]
 
     def confirmation(self, answer_id: str) -> Confirmation | None:
         """The answer's confirmation, whether or not it was sampled."""

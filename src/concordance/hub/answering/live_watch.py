@@ -10,9 +10,10 @@ diagnosis takes days to arrive, and a nightly calibration would leave none to co
 """
 
 import hashlib
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 
-from concordance.hub.answering.confirmations import Confirmation, Sample
+from concordance.files.copies import originals
+from concordance.hub.answering.confirmations import REFUSED, Confirmation, Sample
 from concordance.hub.answering.coverage_alarm import RateAlarm
 from concordance.hub.epochs.prepared import PreparedEpoch
 from concordance.merge.binomial import wilson_interval
@@ -23,6 +24,7 @@ _SAMPLED_PER_RISK = 10_000
 _QUESTIONS_PER_RISK = 10_000_000
 _MOST_UNUSUAL = 0.05  # the share is 1% among questions that are like the calibration's
 _WORDINGS_REMEMBERED = 10_000
+_CHARACTERS_COMPARED = 120  # enough to tell cases apart, and little work for the event loop
 
 
 def coverage_of(sampled: Sequence[Confirmation | None]) -> LiveCoverage | None:
@@ -41,13 +43,22 @@ def coverage_of(sampled: Sequence[Confirmation | None]) -> LiveCoverage | None:
     return LiveCoverage(share, low, high, len(confirmed), len(sampled), repeats)
 
 
-def misses_too_often(sampled: Iterable[Confirmation | None], alpha: float) -> bool:
+def misses_too_often(sampled: Sequence[Confirmation | None], alpha: float) -> bool:
     """`sampled` is oldest first. Once the alarm is up, only confirmed answers bring it down."""
-    alarm = RateAlarm(alpha)
-    for each in sampled:
-        if not (each.is_repeat if each else alarm.rejected):
+    alarm, copies = RateAlarm(alpha), _copies_in(sampled)
+    for at, each in enumerate(sampled):
+        if not (at in copies if each else alarm.rejected):
             alarm.bet(each is not None and not each.covered, 1 / _SAMPLED_PER_RISK)
     return alarm.rejected
+
+
+def _copies_in(sampled: Sequence[Confirmation | None]) -> set[int]:
+    """The repeats that a file would count once too. The others are patients who read alike."""
+    confirmed = [(at, each) for at, each in enumerate(sampled) if each]
+    firsts = originals(
+        [((e.question or "")[:_CHARACTERS_COMPARED], e.diagnosis.text) for _, e in confirmed]
+    )
+    return {at for n, (at, each) in enumerate(confirmed) if each.is_repeat and firsts[n] != n}
 
 
 class UnusualShare:
@@ -85,6 +96,11 @@ class LiveWatch:
         return self._sample is not None and self._sample.draw(
             answer.answer_id, self._cases, time_ms
         )
+
+    def observe_refusal(self, id: str) -> None:
+        """Draws a refused question as an answer is. Nobody can confirm it, so it costs a rank."""
+        if self._sample is not None:
+            self._sample.draw(id, REFUSED, time_of_answer(id))
 
     def are_questions_unusual(self, epoch: PreparedEpoch) -> bool:
         """Whether this hub's recent questions are worded unlike the labelled ones."""

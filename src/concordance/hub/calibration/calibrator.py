@@ -9,7 +9,6 @@ from msgspec.structs import replace
 
 from concordance.epoch.lengths import questions_for_rank
 from concordance.epoch.record import (
-    FORMAT_WITH_CONFIRMED,
     Calibration,
     EpochRecord,
     ScoredQuestion,
@@ -147,9 +146,7 @@ class Calibrator:
         panel = self._panel(request, previous, questions)
         cap = _fixed_cap(request, first.record if first else None, previous)
         outline = self._outline(request, previous, questions, panel, cap)
-        if period:
-            outline = replace(outline, format_version=FORMAT_WITH_CONFIRMED, confirmed=period)
-            confirmed_cases.require_rank(outline, len(questions.cutoff))
+        outline = confirmed_cases.paid_for(outline, questions, period)
         return _Plan(request, read, first, newest, questions, panel, outline)
 
     async def _require_current(self, plan: _Plan, newest: Epoch | None) -> None:

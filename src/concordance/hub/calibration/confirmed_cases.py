@@ -2,20 +2,32 @@
 
 They are read afresh at every calibration, so that a correction, an erasure or a late confirmation
 takes effect. A stored calibration has them first among its questions, and its record counts them.
+A sampled question that gives no case lowers the rank by one, since it may have been a miss.
 """
 
+import math
 import random
 
 from msgspec.structs import replace
 
-from concordance.epoch.record import Calibration, CalibrationQuestion, ConfirmedCases, EpochRecord
+from concordance.epoch.lengths import questions_for_rank
+from concordance.epoch.record import (
+    FORMAT_WITH_CONFIRMED,
+    Calibration,
+    CalibrationQuestion,
+    ConfirmedCases,
+    EpochRecord,
+)
 from concordance.epoch.rule import rank_in
-from concordance.hub.answering.confirmations import Confirmation
-from concordance.hub.calibration.questions import CalibrationPlan, not_in, without_copies
+from concordance.hub.answering.confirmations import Draws
+from concordance.hub.calibration.choices import not_in, without_copies
+from concordance.hub.calibration.editions import Edition
+from concordance.hub.calibration.questions import CalibrationPlan
 from concordance.hub.consensus.archive import Epoch
 from concordance.hub.muting.caps import costliest, fewest_to_choose
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import MAX_CALIBRATION_QUESTIONS, CalibrationRequest
+from concordance.wire.identifiers import identifiers_in
 
 
 def from_files(epoch: Epoch) -> Calibration:
@@ -29,7 +41,7 @@ def period_for(request: CalibrationRequest, previous: EpochRecord | None) -> Con
     is_replaced = request.questions is not None and not request.add
     stored = previous.confirmed if previous and not is_replaced else None
     if (wanted := request.confirmed) is None:
-        return stored
+        return stored if stored and stored.until_ms else None
     stored_since_ms = stored.since_ms if stored else 0
     since_ms = stored_since_ms if wanted.since_ms is None else wanted.since_ms
     return ConfirmedCases(since_ms, wanted.until_ms, wanted.arrive_regardless)
@@ -38,7 +50,7 @@ def period_for(request: CalibrationRequest, previous: EpochRecord | None) -> Con
 def joined(
     plan: CalibrationPlan,
     period: ConfirmedCases,
-    sampled: list[tuple[int, Confirmation | None]],
+    sampled: Draws,
     newest: int | None,
 ) -> tuple[CalibrationPlan, ConfirmedCases]:
     """The plan with the period's cases first, and the period with its counts."""
@@ -47,46 +59,77 @@ def joined(
         raise HubRefusal("invalid_request", detail)
     if len(sampled) > (most := newest or MAX_CALIBRATION_QUESTIONS):
         sampled = sampled[-most:]
-        period = replace(period, since_ms=sampled[0][0])
+        period = replace(period, since_ms=sampled[0].time_ms)
+    if plan.adds_conditions:  # hubs took no diagnosis of those, so such answers are unconfirmed
+        period = replace(period, arrive_regardless=False)
+    edition = Edition(catalogue, plan.with_replies([]), {})
     # One that was confirmed before its draw reached the replica has no question.
-    confirmed = [each for _, each in sampled if each and each.question]
-    cases, outside = [], 0
-    for each in (each for each in confirmed if not each.is_repeat):
-        places = map(catalogue.place_of, filter(None, (each.diagnosis.id, each.diagnosis.text)))
-        if (place := next((at for at in places if at is not None), None)) is None:
-            outside += 1
-        elif each.question:
-            cases.append(CalibrationQuestion(each.question, (), place))
-    cases, older = without_copies(cases, catalogue), plan.cutoff
-    if newest and len(older) > newest - len(sampled):
-        # Files have no dates, and may be sorted by diagnosis. The same request makes the same plan.
-        older = random.Random(0).sample(older, newest - len(sampled))
-    unconfirmed = len(sampled) - len(confirmed)
-    charge = "are left out" if period.arrive_regardless else "each lower the rank by one"
+    confirmed = [(e.question, e.diagnosis) for _, e, _ in sampled if e and e.question]
+    clean = [(text, each) for text, each in confirmed if not identifiers_in(text, ())]
+    places = [(text, edition.place_of(each.id, each.text)) for text, each in clean]
+    known = [CalibrationQuestion(text, (), place) for text, place in places if place is not None]
+    if split := [catalogue.texts[each.answer] for each in known if each.answer in plan.split]:
+        detail = f"the catalogue splits {split[0]!r}, which {len(split):,} confirmed cases have; "
+        raise HubRefusal("invalid_request", detail + "give a file of cases, without --confirmed")
+    cases = without_copies(known, catalogue)
+    refused = sum(each.was_refused for each in sampled)
+    unconfirmed = len(sampled) - len(confirmed) - refused
+    charges = {
+        "were never confirmed": 0 if period.arrive_regardless else unconfirmed,
+        "were refused": refused,
+        "identify patients": len(confirmed) - len(clean),
+        "have a diagnosis that the catalogue lacks": len(clean) - len(known),
+    }
+    fewer = _with_at_most(plan, newest - len(sampled)) if newest else plan
     counts = {
-        f"that nobody confirmed {charge}": unconfirmed,
-        "were repeats": len(confirmed) - outside - len(cases),
-        "have a diagnosis that the catalogue lacks": outside,
-        "cases from files were dropped": len(plan.cutoff) - len(older),
+        **{f"{what}, and each lower the rank by one": count for what, count in charges.items()},
+        "that nobody confirmed are left out": unconfirmed if period.arrive_regardless else 0,
+        "were copies": len(known) - len(cases),
+        "cases from files were dropped": len(plan.cutoff) - len(fewer.cutoff),
     }
     note = f"{len(cases):,} of {len(sampled):,} sampled answers are confirmed cases"
     note += "".join(f"; {count:,} {what}" for what, count in counts.items() if count)
-    plan = plan._replace(
-        cutoff=cases + not_in(older, cases, catalogue),
+    plan = fewer._replace(
+        cutoff=cases + not_in(fewer.cutoff, cases, catalogue),
         extra=not_in(plan.extra, cases, catalogue),
         notes=[*plan.notes, note],
     )
-    charged = 0 if period.arrive_regardless else unconfirmed
-    return plan, replace(period, cases=len(cases), unconfirmed=charged)
+    return plan, replace(period, cases=len(cases), unconfirmed=sum(charges.values()))
 
 
-def require_rank(outline: EpochRecord, questions: int) -> None:
-    """Refuses unless a rank is left, whichever cap is chosen."""
-    if outline.confirmed and (unconfirmed := outline.confirmed.unconfirmed):
-        draft = outline if outline.cap_is_fixed else costliest(outline, questions)
-        if questions < fewest_to_choose(outline.alpha) or not rank_in(draft, questions):
-            raise HubRefusal(
-                "calibration_failed",
-                f"{unconfirmed:,} sampled answers are unconfirmed, and {questions:,} cases leave "
-                "no room for that many misses; confirm more, or give --since and --until",
-            )
+def paid_for(
+    outline: EpochRecord, plan: CalibrationPlan, period: ConfirmedCases | None
+) -> EpochRecord:
+    """The outline with the period and all that costs rank. Refuses unless a rank is left."""
+    if not (period or plan.unasked.withheld):
+        return outline
+    period, questions = period or ConfirmedCases(0, 0, False), len(plan.cutoff)
+    paid = replace(period, unconfirmed=period.unconfirmed + plan.unasked.withheld)
+    outline = replace(outline, format_version=FORMAT_WITH_CONFIRMED, confirmed=paid)
+    questions = questions_for_rank(plan.bands) if plan.bands else questions
+    draft = outline if outline.cap_is_fixed else costliest(outline, questions)
+    if paid.unconfirmed and not (
+        questions >= fewest_to_choose(draft.alpha) and rank_in(draft, questions)
+    ):
+        causes = {
+            "sampled answers are unconfirmed, refused or unusable (confirm more, or give --since "
+            "and --until)": period.unconfirmed,
+            "cases were removed (give a file of the others, if they are still a fair sample)": (
+                plan.unasked.withheld
+            ),
+        }
+        named = " and ".join(f"{count:,} {what}" for what, count in causes.items() if count)
+        detail = f"{named}; {questions:,} cases leave no room for that many misses"
+        raise HubRefusal("calibration_failed", detail)
+    return outline
+
+
+def _with_at_most(plan: CalibrationPlan, count: int) -> CalibrationPlan:
+    """Files have no dates, and may be sorted by diagnosis. The same request makes the same plan."""
+    if len(plan.cutoff) <= count:
+        return plan
+    dice, share, unasked = random.Random(0), count / len(plan.cutoff), plan.unasked
+    cutoff = dice.sample(plan.cutoff, count)
+    lacking = dice.sample(unasked.lacking, math.ceil(share * len(unasked.lacking)))
+    unasked = replace(unasked, lacking=tuple(lacking), withheld=unasked.withheld if count else 0)
+    return plan._replace(cutoff=cutoff, unasked=unasked)

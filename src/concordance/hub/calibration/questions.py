@@ -1,23 +1,28 @@
 """Checks labelled questions, and joins them with those that are stored."""
 
-import sys
 from collections import Counter
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from concordance.epoch.lengths import length_bands
-from concordance.epoch.record import Calibration, CalibrationQuestion, LengthBand, ScoredQuestion
-from concordance.files.copies import also_in, originals
+from concordance.epoch.record import (
+    Calibration,
+    CalibrationQuestion,
+    LengthBand,
+    ScoredQuestion,
+    Unasked,
+)
+from concordance.files.copies import also_in
 from concordance.files.giveaways import objection_to_giveaways
-from concordance.files.questions import WrongCatalogue, in_catalogue
 from concordance.hub.calibration import stored_cases
+from concordance.hub.calibration.choices import Choices, cases_of, checked_list, not_in, was_scored
 from concordance.hub.muting.caps import fewest_to_choose
 from concordance.hub.refusal import HubRefusal, refuse_identifiers
 from concordance.merge.rank import fewest_questions
-from concordance.wire.api import CalibrationRequest, LabelledQuestion
-from concordance.wire.catalogue import BadCatalogue, Catalogue, fold, without_respellings
+from concordance.wire.api import CalibrationRequest
+from concordance.wire.catalogue import BadCatalogue, Catalogue, without_respellings
 from concordance.wire.identifiers import identifiers_in
 
 
@@ -32,6 +37,9 @@ class CalibrationPlan(NamedTuple):
     repeats: int  # the copies that were left out
     notes: list[str]
     lacking: int = 0  # the cases that were left out, since the catalogue lacks their answers
+    unasked: Unasked = Unasked()
+    adds_conditions: bool = False  # to the stored catalogue
+    split: frozenset[int] = frozenset()  # the conditions that it takes narrower ones out of
 
     @property
     def everything(self) -> list[CalibrationQuestion]:
@@ -41,7 +49,8 @@ class CalibrationPlan(NamedTuple):
     def with_replies(self, scored: Sequence[ScoredQuestion]) -> Calibration:
         """`scored` is in the order of `everything`."""
         cutoff, extra = scored[: len(self.cutoff)], scored[len(self.cutoff) :]
-        return Calibration(tuple(cutoff), (), self.default_candidates, self.catalogue, tuple(extra))
+        parts = tuple(cutoff), (), self.default_candidates, self.catalogue, tuple(extra)
+        return Calibration(*parts, unasked=self.unasked)
 
     def are_those_of(self, stored: Calibration) -> bool:
         """Whether the stored calibration has the same questions, list and catalogue."""
@@ -53,6 +62,7 @@ class CalibrationPlan(NamedTuple):
             (self.default_candidates, self.catalogue)
             == (stored.default_candidates, stored.catalogue)
             and Counter(self.cutoff) == asked(stored.cutoff, stored.set_aside)
+            and self.unasked == stored.unasked
             and Counter(self.extra) == asked(stored.extra)
         )
 
@@ -84,92 +94,72 @@ def questions_for(
         raise HubRefusal("invalid_request", "extra cases need a catalogue that has a stratum")
     if request.successors and (request.catalogue is None or not (stored and stored.catalogue)):
         raise HubRefusal("invalid_request", "successors need a stored catalogue and a new one")
-    notes, lacking = [], list[str]()
-    if stored and request.remove:
+    adds, notes = request.add or request.questions is None, []
+    if adds and not stored:
+        raise HubRefusal("not_calibrated", "no questions are stored yet; give a file of them")
+    stored = stored or Calibration((), ())
+    if request.remove:
         stored = stored_cases.without(stored, request.remove)
         notes.append("Earlier epochs and backups hold the removed cases until they are pruned")
+    choices = Choices(default, catalogue, stored, request.successors)
+    given = choices.once_each(request.questions or (), "question")
+    given_extra = choices.once_each(request.extra_questions or (), "extra case")
 
-    def answerable(labelled: Sequence[LabelledQuestion], noun: str) -> list[LabelledQuestion]:
-        try:
-            known, answers = in_catalogue(labelled, catalogue, noun)
-        except WrongCatalogue as error:
-            raise HubRefusal("invalid_request", str(error)) from error
-        lacking.extend(answers)
-        return known
-
-    def once_each(labelled: Sequence[LabelledQuestion], noun: str) -> list[CalibrationQuestion]:
-        known = answerable(labelled, noun)
-        numbers = [each.occurrence for each in known]
-        return without_copies(all_as_asked(known, default, catalogue, noun), catalogue, numbers)
-
-    given = once_each(request.questions or (), "question")
-    given_extra = once_each(request.extra_questions or (), "extra case")
-    given_lacking = len(lacking)
-    adds = request.add or request.questions is None
-    old: Sequence[ScoredQuestion] = ()
-    old_extra = stored.extra if stored and has_strata and request.extra_questions is None else ()
-    if stored:
-        old = stored.cutoff + stored.set_aside if adds else _added(first or stored, stored)
-    elif adds:
-        raise HubRefusal("not_calibrated", "no questions are stored yet; give a file of them")
-    again = [
-        _labelled_again(each, stored, catalogue, request.successors) if stored else []
-        for each in (old, old_extra)
-    ]
-    kept, kept_extra = (
-        all_as_asked(answerable(each, "stored question"), default, catalogue, "stored question")
-        for each in again
-    )
+    old = _from_files(stored) if adds else _added(first or stored, stored)
+    old_extra = [each.asked for each in stored.extra]
+    old_extra = old_extra if has_strata and request.extra_questions is None else []
+    clean = [[e for e in part if not _identifies(e)] for part in (old, old_extra)]
+    kept, kept_extra = map(choices.carried, clean)
+    if adds:
+        choices.require_cases()
+    if choices.edition and old_extra:
+        choices.edition.require_extra_cases()
     newer, older = (given, kept) if adds else (kept, given)
-    questions = newer + not_in(older, newer, catalogue)
-    extras = not_in(given_extra + kept_extra, questions, catalogue)
+    cases = newer + not_in(older, newer, catalogue)
+    extra_cases = not_in(given_extra + kept_extra, cases, catalogue)
+    questions, extras = map(choices.answerable, (cases, extra_cases))
 
-    objection = _objection_to(catalogue, given, questions, extras)
+    objection = _objection_to(catalogue, choices.answerable(given), questions, extras)
     if objection and not request.allow_named_diagnoses:
-        asked = [[each.asked for each in part] for part in (old, old_extra)]
-        if not (stored and stored_was_checked and _objection_to(stored.catalogue, *asked)):
+        scored = ([e for e in part if was_scored(e, stored)] for part in (old, old_extra))
+        if not (stored_was_checked and _objection_to(stored.catalogue, *scored)):
             raise HubRefusal("invalid_request", objection)
-    if identifying := len(old) + len(old_extra) - sum(map(len, again)):
+    if identifying := len(old) + len(old_extra) - sum(map(len, clean)):
         notes.append(f"{identifying:,} stored cases were left out, as they identify patients")
         if len(questions) < fewest_questions(alpha):
             raise HubRefusal("invalid_request", f"{notes[-1]}; give a file of cases that don't")
-    bands = () if catalogue else _bands(questions, default, alpha)
+    if withheld := identifying + (stored.unasked.withheld if adds else 0):
+        notes.append(f"{withheld:,} removed cases each lower the rank by one, until a new file")
     offered = request.questions or (), request.extra_questions or (), kept, kept_extra
-    repeats = sum(map(len, offered)) - given_lacking - len(questions) - len(extras)
-    if lacking:
-        share = len(lacking) / (len(lacking) + len(questions) + len(extras))
+    repeats = sum(map(len, offered)) - len(cases) - len(extra_cases)
+    if lacking := [each.candidates[0] for each in choices.lacking(cases + extra_cases)]:
+        share = len(lacking) / (len(cases) + len(extra_cases))
         commonest = ", ".join(repr(each[:80]) for each, _ in Counter(lacking).most_common(3))
         notes.append(
             f"{len(lacking):,} cases ({share:.1%}) were left out, as the catalogue lacks their "
             f"answers, such as {commonest}. The {1 - alpha:.0%} does not cover such patients"
         )
-    return CalibrationPlan(
-        questions, extras, default, catalogue, bands, repeats, notes, len(lacking)
+    edition, bands = choices.edition, () if catalogue else _bands(questions, default, alpha)
+    unasked = Unasked(
+        tuple(choices.lacking(cases)),
+        bool(catalogue) and (stored.unasked.is_whole or not adds),
+        withheld,
+        tuple(sorted(edition.successors.items())) if edition else (),
+    )
+    plan = CalibrationPlan(questions, extras, default, catalogue, bands, repeats, notes)
+    split = frozenset(edition.split if edition else ())
+    is_wider = bool(edition and stored.catalogue and edition.added)
+    return plan._replace(
+        lacking=len(lacking), unasked=unasked, adds_conditions=is_wider, split=split
     )
 
 
-def all_as_asked(
-    labelled: Sequence[LabelledQuestion],
-    default: Sequence[str],
-    catalogue: Catalogue | None = None,
-    noun: str = "question",
-) -> list[CalibrationQuestion]:
-    """The questions as the nodes get them. A refusal names a bad one by `noun` and its number."""
-    questions = []
-    for number, each in enumerate(labelled, 1):
-        place = f"{noun} {number}"
-        refuse_identifiers(place, each.question, each.candidates or ())
-        asked = _open(each, catalogue, place) if catalogue else as_asked(each, default, place)
-        questions.append(asked)
-    return questions
+def _identifies(asked: CalibrationQuestion) -> bool:
+    return bool(identifiers_in(asked.question, asked.candidates))
 
 
-def cases_of(
-    questions: Iterable[CalibrationQuestion], catalogue: Catalogue | None
-) -> list[tuple[str, str]]:
-    """Each question's text, with that of its answer."""
-    texts = catalogue.texts if catalogue else ()
-    return [(each.question, (texts or each.candidates)[each.answer]) for each in questions]
+def _from_files(stored: Calibration) -> list[CalibrationQuestion]:
+    return [each.asked for each in stored.cutoff + stored.set_aside] + [*stored.unasked.lacking]
 
 
 def _objection_to(catalogue: Catalogue | None, *parts: Sequence[CalibrationQuestion]) -> str | None:
@@ -177,35 +167,12 @@ def _objection_to(catalogue: Catalogue | None, *parts: Sequence[CalibrationQuest
     return next(filter(None, found), None)
 
 
-def without_copies(
-    questions: Sequence[CalibrationQuestion],
-    catalogue: Catalogue | None,
-    occurrences: Sequence[int | None] = (),
-) -> list[CalibrationQuestion]:
-    """Each patient's case, once."""
-    found = originals(cases_of(questions, catalogue), occurrences)
-    return [questions[at] for at in dict.fromkeys(found)]
-
-
-def not_in(
-    questions: Sequence[CalibrationQuestion],
-    others: Sequence[CalibrationQuestion],
-    catalogue: Catalogue | None,
-) -> list[CalibrationQuestion]:
-    """Those of the questions whose patients are not among the others."""
-    found = also_in(cases_of(questions, catalogue), cases_of(others, catalogue))
-    return [each for each, is_there in zip(questions, found, strict=True) if not is_there]
-
-
-def _added(first: Calibration, stored: Calibration) -> list[ScoredQuestion]:
+def _added(first: Calibration, stored: Calibration) -> list[CalibrationQuestion]:
     """What `stored` has beyond `first`, unless it has replaced most of that."""
-    before, now = (
-        cases_of((scored.asked for scored in each.cutoff + each.set_aside), each.catalogue)
-        for each in (first, stored)
-    )
+    before, now = (cases_of(_from_files(each), each.catalogue) for each in (first, stored))
     if stored is first or 2 * sum(also_in(before, now)) <= len(before):
         return []
-    found = zip(stored.cutoff + stored.set_aside, also_in(now, before), strict=True)
+    found = zip(_from_files(stored), also_in(now, before), strict=True)
     return [each for each, is_old in found if not is_old]
 
 
@@ -235,53 +202,7 @@ def _default_and_catalogue(
         except BadCatalogue as error:
             raise HubRefusal("invalid_request", str(error)) from error
     if request.default_candidates is not None:
-        return tuple(_checked(request.default_candidates, "the default list")), None
+        return tuple(checked_list(request.default_candidates, "the default list")), None
     if stored is None or request.own_lists:
         return (), None
     return tuple(without_respellings(stored.default_candidates)), stored.catalogue
-
-
-def _labelled_again(
-    scored: Sequence[ScoredQuestion],
-    stored: Calibration,
-    catalogue: Catalogue | None,
-    successors: dict[str, str],
-) -> list[LabelledQuestion]:
-    """Stored questions, less any with identifiers."""
-    old = stored.catalogue
-    answers = stored_cases.answers_in(catalogue, old, successors) if catalogue and old else None
-    return [
-        LabelledQuestion(
-            asked.question,
-            answers[asked.answer] if answers else stored.answer_text(asked),
-            [*asked.candidates] or None,
-        )
-        for asked in (each.asked for each in scored)
-        if not identifiers_in(asked.question, asked.candidates)
-    ]
-
-
-def _open(labelled: LabelledQuestion, catalogue: Catalogue, place: str) -> CalibrationQuestion:
-    if (answer := catalogue.place_of(labelled.answer)) is None:
-        detail = f"the answer to {place}, {labelled.answer!r}, is no id or text in the catalogue"
-        raise HubRefusal("invalid_request", detail)
-    return CalibrationQuestion(labelled.question, (), answer)
-
-
-def as_asked(labelled: LabelledQuestion, default: Sequence[str], place: str) -> CalibrationQuestion:
-    """Pairs a question with its list and its answer's place. `place` names it in a refusal."""
-    candidates = _checked(labelled.candidates, place) if labelled.candidates else default
-    if not candidates:
-        detail = f"{place} has no candidates, and there is no default list or catalogue"
-        raise HubRefusal("invalid_request", detail)
-    folded, answer = list(map(fold, candidates)), fold(labelled.answer)
-    if answer not in folded:
-        raise HubRefusal("invalid_request", f"the answer to {place} is not among its candidates")
-    shared = tuple(map(sys.intern, candidates))  # so that each text is pickled and kept once
-    return CalibrationQuestion(labelled.question, shared, folded.index(answer))
-
-
-def _checked(candidates: Sequence[str], place: str) -> list[str]:
-    if len(set(candidates)) < len(candidates):
-        raise HubRefusal("invalid_request", f"{place} has duplicate candidates")
-    return without_respellings(candidates)

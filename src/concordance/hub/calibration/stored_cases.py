@@ -1,4 +1,4 @@
-"""A stored calibration's cases, as an operator lists, removes and maps them."""
+"""A stored calibration's cases, as an operator lists and removes them."""
 
 import hashlib
 from collections import Counter
@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from concordance.epoch.record import Calibration, CalibrationQuestion, EpochRecord, ScoredQuestion
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import LabelledQuestion, StoredCase
-from concordance.wire.catalogue import Catalogue, fold
+from concordance.wire.catalogue import fold
 
 
 def listed(record: EpochRecord, stored: Calibration) -> list[StoredCase]:
@@ -18,46 +18,48 @@ def listed(record: EpochRecord, stored: Calibration) -> list[StoredCase]:
     confirmed = record.confirmed.cases if record.confirmed else 0
     parts: dict[Literal["confirmed", "file", "extra"], Sequence[ScoredQuestion]] = {
         "confirmed": stored.cutoff[:confirmed],
-        "file": stored.cutoff[confirmed:] + stored.set_aside,
+        "file": stored.cutoff[confirmed:] + stored.set_aside + lacking_in(stored),
         "extra": stored.extra,
     }
     cases, seen = [], Counter[str]()
     for kind, part in parts.items():
         for asked in (each.asked for each in part):
             seen[id := _id_of(asked, stored)] += 1
-            code = stored.catalogue.conditions[asked.answer].id if stored.catalogue else None
-            answer, candidates = code or stored.answer_text(asked), [*asked.candidates] or None
+            candidates = None if stored.catalogue else [*asked.candidates]
+            answer = _name_of_answer(asked, stored)
             case = LabelledQuestion(asked.question, answer, candidates, occurrence=seen[id])
             cases.append(StoredCase(id, kind, case))
     return cases
 
 
+def lacking_in(stored: Calibration) -> tuple[ScoredQuestion, ...]:
+    """The cases that wait for an edition with their answers. No node has scored them."""
+    return tuple(ScoredQuestion(each, ()) for each in stored.unasked.lacking)
+
+
 def without(stored: Calibration, ids: Sequence[str]) -> Calibration:
-    """The calibration less these cases. It has no confirmed ones."""
-    parts = {part: getattr(stored, part) for part in ("cutoff", "set_aside", "extra")}
+    """The calibration less these cases, which it counts as withheld. It has no confirmed ones."""
+    parts = stored.cutoff, stored.set_aside, stored.extra, lacking_in(stored)
     unwanted = set(ids)
-    if unknown := unwanted - {_id_of(e.asked, stored) for part in parts.values() for e in part}:
+    if unknown := unwanted - {_id_of(e.asked, stored) for part in parts for e in part}:
         raise HubRefusal(
             "invalid_request",
             f"no stored case from a file has the id {min(unknown)[:80]!r}; "
             "a confirmed case is erased with `confirm --erase`",
         )
-    kept = {
-        name: tuple(each for each in part if _id_of(each.asked, stored) not in unwanted)
-        for name, part in parts.items()
-    }
-    return replace(stored, **kept)
+    kept = [tuple(e for e in part if _id_of(e.asked, stored) not in unwanted) for part in parts]
+    cutoff, set_aside, extra, lacking = kept
+    withheld = stored.unasked.withheld + sum(map(len, parts)) - sum(map(len, kept))
+    unasked = replace(stored.unasked, lacking=tuple(e.asked for e in lacking), withheld=withheld)
+    return replace(stored, cutoff=cutoff, set_aside=set_aside, extra=extra, unasked=unasked)
 
 
-def answers_in(new: Catalogue, old: Catalogue, successors: dict[str, str]) -> list[str]:
-    """What to call each old condition: its given successor, or else its id, or else its text."""
-    given = {fold(name): successor for name, successor in successors.items()} if new != old else {}
-    return [
-        given.get(fold(each.id or each.text))
-        or given.get(fold(each.text))
-        or (each.id if each.id and new.place_of(each.id) is not None else each.text)
-        for each in old.conditions
-    ]
+def _name_of_answer(asked: CalibrationQuestion, stored: Calibration) -> str:
+    if stored.catalogue is None:
+        return stored.answer_text(asked)
+    if asked.candidates:  # the catalogue lacks it
+        return asked.candidates[-1]
+    return stored.catalogue.conditions[asked.answer].id or stored.answer_text(asked)
 
 
 def _id_of(asked: CalibrationQuestion, stored: Calibration) -> str:

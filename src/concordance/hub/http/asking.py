@@ -1,5 +1,6 @@
 """The endpoints that any token may use, and the health checks."""
 
+import asyncio
 import time
 
 from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
@@ -12,7 +13,7 @@ from concordance.hub.http.services import Services
 from concordance.hub.http.status import status_of
 from concordance.hub.orders.tokens import require_admin
 from concordance.hub.refusal import HubRefusal
-from concordance.wire.api import AskRequest, Done, account_of, is_person
+from concordance.wire.api import Answer, AskRequest, Done, account_of, is_person
 
 _SHORT_REQUEST_BYTES = 4 << 10  # worth reading, even from a token that has had its share
 
@@ -29,11 +30,16 @@ class Asking:
         started_s = time.monotonic()
         answerer = self._hub.answerer
         is_short = (request.head.length or 0) <= _SHORT_REQUEST_BYTES
-        answerer.admission.check(account_of(caller.name), started_s, may_be_cheap=is_short)
+        try:
+            answerer.admission.check(account_of(caller.name), started_s, may_be_cheap=is_short)
+        except HubRefusal:
+            if caller.role != "admin":  # whose unread question is most likely a trace
+                self._hub.live_watch.observe_refusal(answerer.new_id())
+            raise
         asked = await read_body(request, AskRequest)
         if asked.trace:
             require_admin(caller)
-        answer = await answerer.answer(asked, _asker(caller, asked.on_behalf_of))
+        answer = await self._answer(asked, _asker(caller, asked.on_behalf_of))
         self._hub.tokens.check_again(caller)
         # A trace is an operator's measurement, for which no diagnosis will come.
         if not asked.trace and (epoch := self._hub.epochs.active):
@@ -41,6 +47,16 @@ class Asking:
         self._metrics.wait.observe(time.monotonic() - started_s)
         self._metrics.set_size.observe(len(answer.answers))
         return as_json(answer)
+
+    async def _answer(self, asked: AskRequest, asker: str) -> Answer:
+        """Liars and load choose what is refused, so those questions stay in the sample."""
+        answerer, is_valid = self._hub.answerer, asyncio.Event()
+        try:
+            return await answerer.answer(asked, asker, is_valid.set)
+        except BaseException:
+            if is_valid.is_set() and not asked.trace:
+                self._hub.live_watch.observe_refusal(answerer.new_id())
+            raise
 
     async def status(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """GET /v1/status: this hub's view of the consortium."""

@@ -1,0 +1,174 @@
+"""Pairs labelled cases with the list or the catalogue that their answers are chosen from."""
+
+import sys
+from collections.abc import Iterable, Sequence
+
+from msgspec.structs import replace
+
+from concordance.epoch.record import (
+    Calibration,
+    CalibrationQuestion,
+)
+from concordance.files.copies import also_in, originals
+from concordance.files.questions import WrongCatalogue, in_catalogue
+from concordance.hub.calibration.editions import Edition, require_cases_for_list
+from concordance.hub.refusal import HubRefusal, refuse_identifiers
+from concordance.wire.api import LabelledQuestion
+from concordance.wire.catalogue import Catalogue, fold, without_respellings
+
+
+class Choices:
+    """Puts given and stored cases on the new list or catalogue.
+
+    A case whose answer the catalogue lacks has that answer's names as its `candidates`. It is told
+    from copies as any other is, and parted from the rest only at the end.
+    """
+
+    def __init__(
+        self,
+        default: tuple[str, ...],
+        catalogue: Catalogue | None,
+        stored: Calibration,
+        successors: dict[str, str],
+    ) -> None:
+        self._default, self._catalogue, self._stored = default, catalogue, stored
+        self.edition = Edition(catalogue, stored, successors) if catalogue else None
+
+    def once_each(
+        self, labelled: Sequence[LabelledQuestion], noun: str
+    ) -> list[CalibrationQuestion]:
+        """Given cases, without their copies."""
+        asked = self._as_asked(labelled, noun)
+        return without_copies(asked, self._catalogue, [each.occurrence for each in labelled])
+
+    def carried(self, old: Sequence[CalibrationQuestion]) -> list[CalibrationQuestion]:
+        """Stored cases, on the new list or catalogue."""
+        stored, noun = self._stored, "stored question"
+        if not (self.edition and stored.catalogue):
+            scored = (each for each in old if was_scored(each, stored))
+            again = [
+                LabelledQuestion(e.question, stored.answer_text(e), [*e.candidates]) for e in scored
+            ]
+            return self._as_asked(again, noun)
+        carried = list(map(self.edition.carried, old))
+        were_scored = [e for e, was in zip(carried, old, strict=True) if not was.candidates]
+        self._refuse_most_lacking(
+            [LabelledQuestion(*each) for each in cases_of(were_scored, self._catalogue)], noun
+        )
+        return carried
+
+    def require_cases(self) -> None:
+        """Refuses unless the stored cases are a fair sample for the new list or catalogue."""
+        if self.edition:
+            self.edition.require_cases(self._stored)
+        else:
+            require_cases_for_list(self._default, self._stored)
+
+    def answerable(self, cases: list[CalibrationQuestion]) -> list[CalibrationQuestion]:
+        """The cases that the nodes can be asked."""
+        return [each for each in cases if not (self._catalogue and each.candidates)]
+
+    def lacking(self, cases: list[CalibrationQuestion]) -> list[CalibrationQuestion]:
+        """The cases whose answers the catalogue lacks."""
+        return [each for each in cases if self._catalogue and each.candidates]
+
+    def _as_asked(
+        self, labelled: Sequence[LabelledQuestion], noun: str
+    ) -> list[CalibrationQuestion]:
+        if (catalogue := self._catalogue) is None:
+            return all_as_asked(list(map(self._on_default, labelled)), self._default, None, noun)
+        self._refuse_most_lacking(labelled, noun)
+        asked = []
+        for number, each in enumerate(labelled, 1):
+            place = catalogue.place_of(each.answer)
+            names = (each.answer,) if place is None else ()
+            refuse_identifiers(f"{noun} {number}", each.question, names or each.candidates or ())
+            asked.append(CalibrationQuestion(each.question, names, place or 0))
+        return asked
+
+    def _on_default(self, case: LabelledQuestion) -> LabelledQuestion:
+        """A case that has the stored default list, here or in an export, follows the default."""
+        has_default = tuple(sorted(case.candidates or ())) == self._stored.default_candidates
+        return replace(case, candidates=None) if has_default and self._default else case
+
+    def _refuse_most_lacking(self, labelled: Sequence[LabelledQuestion], noun: str) -> None:
+        try:
+            in_catalogue(labelled, self._catalogue, noun)
+        except WrongCatalogue as error:
+            raise HubRefusal("invalid_request", str(error)) from error
+
+
+def was_scored(asked: CalibrationQuestion, stored: Calibration) -> bool:
+    """False for a stored case whose answer the stored catalogue lacks."""
+    return not (stored.catalogue and asked.candidates)
+
+
+def all_as_asked(
+    labelled: Sequence[LabelledQuestion],
+    default: Sequence[str],
+    catalogue: Catalogue | None = None,
+    noun: str = "question",
+) -> list[CalibrationQuestion]:
+    """The questions as the nodes get them. A refusal names a bad one by `noun` and its number."""
+    questions = []
+    for number, each in enumerate(labelled, 1):
+        place = f"{noun} {number}"
+        refuse_identifiers(place, each.question, each.candidates or ())
+        asked = _open(each, catalogue, place) if catalogue else as_asked(each, default, place)
+        questions.append(asked)
+    return questions
+
+
+def cases_of(
+    questions: Iterable[CalibrationQuestion], catalogue: Catalogue | None
+) -> list[tuple[str, str]]:
+    """Each question's text, with that of its answer."""
+    texts = catalogue.texts if catalogue else ()
+    return [(each.question, (each.candidates or texts)[each.answer]) for each in questions]
+
+
+def without_copies(
+    questions: Sequence[CalibrationQuestion],
+    catalogue: Catalogue | None,
+    occurrences: Sequence[int | None] = (),
+) -> list[CalibrationQuestion]:
+    """Each patient's case, once."""
+    found = originals(cases_of(questions, catalogue), occurrences)
+    return [questions[at] for at in dict.fromkeys(found)]
+
+
+def not_in(
+    questions: Sequence[CalibrationQuestion],
+    others: Sequence[CalibrationQuestion],
+    catalogue: Catalogue | None,
+) -> list[CalibrationQuestion]:
+    """Those of the questions whose patients are not among the others."""
+    found = also_in(cases_of(questions, catalogue), cases_of(others, catalogue))
+    return [each for each, is_there in zip(questions, found, strict=True) if not is_there]
+
+
+def _open(labelled: LabelledQuestion, catalogue: Catalogue, place: str) -> CalibrationQuestion:
+    if (answer := catalogue.place_of(labelled.answer)) is None:
+        detail = f"the answer to {place}, {labelled.answer!r}, is no id or text in the catalogue"
+        raise HubRefusal("invalid_request", detail)
+    return CalibrationQuestion(labelled.question, (), answer)
+
+
+def as_asked(labelled: LabelledQuestion, default: Sequence[str], place: str) -> CalibrationQuestion:
+    """Pairs a question with its list and its answer's place. `place` names it in a refusal."""
+    candidates = checked_list(labelled.candidates, place) if labelled.candidates else default
+    if not candidates:
+        detail = f"{place} has no candidates, and there is no default list or catalogue"
+        raise HubRefusal("invalid_request", detail)
+    folded, answer = list(map(fold, candidates)), fold(labelled.answer)
+    if answer not in folded:
+        raise HubRefusal("invalid_request", f"the answer to {place} is not among its candidates")
+    shared = tuple(map(sys.intern, candidates))  # so that each text is pickled and kept once
+    return CalibrationQuestion(labelled.question, shared, folded.index(answer))
+
+
+def checked_list(candidates: Sequence[str], place: str) -> list[str]:
+    """The list as the nodes get it. `place` names it in a refusal."""
+    if len(set(candidates)) < len(candidates):
+        raise HubRefusal("invalid_request", f"{place} has duplicate candidates")
+    return without_respellings(candidates)
