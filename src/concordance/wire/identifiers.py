@@ -9,16 +9,23 @@ from collections.abc import Iterable
 
 import re2
 
+from concordance.wire.layout import layouts
+
 _GAP = r"[\s\x{a0}]{1,3}"
 _LABEL_END = r'[\s\x{a0}:=#."(：-]{0,6}(?:(?:is|was|of|on) )?'
 _NUMBER = r"[ _-]?(?:no|nr|num|number|id|#)"
 _MONTH = r"(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]{0,6}\.?"
 _DAY = r"\d\d?(?:st|nd|rd|th)?"
 _DATE = (
-    rf"(?:\d{{1,4}}[/. -]{{1,2}}\d\d?[/. -]{{1,2}}\d{{2,4}}|\d{{8}}|\d{{4}}-\d\d?-\d"
-    rf"|(?:the )?{_DAY}[ /-]?(?:of )?{_MONTH}[ ,/-]{{0,2}}\d\d|{_MONTH} {_DAY},? \d{{4}})"
+    rf"(?:\d{{1,4}}[/. -]{{1,2}}\d\d?[/. -]{{1,2}}\d{{2,4}}|\d{{8}}|\d{{4}}[/.-]\d\d?[/.-]\d"
+    rf"|(?:the )?{_DAY}[ /-]?(?:of )?{_MONTH}[ ,/-]{{0,2}}\d\d|{_MONTH}[ /-]{_DAY}[ ,/-]{{1,2}}\d\d"
+    rf"|\d{{4}}[ /-]{_MONTH}[ /-]\d)"
 )
 _NAME = r"(?:[OD]['’]|Ma?c)?[A-ZÀ-ÞĀ-ž][a-zß-ž]+(?:-[A-ZÀ-Þ][a-zß-ž]+)?"
+_PARTICLES = r"(?:(?:d[aeiou]s?|de[lnr]|della|l[ae]|v[ao]n|te[nr]|bin|ibn|[ae]l)[ -]|d['’]){0,2}"
+_COLUMN = r" *[|\t] *"
+# From a table's heading to its first row.
+_UNDER = rf"(?:{_COLUMN}[^\n\d\x00]*)?\r?\n(?:[|: \r-]*\n)?[^\n\x00]*"
 _MIDDLE = rf"{_GAP}(?:(?:[A-Z]\.?|{_NAME}|de|van|von|da|al){_GAP})?"
 _AGE = r"\d{1,3}[ -]?(?:years?[ -]old|yrs?[ -]old|y/?o\b|y\.o|months?[ -]old)"
 _GIVEN_NAMES = """
@@ -32,15 +39,20 @@ _GIVEN_NAMES = """
     Susan Thomas Tom Wei William Yuki
 """
 _COMMON_NAME = rf"(?:{'|'.join(_GIVEN_NAMES.split())}){_MIDDLE}{_NAME}"
-_ROADS = "Street|Road|Rd|Avenue|Ave|Lane|Drive|Boulevard|Blvd|Crescent|Terrace"
+_ROADS = "Street|Road|Rd|Avenue|Ave|Lane|Drive|Boulevard|Blvd|Crescent|Terrace|Highway|Parkway"
+_ROAD_NAME = rf"(?:[NSEW]{{1,2}}\.? )?(?:(?:{_NAME}(?:\.|['’]s)?|\d{{1,3}}(?:st|nd|rd|th)) )"
+_BORN = r"(?:d\.? ?o\.? ?b|d/o/b|date[ _]of[ _]birth|birth[ _]?da(?:te|y))"
 
 _PATTERNS = {
     "a name": (
-        rf"\b(?:Mrs?|Ms|Mx|Miss)\.?{_GAP}(?:[A-Z]\.? ?)?(?:{_NAME}|[A-Z]{{4}})",
+        rf"\b(?:(?:Mrs?|MRS|Ms|Mx|Miss)\.?{_GAP}|(?:Mrs?|Ms|Mx)\.)(?:[A-Z]\.? ?){{0,2}}{_PARTICLES}"
+        rf"(?:{_NAME}|(?:[OD]['’])?[A-Z]{{4}})",
         rf"(?i:\b(?:patient|pt|full|first|last|family|given)(?:['’]s)?[ _]?name|\bsurname)"
-        rf"{_LABEL_END}(?:{_NAME}|[A-Z]{{3}})|(?i:\b(?:patient|pt)(?:.s)? name: ?[a-z]+ [a-z])",
-        rf'(?m:^|[.,;|{{(])\s{{0,3}}"?(?:Name|NAME|name)"? ?[:=][\s"]{{0,4}}'
-        rf"(?:{_NAME}|[A-Z]{{2,}}),? [A-ZÀ-Þ]",
+        rf"{_LABEL_END}{_PARTICLES}(?:{_NAME}|[A-Z]{{3}})"
+        r"|(?i:\b(?:patient|pt)(?:.s)? name: ?[a-z]+ [a-z])",
+        rf'(?m:^|[.,;|{{(])\s{{0,3}}"?(?:Name|NAME|name)"?\s?(?:[:=]|- )[\s"]{{0,4}}'
+        rf"{_PARTICLES}(?:{_NAME}|[A-Z]{{2,}}|[A-Z]\.)(?:, ?| ){_PARTICLES}[A-ZÀ-Þ]",
+        rf"(?m:^)[| ]*(?:Name|NAME){_COLUMN}(?:{_NAME}|[A-Z]{{2,}}),? {_NAME}[ |\r]*(?m:$)",
         rf"(?i:\b(?:patient|pt|man|woman|male|female|boy|girl|child),? (?:named|called)"
         rf"|\b(?:his|her|my) name is) {_NAME}{_MIDDLE}{_NAME}",
         rf"{_NAME}{_MIDDLE}{_NAME}(?: is|,) an? {_AGE}",
@@ -48,16 +60,18 @@ _PATTERNS = {
         rf"|,? \(?(?:DOB|MRN|born)| (?:present|complain|report|came|attend|has |was |is an? ))",
         rf"(?i:\b(?:patient|pt))[:,.]? {_COMMON_NAME}",
         rf"^{_COMMON_NAME}(?:[,:]| [(-]| with | is )",
-        rf"(?i:\b(?:patient|pt)): {_NAME},? {_NAME}",
+        rf"(?i:\b(?:patient|pt)): (?:{_NAME},? {_PARTICLES}{_NAME}|[A-Z]{{4,}}, {_NAME})",
     ),
     "a birth date": (
-        rf"(?i)\b(?:d\.?o\.?b|date[ _]of[ _]birth|birth[ _]?da(?:te|y)|born){_LABEL_END}{_DATE}",
+        rf"(?i)\b(?:{_BORN}|born)(?:/(?:age|sex))?{_LABEL_END}{_DATE}",
+        rf"(?i)[|\t] *{_BORN}{_UNDER}{_DATE}",
     ),
     "a record number": (
         r"(?i)\b(?:mrn|mr ?#|nhs|medical record|(?:record|hospital|patient|pt|chart|unit|nhs|mrn"
         rf"|account|medicare|medicaid|insurance|member|health card){_NUMBER}|acct){_LABEL_END}"
         r"[a-z]{0,6}-?\d(?:(?:[ -]?\d){4}|[a-z\d]{5})",
-        rf"(?i)\bmrn{_LABEL_END}[a-z]{{0,6}}-?\d{{3}}",
+        rf"(?i)\bm\.?r\.?n{_LABEL_END}[a-z]{{0,6}}-?\d{{3}}",
+        rf"(?i)[|\t] *mrn{_UNDER}\d{{5}}",
     ),
     "a national id": (
         rf"(?i)\b(?:ssn|(?:social security|national insurance|national|passport)(?:{_NUMBER})?)"
@@ -65,15 +79,18 @@ _PATTERNS = {
         r"(?:^|[^\w./-])\d{3}-\d\d-\d{4}\b",
     ),
     "a phone number": (
-        rf"(?i)\b(?:phone|tel|telephone|mobile)(?:{_NUMBER})?{_LABEL_END}"
+        rf"(?i)\b(?:phone|tel|telephone|mobile|mob|cell ?(?:phone|[#:])|fax)"
+        rf"(?:{_NUMBER})?{_LABEL_END}"
         r"\+?\d(?:[ ().-]{0,2}\d){6}",
-        r"(?:^|[^\w./-])(?:\(\d{3}\) ?\d{3}[ .-]|\d{3}-\d{3}-|\d{3}\.\d{3}\.)\d{4}\b",
-        r"(?:^|[\s(])\+[1-9]\d{0,2}[ -]?\(?\d{2}(?:[ ()-]{0,2}\d){7}",
+        r"(?:^|[^\w./-])(?:1[ .-]?)?"
+        r"(?:\(\d{3}\)[ -]?\d{3}[ .-]|\d{3}-\d{3}-|\d{3}\.\d{3}\.)\d{4}\b",
+        r"(?:^|[\s(:])\+[1-9]\d{0,2}\)?[ -]?(?:\(0\) ?)?\(?\d{2}(?:[ ()-]{0,2}\d){7}",
     ),
-    "an email address": (r"\w@[A-Za-z][\w-]*(?:\.[\w-]+)*\.[A-Za-z]{2}",),
+    "an email address": (r"\w@\w[\w-]*(?:\.[\w-]+)*\.[A-Za-z]{2}",),
     "a street address": (
-        rf"\b\d{{1,5}}[A-Za-z]?,? (?:{_NAME} ){{1,3}}(?:{_ROADS})\b",
-        rf"(?i:\b(?:lives at|resides at|address:)) \d{{1,5}} {_NAME} [A-Z]",
+        rf"\b\d{{1,5}}[A-Za-z]?,? {_ROAD_NAME}{{1,3}}(?:{_ROADS})\b",
+        rf"(?i:\b(?:lives at|resides at|address:)) \d{{1,5}}[A-Za-z]?,? "
+        rf"(?:{_ROAD_NAME}|[A-Z]{{3,}} )[A-Z]",
     ),
 }
 # Capitals that only look like a name. RE2 can't exclude a word, so these are put in lower case.
@@ -93,11 +110,13 @@ _SEARCH.Compile()
 
 def identifiers_in(question: str, candidates: Iterable[str] = ()) -> list[str]:
     """The kinds of identifier that these hold, such as "a name", and never the words themselves."""
-    text = "\0\n".join((question, *candidates))
-    kinds = _kinds_in(text)
-    if "a name" in kinds and "a name" not in _kinds_in(_NO_NAMES.sub(_in_lower_case, text)):
-        kinds.remove("a name")
-    return kinds
+    found = set()
+    for text in layouts("\0\n".join((question, *candidates))):
+        kinds = _kinds_in(text)
+        if "a name" in kinds and "a name" not in _kinds_in(_NO_NAMES.sub(_in_lower_case, text)):
+            kinds.remove("a name")
+        found.update(kinds)
+    return [kind for kind in _KINDS if kind in found]
 
 
 def objection_to_identifiers(place: str, kinds: Iterable[str]) -> str:

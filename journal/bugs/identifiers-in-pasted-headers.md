@@ -1,0 +1,21 @@
+# A pasted chart header passed the identifier check
+
+**Found by** the review that opened the round.
+
+**How it showed.** All of 22 ordinary forms went to every hospital: aligned columns, `**MRN:** 4417702`, `Mrs de Souza`,
+`1-555-810-7203`.
+
+**Cause.** The patterns allowed at most six plain characters between a label and its value, and few forms of each value.
+
+**Fix.** `wire/layout.py` strips markup, filler and bracketed qualifiers, and the patterns read three forms of the text: as
+it is, a column to a line, and all on one line. The patterns also gained particles, table headings and more forms.
+
+**Test.** `test_no_layout_hides_an_identifier` in `tests/wire/test_identifiers.py`. The review's script passes 0 of 22 on.
+
+**What failed.** Stripping asterisks turned NegEx's `Mr. **NAME[AAA]` into a name: 25 false alarms in 1,188. Lower-casing
+the tag left 10, since "patient name: name" matches another pattern. Leaving such tags alone gave none.
+
+**Cost.** A Synthea note takes 137 µs to check, from 3.6, and a NegEx sentence 13 µs, from 1.1. A megabyte of hostile text
+takes 278 ms, from 53, and counts against its token's time. False alarms stayed at 0 in 11,635 texts.
+
+**Still open.** Most names with no label or title pass. No pattern can find them all.
