@@ -37,6 +37,7 @@ class Site:
 
     def __init__(self):
         self.published, self.discovery, self.paths = ["RS256"], {}, []
+        self.odd = [{"kty": "oct", "kid": "HS256", "k": "c2VjcmV0"}]
         self.awake = threading.Event()
         self.awake.set()
         self.app = flask.Flask(__name__)
@@ -56,7 +57,7 @@ class Site:
                 | ({"alg": name} if name == "PS256" else {})
                 for name in self.published
             ]
-            return {"keys": [*keys, {"kty": "oct", "kid": "HS256", "k": "c2VjcmV0"}]}
+            return {"keys": [*self.odd, *keys]}
         found = dict.fromkeys(("issuer", "authorization_endpoint", "token_endpoint"), self.url)
         return found | {"jwks_uri": f"{self.url}/keys"} | self.discovery
 
@@ -119,6 +120,8 @@ def test_only_a_sound_token_of_the_issuer_counts_and_never_as_an_admin(site, hub
         site.token(nbf=time.time() + 600),
         site.token("none", header={"kid": "RS256"}),
         *(site.token("HS256", "secret" * 9, {"kid": each}) for each in ("HS256", "RS256")),
+        site.token("PS256", KEYS["RS256"], {"kid": "RS256"}),
+        site.token("RS512", KEYS["RS256"], {"kid": "RS256"}),
         site.token("ES256", header={"kid": "RS256"}),
         site.token(key=KEYS["PS256"], header={"jku": f"{site.url}/elsewhere", "jwk": own_key}),
         site.token()[:-4],
@@ -135,6 +138,33 @@ def test_only_a_sound_token_of_the_issuer_counts_and_never_as_an_admin(site, hub
 
     asyncio.run(run())
     assert set(site.paths) == {".well-known/openid-configuration", "keys"}
+
+
+@pytest.mark.parametrize(
+    "odd",
+    [
+        None,
+        {"kid": "z"},
+        {"kty": "RSA", "use": "enc", "crv": None},
+        {"kty": "RSA", "n": "AA", "e": "AA"},
+        {"kty": "EC", "crv": "P-256", "x": "A" * 43, "y": "A" * 43},
+    ],
+)
+def test_an_odd_entry_in_the_key_set_keeps_no_withdrawn_key_alive(site, hub, odd):
+    async def run():
+        hub.add(site.url)
+        assert await hub.outcome(withdrawn := site.token()) == "north/ann"
+        site.published, site.odd = ["ES256"], [odd]
+        assert await hub.outcome(site.token("ES256")) == "north/ann"
+        assert await hub.outcome(withdrawn) == "unauthorized"
+
+    asyncio.run(run())
+
+
+def test_no_error_in_a_fetch_ends_the_renewal_of_keys(site):
+    provider = Provider("north", Issuer(site.url, "hubs", authority="# Autorité"))
+    asyncio.run(provider.fetch())
+    assert "can't be fetched" in provider.problem
 
 
 def test_an_issuer_may_choose_the_name_and_require_a_group(site, hub):

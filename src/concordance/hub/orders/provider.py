@@ -14,6 +14,7 @@ from urllib.parse import urlsplit
 import aiohttp
 import jwt
 import msgspec
+from cryptography.exceptions import UnsupportedAlgorithm
 
 from concordance.hub.waiting import Changes
 from concordance.wire.api import Issuer, SecureUrl
@@ -56,7 +57,7 @@ class Key(msgspec.Struct, frozen=True, omit_defaults=True):
 
 
 class _KeySet(msgspec.Struct):
-    keys: Annotated[list[Key], msgspec.Meta(max_length=100)]
+    keys: Annotated[list[msgspec.Raw], msgspec.Meta(max_length=100)]
 
 
 class Provider:
@@ -90,7 +91,7 @@ class Provider:
         try:
             async with asyncio.timeout(_FETCH_S), aiohttp.ClientSession() as session:
                 self.keys = await self._read_keys(session)
-        except (aiohttp.ClientError, OSError, ValueError, RecursionError) as error:
+        except Exception as error:  # any that ended the renewals would keep withdrawn keys alive
             problem = f"its keys can't be fetched: {str(error) or 'it is too slow'!a:.300}"
             if problem != self.problem:
                 log.warning("the issuer %s: %s", self.name, problem)
@@ -113,9 +114,11 @@ class Provider:
                 raise ValueError(f"give --keys-url if you trust another host: {found.jwks_uri}")
             self.endpoints, keys_url = found, keys_url or found.jwks_uri
         keys = {}
-        for key in (await self._get(session, keys_url, _KeySet)).keys:
-            if key.use == "sig" and key.kty != "oct" and key.alg in ("", *ALGORITHMS):
-                with suppress(jwt.PyJWTError):  # it may also list kinds that the library lacks
+        for entry in (await self._get(session, keys_url, _KeySet)).keys:
+            # RFC 7517, section 5: an entry that can't be used is skipped, and spoils no other.
+            with suppress(jwt.PyJWTError, UnsupportedAlgorithm, ValueError, TypeError, LookupError):
+                key = msgspec.json.decode(entry, type=Key)
+                if key.use == "sig" and key.kty != "oct" and key.alg in ("", *ALGORITHMS):
                     keys[key] = jwt.PyJWK(msgspec.to_builtins(key))
         return keys
 

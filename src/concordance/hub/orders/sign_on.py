@@ -12,7 +12,7 @@ import jwt
 import msgspec
 
 from concordance.hub.config import TokenEntry
-from concordance.hub.orders.provider import ALGORITHMS, Key, Provider
+from concordance.hub.orders.provider import Key, Provider
 from concordance.hub.orders.standing import StandingOrders, Values, key_of
 from concordance.hub.refusal import HubRefusal, UnknownToken
 from concordance.wire.api import Issuer, IssuerInfo, is_person
@@ -29,6 +29,13 @@ class Clinician(NamedTuple):
     expires_s: int
     provider: Provider
     key: Key
+
+
+class _Unverified(msgspec.Struct):
+    """What chooses a token's key. The rest of a stranger's JSON is skipped, and never built."""
+
+    iss: str | None = None
+    kid: str | None = None
 
 
 class SignOn:
@@ -89,22 +96,31 @@ class SignOn:
             raise HubRefusal("unauthorized", f"{found.entry.name} is barred")
         return found
 
+    def has_verified(self, sha256: str) -> bool:
+        """Whether this hub remembers the token, under a key that still stands."""
+        found = self._verified.get(sha256)
+        return found is not None and found.key in found.provider.keys
+
     async def verify(self, token: str, sha256: str) -> bool:
         """Remembers the token or refuses it. False if it is from no issuer that this hub knows."""
+        if not (providers := self.providers()):
+            return False
         try:
-            unverified = jwt.decode_complete(token, options={"verify_signature": False})
+            header, payload, _ = token.split(".")
+            url, key_id = _peek(payload).iss, _peek(header).kid
         except _MALFORMED:
             return False
-        url, key_id = unverified["payload"].get("iss"), unverified["header"].get("kid")
-        provider = next((each for each in self.providers() if each.issuer.url == url), None)
+        provider = next((each for each in providers if each.issuer.url == url), None)
         if provider is None:
             return False
         try:
-            signed = _decode(token, key_id, provider)
+            signed, tried = _decode(token, key_id, provider), set(provider.keys)
             if signed is None and not await provider.refreshed():
                 detail = f"this hub can't learn the keys of the issuer {provider.name} just now"
                 raise HubRefusal("provider_unavailable", detail)
-            if not (signed := signed or _decode(token, key_id, provider)):
+            if signed is None and provider.keys.keys() != tried:
+                signed = _decode(token, key_id, provider)
+            if signed is None:
                 raise ValueError("none of its keys signed it")
             key, claims = signed
             name, issuer = f"{provider.name}/{_person(claims, provider.issuer)}", provider.issuer
@@ -132,6 +148,10 @@ class SignOn:
         self._orders_read = len(log)
 
 
+def _peek(part: str) -> _Unverified:
+    return msgspec.json.decode(jwt.utils.base64url_decode(part), type=_Unverified)
+
+
 def _decode(token: str, key_id: object, provider: Provider) -> tuple[Key, dict[str, Any]] | None:
     """The key that signed the token, and its claims. None if the hub holds no such key."""
     issuer = provider.issuer
@@ -142,7 +162,7 @@ def _decode(token: str, key_id: object, provider: Provider) -> tuple[Key, dict[s
         return named[0], jwt.decode(
             token,
             provider.keys[named[0]],
-            ALGORITHMS,
+            [provider.keys[named[0]].algorithm_name],
             {"require": ["exp"], "enforce_minimum_key_length": True},
             audience=[issuer.audience, issuer.page_client_id or issuer.audience],
             issuer=issuer.url,
