@@ -11,6 +11,7 @@ import pytest
 
 from concordance.client.errors import Unreachable
 from concordance.client.transport import Request, Transport
+from concordance.hub.http.page.files import PAGE_PATHS
 from concordance.lab.cluster.ports import claim_port
 from concordance.wire.api import KeptCandidate
 from tests.client.scripted_hub import ScriptedHub, answer, problem, server_tls
@@ -124,5 +125,18 @@ def test_it_gets_past_failing_hubs_and_passes_refusals_on(balanced):
                 await asyncio.sleep(0.1)
             assert (await send())[1]["code"] == "too_many_missing"
             assert (await send(path="/v1/calibrations"))[0] == 403
+
+    asyncio.run(run())
+
+
+def test_it_passes_the_page_and_confirmations_but_never_repeats_a_write(balanced):
+    async def run():
+        async with balanced() as (hubs, send):
+            for path in (*PAGE_PATHS, "/v1/confirmation-ballots", "/v1/confirmations/hub-0-1-2"):
+                assert (await send(path=path))[0] != 403, path
+            for hub in hubs:
+                hub.reply, hub.calls = problem("not_saved"), []
+            assert (await send(path="/v1/confirmations"))[1]["code"] == "not_saved"
+            assert sum(len(hub.calls) for hub in hubs) == 1
 
     asyncio.run(run())

@@ -14,8 +14,11 @@ def steps(hub, node, is_old_epoch=True):
     return " ".join(steps_after_upgrade(status, is_old_epoch=is_old_epoch))
 
 
-def test_the_calibration_is_due_once_every_hub_and_member_is_upgraded():
-    assert "First upgrade hub-1, north. Then run" in steps("0.2.0", FIRST_VERSION)
-    assert "First upgrade north and bring back hub-1. Then" in steps(None, FIRST_VERSION)
+def test_the_calibration_is_due_once_every_hub_is_upgraded_and_after_each_few_nodes():
+    assert "First upgrade hub-1. Then run" in steps("0.2.0", FIRST_VERSION)
+    assert "First bring back hub-1. Then" in steps(None, FIRST_VERSION)
+    assert "calibrate after each few" in steps(__version__, "0.2.0")
+    assert steps(__version__, "0.2.0").endswith("older or away: north.")
+    assert "north" not in steps(__version__, __version__)
     assert "It is time to run `concordance calibrate` with no" in steps(__version__, __version__)
     assert not steps(__version__, __version__, is_old_epoch=False)

@@ -6,6 +6,7 @@ import re
 import pytest
 
 from concordance.client.errors import Unreachable
+from concordance.measure.evaluation import verdicts
 from concordance.measure.evaluation.pacing import InFlightLimit
 from concordance.measure.evaluation.report import render
 from concordance.measure.evaluation.totals import AnswerTotals
@@ -107,6 +108,16 @@ def test_a_stratum_counts_the_set_and_those_not_excluded_together():
     assert (found.coverage, found.mean_not_excluded, found.mean_backed) == (0.1, 2, 1)
     assert found.nodes[0].support_for_answer == 0.1  # nothing, where it didn't name the answer
     assert "The stratum &lt;b&gt;rare is clearly under" in render(found, "cases.csv")
+
+
+@pytest.mark.parametrize(("not_excluded", "verdict"), [("bcdef", "wide sets"), ("b", "holds")])
+def test_a_stratum_that_excludes_nothing_is_not_said_to_hold(not_excluded, verdict):
+    catalogue = [Condition("a"), *(Condition(text, stratum="rare") for text in "bcdef")]
+    totals, served = AnswerTotals(["north"], catalogue), answer()
+    served.not_excluded = [NotExcluded(text, None, False) for text in not_excluded]
+    for _ in range(200):
+        totals.add(LabelledQuestion("q", "b"), served)
+    assert verdicts.words(totals.conclude(200).strata[0]) == verdict
 
 
 def test_the_window_opens_past_stalling_nodes_and_closes_when_most_nodes_slow_down():

@@ -63,6 +63,13 @@ def test_a_refusal_is_an_infinite_wait_and_a_hot_question_counts_once():
     assert waits == {"overloaded": 1, "lost": math.inf}
 
 
+def test_rates_are_over_the_time_that_sending_and_answering_took():
+    slow = [Outcome(n / 300, n, 0, ANSWERED, 1000 * ((n + 1) / 50 - n / 300)) for n in range(600)]
+    short = [Outcome(n / 100, n, 0, ANSWERED, 1) for n in range(120)]
+    assert summarise(slow, 1).answered_per_s == pytest.approx(50)
+    assert summarise(short, 1).offered_per_s == pytest.approx(100, rel=0.01)
+
+
 def test_sending_waits_for_no_answer_and_a_late_start_counts_in_the_wait():
     async def run():
         everyone = asyncio.Barrier(50)

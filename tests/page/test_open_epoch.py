@@ -149,9 +149,9 @@ def test_a_correction_drops_no_other_name_on_its_line(page, between):
 
 
 def test_a_correction_keeps_the_other_name_in_a_quoted_cell(page):
-    paste(page, '"T2DM, coli infection"')
-    page.get_by_role("button", name=f"Use {COLI}").click()
-    expect(names(page, "read")).to_have_text([DIABETES, COLI])
+    paste(page, '"T2DM, mouth disease"')
+    page.get_by_role("button", name=f"Use {MOUTH}").click()
+    expect(names(page, "read")).to_have_text([DIABETES, MOUTH])
 
 
 @pytest.mark.parametrize(

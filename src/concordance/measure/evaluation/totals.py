@@ -93,8 +93,8 @@ class _Sets:
     refused: int = 0
     wide: int = 0
 
-    def add(self, answer: Answer, covered: bool, is_seen: bool, candidates: int) -> None:
-        self.wide += 0 < candidates < 2 * len(answer.answers)
+    def add(self, answer: Answer, covered: bool, is_seen: bool, is_wide: bool) -> None:
+        self.wide += is_wide
         self.covered += covered
         self.sizes.append(len(answer.answers))
         if not is_seen:
@@ -123,10 +123,10 @@ class _Stratum:
     in_answers: int = 0
     backed: int = 0
 
-    def add(self, right: str, answer: Answer, is_seen: bool, candidates: int) -> None:
+    def add(self, right: str, answer: Answer, is_seen: bool, is_wide: bool) -> None:
         in_answers = answer.holds(right)
         flags = [each.backed for each in answer.not_excluded if right in (each.text, each.id)]
-        self.sets.add(answer, in_answers or bool(flags), is_seen, candidates)
+        self.sets.add(answer, in_answers or bool(flags), is_seen, is_wide)
         self.in_answers += in_answers
         self.backed += in_answers or any(flags)
 
@@ -162,6 +162,7 @@ class AnswerTotals:
         self._stratum_of = {
             name: each.stratum for each in catalogue for name in (each.id, each.text)
         }
+        self._stratum_sizes = Counter(each.stratum for each in catalogue)
         self._strata: defaultdict[str, _Stratum] = defaultdict(_Stratum)
         self._filtered = 0
         self._not_excluded: list[int] = []
@@ -193,10 +194,12 @@ class AnswerTotals:
         """Counts an answer's coverage and size, and each node's part in it."""
         covered = answer.holds(question.answer)
         candidates = len(question.candidates or ()) or self._without_list
+        is_wide = 0 < candidates < 2 * len(answer.answers)
         for sets in self._sets_of(question):
-            sets.add(answer, covered, is_seen, candidates)
+            sets.add(answer, covered, is_seen, is_wide)
         if stratum := self._stratum_of.get(question.answer):
-            self._strata[stratum].add(question.answer, answer, is_seen, candidates)
+            is_wide |= self._excludes_little(stratum, question, answer)
+            self._strata[stratum].add(question.answer, answer, is_seen, is_wide)
         self._filtered += self._is_open and bool(question.candidates)
         self._not_excluded.append(len(answer.not_excluded))
         self._backed.append(sum(each.backed for each in answer.not_excluded))
@@ -208,6 +211,15 @@ class AnswerTotals:
             self._nodes[name].muted += 1
         if answer.trace:
             self._add_trace(answer.trace, question.answer)
+
+    def _excludes_little(self, stratum: str, question: LabelledQuestion, answer: Answer) -> bool:
+        """Whether over half of the stratum's wrong conditions were kept, or not excluded."""
+        listed = (self._stratum_of.get(name) for name in question.candidates or ())
+        size = sum(each == stratum for each in listed) or self._stratum_sizes[stratum]
+        shown = [(each.text, each.id) for each in answer.answers]
+        shown += [(each.text, each.id) for each in answer.not_excluded]
+        wrong = (names[0] for names in shown if question.answer not in names)
+        return 2 * sum(self._stratum_of.get(text) == stratum for text in wrong) > size - 1
 
     def _sets_of(self, question: LabelledQuestion) -> tuple[_Sets, _Sets]:
         return self._all, self._groups[question.group or NO_GROUP]

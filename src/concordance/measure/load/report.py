@@ -73,14 +73,15 @@ def summarise(
     by_code = _grouped(outcomes, lambda outcome: outcome.code)
     by_second = _grouped(outcomes, lambda outcome: int(outcome.at_s))
     waits_ms = _waits_ms(outcomes)
-    duration_s = max(math.ceil(max(outcome.at_s for outcome in outcomes)), 1)
+    duration_s = max(outcome.at_s for outcome in outcomes) or 1.0
+    answering_s = max([duration_s, *(each.at_s + each.wait_ms / 1000 for each in answered)])
     lag_p99_ms = percentile(sorted(outcome.lag_ms for outcome in outcomes), 0.99)
     return LoadReport(
         questions=len(outcomes),
         answered=len(answered),
         duration_s=duration_s,
         offered_per_s=len(outcomes) / duration_s,
-        answered_per_s=len(answered) / duration_s,
+        answered_per_s=len(answered) / answering_s,
         p50_ms=percentile(waits_ms, 0.5),
         p99_ms=percentile(waits_ms, 0.99),
         p999_ms=percentile(waits_ms, 0.999),

@@ -1,0 +1,10 @@
+# Commands and an example said or did what was not so
+
+**Found by** the review that opened the round. None of these fixes costs anything at a hub.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| `bench` printed 300 answers a second for a true 50 | It divided by the last arrival's time, rounded up | Each rate is over the time that it took | `test_rates_are_over_the_time_that_sending_and_answering_took` |
+| `examples/haproxy.cfg` blocked eight scripts of the page, and confirming | A list of paths from when the page had one script | It passes the page's files and confirmations, which it never retries | `test_it_passes_the_page_and_confirmations_but_never_repeats_a_write` |
+| `status` said to upgrade every node and then calibrate, which refuses every question | It listed nodes with the hubs | It says to calibrate after each few nodes | `tests/hub/test_upgrading.py` |
+| `evaluate` said "holds" of a stratum that excludes nothing | Width counted the set alone, and coverage `not_excluded` too | Both count the same conditions | `test_a_stratum_that_excludes_nothing_is_not_said_to_hold` |
