@@ -1,9 +1,10 @@
 """The consortium's catalogue: the conditions that an open epoch chooses its answers from."""
 
 import hashlib
+import re
 import unicodedata
 from collections.abc import Iterable
-from functools import cached_property, lru_cache
+from functools import cached_property
 from typing import Annotated
 
 import msgspec
@@ -16,6 +17,9 @@ MAX_CONDITIONS = 20_000
 MAX_SYNONYMS = 200
 MAX_STRATA = 8
 MAX_CATALOGUE_BYTES = 32 << 20
+
+_JOINER = "\u034f"
+_ACCENTS = re.compile("[\u0300-\u036f]+")  # other marks are parts of letters, as in Hindi
 
 ConditionName = Annotated[str, Meta(min_length=1, max_length=1_000)]
 
@@ -49,7 +53,7 @@ def codes_of(id: str | None, names: Iterable[str]) -> list[Code]:
 
 def fold(name: str) -> str:
     """What two spellings share if they differ only in case, accents or spacing."""
-    plain = name.lower() if name.isascii() else "".join(map(_fold_character, name))
+    plain = name.lower() if name.isascii() else _fold_characters(name)
     return " ".join(plain.split())
 
 
@@ -58,12 +62,11 @@ def without_respellings(names: Iterable[str]) -> list[str]:
     return sorted({fold(name): name for name in sorted(names, reverse=True)}.values())
 
 
-@lru_cache(maxsize=1 << 14)
-def _fold_character(character: str) -> str:
-    # One at a time, since normalising a long run of marks is quadratic. Marks outside this range
-    # are parts of letters, as in Hindi or Japanese.
-    parts = unicodedata.normalize("NFKD", character).casefold()
-    return "".join(part for part in parts if not "\u0300" <= part <= "\u036f")
+def _fold_characters(name: str) -> str:
+    # Normalising a long run of marks is quadratic, so a joiner keeps every two characters apart.
+    if not unicodedata.is_normalized("NFKD", name):
+        name = unicodedata.normalize("NFKD", _JOINER.join(name)).replace(_JOINER, "")
+    return _ACCENTS.sub("", name.casefold())
 
 
 class Catalogue:

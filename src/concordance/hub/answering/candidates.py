@@ -14,7 +14,7 @@ from concordance.hub.refusal import HubRefusal
 from concordance.merge.rule import Decision
 from concordance.wire.api import Candidate, KeptCandidate, NotExcluded
 from concordance.wire.bucket import Bucket
-from concordance.wire.catalogue import Catalogue, Condition, fold, without_respellings
+from concordance.wire.catalogue import Catalogue, Condition, fold
 
 _NEAREST = 3
 _SHORTLIST = 200
@@ -114,7 +114,8 @@ def _names(epoch: PreparedEpoch, choices: Choices, index: int) -> Sequence[Candi
 def _list(given: Given) -> Choices:
     """Sorted, so that nodes learn nothing from the order, and ties come out by text."""
     texts = [each if isinstance(each, str) else each.text for each in given]
-    asked = without_respellings(texts)
+    folded = {text: fold(text) for text in sorted(texts, reverse=True)}
+    asked = sorted({each: text for text, each in folded.items()}.values())
     if any(map(str.isspace, asked)):
         raise HubRefusal("invalid_request", "a candidate is blank")
     if len(asked) == len(texts) and Candidate not in map(type, given):
@@ -123,10 +124,10 @@ def _list(given: Given) -> Choices:
     if count > 1:
         raise HubRefusal("invalid_request", f"duplicate candidates: {text!r} is listed twice")
     # Spellings of one name are scored once, and kept or dropped together.
-    indices = {fold(text): index for index, text in enumerate(asked)}
+    indices = {folded[text]: index for index, text in enumerate(asked)}
     named: dict[int, list[Candidate]] = {}
     for each in sorted(map(_as_candidate, given), key=lambda each: each.text):
-        named.setdefault(indices[fold(each.text)], []).append(each)
+        named.setdefault(indices[folded[each.text]], []).append(each)
     return Choices(asked, named)
 
 
