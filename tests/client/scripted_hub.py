@@ -45,11 +45,13 @@ def server_tls(files):
 
 
 class ScriptedHub:
-    """`reply` is what it says to all but status and probes, or an async function of the body."""
+    """`reply` is what it says to all but status, ballots and probes, or an async function."""
 
     def __init__(self):
         self.reply = answer()
         self.status = status()
+        self.ballot = api.Ballot(18)
+        self.queries = []
         self.calls = []  # the decoded bodies
         self.running = asyncio.Event()  # cleared: paused, with its connections open
         self.running.set()
@@ -66,7 +68,10 @@ class ScriptedHub:
     async def _handle(self, request):
         await self.running.wait()
         reply = {"/health/live": api.Done("alive"), "/v1/status": self.status}.get(request.path)
+        if request.path.endswith("-ballots"):
+            reply = self.ballot
         if reply is None:
+            self.queries.append(request.query_string)
             self.calls.append(body := msgspec.json.decode(await request.read() or b"null"))
             reply = await self.reply(body) if callable(self.reply) else self.reply
         await self.running.wait()

@@ -14,6 +14,7 @@ from concordance.hub.access import Access
 from concordance.hub.config import TokenEntry
 from concordance.hub.consensus.archive import Epoch
 from concordance.hub.consensus.backup import back_up
+from concordance.hub.consensus.ballots import Attempt, Ballots
 from concordance.hub.consensus.orders import OrderExchange
 from concordance.hub.consensus.peers import Peers
 from concordance.hub.consensus.replication import Replication
@@ -52,16 +53,24 @@ class FallibleOrders(StandingOrders):
         super().write(*unwritten)
 
 
-class WatchedExchange(OrderExchange):
-    """Remembers the versions that each task's orders got."""
+class WatchedBallots(Ballots):
+    """Remembers the versions that each task's orders got, and all that were ever given."""
 
-    def __init__(self, orders, peers):
-        super().__init__(orders, peers)
-        self.applied = {}
+    def __init__(self, hub):
+        super().__init__(hub.orders, hub.peers)
+        self.applied, self._given = {}, hub.world.given
 
-    def apply(self, values):
-        revision = super().apply(values)
-        self.applied[asyncio.current_task()] = {key: self._orders.entries[key] for key in values}
+    def cast(self, values, ballot):
+        return self._note(super().cast(values, ballot), values)
+
+    def act_at_once(self, values):
+        return self._note(super().act_at_once(values), values)
+
+    def _note(self, revision, values):
+        entries = {key: self._orders.entries[key] for key in values}
+        self.applied[asyncio.current_task()] = entries
+        for key, entry in entries.items():
+            self._given[key] = max(self._given.get(key, -1), entry.version)
         return revision
 
 
@@ -184,10 +193,11 @@ class Hub:
             Tokens(TOKENS, self.orders),
             OrderPins(self.orders, b"secret"),
         )
-        self.exchange = exchange = WatchedExchange(self.orders, self.peers)
+        self.exchange = exchange = OrderExchange(self.orders, self.peers)
         self.access = Access(
             self.orders, self.tokens, self.order_pins, exchange, self.peers, self.epochs
         )
+        self.access.ballots = WatchedBallots(self)
         for duty in (self.epochs.run, self.access.run, self._announce_orders):
             self.spawn(self._run(duty))
         self.greet()
@@ -331,12 +341,19 @@ class Hub:
         self.world.check_orders(self, acknowledged)
         return number
 
-    async def give(self, values, token="admin", *, at_once=False):
+    async def give(self, values, token="admin", *, at_once=False, ballot=None):
         """Returns whether the orders are acknowledged. `values` may be a function."""
+        earlier, attempt = {} if ballot else dict(self.world.given), Attempt(ballot)
         caller = await self.admit(token)
         change = values if callable(values) else lambda: values
-        note = await (self.access.restrict(values) if at_once else self.access.give(change, caller))
-        self.world.note_orders(self.exchange.applied.pop(asyncio.current_task()), not note)
+        if at_once:
+            note = await self.access.restrict(values, attempt)
+        else:
+            note = await self.access.give(change, caller, attempt)
+        entries = self.access.ballots.applied.pop(asyncio.current_task())
+        for key, entry in entries.items():
+            assert entry.version > earlier.get(key, -1), f"orders: an earlier {key} can undo this"
+        self.world.note_orders(entries, not note)
         return not note
 
     async def quarantine(self, name):

@@ -81,7 +81,7 @@ async def test_an_order_that_only_it_still_holds_comes_back_to_the_replicas(worl
     await a.calibrate()
     await world.agreed()
     world.cut(a, [b, c])
-    a.exchange.apply(a.orders.quarantining("node-0", "admin"))
+    a.access.ballots.act_at_once(a.orders.quarantining("node-0", "admin"))
     await world.until(lambda: extra.orders.quarantined)
     await world.until(lambda: b.orders.quarantined and c.orders.quarantined)
     await a.restart(wipe=True)

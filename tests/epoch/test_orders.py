@@ -13,6 +13,7 @@ import pytest
 from concordance.epoch import fence
 from concordance.hub.access import Access
 from concordance.hub.consensus.backup import back_up, restore
+from concordance.hub.consensus.ballots import Attempt
 from concordance.hub.consensus.orders import OrderExchange
 from concordance.hub.consensus.peers import NoMajority
 from concordance.hub.orders.pins import OrderPins
@@ -163,6 +164,83 @@ async def test_a_later_order_wins_over_one_from_a_hub_that_has_died(world):
     assert b.orders.of("switch") == {"light": "last"}
 
 
+def cut_off_as_it_writes(world, hub):
+    """Its next order is then on its own disk alone."""
+    ballots = hub.access.ballots
+
+    def cast(*write):
+        del ballots.cast
+        world.cut(hub, world.hubs)
+        return ballots.cast(*write)
+
+    ballots.cast = cast
+
+
+@pytest.mark.parametrize("failing", range(3))
+@pytest.mark.parametrize("at_once", [False, True])
+@pytest.mark.parametrize(
+    ("key", "first", "failed", "last"),
+    [("issuer/north", "terms", "other terms", None), ("bar/north/bob", "ada", None, "ada")],
+    ids=["changed", "unchanged"],
+)
+def test_a_failed_order_undoes_no_later_one(tmp_path, failing, at_once, key, first, failed, last):
+    async def main(world):
+        hubs = await calibrated(world)
+        assert await hubs[failing].give({key: first})
+        cut_off_as_it_writes(world, hubs[failing])
+        assert await refusal(hubs[failing].give({key: failed})) == "not_saved"
+        assert hubs[failing].orders.entries[key].value == failed
+        await hubs[failing].kill()
+        assert await hubs[failing - 1].give({key: last}, at_once=at_once)
+        hubs[failing].start()
+        world.heal()
+        await converged(world)
+        assert hubs[failing].orders.entries[key].value == last
+
+    simulate(main, tmp_path)
+
+
+@story()
+async def test_a_removal_that_was_not_saved_undoes_no_later_order(world):
+    a, _, c = await calibrated(world)
+    assert await c.give({"issuer/north": "terms"})
+    world.cut(c, world.hubs)
+    for _ in range(10):
+        assert await refusal(c.give({"issuer/north": None}, at_once=True)) == "not_saved"
+    assert c.orders.of("issuer") == {"north": None}
+    assert await a.give({"issuer/north": "terms"})
+    world.heal()
+    await converged(world)
+    assert c.orders.of("issuer") == {"north": "terms"}
+
+
+@story()
+async def test_a_late_copy_of_an_order_undoes_no_later_one(world):
+    a, b, c = await calibrated(world)
+    for at_once, early, late in (False, None, "ada"), (True, "ada", None):
+        ballot = await c.access.reserve()
+        assert await a.give({"bar/north/bob": early}, at_once=at_once, ballot=ballot)
+        assert await b.give({"bar/north/bob": late})
+        copy = c.give({"bar/north/bob": early}, at_once=at_once, ballot=ballot)
+        assert await refusal(copy) == "conflict"
+        assert [hub.orders.of("bar") for hub in world.hubs] == [{"north/bob": late}] * 3
+
+
+@story()
+async def test_no_order_is_given_with_a_made_up_ballot_or_for_a_caller_that_has_gone(world):
+    a, *_ = await calibrated(world)
+    order, ballot, gone = (
+        {"bar/north/bob": "ada"},
+        await a.access.reserve(),
+        Attempt(None, lambda: True),
+    )
+    for made_up in (ballot + 1, ballot * 1000):
+        assert await refusal(a.give(order, ballot=made_up)) == "conflict"
+    assert await refusal(a.access.restrict(order, gone)) == "not_saved"
+    assert await refusal(a.access.give(lambda: order, await a.admit(), gone)) == "not_saved"
+    assert not a.orders.of("bar")
+
+
 @story()
 async def test_a_token_that_was_revoked_behind_the_nodes_backs_gives_no_order(world):
     a, b, c = await calibrated(world)
@@ -198,6 +276,7 @@ async def test_after_an_old_backup_hubs_answer_only_once_a_calibration_accepts_t
         await hub.kill()
         shutil.rmtree(hub.folder)
     restore(a.store, backup)
+    world.given.clear()
     world.orders.clear()  # a majority of disks is lost, so the invariant no longer applies
     for hub in world.hubs:
         hub.start()
@@ -248,6 +327,8 @@ class FaultsAndOrders(Faults):
         hub, name = self.random.choice(self.world.hubs), f"node-{self.random.randrange(3)}"
         if self.random.random() < 0.15:
             await self.hide_an_order(hub)
+        elif self.random.random() < 0.1:
+            await self.fail_an_order(hub, f"member/{name}")
         if hub.up:
             order = {f"member/{name}": self.random.choice([None, "admin"])}
             kinds = lambda: hub.give(order), lambda: hub.quarantine(name), lambda: hub.lift(name)
@@ -256,6 +337,16 @@ class FaultsAndOrders(Faults):
             if each.up:
                 self.spawn(each, each.ask_as("admin"))
                 self.spawn(each, each.admit())
+
+    async def fail_an_order(self, hub, key):
+        """Leave an order on one disk alone, and then give another for its key."""
+        await self.heal(hub)
+        await asyncio.sleep(2)
+        other = self.random.choice([each for each in self.world.hubs if each is not hub])
+        cut_off_as_it_writes(self.world, hub)
+        for each in (hub, other):
+            self.spawn(each, each.give({key: self.random.choice([None, "admin"])}))
+            await asyncio.sleep(2)
 
     async def hide_an_order(self, hub):
         """Leave a hub that missed an order alone with nodes, some of which have forgotten it."""
@@ -295,16 +386,21 @@ def test_no_hub_acts_without_an_acknowledged_order_under_faults(tmp_path, hubs, 
     assert run(tmp_path, hubs, seed) > 1  # so some were acknowledged while the faults went on
 
 
+async def reserve_alone(access, outcome):
+    return access.ballots.reserve()[0]
+
+
 @pytest.mark.long
 @pytest.mark.parametrize(
     ("owner", "step", "stand_in"),
     [
         (OrderPins, "is_behind", False),
         (Access, "_confirm", lambda self: asyncio.sleep(0, True)),
+        (Access, "_reserve", reserve_alone),
         (OrderExchange, "_has_majority", lambda *_: True),
         (fence, "proves_current", lambda confirmed, budget: confirmed >= budget),
     ],
-    ids=["the nodes' marks", "confirming", "a majority of disks", "2A + 1"],
+    ids=["the nodes' marks", "confirming", "reserving", "a majority of disks", "2A + 1"],
 )
 def test_the_simulation_notices_a_step_left_out(tmp_path, monkeypatch, owner, step, stand_in):
     monkeypatch.setattr(owner, step, stand_in)

@@ -74,6 +74,7 @@ class World:
         self.acknowledged = []
         self.orders = {}  # the acknowledged ones
         self.saved_orders = {}
+        self.given = {}  # each key's highest version, even if that write then failed
         self.answers = 0
         self.bytes_sent = 0
         self.exceptions = []

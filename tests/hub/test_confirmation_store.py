@@ -8,7 +8,9 @@ from unittest import mock
 import pytest
 
 from concordance.epoch.store import DiskError
+from concordance.hub.answering import confirmations
 from concordance.hub.answering.confirmations import Confirmation, ConfirmationStore, Sample
+from concordance.hub.consensus.ballots import Attempt
 from concordance.hub.consensus.peers import Peers
 from concordance.hub.orders.standing import CONFIRMATIONS_FOLDER, StandingOrders
 from concordance.hub.refusal import HubRefusal
@@ -21,6 +23,7 @@ from tests.epoch.clock import SimulatedLoop
 from tests.hub.test_audit_summaries import Link
 
 GOUT = Confirmation("ward", Candidate("gout"), True, "a swollen toe", False)
+SPRAIN = Confirmation("ward", Candidate("sprain"), False, "a swollen toe", False)
 NUMBERS = count(1)
 
 
@@ -39,9 +42,9 @@ class Hub:
             self.store.sample.draw(f"{self.name}-1-{next(NUMBERS):x}", "", 1)
             await asyncio.sleep(0.0003)
 
-    async def confirm(self, answer_id, confirmation=GOUT):
+    async def confirm(self, answer_id, confirmation=GOUT, ballot=None):
         await self.store.read_majority()
-        await self.store.confirm(answer_id, confirmation)
+        await self.store.confirm(answer_id, confirmation, Attempt(ballot))
 
     def has_on_disk(self, answer_id):
         return bool(
@@ -97,10 +100,71 @@ def test_it_is_not_acknowledged_while_a_majority_hold_it_only_in_memory(tmp_path
         c.fill_disk()
         await a.confirm("first")
         assert await a.store.erase("first") == [c.name]
+        ballot = await a.store.reserve()
         b.fill_disk()
-        with pytest.raises(HubRefusal, match="may still take effect"):
+        with pytest.raises(HubRefusal, match="nothing was changed"):
             await a.confirm("second")
+        assert not a.store.sample.confirmation("second")
+        with pytest.raises(HubRefusal, match="may still take effect"):
+            await a.confirm("second", ballot=ballot)
         assert b.store.sample.confirmation("second") == GOUT
+
+    run(tmp_path, 0, story)
+
+
+@pytest.mark.parametrize("failing", range(3))
+@pytest.mark.parametrize("first", [None, GOUT], ids=["new", "unchanged"])
+def test_a_refused_confirmation_replaces_no_later_one(tmp_path, failing, first):
+    async def story(*hubs):
+        hub, others = hubs[failing], [hubs[failing - 1], hubs[failing - 2]]
+        await asyncio.sleep(1)
+        if first:
+            await hub.confirm("toe", first)
+        cast = hub.store._ballots.cast
+
+        def cut_off_and_cast(*write):
+            hub.is_linked = False
+            return cast(*write)
+
+        hub.store._ballots.cast = cut_off_and_cast
+        with pytest.raises(HubRefusal, match="may still take effect"):
+            await hub.confirm("toe", SPRAIN)
+        await others[0].confirm("toe", GOUT)
+        hub.is_linked = True
+        for other in others:
+            link(hub, other)
+        await asyncio.sleep(1)
+        assert [each.store.sample.confirmation("toe") for each in hubs] == [GOUT] * 3
+
+    run(tmp_path, 0, story)
+
+
+def test_a_late_copy_of_a_confirmation_replaces_no_correction(tmp_path):
+    async def story(a, b, c):
+        await a.store.read_majority()
+        ballot = await a.store.reserve()
+        for hub in (b, a):
+            await hub.confirm("toe", SPRAIN, ballot)
+        await a.confirm("toe", GOUT)
+        with pytest.raises(HubRefusal, match="a later write came first"):
+            await c.confirm("toe", SPRAIN, ballot)
+        assert [each.store.sample.confirmation("toe") for each in (a, b, c)] == [GOUT] * 3
+
+    run(tmp_path, 0, story)
+
+
+def test_a_full_store_erases_what_it_holds_and_gains_no_other_entry(tmp_path, monkeypatch):
+    async def story(a, b, c):
+        await asyncio.sleep(1)
+        await a.confirm("toe")
+        held = len(a.store._entries.entries)
+        monkeypatch.setattr(confirmations, "_MOST_ENTRIES", held)
+        with pytest.raises(HubRefusal, match="take only sampled"):
+            await a.store.erase("never confirmed")
+        assert len(a.store._entries.entries) == held
+        for answer_id in ("toe", "toe", a.store.sample.answers()[0].answer_id):
+            assert await a.store.erase(answer_id) == []
+            assert c.store.is_erased(answer_id)
 
     run(tmp_path, 0, story)
 

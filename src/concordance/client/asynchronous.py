@@ -26,7 +26,7 @@ from concordance.client.errors import (
 from concordance.client.hubs import Hubs, successes
 from concordance.client.liveness import WatchedHub
 from concordance.client.profile import Profile, ProfileError, check_token, read_profile
-from concordance.client.racing import Failure
+from concordance.client.racing import Failure, most_telling
 from concordance.client.transport import Request
 from concordance.errors import ConcordanceError
 from concordance.wire import api
@@ -41,6 +41,7 @@ Candidates = Iterable[str | api.Candidate | Mapping[str, str]]
 _EPOCH_WAIT_S = 10.0  # for some hub to build the table of an epoch that the nodes have pinned
 _MOST_UNREADY_HUBS = 3  # that a question asks before it joins the queue
 _PROGRESS_EVERY_S = 0.5
+_URGENT_BALLOT_S = 1.0  # an order that takes trust away then goes without one
 _CALIBRATION_LIMIT_S = 7 * 86_400.0
 
 
@@ -134,6 +135,8 @@ class AsyncClient:
         """
         body = _encode(api.ConfirmationRequest(answer_id, question, answer))
         request = Request("POST", "/v1/confirmations", self._any_token, body)
+        reserving = Request("POST", "/v1/confirmation-ballots", self._any_token)
+        request = await _with_ballot(request, self._hubs.any(reserving))
         return await self._as_asker(request, api.Confirmed)
 
     async def erase_confirmation(self, answer_id: str) -> api.Done:
@@ -218,6 +221,9 @@ class AsyncClient:
         """
         path = f"/v1/quarantines/{_segment(name)}" + ("?force=true" if force and not lift else "")
         request = Request("DELETE" if lift else "PUT", path, self._admin_token)
+        with suppress(Refusal, Unreachable, TimeoutError):  # each hub will say what is amiss
+            async with asyncio.timeout(None if lift else _URGENT_BALLOT_S):
+                request = await _with_ballot(request, self._hubs.any(self._reserving))
         return await self._every(request, api.Done)
 
     async def mute(self, name: str, *, lift: bool = False) -> api.Done:
@@ -230,13 +236,11 @@ class AsyncClient:
 
     async def prune(self, keep: int) -> api.Done:
         """Deletes all but the last `keep` calibrations from every hub, for good."""
-        call = Request("POST", "/v1/prunings", self._admin_token, _encode(api.PruningRequest(keep)))
-        return _decode(await self._hubs.once(await self._choose(), call), api.Done)
+        return await self._act("POST", "/v1/prunings", _encode(api.PruningRequest(keep)))
 
     async def move_hubs(self, addresses: "Addresses") -> api.Done:
         """Passes on the addresses that `concordance hub move` had the authority sign."""
-        call = Request("PUT", "/v1/addresses", self._admin_token, _encode(addresses))
-        return _decode(await self._hubs.once(await self._choose(), call), api.Done)
+        return await self._act("PUT", "/v1/addresses", _encode(addresses))
 
     async def add_member(self, name: str) -> api.Done:
         """Makes the node a member from the next calibration."""
@@ -248,16 +252,16 @@ class AsyncClient:
 
     async def revoke_certificate(self, serial: str) -> api.Done:
         """`serial` is the certificate's serial number, in hexadecimal."""
-        return await self._act("PUT", f"/v1/revocations/{_segment(serial)}")
+        return await self._act("PUT", f"/v1/revocations/{_segment(serial)}", is_urgent=True)
 
     async def issue_token(self, request: api.TokenRequest) -> api.TokenInfo:
         """Makes a token. The reply is the only place where its text is ever shown."""
         call = Request("POST", "/v1/tokens", self._admin_token, _encode(request))
-        return _decode(await self._hubs.once(await self._choose(), call), api.TokenInfo)
+        return _decode(await self._order(call), api.TokenInfo)
 
     async def revoke_token(self, name: str) -> api.Done:
         """Ends the named token. Raises `NotSaved` if no majority of hubs holds that yet."""
-        return await self._act("DELETE", f"/v1/tokens/{_segment(name)}")
+        return await self._act("DELETE", f"/v1/tokens/{_segment(name)}", is_urgent=True)
 
     async def tokens(self) -> list[api.TokenInfo]:
         """The tokens' names, roles, rates and ends, but not their text."""
@@ -265,18 +269,17 @@ class AsyncClient:
 
     async def add_issuer(self, name: str, issuer: api.Issuer) -> api.Done:
         """Lets a hospital's sign-on tokens ask, or changes the terms on which they do."""
-        call = Request("PUT", f"/v1/issuers/{_segment(name)}", self._admin_token, _encode(issuer))
-        return _decode(await self._hubs.once(await self._choose(), call), api.Done)
+        return await self._act("PUT", f"/v1/issuers/{_segment(name)}", _encode(issuer))
 
     async def remove_issuer(self, name: str) -> api.Done:
         """Ends all its tokens. Raises `NotSaved` if no majority of hubs holds that yet."""
-        return await self._act("DELETE", f"/v1/issuers/{_segment(name)}")
+        return await self._act("DELETE", f"/v1/issuers/{_segment(name)}", is_urgent=True)
 
     async def bar(self, clinician: str, *, lift: bool = False) -> api.Done:
         """Refuses every token of ISSUER/PERSON or, with `lift`, accepts them again."""
         name, _, person = clinician.partition("/")
         path = f"/v1/issuers/{_segment(name)}/bars?{urlencode({'person': person})}"
-        return await self._act("DELETE" if lift else "PUT", path)
+        return await self._act("DELETE" if lift else "PUT", path, is_urgent=not lift)
 
     async def issuers(self) -> list[api.IssuerInfo]:
         """The issuers and their bars, as one hub holds them."""
@@ -340,6 +343,10 @@ class AsyncClient:
             raise ProfileError("this needs the admin role, and the profile has no `admin_token`")
         return self.profile.admin_token
 
+    @property
+    def _reserving(self) -> Request:
+        return Request("POST", "/v1/order-ballots", self._admin_token)
+
     async def _read(self, path: str, token: str | None, kind: type[Body]) -> Body:
         return _decode(await self._hubs.any(Request("GET", path, token)), kind)
 
@@ -348,26 +355,41 @@ class AsyncClient:
         request = Request("GET", "/v1/status", self._admin_token)
         return await self._hubs.choose(request, lambda body: _is_sound(_decode(body, api.Status)))
 
-    async def _act(self, method: str, path: str) -> api.Done:
-        request = Request(method, path, self._admin_token)
-        return _decode(await self._saved(lambda hub: self._hubs.once(hub, request)), api.Done)
+    async def _act(
+        self, method: str, path: str, body: bytes | None = None, *, is_urgent: bool = False
+    ) -> api.Done:
+        request = Request(method, path, self._admin_token, body)
+        return _decode(await self._order(request, is_urgent=is_urgent), api.Done)
+
+    async def _order(self, request: Request, *, is_urgent: bool = False) -> bytes:
+        """An urgent order only takes trust away, and so it acts even with no majority."""
+
+        async def give_at(hub: WatchedHub) -> bytes:
+            try:
+                async with asyncio.timeout(_URGENT_BALLOT_S if is_urgent else None):
+                    placed = await _with_ballot(request, self._hubs.at(hub, self._reserving))
+            except (Refusal, Unreachable, TimeoutError):
+                if not is_urgent:
+                    raise
+                placed = request
+            return await self._hubs.once(hub, placed)
+
+        return await self._saved(give_at)
 
     async def _saved(self, act: Callable[[WatchedHub], Awaitable[bytes]]) -> bytes:
         """Acts on one hub. If that hub's own disk turns out to fail, it acts on a sound one."""
         hub, status = await self._choose(), Request("GET", "/v1/status", self._admin_token)
-        tried = []
-        while True:
+        tried, refusals = [], []
+        while hub not in tried:
             try:
                 return await act(hub)
             except NotSaved as unsaved:
                 tried.append(hub)
-                try:
-                    votes = _decode(await self._hubs.once(hub, status), api.Status).voting
-                    hub = hub if votes else await self._choose()
-                except (Refusal, Unreachable):
-                    raise unsaved from None
-                if hub in tried:
-                    raise
+                refusals.append(unsaved)
+            with suppress(Refusal, Unreachable):
+                if not _decode(await self._hubs.once(hub, status), api.Status).voting:
+                    hub = await self._choose()
+        raise most_telling(refusals)
 
     async def _every(self, request: Request, kind: type[Body]) -> dict[str, Body | Failure]:
         outcomes: dict[str, Body | Failure] = {}
@@ -377,6 +399,16 @@ class AsyncClient:
             except Unreachable as failure:
                 outcomes[url] = failure
         return outcomes
+
+
+async def _with_ballot(request: Request, reserving: Awaitable[bytes]) -> Request:
+    """The write with its place in order, so that no late copy of it can undo a later write."""
+    try:
+        ballot = _decode(await reserving, api.Ballot).ballot
+    except NotFound:  # the hubs have yet to be upgraded
+        return request
+    joint = "&" if "?" in request.path else "?"
+    return replace(request, path=f"{request.path}{joint}ballot={ballot}")
 
 
 def _is_sound(status: api.Status) -> bool:

@@ -78,6 +78,10 @@ class Hubs:
         assert fallback is not None
         return fallback
 
+    async def at(self, hub: WatchedHub, request: Request) -> bytes:
+        """For a request to this one hub, which changes nothing if it fails."""
+        return await self._at(hub, request, _SILENCE_S, _CALL_LIMIT_S)
+
     async def once(
         self, hub: WatchedHub, request: Request, limit_s: float = _CALL_LIMIT_S
     ) -> bytes:

@@ -8,6 +8,7 @@ from collections.abc import Sequence
 from concordance.client.errors import ConnectionBroke, EpochNotReady, Refusal, Unreachable
 from concordance.client.liveness import WatchedHub
 from concordance.client.transport import Request, body_of
+from concordance.wire.api import UNCHANGED
 from concordance.wire.bucket import Bucket
 
 Failure = Refusal | Unreachable
@@ -158,5 +159,8 @@ def _is_local(failure: Failure) -> bool:
     return isinstance(failure, Unreachable) or failure.code in _LOCAL_CODES or failure.status >= 500
 
 
-def _precedence(refusal: Refusal) -> int:
-    return _LOCAL_CODES.index(refusal.code) if refusal.code in _LOCAL_CODES else len(_LOCAL_CODES)
+def _precedence(refusal: Refusal) -> tuple[bool, int]:
+    """One hub's word that a write may have acted outweighs the others' that it did not."""
+    may_have_acted = refusal.code == "not_saved" and UNCHANGED not in refusal.problem.detail
+    codes = (*_LOCAL_CODES, refusal.code)
+    return not may_have_acted, codes.index(refusal.code)

@@ -6,7 +6,7 @@ Once an order is *acknowledged*, no hub acts without it on a question or an admi
 starts later. That holds whatever the clocks say, with up to A lying nodes, and while only a
 minority of replicas have lost writes and not yet recovered. An order goes through these stages:
 
-    given          A majority answered a new round, so its version is above every saved one.
+    given          Its version is a ballot that a majority reserved: hub/consensus/ballots.py.
     saved          A map that includes it is on a majority of disks, and so is that map's mark.
     acknowledged   After that, K - A members echoed a probe, which carried the mark.
 
@@ -38,6 +38,7 @@ from collections.abc import Callable
 
 from concordance.epoch import fence
 from concordance.hub.config import TokenEntry
+from concordance.hub.consensus.ballots import Attempt, Ballots
 from concordance.hub.consensus.orders import OrderExchange
 from concordance.hub.consensus.peers import MAJORITY_S, NoMajority, Peers
 from concordance.hub.epochs.lifecycle import Epochs
@@ -46,7 +47,7 @@ from concordance.hub.orders.standing import StandingOrders, Values
 from concordance.hub.orders.tokens import Tokens
 from concordance.hub.refusal import HubRefusal, UnknownToken
 from concordance.hub.waiting import Changes
-from concordance.wire.api import Role
+from concordance.wire.api import UNCHANGED, Role
 
 log = logging.getLogger(__name__)
 
@@ -63,6 +64,7 @@ _LOST = (
 _LOSS_ACCEPTED = "some standing orders were lost: check `token list` and `status`"
 _MEMBERS_LACK_ORDERS = "the members have not pinned the standing orders"
 _NOT_PINNED = "too few nodes have heard of it, so a hub that is cut off may not know"
+_NOT_ON_DISK = "in force, but not on this hub's disk"
 _MAY_BE_NEW = "this hub does not know the token, and reaches no majority to learn whether it is new"
 
 # The orders to give, worked out from those that the hub holds. It raises to give none.
@@ -81,6 +83,7 @@ class Access:
         peers: Peers,
         epochs: Epochs,
     ) -> None:
+        self.ballots = Ballots(orders, peers)
         self._orders = orders
         self._tokens = tokens
         self._pins = pins
@@ -95,6 +98,11 @@ class Access:
     def voting(self) -> bool:
         """Whether this replica has recovered its orders from all the others."""
         return self._exchange.is_recovered
+
+    @property
+    def can_write(self) -> bool:
+        """False while this hub's disk refuses the orders."""
+        return self._exchange.disk_error is None
 
     @property
     def problem(self) -> str | None:
@@ -121,7 +129,9 @@ class Access:
             tasks.create_task(self._follow(self._epochs.changes))
             await self._stay_current()
 
-    async def authorize(self, authorization: str, role: Role, *, writes: bool) -> TokenEntry:
+    async def authorize(
+        self, authorization: str, role: Role, *, writes: bool, counting: str = "requests"
+    ) -> TokenEntry:
         """The caller of a request, or a refusal. `writes` only chooses the refusal's code."""
         code = "not_saved" if writes and role == "admin" else "epoch_not_ready"
         if not self._is_current():
@@ -129,36 +139,56 @@ class Access:
             if not await self._changes.until(self._is_current, wait_s):
                 raise self._doubt(code)
         try:
-            caller = self._tokens.check(authorization, role)
+            caller = self._tokens.check(authorization, role, counting)
         except UnknownToken:
             if not await self._tokens.learn(authorization):
                 self._next_round = self._next_round or asyncio.create_task(self._gathered_round())
                 if not await asyncio.shield(self._next_round):
                     raise HubRefusal(code, _MAY_BE_NEW) from None
                 await self._tokens.learn(authorization)  # its issuer may be new too
-            caller = self._tokens.check(authorization, role)
+            caller = self._tokens.check(authorization, role, counting)
         if role == "admin":
             if not await self._confirm():
                 raise self._doubt(code)
             self._tokens.check_again(caller)
         return caller
 
-    async def give(self, change: OrdersChange, caller: TokenEntry) -> str | None:
+    async def reserve(self, outcome: str = UNCHANGED) -> int:
+        """A ballot above that of every order which has been given, saved or not."""
+        await self.read_majority(outcome)
+        return await self._reserve(outcome)
+
+    async def give(self, change: OrdersChange, caller: TokenEntry, attempt: Attempt) -> str | None:
         """Give orders through a majority. Returns a remark if they are not acknowledged."""
         await self.read_majority()
         self._tokens.check_again(caller)
-        return await self._save(
-            self._exchange.apply(change()), "the order is not saved, but may still take effect"
-        )
+        change()  # so that a refusal writes nothing
+        ballot = attempt.ballot or await self._reserve(UNCHANGED)
+        self._tokens.check_again(caller)
+        attempt.require_caller()
+        revision = self.ballots.cast(change(), ballot)
+        return await self._save(revision, "the order is not saved, but may still take effect")
 
-    async def restrict(self, values: Values) -> str | None:
+    async def restrict(self, values: Values, attempt: Attempt) -> str | None:
         """As `give`, for orders that only take trust away. They act at once, saved or not."""
         outcome = "the order is in force on the hubs in reach, and a lost disk could undo it"
-        await self._wait_for_disk(self._exchange.apply(values))
+        attempt.require_caller()
+        if attempt.ballot:
+            self.ballots.refuse_if_overtaken(values, attempt.ballot)
+        await self._wait_for_disk(self.ballots.act_at_once(values))
         await self.read_majority(outcome)
-        return await self._save(self._exchange.apply(values), outcome)
+        ballot = attempt.ballot or await self._reserve(outcome)
+        attempt.require_caller(outcome)
+        return await self._save(self.ballots.cast(values, ballot), outcome)
 
-    async def read_majority(self, outcome: str = "nothing was changed") -> None:
+    async def note(self, values: Values, attempt: Attempt) -> None:
+        """Saves a request's place in order, or refuses it. No hub acts on these values."""
+        await self.read_majority()
+        ballot = attempt.ballot or await self._reserve(UNCHANGED)
+        attempt.require_caller()
+        await self._wait_for_majority(self.ballots.cast(values, ballot))
+
+    async def read_majority(self, outcome: str = UNCHANGED) -> None:
         """Waits until this hub holds every saved order. `outcome` ends the refusal's message."""
         number = self._exchange.start_round()
         if not await self._wait(lambda: self._exchange.is_answered(number)):
@@ -228,14 +258,24 @@ class Access:
         self._next_round, number = None, self._exchange.start_round()
         return await self._changes.until(lambda: self._exchange.is_answered(number), _CATCH_UP_S)
 
-    async def _wait_for_disk(self, revision: int) -> None:
+    async def _reserve(self, outcome: str) -> int:
+        ballot, revision = self.ballots.reserve()
+        await self._wait_for_majority(revision, outcome)
+        return ballot
+
+    async def _wait_for_majority(self, revision: int, outcome: str = UNCHANGED) -> None:
+        await self._wait_for_disk(revision, f"{outcome}, but this hub cannot write to its disk")
+        if not await self._wait(lambda: self._exchange.saved_revision >= revision):
+            raise NoMajority(self._peers, outcome)
+
+    async def _wait_for_disk(self, revision: int, outcome: str = _NOT_ON_DISK) -> None:
         def is_written() -> bool:
             return self._orders.on_disk.revision >= revision
 
         await self._changes.until(lambda: is_written() or self._exchange.disk_error, MAJORITY_S)
         if not is_written():
             cause = self._exchange.disk_error or "it is too slow"
-            raise HubRefusal("not_saved", f"in force, but not on this hub's disk: {cause}")
+            raise HubRefusal("not_saved", f"{outcome}: {cause}")
 
     async def _save(self, revision: int, outcome: str) -> str | None:
         exchange = self._exchange

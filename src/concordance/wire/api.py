@@ -35,6 +35,7 @@ SecureUrl = Annotated[str, Meta(pattern=rf"^{_SECURE_ORIGIN}(/[!-~]*)?(?!\n)$", 
 ResponseStatus = Literal["replied", "absent", "unfinished", "quarantined"]
 
 # Each problem code, with its HTTP status.
+UNCHANGED = "nothing was changed"  # in the detail of a `not_saved` that can take no effect
 STATUSES = {
     "not_a_replica": 307,
     "bad_request": 400,
@@ -404,6 +405,12 @@ class Done(Struct, omit_defaults=True):
     def of(cls, outcome: str, remark: str | None) -> "Done":
         """Any remark also ends the message, for callers that only show that."""
         return cls(f"{outcome}; {remark}" if remark else outcome, remark)
+
+
+class Ballot(Struct):
+    """POST /v1/order-ballots and /v1/confirmation-ballots. Send it with a write, as ?ballot=N."""
+
+    ballot: int
 
 
 class PruningRequest(Struct, forbid_unknown_fields=True):

@@ -22,6 +22,10 @@ from concordance.merge.rank import paid_rank
 from tests.hub.muting.stage import LIAR_NAMES, Stage, labelled, names
 
 
+async def never_overtaken():
+    pass
+
+
 class Epochs:
     """Serves the stage's epoch, and saves drafts at once."""
 
@@ -95,7 +99,7 @@ def test_p1_every_muting_is_saved_with_the_rank_that_pays_for_it(tmp_path, forma
     muting = driver.Muting(epochs, StandingOrders(tmp_path), on_by_default=True)
     if by_hand:
         for name in LIAR_NAMES:
-            asyncio.run(muting.mute(name, "admin"))
+            asyncio.run(muting.mute(name, "admin", never_overtaken))
     else:
         flood(stage, epochs, muting)
         run_until(muting, lambda: epochs.epoch.record.muted or muting.problem)
@@ -109,7 +113,7 @@ def test_p1_an_operator_cannot_mute_more_than_the_questions_pay_for(tmp_path):
     epochs = Epochs(Stage(SimulatedConsortium(labelled().take(range(150)), 3, cap=1)))
     muting = driver.Muting(epochs, StandingOrders(tmp_path), on_by_default=True)
     with pytest.raises(HubRefusal, match="too few calibration questions"):
-        asyncio.run(muting.mute(LIAR_NAMES[0], "admin"))
+        asyncio.run(muting.mute(LIAR_NAMES[0], "admin", never_overtaken))
 
 
 def test_a_muting_that_the_real_rule_does_not_bear_out_is_not_saved(tmp_path):
@@ -142,6 +146,6 @@ def test_muting_a_node_by_hand_is_no_way_to_unmute_one_that_was_never_calibrated
     record = Mutes().muting([absent.name], "down", "", 0).applied_to(record, 2000)
     epochs.epoch.record = replace(record, number=1, members=(absent, *record.members[1:]))
     muting = driver.Muting(epochs, StandingOrders(tmp_path), on_by_default=True)
-    asyncio.run(muting.mute(absent.name, "admin"))
+    asyncio.run(muting.mute(absent.name, "admin", never_overtaken))
     with pytest.raises(HubRefusal, match="down at calibration"):
-        asyncio.run(muting.lift(absent.name))
+        asyncio.run(muting.lift(absent.name, never_overtaken))

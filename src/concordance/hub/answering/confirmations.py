@@ -27,11 +27,12 @@ import msgspec
 
 from concordance.durable import make_folder
 from concordance.epoch.store import DiskError
+from concordance.hub.consensus.ballots import Attempt, Ballots
 from concordance.hub.consensus.orders import ConfirmationExchange
 from concordance.hub.consensus.peers import MAJORITY_S, NoMajority, Peers
 from concordance.hub.orders.standing import CONFIRMATIONS_FOLDER, StandingOrders, key_of
 from concordance.hub.refusal import HubRefusal
-from concordance.wire.api import Candidate, time_of_answer
+from concordance.wire.api import UNCHANGED, Candidate, time_of_answer
 from concordance.wire.messages import HIGHEST_VERSION, Order
 
 SAMPLED_A_DAY = 400
@@ -151,6 +152,7 @@ class ConfirmationStore:
         with suppress(DiskError):  # so that a backup can tell having none from a lost file
             self._entries.write(*self._entries.unwritten())
         self._exchange = ConfirmationExchange(self._entries, peers)
+        self._ballots = Ballots(self._entries, peers)
         self._peers = peers
         self.sample = Sample(self._entries)
 
@@ -173,27 +175,39 @@ class ConfirmationStore:
         if old := sorted(self._peers.without_confirmations):
             raise HubRefusal("conflict", f"upgrade {', '.join(old)} first, to keep confirmations")
         number = self._exchange.start_round()
-        await self._wait(lambda: self._exchange.is_answered(number), "nothing was changed")
+        await self._wait(lambda: self._exchange.is_answered(number), UNCHANGED)
 
     def is_erased(self, answer_id: str) -> bool:
         """Whether the answer can no longer be confirmed."""
         return self._entries.of("confirmed").get(answer_id, "") is None
 
-    async def confirm(self, answer_id: str, confirmation: Confirmation) -> None:
+    async def reserve(self) -> int:
+        """A ballot above that of every confirmation, saved or not. Call `read_majority` first."""
+        ballot, revision = self._ballots.reserve()
+        await self._wait(lambda: self._exchange.is_stored(revision), UNCHANGED)
+        return ballot
+
+    async def confirm(self, answer_id: str, confirmation: Confirmation, attempt: Attempt) -> None:
         """Replaces any earlier one. Call `read_majority` first."""
-        key, entries = key_of("confirmed", answer_id), self._entries.entries
+        self._require_room(answer_id)
+        ballot = attempt.ballot or await self.reserve()
+        attempt.require_caller()
         if self.is_erased(answer_id):
             raise HubRefusal("conflict", "this answer's confirmation was erased, which is final")
-        if len(entries) >= _MOST_ENTRIES and not (key in entries or self.sample.has(answer_id)):
-            detail = f"the hubs hold {_MOST_ENTRIES:,} entries, and take only sampled answers' now"
-            raise HubRefusal("conflict", detail)
-        self._exchange.apply({key: _encode(confirmation)})
+        self._ballots.cast({key_of("confirmed", answer_id): _encode(confirmation)}, ballot)
         await self._save()
 
     async def erase(self, answer_id: str) -> list[str]:
         """Returns the hubs whose disks may still hold the confirmation."""
+        self._require_room(answer_id)
         self._entries.merge({key_of("confirmed", answer_id): Order(HIGHEST_VERSION, None)})
         return await self._save()
+
+    def _require_room(self, answer_id: str) -> None:
+        is_known = answer_id in self._entries.of("confirmed") or self.sample.has(answer_id)
+        if len(self._entries.entries) >= _MOST_ENTRIES and not is_known:
+            detail = f"the hubs hold {_MOST_ENTRIES:,} entries, and take only sampled answers' now"
+            raise HubRefusal("conflict", f"{detail}; they hold no diagnosis for this answer")
 
     async def _save(self) -> list[str]:
         """Waits until all that this hub holds is saved. Returns the hubs that may yet lack it."""

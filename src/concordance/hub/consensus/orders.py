@@ -25,7 +25,7 @@ from dataclasses import dataclass, field
 
 from concordance.epoch.store import DiskError
 from concordance.hub.consensus.peers import Peers
-from concordance.hub.orders.standing import StandingOrders, Values
+from concordance.hub.orders.standing import StandingOrders
 from concordance.wire.channel import Channel
 from concordance.wire.messages import Confirmations, Order, Orders, OrdersReport
 
@@ -53,7 +53,7 @@ class _ReplicaLink:
 
 
 class OrderExchange:
-    """The only writer of a running hub's orders. Wait on the orders' `changes` for its news."""
+    """Keeps a running hub's orders on disk. Wait on the orders' `changes` for its news."""
 
     _kind: type[Orders] = Orders  # the message that carries this map
 
@@ -104,19 +104,6 @@ class OrderExchange:
         """Whether every linked replica that has reported holds at least this mark."""
         reports = self._reports()
         return all(reports[name].mark >= mark for name in self._peers.linked() if name in reports)
-
-    def apply(self, values: Values) -> int:
-        """Put orders in force here, above any known. Returns the revision that includes them."""
-        names = sorted([self._peers.own_name, *self._peers.names])
-        seat, newer = names.index(self._peers.own_name), {}
-        for key, value in values.items():
-            known = self._orders.entries.get(key)
-            if known is None or known.value != value:
-                # Each replica has its own residue, so two never give one version to one key.
-                above = known.version // len(names) + 1 if known else 0
-                newer[key] = Order(above * len(names) + seat, value)
-        self._orders.merge(newer)
-        return len(self._orders.log)
 
     def outrank(self, mark: bytes) -> int:
         """Start a new era. Returns the revision that includes it."""

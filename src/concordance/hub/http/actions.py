@@ -1,15 +1,27 @@
-"""Lets a caller whose reply was lost send a PUT or DELETE again, and learn what the first did."""
+"""Copies of one write: which ballot they carry, and how a resent PUT or DELETE acts only once."""
 
 import asyncio
+import re
 from collections import OrderedDict
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 
 from concordance.hub.config import TokenEntry
+from concordance.hub.consensus.ballots import Attempt
 from concordance.hub.http.bodies import ReceivedRequest, Response
+from concordance.hub.refusal import HubRefusal
 
 _REMEMBERED = 1_000
 
 Endpoint = Callable[[ReceivedRequest, TokenEntry], Awaitable[Response]]  # it raises any refusal
+
+
+def attempt_of(request: ReceivedRequest) -> Attempt:
+    """The request's `ballot`, if it has one, and a way to tell whether its caller still waits."""
+    ballot = request.query_params.get("ballot")
+    if ballot is not None and not re.fullmatch(r"[1-9][0-9]{0,17}", ballot):
+        raise HubRefusal("invalid_request", "`ballot` is a number that a hub has reserved")
+    return Attempt(int(ballot) if ballot else None, request.caller.has_left)
 
 
 class RepeatedActions:
@@ -26,12 +38,17 @@ class RepeatedActions:
         if head.method not in ("PUT", "DELETE") or "idempotency-key" not in head.headers:
             return await endpoint(request, token)
         key = head.headers["idempotency-key"], token.sha256, head.method, head.path, head.query
-        if (reply := self._replies.get(key)) is None:
-            reply = self._replies[key] = asyncio.ensure_future(endpoint(request, token))
+        while (reply := self._replies.get(key)) is not None:
+            with suppress(HubRefusal):  # the first may be refused only because its caller has gone
+                return await reply
+            if self._replies.get(key) is reply:
+                del self._replies[key]
+        reply = self._replies[key] = asyncio.ensure_future(endpoint(request, token))
         try:
             response = await reply
         except Exception:
-            self._replies.pop(key, None)
+            if self._replies.get(key) is reply:
+                del self._replies[key]
             raise
         if len(self._replies) > _REMEMBERED:
             self._replies.popitem(last=False)

@@ -7,11 +7,13 @@ import logging
 from concordance.hub.answering.audit import Audit
 from concordance.hub.answering.confirmations import Confirmation
 from concordance.hub.config import TokenEntry
+from concordance.hub.http.actions import attempt_of
 from concordance.hub.http.bodies import ReceivedRequest, Response, as_json, read_body
 from concordance.hub.http.services import Services
 from concordance.hub.refusal import HubRefusal, refuse_identifiers
 from concordance.wire.api import (
     AuditSummary,
+    Ballot,
     Candidate,
     ConfirmationRequest,
     Confirmed,
@@ -35,6 +37,12 @@ class Confirming:
         self._store = hub.confirmations
         self._searching = asyncio.Lock()  # so that threads are left for the disk's writes
 
+    async def ballot(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
+        """POST /v1/confirmation-ballots: reserves the place of a confirmation that will follow."""
+        self._hub.required_audit()
+        await self._store.read_majority()
+        return as_json(Ballot(await self._store.reserve()))
+
     async def confirm(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """POST /v1/confirmations. A second one for the same answer corrects the first."""
         given, audit = await read_body(request, ConfirmationRequest), self._hub.required_audit()
@@ -49,11 +57,9 @@ class Confirming:
         diagnosis, covered = _diagnosis(given.answer, summary, catalogue)
         is_sampled = self._store.sample.has(summary.answer_id)
         is_repeat = is_sampled and await self._is_repeat(audit, summary)
-        if request.caller.has_left():  # it may have sent a correction to another hub since
-            raise HubRefusal("not_saved", "the caller has gone; nothing was changed")
         kept = given.question if is_sampled else None
         confirmation = Confirmation(summary.caller, diagnosis, covered, kept, is_repeat)
-        await self._store.confirm(summary.answer_id, confirmation)
+        await self._store.confirm(summary.answer_id, confirmation, attempt_of(request))
         log.info("%s: answer %s is confirmed", caller.name, summary.answer_id)
         return as_json(Confirmed(summary.answer_id, diagnosis, covered, is_sampled))
 

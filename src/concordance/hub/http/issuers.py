@@ -3,6 +3,7 @@
 from functools import partial
 
 from concordance.hub.config import TokenEntry
+from concordance.hub.http.actions import attempt_of
 from concordance.hub.http.bodies import ReceivedRequest, Response, as_json, read_body
 from concordance.hub.http.operating import done, name_in
 from concordance.hub.http.services import Services
@@ -24,26 +25,29 @@ class Issuers:
 
     async def issuer(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """PUT or DELETE /v1/issuers/NAME. The hub first tries a new issuer's keys."""
+        attempt = attempt_of(request)
         if request.method == "DELETE":
             name = await self._known(request)
-            remark = await self._access.restrict({key_of("issuer", name): None})
+            remark = await self._access.restrict({key_of("issuer", name): None}, attempt)
             return done(caller, f"the issuer {name} is removed", remark)
         name, issuer = name_in(request), await read_body(request, Issuer)
         await (trial := Provider(name, issuer)).fetch()
         if not trial.keys:
             raise HubRefusal("invalid_request", trial.problem or "it lists no key for signatures")
-        remark = await self._access.give(partial(self._sign_on.adding, name, issuer), caller)
+        adding = partial(self._sign_on.adding, name, issuer)
+        remark = await self._access.give(adding, caller, attempt)
         return done(caller, f"tokens from {issuer.url} may ask, as {name}/PERSON", remark)
 
     async def bar(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """PUT or DELETE /v1/issuers/NAME/bars?person=PERSON."""
         if not is_person(person := request.query_params.get("person", "")):
             raise HubRefusal("invalid_request", "`person` is 1 to 255 printable characters")
-        name = f"{await self._known(request)}/{person}"
+        name, attempt = f"{await self._known(request)}/{person}", attempt_of(request)
         if request.method == "DELETE":
-            remark = await self._access.give(partial(self._sign_on.barring, name, None), caller)
+            lifting = partial(self._sign_on.barring, name, None)
+            remark = await self._access.give(lifting, caller, attempt)
             return done(caller, f"{name} is not barred", remark)
-        remark = await self._access.restrict(self._sign_on.barring(name, caller.name))
+        remark = await self._access.restrict(self._sign_on.barring(name, caller.name), attempt)
         return done(caller, f"{name} is barred", remark)
 
     async def _known(self, request: ReceivedRequest) -> str:

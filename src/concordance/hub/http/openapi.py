@@ -1,7 +1,7 @@
 """The OpenAPI document, made from the same types that the hub decodes and encodes."""
 
 import re
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cache
 from typing import Any
 
@@ -21,6 +21,8 @@ _PARAMETERS = {
     "answer_id": {"type": "string"},
 }
 _FORCE = {"name": "force", "in": "query", "schema": {"type": "boolean"}}
+_BALLOT = {"name": "ballot", "in": "query", "schema": {"type": "integer", "minimum": 1}}
+_WITHOUT_BALLOTS = ("calibrate", "recompute", "erase_confirmation", "ask")
 _PERSON = {"name": "person", "in": "query", "required": True, "schema": {"type": "string"}}
 _AUDIT_QUERY = tuple(
     {"name": name, "in": "query", "schema": {"type": kind}}
@@ -59,6 +61,11 @@ _OPERATIONS = {
     "erase_confirmation": _Operation(
         "delete", "/v1/confirmations/{answer_id}", "Erase a confirmation, for good",
         codes=("forbidden", "conflict", "not_saved"), role="ask"),
+    "confirmation_ballot": _Operation(
+        "post", "/v1/confirmation-ballots", "Reserve a confirmation's place in order", api.Ballot,
+        codes=("not_found", "conflict", "not_saved", "not_a_replica"), role="ask"),
+    "order_ballot": _Operation(
+        "post", "/v1/order-ballots", "Reserve an order's place in order", api.Ballot),
     "calibrate": _Operation(
         "post", "/v1/calibrations", "Calibrate, and return when that ends", api.CalibrationReport,
         api.CalibrationRequest, ("calibration_failed", *_NEW_EPOCH)),
@@ -122,6 +129,9 @@ def document() -> dict[str, Any]:
     schema_of = dict(zip(kinds, schemas, strict=True))
     paths = _plain_paths(schema_of[api.Problem])
     for name, operation in _OPERATIONS.items():
+        if not (operation.method == "get" or name in _WITHOUT_BALLOTS or name.endswith("_ballot")):
+            codes, query = (*operation.codes, "conflict", "invalid_request"), operation.query
+            operation = replace(operation, codes=codes, query=(*query, _BALLOT))
         described = {"operationId": name, **_describe(operation, schema_of)}
         paths.setdefault(operation.path, {})[operation.method] = described
     return {

@@ -20,6 +20,7 @@ from concordance.hub.config import TokenEntry
 from concordance.hub.consensus.archive import PRUNED_BEFORE, stored_form
 from concordance.hub.consensus.peers import NoMajority
 from concordance.hub.epochs.prepared import summarise
+from concordance.hub.http.actions import attempt_of
 from concordance.hub.http.bodies import ReceivedRequest, Response, as_json, decode_body, read_body
 from concordance.hub.http.services import Services
 from concordance.hub.http.status import status_of
@@ -59,6 +60,10 @@ class Operating:
             report.notes += await self._access.after_calibration(accepts_loss=not asked.if_changed)
         return as_json(report)
 
+    async def ballot(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
+        """POST /v1/order-ballots: reserves the place of an order that the caller will give."""
+        return as_json(api.Ballot(await self._access.reserve()))
+
     async def prune(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """POST /v1/prunings: orders every replica to delete its older calibrations."""
         keep = (await read_body(request, api.PruningRequest)).keep
@@ -69,7 +74,7 @@ class Operating:
             return {key_of("switch", PRUNED_BEFORE): str(max(first, known))}
 
         outcome = f"every replica deletes the calibrations from before epoch {first}"
-        return done(caller, outcome, await self._access.give(change, caller))
+        return done(caller, outcome, await self._access.give(change, caller, attempt_of(request)))
 
     async def epoch(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """GET /v1/epochs/N: the settings, and the support that set the cutoffs."""
@@ -140,7 +145,7 @@ class Operating:
 
     async def quarantine(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """PUT or DELETE /v1/quarantines/NAME. Going past the budget needs `force`."""
-        name, status = name_in(request), status_of(self._hub)
+        name, status, attempt = name_in(request), status_of(self._hub), attempt_of(request)
         force = request.query_params.get("force", "false")
         if force not in ("true", "false"):
             raise HubRefusal("invalid_request", "`force` is true or false")
@@ -148,7 +153,9 @@ class Operating:
         if node is None and name not in self._hub.links.quarantined:
             raise HubRefusal("not_found", f"no node is named {name}")
         if request.method == "DELETE":
-            remark = await self._access.give(lambda: self._hub.orders.lifting(name), caller)
+            remark = await self._access.give(
+                lambda: self._hub.orders.lifting(name), caller, attempt
+            )
             return done(caller, f"{name} is no longer quarantined", remark)
         if node and node.member and not node.missing and status.epoch:
             after, budget = status.budget_in_use + 1, status.epoch.budget
@@ -158,8 +165,9 @@ class Operating:
                     f"this would leave {after} nodes missing, over the budget of {budget}, so "
                     "every question would be refused",
                 )
+        quarantining = self._hub.orders.quarantining(name, caller.name, attempt.ballot)
         try:
-            remark = await self._access.restrict(self._hub.orders.quarantining(name, caller.name))
+            remark = await self._access.restrict(quarantining, attempt)
         except NoMajority as unsaved:
             remark = str(unsaved)
         return done(caller, f"{name} is quarantined, and counts as missing", remark)
@@ -167,15 +175,18 @@ class Operating:
     async def mute(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """PUT or DELETE /v1/mutes/NAME, which makes a new epoch."""
         name, muting = name_in(request), self._hub.muting
+        # The epoch says who is muted. This order only puts the operators' requests in order.
+        wish = {key_of("muting", name): None if request.method == "DELETE" else "muted"}
+        check = partial(self._access.note, wish, attempt_of(request))
         if request.method == "DELETE":
-            return done(caller, *await muting.lift(name))
-        return done(caller, *await muting.mute(name, caller.name))
+            return done(caller, *await muting.lift(name, check))
+        return done(caller, *await muting.mute(name, caller.name, check))
 
     async def automatic_muting(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """PUT or DELETE /v1/automatic-muting, to switch it on or off on every hub."""
         state = "on" if request.method == "PUT" else "off"
         remark = await self._access.give(
-            lambda: {key_of("switch", AUTOMATIC_MUTING): state}, caller
+            lambda: {key_of("switch", AUTOMATIC_MUTING): state}, caller, attempt_of(request)
         )
         stay = "; nodes that are muted stay so until you lift it" if state == "off" else ""
         return done(caller, f"automatic muting is {state}{stay}", remark)
@@ -189,7 +200,7 @@ class Operating:
                 raise HubRefusal("not_found", f"{name} is not a member of the next calibration")
             return {key_of("member", name): caller.name if joins else None}
 
-        remark = await self._access.give(change, caller)
+        remark = await self._access.give(change, caller, attempt_of(request))
         standing = "a member" if joins else "no member"
         return done(caller, f"{name} is {standing} from the next calibration", remark)
 
@@ -199,13 +210,15 @@ class Operating:
         if not re.fullmatch(r"[0-9a-fA-F]{1,40}", serial):
             raise HubRefusal("invalid_request", "a serial number is up to 40 hexadecimal digits")
         key = key_of("revocation", f"{int(serial, 16):x}")
-        remark = await self._access.restrict({key: caller.name})
+        remark = await self._access.restrict({key: caller.name}, attempt_of(request))
         return done(caller, f"certificate {serial} is revoked", remark)
 
     async def move_hubs(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """Pass on the authority's word of where the hubs are, and name the nodes that miss it."""
         addresses = await read_body(request, Addresses)
-        remark = await self._access.give(lambda: moving(self._hub.addresses, addresses), caller)
+        remark = await self._access.give(
+            lambda: moving(self._hub.addresses, addresses), caller, attempt_of(request)
+        )
         outcome = "the hubs have saved the new addresses, and told the nodes"
         nodes = status_of(self._hub).nodes
         if away := [node.name for node in nodes if not node.connected]:
@@ -219,7 +232,7 @@ class Operating:
             return as_json(tokens.listed())
         entry, issued = draw_token(await read_body(request, api.TokenRequest))
         issuing = partial(tokens.issuing, entry, issued.expires_s)
-        issued.remark = await self._access.give(issuing, caller)
+        issued.remark = await self._access.give(issuing, caller, attempt_of(request))
         if not tokens.holds(entry):
             raise HubRefusal("conflict", f"another order for the token {entry.name} came first")
         log.info("%s: the token %s is issued", caller.name, issued.name)
@@ -228,9 +241,9 @@ class Operating:
     async def revoke_token(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """DELETE /v1/tokens/NAME. It acts at once, even with no majority."""
         name, tokens = name_in(request), self._hub.tokens
-        if not tokens.has_name(name):  # it may be newer than this hub's orders
+        if not tokens.has_known(name):  # it may be newer than this hub's orders
             await self._access.read_majority()
-        remark = await self._access.restrict(tokens.revoking(name))
+        remark = await self._access.restrict(tokens.revoking(name), attempt_of(request))
         return done(caller, f"the token {name} is revoked", remark)
 
     async def _epoch(self, request: ReceivedRequest) -> tuple[EpochRecord, Calibration]:

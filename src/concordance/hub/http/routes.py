@@ -62,6 +62,8 @@ class Routes:
             route("GET", "/v1/catalogue", "ask", asking.catalogue),
             route("POST", "/v1/confirmations", "ask", confirming.confirm),
             route("DELETE", "/v1/confirmations/{id}", "ask", confirming.erase),
+            route("POST", "/v1/confirmation-ballots", "ask", confirming.ballot),
+            route("POST", "/v1/order-ballots", "admin", operating.ballot),
             route("GET", "/metrics", "ask", asking.metrics),
             route("GET", "/openapi.json", "ask", _openapi),
             *(_route("GET", path, self._page.file) for path in PAGE_PATHS),
@@ -116,11 +118,13 @@ class Routes:
             return as_problem(HubRefusal("internal_error", "the hub failed; its log says why"))
 
     def _guarded(self, methods: str, path: str, role: Role, endpoint: Endpoint) -> _Route:
+        counting = "ballots" if path.endswith("-ballots") else "requests"
+
         async def guarded(request: ReceivedRequest) -> Response:
             shown = request.head.headers.get("authorization", "")
             try:
                 writes = request.method not in ("GET", "HEAD")
-                token = await self._access.authorize(shown, role, writes=writes)
+                token = await self._access.authorize(shown, role, writes=writes, counting=counting)
                 request.caller.identified(account_of(token.name))
                 if writes and not (self._hub.peers.is_replica or path in _SAVING_NOTHING):
                     return self._to_replica(request.head)

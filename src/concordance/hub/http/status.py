@@ -25,10 +25,11 @@ def status_of(hub: Services) -> Status:
     nodes = [_node(hub, epoch, name, name in roster) for name in sorted(names)]
     certificate = x509.load_pem_x509_certificate(hub.credentials.certificate_pem)
     lacks_record = hub.confirmations.problem or (hub.audit and hub.audit.exchange.unrecovered)
+    takes_orders = hub.access.voting and hub.access.can_write
     status = Status(
         hub=hub.config.name,
         version=__version__,
-        voting=hub.epochs.voting and hub.access.voting and not lacks_record,
+        voting=hub.epochs.voting and takes_orders and not lacks_record,
         epoch=epoch.summary if epoch else None,
         exact=epoch.rule.exact if epoch else None,
         table_checksum=epoch.rule.checksum if epoch else None,

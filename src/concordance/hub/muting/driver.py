@@ -8,7 +8,7 @@ import logging
 import math
 import random
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from contextlib import aclosing
 from typing import NamedTuple
 
@@ -31,6 +31,8 @@ log = logging.getLogger(__name__)
 AUTOMATIC_MUTING = "automatic-muting"
 _AFTER_FAILURE_S = 10.0
 _DECISIONS_AT_ONCE = 8
+
+Check = Callable[[], Awaitable[None]]  # it refuses an operator's request that has been overtaken
 
 
 class _Closed(NamedTuple):
@@ -83,7 +85,7 @@ class Muting:
                 self._lineage, self.problem = None, "the review of live traffic failed; see the log"
                 await asyncio.sleep(_AFTER_FAILURE_S)
 
-    async def mute(self, name: str, operator: str) -> tuple[str, str | None]:
+    async def mute(self, name: str, operator: str, check: Check) -> tuple[str, str | None]:
         """Mutes a node for an operator, in a new epoch. Returns the outcome and any remark."""
 
         def change(record: EpochRecord) -> Mutes:
@@ -96,14 +98,14 @@ class Muting:
                 raise HubRefusal("conflict", detail)
             return mutes
 
-        where, remark = await self._order(name, change)
+        where, remark = await self._order(name, change, check)
         message = f"{name} is muted {where}"
         active = self._epochs.active
         if active and active.rule.smallest_cutoff == 0:
             message += "; the smallest cutoff is now zero, so sets may hold every candidate"
         return message, remark
 
-    async def lift(self, name: str) -> tuple[str, str | None]:
+    async def lift(self, name: str, check: Check) -> tuple[str, str | None]:
         """Unmutes a node in a new epoch. One that was down at calibration is refused."""
 
         def change(record: EpochRecord) -> Mutes:
@@ -114,7 +116,7 @@ class Muting:
                 raise HubRefusal("conflict", detail)
             return Mutes.of(record).releasing([name])
 
-        where, remark = await self._order(name, change)
+        where, remark = await self._order(name, change, check)
         return f"{name} is not muted {where}", remark
 
     async def _review(self) -> None:
@@ -155,7 +157,7 @@ class Muting:
         return proposal
 
     async def _order(
-        self, name: str, change: Callable[[EpochRecord], Mutes]
+        self, name: str, change: Callable[[EpochRecord], Mutes], check: Check
     ) -> tuple[str, str | None]:
         """Returns where the change now holds, and a remark if that epoch is not acknowledged."""
 
@@ -165,6 +167,7 @@ class Muting:
             record = newest.record
             if all(member.name != name for member in record.members):
                 raise HubRefusal("not_found", f"{name} is not a member of epoch {record.number}")
+            await check()
             if (mutes := change(record)) == Mutes.of(record):
                 return newest
             draft = mutes.applied_to(record, questions_for_table(*newest))

@@ -19,7 +19,7 @@ import msgspec
 from concordance.epoch.store import DiskError
 from concordance.errors import ConcordanceError
 from concordance.hub.waiting import Changes
-from concordance.wire.messages import Order
+from concordance.wire.messages import HIGHEST_VERSION, Order
 
 FORMAT_VERSION = 2
 FILE = "orders.sqlite"
@@ -28,7 +28,7 @@ CONFIRMATIONS_FOLDER = "confirmations"  # holds a second map: see hub/answering/
 
 Kind = (
     Literal["quarantine", "hold", "member", "revocation", "token", "expiring-token", "switch"]
-    | Literal["issuer", "bar", "sampled", "confirmed"]
+    | Literal["issuer", "bar", "sampled", "confirmed", "ballot", "muting"]
 )
 Values = Mapping[str, str | None]  # by key. None withdraws the order.
 
@@ -80,6 +80,7 @@ class StandingOrders:
         self.entries: dict[str, Order] = {}
         self.log: list[str] = []  # each key, every time that it changes. Readers keep a place.
         self.mark = b""
+        self.highest_version = 0  # of those that can still be beaten
         self.quarantined: frozenset[str] = frozenset()
         self.changes = Changes()
         self._path = data_dir / FILE
@@ -120,13 +121,14 @@ class StandingOrders:
         added = {name for name, value in ordered.items() if value is not None}
         return sorted((set(configured) - ordered.keys()) | added)
 
-    def quarantining(self, name: str, operator: str) -> Values:
+    def quarantining(self, name: str, operator: str, ballot: int | None = None) -> Values:
         """The orders that quarantine a node.
 
         Each quarantine has a hold of its own, which only a lift that has seen it withdraws. So no
         lift beats a quarantine that it didn't know of. Hubs of version 0.1.0 read the other order.
+        Copies of one request have one ballot, and so they share a hold.
         """
-        hold = key_of("hold", f"{name}/{secrets.token_hex(8)}")
+        hold = key_of("hold", f"{name}/{ballot or secrets.token_hex(8)}")
         return {hold: operator, key_of("quarantine", name): operator}
 
     def lifting(self, name: str) -> Values:
@@ -147,6 +149,8 @@ class StandingOrders:
                     continue
                 self._weight -= known.version + 1
                 self._checksum ^= _checksum(key, known)
+            if self.highest_version < entry.version < HIGHEST_VERSION:
+                self.highest_version = entry.version
             self._weight += entry.version + 1
             self._checksum ^= _checksum(key, entry)
             kind, _, name = key.partition("/")

@@ -61,15 +61,15 @@ class Tokens:
             self._add(_LASTING + entry.name, _Token(entry))
         self._follow_orders()
 
-    def check(self, authorization: str, role: Role) -> TokenEntry:
-        """The caller, whose rate this request counts against."""
+    def check(self, authorization: str, role: Role, counting: str = "requests") -> TokenEntry:
+        """The caller, whose rate this request counts against. Each `counting` has that rate."""
         token = self._valid(hash_token(_bearer(authorization)))
         entry = token.entry
         if role == "admin":
             require_admin(entry)
-        self._spend(f"the token {entry.name}", entry.rate_per_s)
+        self._spend(f"the token {entry.name}", entry.rate_per_s, counting)
         if token.shared_rate_per_s:  # second, so that one clinician's excess costs the rest nothing
-            self._spend(f"the issuer {account_of(entry.name)}", token.shared_rate_per_s)
+            self._spend(f"the issuer {account_of(entry.name)}", token.shared_rate_per_s, counting)
         return entry
 
     async def learn(self, authorization: str) -> bool:
@@ -86,9 +86,9 @@ class Tokens:
         self._follow_orders()
         return entry.sha256 in self._by_hash
 
-    def has_name(self, name: str) -> bool:
-        """Whether the current orders have a token with this name."""
-        return bool(self._named(name))
+    def has_known(self, name: str) -> bool:
+        """Whether this replica has a token with this name, or has revoked one."""
+        return bool(self._named(name) or self._withdrawing(name))
 
     def listed(self) -> list[TokenInfo]:
         """Every token that is not revoked, by name and without its text."""
@@ -129,10 +129,10 @@ class Tokens:
             raise HubRefusal("unauthorized", f"the token {token.entry.name} has expired")
         return token
 
-    def _spend(self, spender: str, rate_per_s: float) -> None:
-        bucket, now_s = self._bucket(spender, rate_per_s), time.monotonic()
+    def _spend(self, spender: str, rate_per_s: float, counting: str) -> None:
+        bucket, now_s = self._bucket(f"{counting} of {spender}", rate_per_s), time.monotonic()
         if not bucket.take(now_s):
-            detail = f"{spender} is limited to {rate_per_s:g} requests a second"
+            detail = f"{spender} is limited to {rate_per_s:g} {counting} a second"
             raise HubRefusal("rate_limited", detail, retry_after_s=bucket.wait_s(now_s))
 
     def _named(self, name: str) -> list[_Token]:

@@ -1,0 +1,75 @@
+"""Every copy of a write carries one ballot, and a refusal says whether the write may have acted."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from concordance.client.errors import NotSaved
+from concordance.wire import api
+from tests.client.scripted_hub import problem, scripted, status
+
+CONFIRMED = api.Confirmed("id", api.Candidate("gout"), True, False)
+
+
+def not_saved(detail):
+    return replace(problem("not_saved"), detail=detail)
+
+
+def queries(hubs):
+    return [query for hub in hubs for query in hub.queries]
+
+
+def story(function):
+    async def main():
+        async with scripted() as (client, hubs):
+            await function(client, hubs)
+
+    return lambda: asyncio.run(main())
+
+
+@story
+async def test_every_copy_of_a_confirmation_carries_one_ballot(client, hubs):
+    for number, hub in enumerate(hubs, 1):
+        hub.reply, hub.ballot = problem("not_saved"), api.Ballot(number)
+    with pytest.raises(NotSaved):
+        await client.confirm("id", "a swollen toe", "gout")
+    assert queries(hubs) in [[f"ballot={number}"] * 3 for number in (1, 2, 3)]
+
+
+@story
+async def test_hubs_of_an_earlier_release_take_writes_with_no_ballot(client, hubs):
+    for hub in hubs:
+        hub.reply, hub.ballot = CONFIRMED, problem("not_found")
+    assert await client.confirm("id", "a swollen toe", "gout") == CONFIRMED
+    for hub in hubs:
+        hub.reply = api.Done("done")
+    await client.add_member("north")
+    assert queries(hubs) == ["", ""]
+
+
+@story
+async def test_orders_carry_a_ballot_and_only_urgent_ones_go_without(client, hubs):
+    for hub in hubs:
+        hub.reply = api.Done("done")
+    await client.bar("north/bob", lift=True)
+    assert queries(hubs) == ["person=bob&ballot=18"]
+    for hub in hubs:
+        hub.queries, hub.ballot = [], problem("not_saved")
+    with pytest.raises(NotSaved):
+        await client.bar("north/bob", lift=True)
+    await client.bar("north/bob")
+    assert queries(hubs) == ["person=bob"]
+
+
+@story
+async def test_a_write_that_may_have_acted_is_never_said_to_have_changed_nothing(client, hubs):
+    async def reply(body):
+        return replies.pop(0)
+
+    for hub in hubs:
+        hub.reply, hub.status = reply, status(voting=False)
+    for write in (lambda: client.revoke_token("ward"), lambda: client.confirm("id", "toe", "gout")):
+        replies = [not_saved("it is in force"), *[not_saved(api.UNCHANGED)] * 2]
+        with pytest.raises(NotSaved, match="in force"):
+            await write()
