@@ -99,7 +99,7 @@ def test_no_backup_lacks_a_revocation_without_saying_so(make_cluster, tmp_path):
     cluster.restart("hub-1", "hub-2")
     eventually(lambda: not note.read_text())
     done = concordance("hub", "backup", config, backup)
-    assert ("1 standing orders" in done.stdout, done.stderr) == (True, "")
+    assert ("2 standing orders" in done.stdout, done.stderr) == (True, "")
 
     cluster.kill("hub-1", "hub-2")
     eventually(note.read_text)
@@ -156,8 +156,8 @@ def test_p4_after_an_older_backup_calibrating_serves_a_client_that_saw_a_lost_ep
     calibrate(cluster, 300)
     concordance("hub", "backup", config, backup)
     with Client.from_profile(cluster.profile) as client:
-        client.mute(cluster.nodes[0])
-        client.mute(cluster.nodes[0], lift=True)
+        for _ in range(2):  # not by muting, whose ballots would be lost orders too
+            client.calibrate(CalibrationRequest())
         assert client.ask(question.question, question.candidates).epoch == 3
         cluster.kill(*cluster.hubs, *(cluster.nodes if nodes_restart else ()))
         for hub in cluster.hubs:
