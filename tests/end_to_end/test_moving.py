@@ -71,3 +71,12 @@ def test_only_the_authoritys_newest_word_moves_a_hub(shared_cluster, tmp_path):
         book.take(msgspec.json.encode(addresses))
         assert tuple(book.hubs.values()) == known.hubs
     assert book.number == newer.number
+
+
+def test_a_replica_that_has_lost_word_of_a_move_is_dialled_by_the_others(make_cluster):
+    cluster = make_cluster(start=False)
+    with claim_port() as vacated:
+        for moved in ("hub-1", "hub-2"):  # as its configuration has them, once its disk is lost
+            cluster.route("hub-0", moved, f"127.0.0.1:{vacated.getsockname()[1]}")
+        cluster.restart(*cluster.hubs)
+        assert all(cluster.status(hub).voting for hub in cluster.hubs)

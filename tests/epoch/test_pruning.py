@@ -4,9 +4,11 @@ import asyncio
 
 import pytest
 
+from concordance.epoch.codec import encode_calibration
+from concordance.epoch.store import calibration_name
 from concordance.hub.consensus.backup import restore
 from concordance.hub.refusal import HubRefusal
-from tests.epoch.builders import make_calibration
+from tests.epoch.builders import calibration_digest, make_calibration
 from tests.epoch.world import simulate, story
 
 
@@ -57,3 +59,90 @@ async def test_a_new_calibration_may_repeat_a_pruned_one(world):
     await world.agreed()
     await asyncio.sleep(5)
     assert all(hub.has(saved.record) and calibrations(hub) == 2 for hub in world.hubs)
+
+
+def leave_unnamed(hub):
+    """As a proposer does that dies between its two writes."""
+    calibration = make_calibration("never saved")
+    name = calibration_name(calibration_digest(calibration))
+    hub.store.write(name, encode_calibration(calibration))
+
+
+@pytest.mark.parametrize("pruned_first", [False, True])
+def test_a_calibration_that_no_record_names_is_pruned(tmp_path, pruned_first):
+    async def main(world):
+        a, _, c = await five_calibrations(world)
+        if pruned_first:
+            await a.prune(keep=1)
+        await c.kill()
+        leave_unnamed(c)
+        c.start()
+        await world.until(lambda: c.replication.voting)
+        await a.prune(keep=1)
+        await asyncio.sleep(5)
+        assert [calibrations(hub) for hub in world.hubs] == [1, 1, 1]
+
+    simulate(main, tmp_path)
+
+
+@story()
+async def test_a_calibration_whose_record_could_not_be_written_is_pruned(world):
+    a, b, _ = await five_calibrations(world)
+    await a.prune(keep=1)
+    await asyncio.sleep(1)
+    a.disk_fails, a.good_fsyncs = True, 4  # the promise and the calibration are written
+    with pytest.raises(HubRefusal, match="Input/output error"):
+        await a.calibrate("never saved")
+    a.disk_fails = False
+    await b.restart()
+    await world.until(lambda: b.replication.voting)
+    await asyncio.sleep(5)
+    assert [calibrations(hub) for hub in world.hubs] == [1, 1, 1]
+
+
+@story()
+async def test_replicas_vote_beside_an_older_one_that_keeps_an_unnamed_calibration(world):
+    a, _, c = await five_calibrations(world)
+    await a.prune(keep=1)
+    await c.kill()
+    leave_unnamed(c)
+    c.start()
+    send = c.peers.send
+    c.peers.send = lambda to, data: send(to, data.replace(b"_unnamed\xc3", b"_unnamed\xc2"))
+    c.replication._mirror._keeps_unnamed = lambda: True
+    await a.restart()
+    await world.until(lambda: a.replication.voting and c.replication.voting)
+    assert [calibrations(hub) for hub in world.hubs] == [2, 2, 2]
+    await c.restart()
+    await world.until(lambda: [calibrations(hub) for hub in world.hubs] == [1, 1, 1])
+
+
+@story(hubs=1)
+async def test_a_kept_calibration_stays_while_its_record_is_damaged(world):
+    (hub,) = await five_calibrations(world)
+    await hub.calibrate("last")
+    await hub.prune(keep=1)
+    await asyncio.sleep(1)
+    await hub.kill()
+    max(hub.store.folder.glob("record-*")).write_bytes(b"damaged")
+    hub.start()
+    await asyncio.sleep(5)
+    assert calibrations(hub) == 1
+
+
+@pytest.mark.parametrize("harm", ["deleted", "damaged"])
+def test_a_harmed_file_leaves_no_old_calibration_unpruned(tmp_path, harm):
+    async def main(world):
+        (hub,) = await five_calibrations(world)
+        path = hub.store.folder / calibration_name(calibration_digest(make_calibration("round 1")))
+        if harm == "deleted":
+            path.unlink()
+        else:
+            path.write_bytes(path.read_bytes()[:-1])
+            await hub.restart()
+            await asyncio.sleep(5)
+        await hub.prune(keep=1)
+        await asyncio.sleep(1)
+        assert calibrations(hub) == 1
+
+    simulate(main, tmp_path, hubs=1)

@@ -130,6 +130,19 @@ class Store:
             raise DiskError(f"cannot use {self.folder}: {cause}") from error
         return descriptor
 
+    def is_locked(self) -> bool:
+        """Whether a hub is running on the folder."""
+        if not self.folder.is_dir():
+            return False
+        descriptor = os.open(self.folder, os.O_RDONLY)
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_SH | fcntl.LOCK_NB)
+        except BlockingIOError:
+            return True
+        finally:
+            os.close(descriptor)
+        return False
+
     def read_state(self) -> State:
         """The state on disk. A damaged one counts as a lost disk, which recovery makes good."""
         path = self.folder / STATE_FILE
@@ -178,10 +191,13 @@ class Store:
 
     def retire(self, name: str) -> Path:
         """Take a blob out of the store at once. Deleting the path returned may take longer."""
+        retired = self.folder / f"{name}{DRAFT_SUFFIX}"
         try:
-            return (self.folder / name).replace(self.folder / f"{name}{DRAFT_SUFFIX}")
+            with suppress(FileNotFoundError):
+                (self.folder / name).replace(retired)
         except OSError as error:
             raise DiskError(f"cannot delete {self.folder / name}: {error.strerror}") from error
+        return retired
 
     def read(self, name: str) -> bytes | None:
         """A blob, or None if it is absent, unreadable or damaged."""

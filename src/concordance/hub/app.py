@@ -20,7 +20,7 @@ from concordance.hub.answering.live_watch import LiveWatch
 from concordance.hub.answering.spot_checks import SpotChecks
 from concordance.hub.calibration.calibrator import Calibrator
 from concordance.hub.config import HubConfig
-from concordance.hub.consensus.backup import keep_note
+from concordance.hub.consensus.lag_note import keep_note
 from concordance.hub.consensus.orders import OrderExchange
 from concordance.hub.consensus.peers import Peers
 from concordance.hub.consensus.replication import Replication
@@ -135,12 +135,7 @@ class Hub:
             partial(keep_note, config.data_dir, orders, partial(_lag, self.services)),
             *(part.run for part in (audit, spot_checks) if part is not None),
             *([partial(summarise_old_entries, audit.summaries, epochs)] if audit else []),
-            # An answering-only hub dials every replica. Of two replicas, the lower name dials.
-            *(
-                partial(keep_linked, peer, addresses.hubs, credentials, peers)
-                for peer in peers.names
-                if config.name < peer or not peers.is_replica
-            ),
+            *(partial(_dial, peer, addresses, credentials, peers) for peer in peers.names),
         ]
 
     async def run(self, stopping: asyncio.Event) -> None:
@@ -165,6 +160,16 @@ async def run(config: HubConfig, stopping: asyncio.Event) -> None:
     )
     await hub.run(stopping)
     log.info("stopped")
+
+
+async def _dial(peer: str, addresses: AddressBook, credentials: Credentials, peers: Peers) -> None:
+    """An answering-only hub dials every replica. Of two replicas, the lower name dials first.
+
+    The higher one dials too if no link comes, since the lower may have lost word of its move.
+    """
+    is_first = peers.own_name < peer or not peers.is_replica
+    has_dialled_in = None if is_first else lambda: peer in peers.channels
+    await keep_linked(peer, addresses.hubs, credentials, peers, None, has_dialled_in)
 
 
 def _route(links: NodeLinks, peers: Peers, pins: OrderPins, peer: Identity) -> Handler:

@@ -3,13 +3,14 @@
 authority/consortium.toml            the public facts
 authority/authority.crt, .key
 authority/addresses.json             the hubs that have moved or only answer, signed
+authority/last-signed                the number of the newest such statement, saved or refused
 authority/issued/NAME/SERIAL.crt     every certificate, so that it can be renewed or revoked
 authority/revoked/NAME/SERIAL.crt    its key is never signed again
 kits/NAME/                           what is sent to a hub's or a hospital's host
 """
 
 import time
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Literal
 from urllib.parse import urlsplit
@@ -20,6 +21,7 @@ from cryptography.hazmat.primitives.asymmetric.types import PublicKeyTypes
 from msgspec import Struct, json
 from msgspec.structs import replace
 
+from concordance.client.profile import check_url
 from concordance.durable import make_folder, sync_path
 from concordance.errors import ConcordanceError
 from concordance.files.settings import read_settings
@@ -32,6 +34,8 @@ from concordance.wire.tls import TlsFiles
 
 KIT_FILES = TlsFiles(Path("authority.crt"), Path("tls.crt"), Path("tls.key"))
 _MIN_RSA_BITS = 2048
+
+Tell = Callable[[Addresses], object]  # has the replicas save a statement, or raises
 
 
 class _Facts(Struct, forbid_unknown_fields=True):
@@ -82,14 +86,16 @@ class Authority:
         if any(revoked.public_key() == key for revoked in self.revoked("*")):
             raise ConcordanceError(f"this key was revoked; {name} must make a new one")
         authority = read_certificate(self.certificate_path)
-        urls = [urlsplit(hub.url) for hub in self.book.hubs.values() if hub.name == name]
+        urls = [hub.url for hub in self.book.hubs.values() if hub.name == name]
+        for url in urls:
+            check_url(url)
         certificate = certificates.new_certificate(
             authority,
             self._read_key(),
             name=name,
             role=self.role(name),
             key=key,
-            hosts=[url.hostname for url in urls if url.hostname],
+            hosts=[host for url in urls if (host := urlsplit(url).hostname)],
             days=days,
         )
         kit = self.kit(name)
@@ -108,11 +114,20 @@ class Authority:
             raise ConcordanceError(f"{name} has no certificate to renew, or it was revoked")
         return self.issue(name, issued[-1].public_key(), days)
 
-    def readdress(self, places: Iterable[Place]) -> Addresses:
-        """Record and sign a new statement of the hubs' addresses."""
-        # The clock keeps the number rising even after this folder is restored from a backup.
-        number = max(self.book.number + 1, int(time.time()))
+    def readdress(self, places: Iterable[Place], tell: Tell | None = None) -> Addresses:
+        """Sign a new statement of the hubs' addresses, and record it once `tell` has returned.
+
+        So a change that was refused is no part of the next one.
+        """
+        # A hub may have taken a refused statement, so no number is used again. The clock keeps
+        # it rising even after this folder is restored from a backup.
+        last = self._folder / "last-signed"
+        used = json.decode(last.read_bytes(), type=int) if last.exists() else 0
+        number = max(self.book.number + 1, used + 1, int(time.time()))
         addresses = sign_addresses(self.consortium, number, places, self._read_key())
+        write_file(last, json.encode(number))
+        if tell:
+            tell(addresses)
         write_file(self._folder / FILE_NAME, json.encode(addresses))
         self.book = AddressBook(self.consortium, self.certificate_path, self._folder)
         replicas = tuple(self.book.hubs[hub.name] for hub in self.consortium.hubs)

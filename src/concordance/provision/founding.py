@@ -1,7 +1,9 @@
 """Founding a consortium: its authority, a kit for each hub, and the first two tokens."""
 
 import secrets
+import shutil
 from collections.abc import Sequence
+from contextlib import suppress
 from pathlib import Path
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
@@ -32,6 +34,19 @@ def found(
 ) -> Authority:
     """Writes the authority, the hubs' kits and the operator's profile into a new folder."""
     _check(directory, hubs)
+    try:
+        return _found(directory, hubs, days)
+    except FileExistsError:  # another run's, which must stay
+        raise
+    except BaseException:  # none of these was there before, and they would block the next try
+        for name in ("authority", "kits"):
+            shutil.rmtree(directory / name, ignore_errors=True)
+        with suppress(OSError):
+            (directory / PROFILE).unlink()
+        raise
+
+
+def _found(directory: Path, hubs: Sequence[HubPlan], days: int) -> Authority:
     signing_keys = {hub.name: Ed25519PrivateKey.generate() for hub in hubs}
     entries = tuple(_entry(hub, signing_keys[hub.name]) for hub in hubs)
     authority = Authority.create(directory, Consortium(secrets.token_hex(16), entries))

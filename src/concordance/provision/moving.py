@@ -1,4 +1,7 @@
-"""Moving, adding and removing hubs, as far as the operator's own files go."""
+"""Moving, adding and removing hubs, as far as the operator's own files go.
+
+Each change is checked, then told to the replicas, and only then written. A refused one leaves none.
+"""
 
 from collections.abc import Container
 from pathlib import Path
@@ -13,33 +16,37 @@ from concordance.files.settings import read_settings
 from concordance.hub.config import HubConfig
 from concordance.hub.keys import read_secret
 from concordance.node.config import NodeConfig
-from concordance.provision.authority import KIT_FILES, Authority
+from concordance.provision.authority import KIT_FILES, Authority, Tell
 from concordance.provision.certificates import name_and_role
 from concordance.provision.founding import AUDIT, DATA, HUB_CONFIG, SECRET, write_hub_keys
 from concordance.provision.joining import NODE_CONFIG
 from concordance.provision.plan import HubPlan, check_name
-from concordance.provision.storage import write_settings
+from concordance.provision.storage import rewrite_settings, write_settings
 from concordance.wire.addresses import Addresses, Place
 from concordance.wire.consortium import HubEntry
 
 _WITHOUT_ANSWERING_HUBS = ("0.1.", "0.2.")
 
 
-def move_hub(authority: Authority, plan: HubPlan, days: int) -> Addresses:
+def move_hub(authority: Authority, plan: HubPlan, days: int, tell: Tell | None = None) -> Addresses:
     """Sign the move and a certificate for the new host, and bring every kit up to date."""
     hubs = authority.book.hubs
     if plan.name not in hubs:
         raise ConcordanceError(f"{plan.name} is not one of the hubs: {', '.join(hubs)}")
     _check_free(authority, plan)
-    addresses = authority.readdress(
-        _place(plan if name == plan.name else hub) for name, hub in hubs.items()
-    )
+    if not authority.issued(plan.name):
+        raise ConcordanceError(f"{authority.directory} holds no certificate for {plan.name}")
+    kits = authority.directory / "kits"
+    nodes = {path: read_settings(path, NodeConfig) for path in kits.glob(f"*/{NODE_CONFIG}")}
+    configs = {path: read_settings(path, HubConfig) for path in kits.glob(f"*/{HUB_CONFIG}")}
+    places = {each.name: each for each in (*_places_without(authority, plan.name), _place(plan))}
+    addresses = authority.readdress([places[name] for name in hubs if name in places], tell)
     consortium = authority.consortium
     authority.renew(plan.name, days)
-    for path in authority.directory.glob(f"kits/*/{NODE_CONFIG}"):
-        write_settings(path, replace(read_settings(path, NodeConfig), consortium=consortium))
-    for path in authority.directory.glob(f"kits/*/{HUB_CONFIG}"):
-        config = replace(read_settings(path, HubConfig), consortium=consortium)
+    for path, node in nodes.items():
+        write_settings(path, replace(node, consortium=consortium))
+    for path, old in configs.items():
+        config = replace(old, consortium=consortium)
         if config.name == plan.name:
             config = replace(config, link_listen=plan.link_listen, http_listen=plan.http_listen)
         write_settings(path, config)
@@ -52,6 +59,7 @@ def add_hub(
     days: int,
     like: Path | None = None,
     tokens: Container[str] | None = None,
+    tell: Tell | None = None,
 ) -> Addresses:
     """Sign an answering-only hub in, and write its kit. Doing it again changes nothing.
 
@@ -73,7 +81,7 @@ def add_hub(
     if model.consortium.id != authority.consortium.id:
         raise ConcordanceError(f"{like} belongs to another consortium")
     secret = read_secret(model)
-    addresses = authority.readdress([*_places_without(authority, name), _place(plan)])
+    addresses = authority.readdress([*_places_without(authority, name), _place(plan)], tell)
     if not (kit / HUB_CONFIG).exists():
         write_hub_keys(authority, name, secret, days)
         config = replace(
@@ -110,14 +118,14 @@ def require_upgraded(client: Client) -> None:
         )
 
 
-def remove_hub(authority: Authority, name: str) -> Addresses:
+def remove_hub(authority: Authority, name: str, tell: Tell | None = None) -> Addresses:
     """Sign an answering-only hub out, for good. Doing it again changes nothing."""
     if authority.consortium.has_replica(check_name(name)):
         raise ConcordanceError(f"{name} is a replica; only an answering-only hub can be removed")
     signed = authority.issued(name) + authority.revoked(name)
     if name not in authority.book.hubs and (name, "hub") not in map(name_and_role, signed):
         raise ConcordanceError(f"{name} is not one of the hubs: {', '.join(authority.book.hubs)}")
-    addresses = authority.readdress(_places_without(authority, name))
+    addresses = authority.readdress(_places_without(authority, name), tell)
     if signed:
         authority.revoke(name)
     return addresses
@@ -130,7 +138,7 @@ def update_profile(authority: Authority, path: Path) -> None:
         needs_one = any(url.startswith("https:") for url in urls)
         ca_file = authority.certificate_path.resolve() if needs_one else profile.ca_file
         profile = replace(profile, ca_file=ca_file)
-    write_settings(path, replace(profile, hubs=urls), private=True)
+    rewrite_settings(path, replace(profile, hubs=urls))
 
 
 def _check_free(authority: Authority, plan: HubPlan) -> None:

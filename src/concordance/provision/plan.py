@@ -2,9 +2,10 @@
 
 import re
 from dataclasses import dataclass, replace
+from ipaddress import IPv6Address
 from urllib.parse import urlsplit
 
-from concordance.client.profile import is_loopback
+from concordance.client.profile import check_url, is_loopback
 from concordance.errors import ConcordanceError
 from concordance.wire.api import NAME_PATTERN
 from concordance.wire.consortium import split_address
@@ -40,6 +41,7 @@ def parse_hub(text: str) -> HubPlan:
     (name, _, host), *rest = (part.strip().partition("=") for part in text.split(","))
     if not re.fullmatch(_HOST, host):
         raise ConcordanceError(f"{text!r} must begin with NAME=HOST, with no port or scheme")
+    _check_brackets(text)
     overrides = {key: value for key, _, value in rest}
     for key, value in overrides.items():
         _check_override(key, value)
@@ -56,7 +58,17 @@ def parse_hub(text: str) -> HubPlan:
         link_listen=link_listen,
         http_listen=http_listen,
     )
-    return replace(plan, **overrides)
+    plan = replace(plan, **overrides)
+    check_url(plan.url)
+    return plan
+
+
+def _check_brackets(text: str) -> None:
+    for inside in re.findall(r"\[(.*?)\]", text):
+        try:
+            IPv6Address(inside)
+        except ValueError as error:
+            raise ConcordanceError(f"[{inside}] is not an IPv6 address: {error}") from None
 
 
 def _check_override(key: str, value: str) -> None:

@@ -1,5 +1,7 @@
 """Reading and writing the files of a kit. A running process never sees one half written."""
 
+import os
+import stat
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any, TypeVar
@@ -10,7 +12,7 @@ from cryptography import x509
 from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric.types import PrivateKeyTypes
 
-from concordance.durable import make_folder, write_durably
+from concordance.durable import make_folder, replacing, sync_path, write_durably
 from concordance.errors import ConcordanceError
 
 Loaded = TypeVar("Loaded")
@@ -24,13 +26,31 @@ def write_file(path: Path, content: bytes, *, private: bool = False) -> None:
 
 def write_settings(path: Path, settings: msgspec.Struct, *, private: bool = False) -> None:
     """Write TOML. A path inside the file's folder is made relative, so that a kit can be moved."""
+    write_file(path, _as_toml(path, settings), private=private)
+
+
+def rewrite_settings(path: Path, settings: msgspec.Struct) -> None:
+    """As `write_settings`, for a file that others read. Its owner, mode and any link to it stay."""
+    real, content = path.resolve(), _as_toml(path, settings)
+    old = real.stat()
+    try:
+        with replacing(real) as file:
+            os.fchown(file.fileno(), old.st_uid, old.st_gid)
+            os.fchmod(file.fileno(), stat.S_IMODE(old.st_mode))
+            file.write(content)
+    except PermissionError:  # another user's file can only be written in place
+        real.write_bytes(content)
+        sync_path(real)
+
+
+def _as_toml(path: Path, settings: msgspec.Struct) -> bytes:
     folder = path.resolve().parent
 
     def shortened(value: Path) -> str:
         return str(value.relative_to(folder) if value.is_relative_to(folder) else value)
 
     table = _without_none(msgspec.to_builtins(settings, enc_hook=shortened))
-    write_file(path, tomli_w.dumps(table).encode(), private=private)
+    return tomli_w.dumps(table).encode()
 
 
 def read_key(path: Path) -> PrivateKeyTypes:

@@ -4,7 +4,7 @@ import asyncio
 import logging
 import random
 import time
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 
 from concordance.wire.channel import HUNG_UP, Channel, Handler
 from concordance.wire.consortium import HubEntry, split_address
@@ -16,6 +16,7 @@ log = logging.getLogger(__name__)
 
 _HANDSHAKE_TIMEOUT_S = 10.0
 _RETRY_S = (0.1, 0.5)
+_STAND_BY_POLLS = 6  # of the longest wait between retries
 # A proxy that refuses a login may lock the account if it is tried often. The wait doubles.
 _FIRST_DENIED_WAIT_S = 30.0
 _LONGEST_DENIED_WAIT_S = 900.0
@@ -25,13 +26,19 @@ _BEFORE_EXPIRY_S = (3_600, 86_400)
 
 
 async def dial(
-    hub: HubEntry, credentials: Credentials, handler: Handler, proxy: str | None = None
+    hub: HubEntry,
+    credentials: Credentials,
+    handler: Handler,
+    proxy: str | None = None,
+    has_dialled_in: Callable[[], bool] | None = None,
 ) -> Channel:
     """Connect once. Raises OSError, TimeoutError included."""
 
     def route(peer: Identity) -> Handler:
         if (peer.role, peer.name) != ("hub", hub.name):
             raise Violation(f"showed the certificate of {peer.role} {peer.name}")
+        if has_dialled_in and has_dialled_in():
+            raise Violation("has dialled in meanwhile")
         return handler
 
     connection = await open_socket(hub.link_address, proxy)
@@ -52,16 +59,20 @@ async def keep_linked(
     credentials: Credentials,
     handler: Handler,
     proxy: str | None = None,
+    has_dialled_in: Callable[[], bool] | None = None,
 ) -> None:
     """Keep one link up until cancelled. A cause of failure is logged once, not at each retry.
 
-    Each attempt looks the hub up afresh, since it may have moved.
+    Each attempt looks the hub up afresh, since it may have moved. With `has_dialled_in`, it is
+    the hub that should dial, and this end does only if that one has not for a while.
     """
     logged, denied_wait_s = None, _FIRST_DENIED_WAIT_S
     while True:
+        if has_dialled_in:
+            await _stand_by(has_dialled_in)
         hub, wait_s = hubs[name], random.uniform(*_RETRY_S)
         try:
-            channel = await dial(hub, credentials, handler, proxy)
+            channel = await dial(hub, credentials, handler, proxy, has_dialled_in)
         except OSError as error:
             problem = f"cannot be reached: {str(error) or 'timed out'}"
             if isinstance(error, ProxyRefused) and error.is_denial:
@@ -79,6 +90,13 @@ async def keep_linked(
             log.warning("%s at %s %s", hub.name, hub.link_address, problem)
             logged = problem
         await asyncio.sleep(wait_s)
+
+
+async def _stand_by(has_dialled_in: Callable[[], bool]) -> None:
+    polls = 0
+    while polls < _STAND_BY_POLLS:
+        await asyncio.sleep(_RETRY_S[1])
+        polls = 0 if has_dialled_in() else polls + 1
 
 
 async def _hold(channel: Channel) -> None:

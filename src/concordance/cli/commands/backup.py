@@ -10,6 +10,7 @@ from concordance.cli.terminal import say, warn
 
 if TYPE_CHECKING:
     from concordance.epoch.store import Store
+    from concordance.hub.config import HubConfig
     from concordance.hub.consensus.backup import Backup
     from concordance.hub.consensus.summary_store import SummaryStore
 
@@ -21,9 +22,12 @@ File = Annotated[Path, typer.Argument(help="The backup, a ZIP file.")]
 def back_up_hub(config: Config, file: File) -> None:
     """Copy this replica's epochs, orders, confirmations and summaries to a file. It may run on."""
     from concordance.hub.consensus.backup import back_up
+    from concordance.hub.consensus.lag_note import why_behind
 
-    store, summaries = _stores(config)
-    _report("Backed up", back_up(store, file, summaries), f" to {file}")
+    settings, store, summaries = _open(config)
+    is_only_replica = settings.is_replica and len(settings.consortium.hubs) == 1
+    behind = why_behind(store, is_only_replica=is_only_replica)
+    _report("Backed up", back_up(store, file, summaries, behind), f" to {file}")
 
 
 @hub_app.command("restore")
@@ -31,12 +35,11 @@ def restore_hub(config: Config, file: File) -> None:
     """Merge a backup into this stopped replica's disk. Its epoch never goes backwards."""
     from concordance.hub.consensus.backup import restore
 
-    store, summaries = _stores(config)
+    _, store, summaries = _open(config)
     backup, epoch = restore(store, file, summaries)
     _report("Restored", backup, ".")
     say(f"This replica is at epoch {epoch}, and catches up when it starts.")
-    if epoch == backup.epoch:
-        say("If later epochs were lost, check the tokens and quarantines, and then calibrate.")
+    say("If a majority of disks was lost, give again any later order, and then calibrate.")
 
 
 def _report(verb: str, backup: "Backup", end: str) -> None:
@@ -46,7 +49,7 @@ def _report(verb: str, backup: "Backup", end: str) -> None:
     say(f"{verb} the epochs up to {backup.epoch}, {rest}{end}")
 
 
-def _stores(config: Path) -> "tuple[Store, SummaryStore | None]":
+def _open(config: Path) -> "tuple[HubConfig, Store, SummaryStore | None]":
     from concordance.epoch.store import Store
     from concordance.files.settings import read_settings
     from concordance.hub.config import HubConfig
@@ -54,4 +57,4 @@ def _stores(config: Path) -> "tuple[Store, SummaryStore | None]":
 
     settings = read_settings(config, HubConfig)
     summaries = SummaryStore(settings.audit.folder, settings.data_dir) if settings.audit else None
-    return Store(settings.data_dir, settings.consortium.id), summaries
+    return settings, Store(settings.data_dir, settings.consortium.id), summaries

@@ -11,8 +11,7 @@ from concordance.cli.terminal import say, say_orders
 
 if TYPE_CHECKING:
     from concordance.client.blocking import Client
-    from concordance.provision.authority import Authority
-    from concordance.wire.addresses import Addresses
+    from concordance.provision.authority import Authority, Tell
     from concordance.wire.api import Done
 
 consortium_app = group("consortium", "Found a consortium, and sign and renew its certificates.")
@@ -119,7 +118,7 @@ def move(
     from concordance.provision.plan import parse_hub
 
     authority, plan = Authority(directory), parse_hub(hub)
-    moved = _change(authority, lambda _: move_hub(authority, plan, days), caller, profile)
+    moved = _change(authority, lambda _, tell: move_hub(authority, plan, days, tell), caller, profile)
     kit = authority.kit(plan.name)
     say(f"Start {plan.name} at {plan.link_address} with its own folder and {kit}/tls.crt.")
     say(f"If its ports have changed, copy `link_listen` and `http_listen` from {kit}/hub.toml.")
@@ -148,9 +147,9 @@ def add(
 
     authority, plan = Authority(directory), parse_hub(hub)
 
-    def sign_in(client: "Client") -> "Addresses":
+    def sign_in(client: "Client", tell: "Tell") -> None:
         require_upgraded(client)
-        return add_hub(authority, plan, days, like, {each.name for each in client.tokens()})
+        add_hub(authority, plan, days, like, {each.name for each in client.tokens()}, tell)
 
     added = _change(authority, sign_in, caller, profile)
     say(f"Copy {authority.kit(plan.name)} to its host, and run `concordance hub run hub.toml`.")
@@ -167,18 +166,18 @@ def remove(
     from concordance.provision.moving import remove_hub
 
     authority = Authority(directory)
-    removed = _change(authority, lambda _: remove_hub(authority, name), caller, profile)
+    removed = _change(authority, lambda _, tell: remove_hub(authority, name, tell), caller, profile)
     say(f"Stop {name}, and delete {authority.kit(name)} and its copy, which hold the hubs' secret.")
     say_orders([removed])
 
 
 def _change(
     authority: "Authority",
-    sign: Callable[["Client"], "Addresses"],
+    change: Callable[["Client", "Tell"], object],
     callers: list[Path] | None,
     profile: Path | None,
 ) -> "Done":
-    """Signs a change to the hubs, tells the replicas, and then updates the profiles."""
+    """Makes a change to the hubs through the replicas, and then updates the profiles."""
     from concordance.client.blocking import Client
     from concordance.client.profile import read_profile
     from concordance.provision.founding import PROFILE
@@ -188,8 +187,9 @@ def _change(
     paths = [*own, *(callers or ())]
     for path in paths:
         read_profile(path)  # a wrong one must stop this before anything is signed
+    replies: list[Done] = []
     with Client.from_profile(profile or next(iter(own), None)) as client:
-        done = client.move_hubs(sign(client))
+        change(client, lambda addresses: replies.append(client.move_hubs(addresses)))
     for path in paths:
         update_profile(authority, path)
-    return done
+    return replies[0]

@@ -33,12 +33,14 @@ def evaluate(
     from concordance.client.blocking import Client
     from concordance.measure.asked_questions import read_for_epoch
     from concordance.measure.evaluation import asking
-    from concordance.measure.evaluation.report import render
+    from concordance.measure.evaluation.report import may_replace, render
 
     if report and (report.is_dir() or not report.parent.is_dir()):
         raise ConcordanceError(f"--report {report}: not a file in a folder that exists")
     if report and report.resolve() == file.resolve():
         raise ConcordanceError(f"--report {report} would overwrite the questions")
+    if report and not may_replace(report):
+        raise ConcordanceError(f"--report {report} exists and is not a report; name another file")
     with Client.from_profile(profile) as client:
         labelled = read_for_epoch(
             client, file, with_lists, allow_named_diagnoses, skips_lacking=True

@@ -15,7 +15,7 @@ from concordance.epoch.record import (
     digest,
     encode_record,
 )
-from concordance.epoch.state import Entry
+from concordance.epoch.state import Entry, State, entry_of, named_in
 from concordance.epoch.store import DiskError, calibration_name, record_name
 from concordance.hub.consensus.blobs import Blobs
 from concordance.hub.consensus.peers import Peers
@@ -47,6 +47,8 @@ class Archive:
         self._peers = peers
         self._orders = orders
         self._calibrations: dict[Entry, str] = {}  # the blob that each record read so far names
+        self._parents: dict[Entry, int] = {}
+        self.failed_writes = 0  # each may have left a calibration that no record names
 
     @property
     def pruned_before(self) -> int:
@@ -71,9 +73,16 @@ class Archive:
         """Put an epoch on disk. Parts that are already there cost nothing."""
         entry = Entry(record.number, digest(record))
         name = self._calibrations[entry] = calibration_name(record.calibration_digest)
-        if name not in self._blobs.held:
-            await self._blobs.write(name, [await stored_form(calibration)])
-        await self._blobs.write(record_name(entry), [encode_record(record)])
+        self._parents[entry] = record.parent
+        try:
+            if name not in self._blobs.held:
+                await self._blobs.write(name, [await stored_form(calibration)])
+            await self._blobs.write(record_name(entry), [encode_record(record)])
+        except DiskError:
+            if record_name(entry) not in self._blobs.with_files:
+                self._calibrations.pop(entry, None)
+                self.failed_writes += 1
+            raise
         return entry
 
     async def record(self, entry: Entry) -> EpochRecord | None:
@@ -116,13 +125,24 @@ class Archive:
                 oldest = entry.number
         return oldest
 
-    async def pruned(self, settled: int) -> set[str]:
-        """The calibrations to do without. A replica that lags keeps its own `settled` epoch's."""
-        if not (first_kept := min(self.pruned_before, settled)):
+    async def pruned(self, state: State, offered: Iterable[str]) -> set[str]:
+        """The calibrations to do without. A replica that lags keeps its own settled epoch's.
+
+        They include any `offered` one that no record names, which a proposer left when it died.
+        """
+        if not (first_kept := min(self.pruned_before, entry_of(state.settled).number)):
             return set()
         await self._read_every_record()
         kept = {name for entry, name in self._calibrations.items() if entry.number >= first_kept}
-        return set(self._calibrations.values()) - kept
+        known = set(self._calibrations.values())
+        if self._has_every_record(state, first_kept):  # or a missing one might name it
+            known.update(name for name in offered if name.startswith("calibration-"))
+        return known - kept
+
+    def _has_every_record(self, state: State, first_kept: int) -> bool:
+        held = [entry for entry in self.entries() if entry.number >= first_kept]
+        wanted = {self._parents[entry] for entry in held} | {e.number for e in named_in(state)}
+        return all(number < first_kept for number in wanted - {entry.number for entry in held})
 
     async def _read_every_record(self) -> None:
         while unread := [entry for entry in self.entries() if entry not in self._calibrations]:
@@ -142,4 +162,5 @@ class Archive:
         if record.format_version not in READABLE_FORMATS:
             raise DiskError(f"epoch {entry.number} has the unknown format {record.format_version}")
         self._calibrations[entry] = calibration_name(record.calibration_digest)
+        self._parents[entry] = record.parent
         return record

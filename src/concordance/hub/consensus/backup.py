@@ -5,25 +5,24 @@ then recovers from the others, as after any start.
 
 A backup is refused if the active epoch, the orders or the summaries are missing or damaged. Any
 other gap is named, both then and at a restore. That includes a replica's being behind the others,
-which only the running hub can know, and so it leaves a note.
+which only the running hub can know: see lag_note.py.
 """
 
-import asyncio
 import hashlib
 import os
 import time
 import zipfile
 import zlib
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, suppress
+from contextlib import closing
 from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
 
-from concordance.durable import make_folder, write_durably
+from concordance.durable import make_folder
 from concordance.epoch.record import EpochRecord
 from concordance.epoch.state import Entry, Promise, State, entry_of, merge, named_in
 from concordance.epoch.store import (
@@ -42,6 +41,7 @@ from concordance.epoch.store import (
 from concordance.errors import ConcordanceError
 from concordance.hub.consensus.archive import PRUNED_BEFORE
 from concordance.hub.consensus.blobs import MAX_BLOB_BYTES
+from concordance.hub.consensus.lag_note import NOTE_FILE, has_orders_file
 from concordance.hub.consensus.summary_blocks import summaries_in
 from concordance.hub.consensus.summary_store import SummaryStore
 from concordance.hub.orders import standing
@@ -52,15 +52,17 @@ _ORDERS_FILE = "orders.json"
 _GAPS_FILE = "gaps.json"  # from format 2, like the summaries
 _CONFIRMATIONS_FILE = "confirmations.json"
 _SUMMARIES = "summaries-"
-_NOTE_FILE = "behind"  # in `data_dir`
-_NOTE_EVERY_S = 0.1
+_MORE = "more-"  # begins the name of each further file of a map that is too large for one
+_ATTEMPTS = 3
+_FIRST_NAME_AT = 30  # in a ZIP file
 _PIECE_BYTES = 1 << 20
 _SUMMARY_FILE_BYTES = 4 << 20
 _FILES_AT_ONCE = 16  # so that their fsyncs share the disk's flushes
 _LIMITS_BYTES = {
     STATE_FILE: 64 << 10,
-    _ORDERS_FILE: 256 << 20,  # over a million tokens
+    _ORDERS_FILE: 256 << 20,
     _CONFIRMATIONS_FILE: 1 << 30,
+    "more": 1 << 30,
     _GAPS_FILE: 16 << 20,
     "summaries": 16 << 20,
     "record": 16 << 20,
@@ -90,44 +92,65 @@ class Backup(NamedTuple):
     gaps: list[str]  # what it lacks or may lack, in plain words
 
 
-async def keep_note(data_dir: Path, orders: StandingOrders, lag: Callable[[], str | None]) -> None:
-    """Leaves word for `back_up` of why the hub may be behind, or none, until cancelled."""
-    noted = None
-    while True:
-        with suppress(OSError, DiskError):  # the hub's alerts report a failing disk
-            if (cause := lag() or "") != noted:
-                if not (cause or orders.entries or _has_orders_file(data_dir)):
-                    orders.write(*orders.unwritten())  # so that having none is not like a lost file
-                await asyncio.to_thread(write_durably, data_dir / _NOTE_FILE, cause.encode())
-                noted = cause
-        await asyncio.sleep(_NOTE_EVERY_S)
+class _Overtaken(Exception):
+    """A pruning has begun, or a file has gone, since the backup read the state."""
 
 
-def back_up(store: Store, target: Path, summaries: SummaryStore | None = None) -> Backup:
-    """Safe while the hub runs: the state is read first, and blobs and blocks are never changed."""
-    data_dir, gaps, answers = store.folder.parent, [], 0
-    note = data_dir / _NOTE_FILE
-    if cause := (note.exists() and note.read_text()) or store.lack_of_room():
+def back_up(
+    store: Store, target: Path, summaries: SummaryStore | None = None, behind: str | None = None
+) -> Backup:
+    """Safe while the hub runs: the state is read first, and blobs and blocks are never changed.
+
+    `behind` says why the replica may lack what the others hold.
+    """
+    _check_target(target)
+    gaps = []
+    if cause := behind or store.lack_of_room():
         gaps.append(f"the replica that was backed up may have been behind the others ({cause})")
+    for _ in range(_ATTEMPTS):
+        try:
+            return _back_up(store, target.resolve(), summaries, list(gaps))
+        except _Overtaken:
+            continue
+    raise ConcordanceError("epochs kept being pruned while they were copied; back up again")
+
+
+def _check_target(target: Path) -> None:
+    """A backup takes the place of nothing but an earlier backup, or an empty file."""
+    if not target.exists():
+        return
+    if target.is_file():
+        with target.open("rb") as file:
+            start = file.read(_FIRST_NAME_AT + len(STATE_FILE))
+        # Only its start is read, so that one which is damaged can be replaced.
+        if not start or (start[:2], start[_FIRST_NAME_AT:]) == (b"PK", STATE_FILE.encode()):
+            return
+    raise ConcordanceError(f"{target} exists and is not a hub's backup; name another file")
+
+
+def _back_up(store: Store, target: Path, summaries: SummaryStore | None, gaps: list[str]) -> Backup:
+    data_dir, answers = store.folder.parent, 0
     state = store.read_state() if store.folder.is_dir() else None
     if state is None or state.settled is None:
         raise ConcordanceError(
             f"{store.folder} holds no active epoch, so there is nothing to back up"
         )
     record = _record(store, settled := entry_of(state.settled))
-    if not record or not store.is_sound(calibration_name(record.calibration_digest)):
+    if not record or not store.is_sound(calibration := calibration_name(record.calibration_digest)):
+        if store.read_state().settled != state.settled:
+            raise _Overtaken
         raise Damaged(
             f"{store.folder} has no sound copy of epoch {settled.number}; use another replica"
         )
-    if not _has_orders_file(data_dir):
+    if not has_orders_file(data_dir):
         raise Damaged(
             f"{data_dir / standing.FILE} is missing or empty, so a restore would let revoked "
             "tokens in; use another replica, or restart this one and wait until it votes"
         )
-    if (folder := data_dir / CONFIRMATIONS_FOLDER).exists() and not _has_orders_file(folder):
+    if (folder := data_dir / CONFIRMATIONS_FOLDER).exists() and not has_orders_file(folder):
         raise Damaged(f"{folder / standing.FILE} is missing or empty; use another replica")
     orders = StandingOrders(data_dir)
-    if summaries and not summaries.path.exists() and not note.exists():
+    if summaries and not summaries.path.exists() and not (data_dir / NOTE_FILE).exists():
         gaps.append("the backup has no audit summaries, since the hub had yet to be upgraded")
         summaries = None
     with (
@@ -135,18 +158,25 @@ def back_up(store: Store, target: Path, summaries: SummaryStore | None = None) -
         zipfile.ZipFile(file, "w", zipfile.ZIP_DEFLATED, compresslevel=1) as archive,
     ):
         archive.writestr(STATE_FILE, encode_state(state, store.consortium_id))
-        archive.writestr(_ORDERS_FILE, msgspec.json.encode(orders.entries))
-        confirmations = StandingOrders(folder).entries
-        archive.writestr(_CONFIRMATIONS_FILE, msgspec.json.encode(confirmations))
+        _pack_map(archive, _ORDERS_FILE, orders.entries)
+        _pack_map(archive, _CONFIRMATIONS_FILE, StandingOrders(folder).entries)
         for name in sorted(names := store.names()):
             if (data := store.read(name)) is not None:
                 archive.writestr(name, data)
+        copied, first_kept = set(archive.namelist()), _first_kept(orders)
+        is_pruned = _first_kept(StandingOrders(data_dir)) != first_kept
+        if is_pruned or not {record_name(settled), calibration} <= copied:
+            raise _Overtaken
+        gaps += _gaps_in_epochs(store, state, names, copied, first_kept)
         for number, blocks in enumerate(_in_files(summaries) if summaries else ()):
             answers += sum(len(summaries_in(block)) for block in blocks)
             archive.writestr(f"{_SUMMARIES}{number}", msgspec.msgpack.encode(blocks))
-        gaps += _gaps_in_epochs(store, state, names, set(archive.namelist()))
         archive.writestr(_GAPS_FILE, msgspec.json.encode(gaps))
         archive.comment = _seal(archive)
+        try:
+            _check_listing(archive)
+        except zipfile.BadZipFile as error:
+            raise ConcordanceError(f"a restore would refuse this backup: {error}") from error
     return Backup(settled.number, len(orders.entries), answers, gaps)
 
 
@@ -159,9 +189,9 @@ def restore(
         with zipfile.ZipFile(source) as archive:
             _check_listing(archive)
             theirs = decode_state(_read(archive, STATE_FILE), store.consortium_id, source)
-            orders, confirmations = _decode_orders(_read(archive, _ORDERS_FILE)), {}
+            orders, confirmations = _unpack_map(archive, _ORDERS_FILE), {}
             if _CONFIRMATIONS_FILE in archive.namelist():
-                confirmations = _decode_orders(_read(archive, _CONFIRMATIONS_FILE))
+                confirmations = _unpack_map(archive, _CONFIRMATIONS_FILE)
             gaps = [_FORMAT_1_GAP]
             if _GAPS_FILE in archive.namelist():
                 gaps = msgspec.json.decode(_read(archive, _GAPS_FILE), type=list[str])
@@ -171,12 +201,10 @@ def restore(
                 list(threads.map(partial(_unpack, archive, store), names))
         _merge_into(store.folder.parent, orders)
         _merge_into(store.folder.parent / CONFIRMATIONS_FOLDER, confirmations)
-        ours = store.read_state()
-        state = merge(ours, theirs)
-        if entry_of(ours.settled) < entry_of(theirs.settled):
-            # Later epochs may be lost with every disk, and clients may have seen them. Hubs make
-            # far fewer than one a second, so no epoch ever had as high a number as the Unix time.
-            state = merge(state, State(Promise(int(time.time()))))
+        state = merge(store.read_state(), theirs)
+        # Later epochs may be lost with the other disks, however new this one is. Hubs make far
+        # fewer than one a second, so no epoch ever had as high a number as the Unix time.
+        state = merge(state, State(Promise(int(time.time()))))
         store.write_state(state)
     except _UNREADABLE as error:
         raise Damaged(f"{source} is damaged, or is not a hub's backup: {error}") from error
@@ -195,8 +223,28 @@ def _merge_into(folder: Path, entries: dict[str, Order]) -> None:
     held.write(*held.unwritten())
 
 
-def _has_orders_file(data_dir: Path) -> bool:
-    return (path := data_dir / standing.FILE).exists() and path.stat().st_size > 0
+def _pack_map(archive: zipfile.ZipFile, name: str, entries: dict[str, Order]) -> None:
+    """Halves the map until each part is within the limit of one file."""
+    parts, number = [list(entries.items())], 0
+    while parts:
+        data = msgspec.json.encode(dict(part := parts.pop()))
+        if len(data) > _LIMITS_BYTES[name] and len(part) > 1:
+            parts += part[len(part) // 2 :], part[: len(part) // 2]
+        else:
+            archive.writestr(f"{_MORE}{name}-{number}" if number else name, data)
+            number += 1
+
+
+def _unpack_map(archive: zipfile.ZipFile, name: str) -> dict[str, Order]:
+    entries = _decode_orders(_read(archive, name))
+    for more in archive.namelist():
+        if more.startswith(f"{_MORE}{name}"):
+            entries |= _decode_orders(_read(archive, more))
+    return entries
+
+
+def _first_kept(orders: StandingOrders) -> int:
+    return int(orders.of("switch").get(PRUNED_BEFORE) or 0)
 
 
 def _in_files(summaries: SummaryStore) -> Iterator[list[AuditBlock]]:
@@ -260,16 +308,16 @@ def _record(store: Store, entry: Entry) -> EpochRecord | None:
     return None if data is None else msgspec.msgpack.decode(data, type=EpochRecord)
 
 
-def _gaps_in_epochs(store: Store, state: State, names: set[str], copied: set[str]) -> list[str]:
-    """Every epoch that the state, a file's name or a later epoch tells of must be there, whole."""
-    # Read again, since a calibration may have been pruned while the files were copied.
-    first_kept = int(StandingOrders(store.folder.parent).of("switch").get(PRUNED_BEFORE) or 0)
-    entries = {*records_among(names), *named_in(state)}
+def _gaps_in_epochs(
+    store: Store, state: State, names: set[str], copied: set[str], first_kept: int
+) -> list[str]:
+    """Each unpruned epoch that the state, a file's name or a later epoch tells of must be whole."""
+    entries = {e for e in (*records_among(names), *named_in(state)) if e.number >= first_kept}
     wanted, whole = {entry.number for entry in entries}, {0}
     for entry in entries:
         if record_name(entry) in copied and (record := _record(store, entry)):
             wanted.add(record.parent)
-            if entry.number < first_kept or calibration_name(record.calibration_digest) in copied:
+            if calibration_name(record.calibration_digest) in copied:
                 whole.add(entry.number)
-    lacking = ", ".join(map(str, sorted(wanted - whole)))
+    lacking = ", ".join(str(number) for number in sorted(wanted - whole) if number >= first_kept)
     return [f"the backup lacks these epochs, as missing or damaged: {lacking}"] if lacking else []

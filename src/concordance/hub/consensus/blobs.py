@@ -65,6 +65,7 @@ class Blobs:
         # A year may bring tens of thousands, too many to sort again for each that comes or goes.
         self.records = records_among(self.held)
         self._in_order = sorted(self.held)
+        self._strays: set[str] = set()  # not held, though a damaged or undeleted file may remain
         self.disk_error: DiskError | None = None
         self._refused_bytes = 0  # of the largest blob that the disk refused, until it takes as much
         self.losses = 0
@@ -82,6 +83,11 @@ class Blobs:
         if self._inventory is None:
             self._inventory = hashlib.sha256(self._listing()).digest()
         return self._inventory
+
+    @property
+    def with_files(self) -> set[str]:
+        """The blobs that may have a file here, sound or not."""
+        return self.held | self._strays
 
     async def names_at(self, peer: str) -> set[str] | None:
         """The blobs that another replica holds, or None if it did not say."""
@@ -114,13 +120,23 @@ class Blobs:
 
     async def delete(self, names: Iterable[str]) -> None:
         """They are gone before this first waits, so a write of the same name meanwhile is safe."""
-        paths = []
-        for name in self.held.intersection(names):
-            self._let_go(name)
-            paths.append(self._store.retire(name))
+        paths, failure = {}, None
+        for name in self.with_files.intersection(names):
+            if name in self.held:
+                self._let_go(name)
+            try:
+                paths[name] = self._store.retire(name)
+            except DiskError as error:  # the others must still go
+                failure = error
         self._changes.notify()
-        for path in paths:
-            await asyncio.to_thread(path.unlink, missing_ok=True)
+        for name, path in paths.items():
+            try:
+                await asyncio.to_thread(path.unlink, missing_ok=True)
+                self._strays.discard(name)
+            except OSError as error:
+                failure = DiskError(f"cannot delete {path}: {error.strerror}")
+        if failure:
+            raise failure
 
     async def read(self, name: str, peers: Sequence[str] = ()) -> bytes | None:
         """A sound copy from this disk, which is first repaired from `peers` if need be."""
@@ -211,6 +227,7 @@ class Blobs:
     def _hold(self, name: str) -> None:
         if name not in self.held:
             self.held.add(name)
+            self._strays.discard(name)
             bisect.insort(self._in_order, name)
             for entry in records_among([name]):
                 bisect.insort(self.records, entry)
@@ -218,6 +235,7 @@ class Blobs:
 
     def _let_go(self, name: str) -> None:
         self.held.remove(name)
+        self._strays.add(name)
         self._in_order.remove(name)
         for entry in records_among([name]):
             self.records.remove(entry)

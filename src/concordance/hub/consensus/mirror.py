@@ -2,13 +2,16 @@
 
 Each message between replicas carries the sender's inventory, a checksum of its blobs' names. While
 that differs from ours, we ask for the names and copy what we lack.
+
+A replica votes only once its inventory equals every other's, so all must prune alike. Older ones
+keep a calibration that no record names. While there is such a replica, so does this one.
 """
 
 import asyncio
 import logging
 
 from concordance.epoch.protocol import Replica
-from concordance.epoch.state import entry_of
+from concordance.epoch.state import named_in
 from concordance.epoch.store import DiskError
 from concordance.hub.consensus.archive import Archive
 from concordance.hub.consensus.blobs import RETRY_S, Blobs
@@ -24,18 +27,16 @@ class Mirror:
 
     def __init__(self, replica: Replica, blobs: Blobs, archive: Archive, changes: Changes) -> None:
         self._inventories: dict[str, bytes | None] = dict.fromkeys(sorted(replica.unheard))
+        self._keeping_unnamed: dict[str, bool] = {}
         self._replica = replica
         self._blobs = blobs
         self._archive = archive
         self._changes = changes
 
-    @property
-    def _settled(self) -> int:
-        return entry_of(self._replica.state.settled).number
-
-    def note_inventory(self, peer: str, inventory: bytes) -> None:
-        """Remembers the checksum of blobs that a replica last sent."""
+    def note_inventory(self, peer: str, inventory: bytes, *, prunes_unnamed: bool) -> None:
+        """Remembers the checksum of blobs that a replica last sent, and how it prunes."""
         self._inventories[peer] = inventory
+        self._keeping_unnamed[peer] = not prunes_unnamed
 
     def differing(self) -> list[str]:
         """The replicas whose disks, when last heard of, held other blobs than this one."""
@@ -44,11 +45,11 @@ class Mirror:
 
     async def follow(self, peer: str) -> None:
         """Copy from one replica, until cancelled."""
-        copied: tuple[bytes | None, int] | None = None
+        copied: object = None
 
-        def task() -> tuple[bytes | None, int] | None:
+        def task() -> object:
             theirs = self._inventories[peer]
-            now = theirs, self._blobs.losses
+            now = theirs, self._blobs.losses, self._keeps_unnamed()
             return None if theirs in (None, self._blobs.inventory) or now == copied else now
 
         while True:
@@ -67,7 +68,7 @@ class Mirror:
         records = {name for name in missing if name.startswith("record-")}
         try:
             has_records = await self._fetch(records, peer, _RECORDS_AT_ONCE)
-            pruned = await self._archive.pruned(self._settled)
+            pruned = await self._pruned(missing)
             return await self._fetch(missing - records - pruned, peer, 1) and has_records
         except DiskError as error:
             log.error("cannot copy past epochs from %s: %s", peer, error)
@@ -88,15 +89,27 @@ class Mirror:
         """Delete pruned calibrations, however they came to be on this disk, until cancelled."""
 
         def situation() -> object:
-            return self._archive.pruned_before, self._settled, self._blobs.inventory
+            archive, blobs = self._archive, self._blobs
+            files = blobs.inventory, archive.failed_writes
+            epochs = self._replica.state.settled, named_in(self._replica.state)
+            return archive.pruned_before, epochs, files, self._keeps_unnamed()
 
         while True:
-            done = situation()
+            done, files = situation(), self._blobs.with_files
             try:
-                if pruned := await self._archive.pruned(self._settled) & self._blobs.held:
+                if pruned := await self._pruned(files) & files:
                     log.info("deleting %d pruned calibrations", len(pruned))
                     await self._blobs.delete(pruned)
-            except (DiskError, OSError) as error:
+            except DiskError as error:
                 log.error("cannot prune: %s", error)
+                await asyncio.sleep(RETRY_S)
+                continue
             while situation() == done:
                 await self._changes.next()
+
+    def _keeps_unnamed(self) -> bool:
+        return any(self._keeping_unnamed.values())
+
+    async def _pruned(self, names: set[str]) -> set[str]:
+        offered = () if self._keeps_unnamed() else names
+        return await self._archive.pruned(self._replica.state, offered)

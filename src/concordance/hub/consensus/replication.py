@@ -50,6 +50,7 @@ class Gossip(msgspec.Struct, tag="gossip"):
     holds: tuple[Entry, ...]  # the epochs that `message` names and that the sender can supply
     inventory: bytes  # a checksum of the names of all its blobs
     prepared: int  # the sender's highest epoch with a table
+    prunes_unnamed: bool = False  # see mirror.py
 
 
 _DECODER = msgspec.msgpack.Decoder(Gossip | Pull | Piece)
@@ -304,7 +305,7 @@ class Replication:
         if peer not in self._peers.names:  # an answering-only hub, which is told and not heeded
             self.changes.notify()
             return
-        self._mirror.note_inventory(peer, gossip.inventory)
+        self._mirror.note_inventory(peer, gossip.inventory, prunes_unnamed=gossip.prunes_unnamed)
         if self._lacking(gossip):
             # A state is merged only with the records that it names. Otherwise a replica could
             # count as recovered, or build on an epoch, while the only copy is on another disk.
@@ -382,7 +383,8 @@ class Replication:
 
     def _send(self, peer: str, message: VoteRequest | VoteReply) -> None:
         holds = tuple(filter(self.archive.holds, named_in(message.state)))
-        gossip = Gossip(message, holds, self._blobs.inventory, self._tables[self._peers.own_name])
+        prepared = self._tables[self._peers.own_name]
+        gossip = Gossip(message, holds, self._blobs.inventory, prepared, prunes_unnamed=True)
         self._peers.send(peer, msgspec.msgpack.encode(gossip))
 
     def _failure(self, outcome: str) -> Exception:

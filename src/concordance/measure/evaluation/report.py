@@ -4,6 +4,7 @@ import math
 from collections.abc import Iterable, Sequence
 from html import escape
 from importlib.resources import files
+from pathlib import Path
 
 from concordance.measure.evaluation import verdicts
 from concordance.measure.evaluation.totals import Evaluation, GroupFigures, NodeFigures
@@ -11,6 +12,15 @@ from concordance.measure.figures import percentile
 
 _MOST_BARS = 25
 _LEADING_HEADS = ("Verdict", "Answered", "Refused")
+
+
+def may_replace(path: Path) -> bool:
+    """Whether a report written there would overwrite nothing but an earlier one."""
+    if not path.is_file():
+        return True
+    with path.open("rb") as file:
+        start = file.read(1024)
+    return not start or b"\n<title>Concordance evaluation: " in start
 
 
 def render(found: Evaluation, source: str) -> str:

@@ -1,0 +1,66 @@
+"""The note by which a running hub tells `hub backup` whether it may be behind the others.
+
+A hub that can't write, or is paused, can leave no word of that. So a backup first writes the worst
+into the note, and trusts the disk only once the hub has corrected it.
+"""
+
+import asyncio
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+
+from concordance.durable import write_durably
+from concordance.epoch.store import DiskError, Store
+from concordance.hub.orders.standing import FILE, StandingOrders
+from concordance.wire.channel import QUIET_TICKS, TICK_S
+
+NOTE_FILE = "behind"  # in `data_dir`
+_EVERY_S = 0.1
+_NOTICE_S = (QUIET_TICKS + 2) * TICK_S  # for a hub to notice that it has just been cut off
+_REPLY_S = 10.0
+_NO_REPLY = "it did not confirm that it was current: it may be paused, or unable to write"
+
+
+async def keep_note(data_dir: Path, orders: StandingOrders, lag: Callable[[], str | None]) -> None:
+    """Keeps in the note why the hub may be behind, or nothing, until cancelled."""
+    path = data_dir / NOTE_FILE
+    while True:
+        noted = await asyncio.to_thread(_read, path)
+        with suppress(OSError, DiskError):  # the hub's alerts report a failing disk
+            if (cause := lag() or "") != noted:
+                if not (cause or orders.entries or has_orders_file(data_dir)):
+                    orders.write(*orders.unwritten())  # so that having none is not like a lost file
+                await asyncio.to_thread(write_durably, path, cause.encode())
+        await asyncio.sleep(_EVERY_S)
+
+
+def why_behind(store: Store, *, is_only_replica: bool) -> str | None:
+    """Why this disk may lack something that was acknowledged before the call. It blocks."""
+    path = store.folder.parent / NOTE_FILE
+    if is_only_replica:  # nothing is acknowledged without its disk
+        return _read(path)
+    if not store.is_locked():
+        return "it was stopped, and knew nothing of what had happened since"
+    time.sleep(_NOTICE_S)
+    try:
+        if path.exists():
+            write_durably(path, _NO_REPLY.encode())
+    except OSError as error:
+        return f"cannot write to {path.parent}: {error.strerror}"
+    deadline_s = time.monotonic() + _REPLY_S
+    while (cause := _read(path)) in (None, _NO_REPLY) and time.monotonic() < deadline_s:
+        time.sleep(_EVERY_S)
+    return _NO_REPLY if cause is None else cause
+
+
+def has_orders_file(folder: Path) -> bool:
+    """Whether the folder's map of orders was ever written, even if with none."""
+    return (path := folder / FILE).exists() and path.stat().st_size > 0
+
+
+def _read(path: Path) -> str | None:
+    try:
+        return path.read_text(errors="replace")
+    except OSError:
+        return None

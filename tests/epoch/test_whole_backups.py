@@ -1,0 +1,179 @@
+"""A backup is whole or says that it is not, overwrites nothing else, and can always be restored."""
+
+import asyncio
+import resource
+import shutil
+import zipfile
+from pathlib import Path
+from unittest import mock
+
+import pytest
+
+from concordance.epoch.store import Store
+from concordance.errors import ConcordanceError
+from concordance.hub.consensus import backup as backup_module
+from concordance.hub.consensus.backup import back_up, restore
+from concordance.hub.consensus.summary_store import SummaryStore
+from concordance.hub.orders.standing import StandingOrders
+from concordance.wire.messages import Order
+from tests.clusters import calibrate, concordance, eventually
+from tests.epoch.builders import make_calibration
+from tests.epoch.world import story
+
+SAMPLES = Path(__file__).parents[1] / "samples"
+
+
+@pytest.fixture
+def store(tmp_path):
+    restore(store := Store(tmp_path / "data", "test"), SAMPLES / "backup-1.zip")
+    return store
+
+
+def give(folder, entries):
+    orders = StandingOrders(folder)
+    orders.merge(entries)
+    orders.write(*orders.unwritten())
+
+
+async def lose_disks(hubs):
+    for hub in hubs:
+        await hub.kill()
+        shutil.rmtree(hub.folder)
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("fault", ["cannot write", "is paused", "is stopped"])
+def test_a_replica_that_can_leave_no_word_of_its_lag_is_warned_of(make_cluster, tmp_path, fault):
+    cluster = make_cluster()
+    calibrate(cluster, 200)
+    eventually(lambda: cluster.status("hub-2").epoch)
+    command = "hub", "backup", cluster.config_path("hub-2"), tmp_path / "backup.zip"
+    assert concordance(*command).stderr == ""
+    if fault == "cannot write":
+        limit = 0, resource.RLIM_INFINITY
+        resource.prlimit(cluster.processes["hub-2"].pid, resource.RLIMIT_FSIZE, limit)
+    elif fault == "is paused":
+        cluster.pause("hub-2")
+    else:
+        cluster.kill("hub-2")
+    concordance("member", "add", "north", "--profile", cluster.profile)
+    warned = concordance(*command).stderr
+    cluster.kill("hub-2")
+    assert "may have been behind" in warned
+
+
+@story()
+async def test_a_backup_that_a_pruning_overtakes_holds_the_epoch_that_is_kept(world):
+    a = world.hubs[0]
+    await a.calibrate("first")
+    await a.give({"member/north": "admin"})
+    await asyncio.sleep(1)
+    store = Store(a.copy_disk(), world.consortium.id)
+    await a.calibrate("second")
+    await a.prune(keep=1)
+    await asyncio.sleep(1)
+
+    def names():
+        del store.names
+        before = store.names()
+        a.copy_disk()
+        return before
+
+    store.names = names
+    made = back_up(store, target := a.folder.parent / "backup.zip")
+    assert (made.epoch, made.gaps) == (2, [])
+    await lose_disks(world.hubs)
+    restore(a.store, target)
+    for hub in world.hubs:
+        hub.start()
+    await world.agreed()
+    assert a.epochs.active.calibration == make_calibration("second")
+
+
+def test_maps_too_large_for_one_file_are_restored_whole(store, tmp_path):
+    folders = ".", "confirmations"
+    entries = {f"member/{n}": Order(n, "x" * 50) for n in range(100)}
+    for folder in folders:
+        give(store.folder.parent / folder, entries)
+    limits = {"orders.json": 1000, "confirmations.json": 1000}
+    with mock.patch.dict(backup_module._LIMITS_BYTES, limits):
+        back_up(store, tmp_path / "backup.zip")
+        restore(Store(tmp_path / "empty", "test"), tmp_path / "backup.zip")
+    assert [StandingOrders(tmp_path / "empty" / each).entries for each in folders] == [entries] * 2
+
+
+def test_the_saved_sample_with_split_maps_opens(tmp_path):
+    summaries = SummaryStore(tmp_path / "audit", tmp_path)
+    restore(Store(tmp_path, "test"), SAMPLES / "backup-2-split.zip", summaries)
+    assert len(StandingOrders(tmp_path).of("member")) == 40
+
+
+def test_no_backup_is_written_that_a_restore_would_refuse(store, tmp_path):
+    back_up(store, target := tmp_path / "backup.zip")
+    good = target.read_bytes()
+    with (
+        mock.patch.dict(backup_module._LIMITS_BYTES, record=10),
+        pytest.raises(ConcordanceError, match="a restore would refuse"),
+    ):
+        back_up(store, target)
+    assert target.read_bytes() == good
+
+
+def test_a_backup_overwrites_only_a_backup(store, tmp_path):
+    (config := tmp_path / "hub.toml").write_text('name = "hub-0"\n')
+    with zipfile.ZipFile(other := tmp_path / "other.zip", "w") as archive:
+        archive.writestr("notes.txt", "text")
+    for path in (config, other, store.folder / "state"):
+        before = path.read_bytes()
+        with pytest.raises(ConcordanceError, match="is not a hub's backup"):
+            back_up(store, path)
+        assert path.read_bytes() == before
+    (cut := tmp_path / "cut.zip").write_bytes((SAMPLES / "backup-1.zip").read_bytes()[:200])
+    (link := tmp_path / "latest.zip").symlink_to(cut)
+    back_up(store, link)
+    assert link.is_symlink() and zipfile.is_zipfile(cut)
+
+
+def test_a_report_overwrites_only_a_report(tmp_path):
+    (config := tmp_path / "hub.toml").write_text('name = "hub-0"\n')
+    done = concordance("evaluate", tmp_path / "test.jsonl", "--report", config, check=False)
+    assert "is not a report" in done.stderr
+
+
+@story()
+async def test_p4_a_restore_on_the_surviving_disk_uses_no_number_again(world):
+    a, b, c = world.hubs
+    await a.calibrate("first")
+    await world.agreed()
+    await asyncio.sleep(1)
+    b.back_up(backup := a.folder.parent / "backup.zip")
+    await a.kill()
+    lost = await b.calibrate("second")
+    await lose_disks([b, c])
+    for node in world.nodes:
+        node.restart()
+    restore(a.store, backup)
+    for hub in world.hubs:
+        hub.start()
+    await world.agreed()
+    assert (await a.calibrate("next")).record.number > lost.record.number
+
+
+@story()
+async def test_a_lost_epoch_is_no_longer_a_gap_once_it_would_have_been_pruned(world):
+    a = world.hubs[0]
+    await a.calibrate("first")
+    await asyncio.sleep(1)
+    a.back_up(backup := a.folder.parent / "backup.zip")
+    await a.calibrate("second")
+    await lose_disks(world.hubs)
+    restore(a.store, backup)
+    for hub in world.hubs:
+        hub.start()
+    await asyncio.sleep(5)
+    await a.calibrate("next")
+    await asyncio.sleep(1)
+    assert a.back_up(backup).gaps == ["the backup lacks these epochs, as missing or damaged: 2"]
+    await a.prune(keep=1)
+    await asyncio.sleep(1)
+    assert a.back_up(backup).gaps == []

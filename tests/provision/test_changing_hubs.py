@@ -1,0 +1,108 @@
+"""What `hub move`, `add` and `remove` do to the operator's files, and what a failure leaves."""
+
+import shutil
+import stat
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from concordance.client.profile import read_profile
+from concordance.errors import ConcordanceError
+from concordance.provision import founding
+from concordance.provision.authority import Authority
+from concordance.provision.moving import add_hub, move_hub, remove_hub, update_profile
+from concordance.provision.plan import parse_hub
+from concordance.wire.addresses import AddressBook
+from tests.clusters import concordance
+
+
+def contents(folder):
+    files = (path for path in folder.rglob("*") if path.is_file() and path.name != "last-signed")
+    return {path: path.read_bytes() for path in files}
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        lambda at, tell: move_hub(at, parse_hub("hub-0=new.test"), 1, tell),
+        lambda at, tell: add_hub(at, parse_hub("second=new.test"), 1, tell=tell),
+        lambda at, tell: remove_hub(at, "extra", tell),
+    ],
+)
+def test_a_refused_change_leaves_nothing_for_the_next_to_carry_out(authority, change):
+    add_hub(authority, parse_hub("extra=extra.test"), 1)
+    before, told = contents(authority.directory), []
+
+    def refuse(addresses):
+        told.append(addresses)
+        raise ConcordanceError("no majority")
+
+    with pytest.raises(ConcordanceError, match="no majority"):
+        change(authority, refuse)
+    assert contents(authority.directory) == before
+    later = add_hub(Authority(authority.directory), parse_hub("third=third.test"), 1)
+    assert [place.name for place in later.hubs] == ["extra", "third"]
+    assert later.number > told[0].number
+
+
+def test_the_commands_write_nothing_unless_a_hub_takes_the_change(shared_cluster, tmp_path):
+    folder, profile = tmp_path / "operator", shared_cluster.profile
+    founding.found(folder, [parse_hub("hub-0=a.test")])  # these hubs refuse its signature
+    add_hub(Authority(folder), parse_hub("extra=b.test"), 1)
+    before = contents(folder)
+    for verb, what in ("move", "hub-0=c.test"), ("add", "other=c.test"), ("remove", "extra"):
+        done = concordance("hub", verb, folder, what, "--profile", profile, check=False)
+        assert "did not sign" in done.stderr
+        assert contents(folder) == before
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "a=[2001:db8:1]",
+        "a=[1.2.3.4]",
+        "a=a.test,url=https://[2001:db8:1]:7443",
+        "a=a.test,link_address=[:::]:7400",
+        "a=a.test,url=https://a.test:99999",
+    ],
+)
+def test_a_mistyped_address_is_refused_at_once(text):
+    with pytest.raises(ConcordanceError):
+        parse_hub(text)
+
+
+def test_a_move_leaves_a_sites_own_addresses_for_the_other_hubs(authority, tmp_path):
+    own = tuple(replace(hub, link_address="gateway.test:1") for hub in authority.consortium.hubs)
+    site = AddressBook(
+        replace(authority.consortium, hubs=own), authority.certificate_path, tmp_path
+    )
+    for name in ("hub-2", "hub-1"):
+        site.take(msgspec.json.encode(move_hub(authority, parse_hub(f"{name}={name}.test"), 1)))
+    dialled = [hub.link_address for hub in site.hubs.values()]
+    assert dialled == ["gateway.test:1", "hub-1.test:7400", "hub-2.test:7400"]
+
+
+def test_a_callers_profile_keeps_its_mode_and_its_link(authority, tmp_path):
+    (service := tmp_path / "service").mkdir()
+    shutil.copy(authority.certificate_path, service)
+    real, link = service / "real.toml", tmp_path / "link.toml"
+    real.write_text('hubs = ["https://a.test"]\ntoken = "t"\nca_file = "authority.crt"\n')
+    real.chmod(0o640)
+    link.symlink_to(real)
+    update_profile(authority, link)
+    assert link.is_symlink() and stat.S_IMODE(real.stat().st_mode) == 0o640
+    assert len(read_profile(real).hubs) == 3 and read_profile(link).ca_file.exists()
+
+
+def test_a_founding_that_fails_does_not_block_the_next(tmp_path, monkeypatch):
+    def fail(*_):
+        raise OSError("the disk is full")
+
+    plans = [parse_hub("hub-0=a.test")]
+    (tmp_path / "notes.txt").touch()
+    with monkeypatch.context() as patch, pytest.raises(OSError, match="full"):
+        patch.setattr(founding, "_config", fail)
+        founding.found(tmp_path, plans)
+    assert [path.name for path in tmp_path.iterdir()] == ["notes.txt"]
+    founding.found(tmp_path, plans)
