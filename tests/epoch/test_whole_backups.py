@@ -15,6 +15,7 @@ from concordance.hub.consensus import backup as backup_module
 from concordance.hub.consensus.backup import back_up, restore
 from concordance.hub.consensus.summary_store import SummaryStore
 from concordance.hub.orders.standing import StandingOrders
+from concordance.lab.chaos.sightings import client_of
 from concordance.wire.messages import Order
 from tests.clusters import calibrate, concordance, eventually
 from tests.epoch.builders import make_calibration
@@ -56,7 +57,8 @@ def test_a_replica_that_can_leave_no_word_of_its_lag_is_warned_of(make_cluster, 
         cluster.pause("hub-2")
     else:
         cluster.kill("hub-2")
-    concordance("member", "add", "north", "--profile", cluster.profile)
+    with client_of(cluster, "hub-0") as client:
+        client.add_member("north")
     warned = concordance(*command).stderr
     cluster.kill("hub-2")
     assert "may have been behind" in warned
