@@ -118,7 +118,9 @@ def move(
     from concordance.provision.plan import parse_hub
 
     authority, plan = Authority(directory), parse_hub(hub)
-    moved = _change(authority, lambda _, tell: move_hub(authority, plan, days, tell), caller, profile)
+    moved = _change(
+        authority, lambda _, tell: move_hub(authority, plan, days, tell), caller, profile
+    )
     kit = authority.kit(plan.name)
     say(f"Start {plan.name} at {plan.link_address} with its own folder and {kit}/tls.crt.")
     say(f"If its ports have changed, copy `link_listen` and `http_listen` from {kit}/hub.toml.")

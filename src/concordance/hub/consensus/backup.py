@@ -29,7 +29,6 @@ from concordance.epoch.store import (
     BLOB_NAME,
     STATE_FILE,
     Damaged,
-    DiskError,
     Store,
     calibration_name,
     decode_state,

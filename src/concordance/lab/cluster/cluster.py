@@ -300,7 +300,7 @@ class Cluster:
         return {
             "pid": process.pid,
             "data_dir": str(process.data_dir),
-            **({"url": self.urls[name]} if name in self.hubs else {}),
+            **({"url": self.urls[name]} if name in self.urls else {}),
             "config": str(self.config_path(name)),
             "log": str(process.log),
         }
