@@ -52,6 +52,15 @@ def test_up_restart_from_another_folder_and_down(workload, tmp_path):
         assert not any(process.running for process in cluster.processes.values())
 
 
+def test_a_process_restarts_after_a_hub_is_removed(make_cluster):
+    cluster = make_cluster(hubs=1, answering_hubs=1)
+    concordance("hub", "remove", cluster.directory, "answering-0")
+    before = cluster.processes["hospital-00"].pid
+    concordance("cluster", "restart", cluster.directory, "hospital-00")
+    listed = json.loads((cluster.directory / "processes.json").read_text())
+    assert listed["hospital-00"]["pid"] not in (before, None)
+
+
 def test_min_patients_is_every_nodes_floor(tmp_path):
     (workload := tmp_path / "workload").mkdir()
     notes = ["swollen toe. Gout."] * 3 + ["swollen toe. Cellulitis."] * 2

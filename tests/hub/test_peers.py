@@ -9,7 +9,14 @@ from concordance.hub.consensus import peers as peers_module
 from concordance.hub.consensus.peers import Peers
 from concordance.node.links import HubLinks
 from concordance.wire.frames import Violation
-from concordance.wire.messages import Announcement, AuditBlocks, Consensus, Heartbeat, Orders
+from concordance.wire.messages import (
+    Announcement,
+    AuditBlocks,
+    Confirmations,
+    Consensus,
+    Heartbeat,
+    Orders,
+)
 from tests.epoch.builders import make_consortium
 
 CONSORTIUM, _ = make_consortium(3)
@@ -40,16 +47,18 @@ def test_p6_a_replica_passes_on_the_nodes_that_fell_silent_at_an_answering_hub()
     assert (x.sent, y.sent, other.sent) == ([], [Heartbeat(("north",))], [])
 
 
-def test_a_removed_hub_may_hand_in_its_summaries_and_nothing_else(monkeypatch):
+def test_a_removed_hub_may_hand_in_its_summaries_and_draws_and_nothing_else(monkeypatch):
     monkeypatch.setattr(peers_module, "_HAND_IN_S", 0)
 
     async def main():
         peers, x, y = replica()
-        queues = peers.epoch_messages, peers.order_messages[Orders], peers.audit_messages
+        queues = peers.epoch_messages, *peers.order_messages.values(), peers.audit_messages
         before = [queue.qsize() for queue in queues]
         peers.admit(["y"])
-        peers.received(x, [Consensus(b""), Orders({}, None), AuditBlocks([])])
-        assert [q.qsize() - was for q, was in zip(queues, before, strict=True)] == [0, 0, 1]
+        peers.received(
+            x, [Consensus(b""), Orders({}, None), Confirmations({}, None), AuditBlocks([])]
+        )
+        assert [q.qsize() - was for q, was in zip(queues, before, strict=True)] == [0, 0, 1, 1]
         with pytest.raises(Violation):
             Link(peers, "x")
         await asyncio.sleep(0.01)

@@ -41,13 +41,19 @@ class Profile(Struct, frozen=True, forbid_unknown_fields=True):
         return f"Profile(hubs={self.hubs!r})"
 
 
-def read_profile(path: str | os.PathLike[str] | None = None) -> Profile:
-    """With no path, reads the file that CONCORDANCE_PROFILE names."""
+def profile_path(path: str | os.PathLike[str] | None = None) -> Path:
+    """With no path, the file that CONCORDANCE_PROFILE names."""
     path = path or os.environ.get(PROFILE_VARIABLE)
     if not path:
         raise ProfileError(f"no profile: pass --profile FILE, or set {PROFILE_VARIABLE}")
+    return Path(path)
+
+
+def read_profile(path: str | os.PathLike[str] | None = None) -> Profile:
+    """With no path, reads the file that CONCORDANCE_PROFILE names."""
+    path = profile_path(path)
     try:
-        return read_settings(Path(path), Profile)
+        return read_settings(path, Profile)
     except OSError as error:
         raise ProfileError(f"can't read the profile {path}: {error.strerror}") from None
 

@@ -9,8 +9,9 @@ authority/revoked/NAME/SERIAL.crt    its key is never signed again
 kits/NAME/                           what is sent to a hub's or a hospital's host
 """
 
+import os
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Container, Iterable
 from pathlib import Path
 from typing import Literal
 from urllib.parse import urlsplit
@@ -49,11 +50,16 @@ class Authority:
     def __init__(self, directory: Path) -> None:
         self.directory = directory
         self._folder = directory / "authority"
-        if not (self._folder / "consortium.toml").is_file():
+        if not self.is_in(directory):
             raise ConcordanceError(f"{directory} is not a folder that `consortium init` made")
         self.consortium = read_settings(self._folder / "consortium.toml", _Facts).consortium
         self.certificate_path = self._folder / "authority.crt"
         self.book = AddressBook(self.consortium, self.certificate_path, self._folder)
+
+    @staticmethod
+    def is_in(directory: Path) -> bool:
+        """Whether this is an operator's folder, which this user may read."""
+        return os.access(directory / "authority" / "consortium.toml", os.R_OK)
 
     @classmethod
     def create(cls, directory: Path, consortium: Consortium) -> "Authority":
@@ -145,6 +151,16 @@ class Authority:
             write_file(self._entry("revoked", name, certificate), certificates.pem(certificate))
             self._entry("issued", name, certificate).unlink()
         return self.revoked(name)
+
+    def revoked_beyond(self, serials: Container[str], name: str = "*") -> list[x509.Certificate]:
+        """Hospitals' unexpired certificates that are revoked here, but not among these serials."""
+        return [
+            each
+            for each in self.revoked(name)
+            if certificates.name_and_role(each)[1] == "node"
+            and f"{each.serial_number:x}" not in serials
+            and each.not_valid_after_utc.timestamp() > time.time()
+        ]
 
     def issued(self, name: str) -> list[x509.Certificate]:
         """Those not revoked, oldest first. `name` may be `*`."""

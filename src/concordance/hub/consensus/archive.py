@@ -1,7 +1,7 @@
 """Whole epochs on this replica's disk: a record, and the calibration that it names."""
 
 import asyncio
-from bisect import bisect_left
+from bisect import bisect_left, bisect_right
 from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
@@ -63,6 +63,11 @@ class Archive:
     def entries(self) -> list[Entry]:
         """The epochs whose records are on this disk, oldest first."""
         return list(self._blobs.records)
+
+    def newest_up_to(self, entry: Entry) -> Entry | None:
+        """That epoch if its record is on this disk, or else the last before it whose record is."""
+        place = bisect_right(self._blobs.records, entry)
+        return self._blobs.records[place - 1] if place else None
 
     def back_from(self, entry: Entry) -> list[Entry]:
         """An epoch, and then the older ones that this disk has records of, newest first."""

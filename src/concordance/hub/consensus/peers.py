@@ -72,7 +72,7 @@ class Peers:
         return self.is_replica + len(self.linked()) >= self.majority
 
     def admit(self, answering: Iterable[str]) -> None:
-        """Lets these answering-only hubs link. A removed one may still hand in its summaries."""
+        """Lets these answering-only hubs link. A removed one may still hand in its records."""
         before, self.answering = self.answering, list(answering) if self.is_replica else []
         for name in (self.channels.keys() & before) - set(self.answering):
             closing = self.channels[name].close
@@ -118,8 +118,8 @@ class Peers:
     def received(self, channel: Channel, batch: list[BetweenHubs]) -> None:
         """Sorts a replica's messages into the queues for epochs, orders and the audit record."""
         name = channel.peer.name
-        if not self.is_known(name):
-            batch = [message for message in batch if type(message) is AuditBlocks]
+        if not self.is_known(name):  # its last summaries and draws, which no other hub has
+            batch = [message for message in batch if type(message) in (AuditBlocks, Confirmations)]
         for message in batch:
             if type(message) is Consensus:
                 self.epoch_messages.put_nowait((name, message.payload))

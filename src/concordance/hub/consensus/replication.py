@@ -139,6 +139,12 @@ class Replication:
             return f"this replica has no sound copy of epoch {self.settled.number}"
         return None
 
+    @property
+    def settled_is_lost(self) -> bool:
+        """Whether every replica is linked and holds just what this one does, which lacks it."""
+        is_level = self.voting and not self._peers.away() and not self._mirror.differing()
+        return is_level and self.settled not in self.archive.entries()
+
     def peers_have_table(self, *, answering: bool) -> bool:
         """Whether every linked replica, or else answering-only hub, has the saved epoch's table."""
         names = self._peers.answering if answering else self._peers.names

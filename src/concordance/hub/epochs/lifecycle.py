@@ -149,6 +149,19 @@ class Epochs:
         epoch = self._loaded.get(self._replication.settled)
         return epoch.record if epoch and not self._unfenced() else None
 
+    @property
+    def newest_stored(self) -> int | None:
+        """The highest saved epoch that this disk holds. After a restore it may not be served."""
+        entry = self._archive.newest_up_to(self._replication.saved)
+        return entry.number if entry else None
+
+    async def record_before_loss(self) -> EpochRecord | None:
+        """If the settled epoch was lost with the disks, the newest record that is left."""
+        if not self._replication.settled_is_lost:
+            return None
+        entry = self._archive.newest_up_to(self._replication.settled)
+        return await self._archive.record(entry) if entry else None
+
     def current(self, at_least: int = 0) -> PreparedEpoch | None:
         """The active epoch, unless it is known to be outdated."""
         active = self.active
