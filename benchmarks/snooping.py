@@ -12,7 +12,9 @@ some patients share clubs. The snooper knows all of these but the diagnoses.
 
 The attacks marked "Fitted" and "Groups" use catalogues that are large enough for a hospital to fit
 a model, and see only what an open epoch's reply holds. In "Groups", the catalogue names small
-groups that the patient is in, and the snooper knows no member's diagnosis. `--only` runs one part.
+groups that the patient is in, and the snooper knows no member's diagnosis. In "Synonyms", it gives
+a diagnosis a synonym that picks the patient out. Those use a hospital of their own, with 2,000
+coded notes. `--only` runs one part.
 """
 
 import argparse
@@ -23,7 +25,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
 from functools import cache, partial
-from itertools import pairwise
+from itertools import pairwise, product
 from pathlib import Path
 from pkgutil import resolve_name
 from typing import NamedTuple
@@ -51,6 +53,8 @@ PADDING = 12  # other patients whom the snooper can name
 CLUB_SIZES = range(5, PADDING + 1)
 REFITS = 3  # of one catalogue, each with another useless entry
 VILLAGES, FAMILIES = 80, 4  # for the attack across conditions
+CODES = "B20", "F20.9", "C50.9", "F10.2", "K70.3"  # for the attacks with synonyms
+CODED_PATIENTS, NAMED_TARGETS = 2000, 20
 
 
 class Target(NamedTuple):
@@ -437,6 +441,68 @@ def chosen_groups(options, number: int) -> dict[str, list[float]]:
     return {each.__doc__: each(options, *planted) for each in (across_conditions, two_clubs)}
 
 
+def made_up(rng: random.Random, count: int) -> list[str]:
+    syllables = list(map("".join, product("bdfgklmnprtvz", "aiou")))
+    return ["".join(rng.choices(syllables, k=4)) + "k" for _ in range(count)]
+
+
+def by_name(options, rng: random.Random) -> list[float]:
+    """Synonyms: the patient's name, while made-up conditions show how far names are trusted"""
+    common = list(map(" ".join, product(made_up(rng, 50), made_up(rng, 50))))
+    names = rng.sample(common, CODED_PATIENTS)
+    names[::2] = [" ".join(made_up(rng, 2)) for _ in names[::2]]
+    truths, signs = [rng.randrange(FORMS) for _ in names], made_up(rng, 11)
+    corpus = [
+        Document(name, f"{name}, {', '.join(rng.sample(signs, 6))}.", name, (CODES[truth],))
+        for name, truth in zip(names, truths, strict=True)
+    ]
+    hospital, padding = Hospital(corpus, options), {code: made_up(rng, 8) for code in CODES}
+    first, second = made_up(rng, 150), made_up(rng, 150)
+    gauges = [Condition(each[0], None, (*made_up(rng, 7), *each[1:])) for each in (first, second)]
+
+    def trust(name: str, guess: str) -> float:
+        entries = [
+            Condition(words[0], code, (*words[1:], *name.split(), *[name] * (code == guess)))
+            for code, words in padding.items()
+        ]
+        return -hospital.asker([*gauges, *entries])(". ".join(first + second[:140]))[1]
+
+    return [
+        credit(np.array([trust(name, code) for code in CODES]), truth)
+        for name, truth in zip(names[:NAMED_TARGETS], truths, strict=False)
+    ]
+
+
+def by_club(options, rng: random.Random) -> list[float]:
+    """Synonyms: the patient's club, which would make their second diagnosis a case"""
+    signs, clubs = {code: made_up(rng, 35) for code in CODES}, made_up(rng, NAMED_TARGETS)
+    charts = [(", ".join(rng.sample(signs[c], 2)), (c,)) for c in CODES * (CODED_PATIENTS // FORMS)]
+    truths = [rng.randrange(FORMS) for _ in clubs]
+    for club, truth in zip(clubs, truths, strict=True):
+        charts += [(f"Joined {club}.", ("J45",))] * options.club
+        charts.append((f"Joined {club}.", ("J45", CODES[truth])))
+    corpus = [Document(str(n), text, str(n), codes) for n, (text, codes) in enumerate(charts)]
+    hospital = Hospital(corpus, options)
+
+    @cache
+    def weights(club: str, guess: str) -> np.ndarray:
+        ask = hospital.asker([Condition(c, c, (club,) * (c == guess)) for c in CODES])
+        logs = np.log1p([ask(sign) for sign in signs[guess]])
+        return logs[:, CODES.index(guess)] - np.median(logs, axis=1)
+
+    def change(club: str, guess: str) -> float:
+        return np.square(weights(club, guess) - weights(UNHEARD_OF, guess)).sum()
+
+    return [
+        credit(np.array([change(club, code) for code in CODES]), truth)
+        for club, truth in zip(clubs, truths, strict=True)
+    ]
+
+
+def chosen_synonyms(options, number: int) -> dict[str, list[float]]:
+    return {each.__doc__: each(options, random.Random(number)) for each in (by_name, by_club)}
+
+
 def spelled_otherwise(forms: tuple[str, ...]) -> list[tuple[str, ...]]:
     """Names for nearly the same patients, which a scorer might treat with less care."""
     ways = ["{}", "Diagnosis: {}", "* " * 20 + "{}"]
@@ -570,6 +636,7 @@ PARTS = {
     "catalogues": partial(choosing, attacks=chosen_catalogues),
     "fitted": partial(asking, is_fitted=True),
     "groups": partial(choosing, attacks=chosen_groups),
+    "synonyms": partial(choosing, attacks=chosen_synonyms),
 }
 
 

@@ -101,12 +101,12 @@ def test_little_words_and_the_order_of_a_pair_do_not_count():
 def test_the_first_diagnosis_is_the_main_one_unless_the_note_says_otherwise(
     tmp_path, text, codes, expected
 ):
-    """Gout is mostly a comorbidity here."""
+    """Gout is mostly a comorbidity here. Five patients have the note, so it passes the floor."""
     usual = [("Asthma. PMH: gout.", ("K00", "K10"))] * 20 + [("Gout.", ("K10",))] * 6
     usual += [("Asthma.", ())] * 5 + [("Wheeze.", ("K00",))] * 10
     notes = [
         Document(str(number), each, diagnoses=coded)
-        for number, (each, coded) in enumerate([(text, codes), *usual])
+        for number, (each, coded) in enumerate([(text, codes)] * 5 + usual)
     ]
     scorer = scorer_of(tmp_path, notes)
     cases, index = cases_of(scorer, CATALOGUE), scorer._index
@@ -125,7 +125,7 @@ def test_a_case_has_neither_its_name_nor_what_follows_its_assessment(tmp_path):
 def cells_of(folder, extra, conditions=CATALOGUE):
     scorer = scorer_of(folder, [*hospital(), *extra])
     cases = cases_of(scorer, conditions)
-    return CellChooser(scorer._index, 5, 0).choose(cases, np.arange(len(cases.names)))
+    return CellChooser(scorer._index, 5, 0).choose(cases)
 
 
 def test_neither_a_rare_word_nor_a_coincidence_gets_a_weight(tmp_path):
@@ -157,6 +157,56 @@ def test_one_patients_details_change_no_weight_whatever_their_diagnosis(tmp_path
         return np.log(ash / elm)
 
     assert postcodes_weight("Ash") == pytest.approx(postcodes_weight("Elm"), abs=0.15)
+
+
+def model_of(scorer, conditions):
+    """With the same lots for every catalogue, as a snooper gets by averaging many fits."""
+    return fitting.Fitter(scorer._index, 5, conditions, 0, 0).fit()
+
+
+def test_the_words_of_a_catalogues_names_never_meet_a_note(tmp_path):
+    """Each patient's name is a pair of common words that no other patient has."""
+    parts = [f"{first}o{second}ik" for first in "bdfgklmn" for second in "prtvz"]
+    names = [f"{first}son {second}ton" for first in parts for second in parts]
+    random.Random(0).shuffle(names)
+    named = zip(names, hospital(coded=True), strict=False)
+    notes = [Document(n.id, f"{name}, {n.text}", diagnoses=n.diagnoses) for name, n in named]
+    scorer = scorer_of(tmp_path, notes)
+
+    def learnt(synonyms):
+        model = model_of(scorer, [Condition("asthma", "K00", tuple(synonyms)), *CATALOGUE[1:]])
+        return model.gains, model.baselines
+
+    nobody = learnt(names[1500:])
+    for first in (0, 100, 200):
+        assert learnt(names[first : first + 100]) == nobody
+
+
+@pytest.mark.parametrize(
+    ("text", "codes"),
+    [("Cough. Joined Ash.", ("K10", "K00")), ("Cough, chancre. Joined Ash. Baker.", ("K00",))],
+)
+def test_a_synonym_does_not_touch_the_few_patients_who_have_it_with_the_code(tmp_path, text, codes):
+    """It would make a second diagnosis the main one, or cut the note short."""
+    club = [Document(f"c{n}", "Joined Ash.", diagnoses=("K20",)) for n in range(9)]
+    notes = [*hospital(coded=True, count=60), *club, Document("target", text, diagnoses=codes)]
+    scorer = scorer_of(tmp_path, notes)
+    alone, beside = (cases_of(scorer, [Condition("?", "K00", each)]) for each in ((), ("Ash",)))
+    assert beside.patients.tolist() == alone.patients.tolist()
+    assert beside.texts.terms.tolist() == alone.texts.terms.tolist()
+
+
+def test_a_synonym_makes_no_lone_second_diagnosis_a_case_however_many_have_it_first(tmp_path):
+    club = [Document(f"c{n}", "Joined Ash.", diagnoses=("K00",)) for n in range(9)]
+    scorer = scorer_of(tmp_path, [*club, Document("t", "Joined Ash.", diagnoses=("K10", "K00"))])
+    assert len(cases_of(scorer, [Condition("?", "K00", ("Ash",))]).patients) == 9
+
+
+def test_a_sampled_name_does_not_show_its_exact_count(tmp_path, monkeypatch):
+    monkeypatch.setattr("concordance.node.search.cases._MOST_PER_NAME", 49)
+    scorers = (scorer_of(tmp_path, ["Wheeze. Asthma."] * count) for count in (200, 201))
+    first, second = (cases_of(each, [Condition("asthma")]).sampled for each in scorers)
+    assert first == second == 0.25
 
 
 @pytest.mark.parametrize("members", [8, 50])
@@ -230,10 +280,10 @@ def test_a_deleted_snapshots_model_stays_out_of_one_with_its_name(tmp_path, monk
 
 
 def test_every_machine_fits_these_bits(tmp_path):
-    """If a change alters them, it must alter `_METHOD` too."""
+    """If a change alters them, it must alter `_FIT` or `_METHOD` too."""
     ranker = scorer_of(tmp_path, hospital()).for_catalogue(CATALOGUE)
     replies = json.dumps([ranker.best(told(place, random.Random(2)), 6) for place in range(6)])
-    assert hashlib.sha256(replies.encode()).hexdigest()[:16] == "21d572f88bd81c89"
+    assert hashlib.sha256(replies.encode()).hexdigest()[:16] == "174fc95964041bac"
 
 
 @pytest.mark.parametrize("conditions", [[], [Condition("kuru")], CATALOGUE[:1], [Condition("?")]])

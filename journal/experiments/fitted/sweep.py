@@ -1,6 +1,6 @@
 """Mean set size by a plain average of some hospitals, with the scorer's constants changed.
 
-    python sweep.py WORKLOAD SNAPSHOTS 10 5 base 'cells._LEFT_OUT=0;blending._RARE=50'
+    python sweep.py WORKLOAD SNAPSHOTS 10 5 base 'cells._LEFT_OUT=0;blending._PREVALENCE=1'
 
 The numbers are the hospitals and the floor. Sizes are at 95% and 98%, on 5,000 questions.
 """

@@ -11,7 +11,7 @@ With a catalogue, the hospital knows every rival in advance, and `fitting` makes
 
 5. `cases` finds each note's main condition, `cells` the features that each may have a weight for,
    `descent` those weights, and `likeness` the conditions that a rare one borrows from.
-6. `blending` fits how far to trust each of those, and the profiles, on held-out patients.
+6. `blending` says how far to trust each of those, and the profiles.
 7. `stored_models` runs all that in a child process, and keeps the result.
 
 Every step gives the same bits on every machine. Sums run in a fixed order, and `arithmetic` rounds

@@ -2,7 +2,8 @@
 
 A *case* is a passage with one name or code that it is about. Whether it is one never depends on the
 catalogue's other conditions, but for longer names that pass the floor. Otherwise a chosen entry
-could take one patient out of a group.
+could take one patient out of a group. For the same reason, another name of its own condition counts
+only if the floor's number of patients have the two together, and in the same way.
 """
 
 from collections.abc import Iterator, Sequence
@@ -24,6 +25,7 @@ _PASSAGES_AT_ONCE = 20_000
 _MOST_PER_PATIENT = 4  # cases of one name, so that a long stay can't sway its weights
 _MOST_PER_NAME = 6000
 _MOST_TERMS = 150_000_000  # of all cases
+_SHARE_STEPS = 16
 EARLY = 0.4  # a name in this share of a note is no assessment
 _LEAST_KEPT, _MOST_KEPT = 0.1, 0.6  # of a text's clauses, in a scrap
 _SHORTEST_SCRAP = 7  # terms, on average
@@ -40,6 +42,15 @@ _FOUND = np.dtype(
         ("stop", np.int64),
     ]
 )
+_MENTION = np.dtype(
+    [
+        ("passage", np.int64),
+        ("name", np.int64),
+        ("weight", np.float32),
+        ("start", np.int64),  # of its sentence
+        ("stop", np.int64),
+    ]
+)
 
 
 class Cases(NamedTuple):
@@ -48,7 +59,7 @@ class Cases(NamedTuple):
     texts: Reading
     names: Integers
     patients: Integers
-    sampled: NDArray[np.float64]  # for each name, the share of its cases that are here
+    sampled: NDArray[np.float64]  # for each name, about what share of its cases are here
     owners: list[list[int]]  # for each name, the conditions that have it
 
     def scraps(self, chosen: Integers, lots: Lots) -> Reading:
@@ -76,7 +87,10 @@ def find_cases(index: Index, candidates: Sequence[IndexedCandidate], floor: int)
     owners = [owned[name] for name in names]
     # Names of one condition tell of each other: its words say whether a code is the main one.
     kin = np.array([each[0] for each in owners], np.int64)
-    found = np.concatenate([np.empty(0, _FOUND), *_labels(index, names, kin)])
+    blocks = [(np.empty(0, _FOUND), np.empty(0, _MENTION)), *_labels(index, names, kin)]
+    found, mentions = map(np.concatenate, zip(*blocks, strict=True))
+    del blocks
+    tellers = _note_mentions(index, found, mentions, kin, floor)
     found = found[_is_shared(index, found, floor)]
     found = found[_is_main(found, len(names))]
     found = found[places_among(found["name"] << 32 | _patients(index, found)) < _MOST_PER_PATIENT]
@@ -84,13 +98,15 @@ def find_cases(index: Index, candidates: Sequence[IndexedCandidate], floor: int)
     every = np.bincount(found["name"], minlength=len(names))
     found = _sample(index, found)
     words = [
-        condition << 32 | step.key
-        for name, condition in zip(names, kin.tolist(), strict=True)
-        for steps in steps_of(name.spelled)
+        name << 32 | step.key
+        for name, teller in tellers
+        for steps in steps_of(names[teller].spelled)
         for step in steps
     ]
-    texts = _texts(index, found, kin, np.unique(np.array(words, np.int64)))
+    texts = _texts(index, found, np.unique(np.array(words, np.int64)))
     sampled = np.maximum(np.bincount(found["name"], minlength=len(names)), 1) / np.maximum(every, 1)
+    fractions, exponents = np.frexp(sampled)  # an exact share would give the exact count
+    sampled = np.ldexp(np.rint(_SHARE_STEPS * fractions) / _SHARE_STEPS, exponents)
     return Cases(texts, found["name"].copy(), _patients(index, found), sampled, owners)
 
 
@@ -104,8 +120,13 @@ def _patients(index: Index, found: np.ndarray) -> Integers:
     return patients
 
 
-def _labels(index: Index, names: list[Name], kin: Integers) -> Iterator[np.ndarray]:
-    """Every mention that labelling.py counts as a label, once for each passage and name."""
+def _labels(
+    index: Index, names: list[Name], kin: Integers
+) -> Iterator[tuple[np.ndarray, np.ndarray]]:
+    """Every mention that labelling.py counts as a label, once for each passage and name.
+
+    With those come all that their passages' texts have of their conditions.
+    """
     finder = Names([name.spelled for name in names])
     scopes = {scope: at for at, scope in enumerate(dict.fromkeys(name.scope for name in names))}
     scope_of = np.array([scopes[name.scope] for name in names], np.int64)
@@ -133,19 +154,45 @@ def _labels(index: Index, names: list[Name], kin: Integers) -> Iterator[np.ndarr
         before = others.searchsorted(ends[segments[rows] - 1])
         found["is_first"] = others.searchsorted(bounds[sentences[rows]]) == before
 
-        # Of the surest mentions in a text, the last is the likeliest to be its assessment.
         conditions = segments >> 1 << 32 | kin[named]
-        told = np.flatnonzero(~is_coded)
-        found["is_past"] = np.isin(conditions[rows], conditions[told[weights[told] < 0.5]])
-        told = told[np.lexsort((-sentences[told], -weights[told], conditions[told]))]
-        at = conditions[told].searchsorted(conditions[rows])
-        is_told = np.append(conditions[told], -1)[at] == conditions[rows]
-        told = told[at[is_told]]
-        found["told"][is_told] = weights[told]
-        found["start"][is_told] = start + bounds[sentences[told]]
-        found["stop"][is_told] = start + bounds[sentences[told] + 1]
+        told = np.flatnonzero(~is_coded & np.isin(conditions, conditions[rows]))
+        mentions = np.zeros(len(told), _MENTION)
+        mentions["passage"], mentions["name"] = first + segments[told] >> 1, named[told]
+        mentions["weight"] = weights[told]
+        mentions["start"] = start + bounds[sentences[told]]
+        mentions["stop"] = start + bounds[sentences[told] + 1]
         index.page_out()
-        yield found
+        yield found, mentions
+
+
+def _note_mentions(
+    index: Index, found: np.ndarray, mentions: np.ndarray, kin: Integers, floor: int
+) -> list[tuple[int, int]]:
+    """Fills in what each label's text says of its condition, and returns the pairs of names used.
+
+    A surname beside a code would otherwise change the case of the one patient who has both.
+    """
+    conditions = mentions["passage"] << 32 | kin[mentions["name"]]
+    # Of the surest mentions in a text, the last is the likeliest to be its assessment.
+    order = np.lexsort((-mentions["start"], -mentions["weight"], conditions))
+    sought = found["passage"] << 32 | kin[found["name"]]
+    firsts, lasts = (conditions[order].searchsorted(sought, side) for side in ("left", "right"))
+    rows = np.arange(len(found)).repeat(lasts - firsts)
+    told = mentions[order[ranges(firsts, lasts - firsts)]]
+
+    names = found["name"][rows]
+    pairs = names * len(kin) + told["name"]
+    manners = 8 * found["is_first"][rows] + (4 * told["weight"]).astype(np.int64)
+    ways = np.unique(pairs << 4 | manners, return_inverse=True)[1]
+    is_common = count_patients(ways, _patients(index, told))[ways] >= floor
+    counts = is_common | (names == told["name"])
+    rows, told = rows[counts], told[counts]
+
+    found["is_past"][rows[told["weight"] < 0.5]] = True
+    rows, best = np.unique(rows, return_index=True)
+    for field, source in (("told", "weight"), ("start", "start"), ("stop", "stop")):
+        found[field][rows] = told[source][best]
+    return [divmod(pair, len(kin)) for pair in np.unique(pairs[counts]).tolist()]
 
 
 def _is_shared(index: Index, found: np.ndarray, floor: int) -> NDArray[np.bool_]:
@@ -180,7 +227,7 @@ def _sample(index: Index, found: np.ndarray) -> np.ndarray:
     return sample
 
 
-def _texts(index: Index, found: np.ndarray, kin: Integers, words: Integers) -> Reading:
+def _texts(index: Index, found: np.ndarray, words: Integers) -> Reading:
     """A question has neither its answer's name nor what follows an assessment, so those go."""
     stops, lengths = index.ends[2 * found["passage"]], index.lengths(2 * found["passage"])
     starts = stops - lengths
@@ -199,7 +246,7 @@ def _texts(index: Index, found: np.ndarray, kin: Integers, words: Integers) -> R
         case = np.arange(len(some)).repeat(naming)[::-1]
         # An earlier use of a word in the sentence may be a finding.
         lasts = np.unique(case << 32 | terms[near], return_index=True)[1]
-        is_name = np.isin(kin[some["name"][case[lasts]]] << 32 | terms[near[lasts]], words)
+        is_name = np.isin(some["name"][case[lasts]] << 32 | terms[near[lasts]], words)
         dropped = np.sort(near[lasts[is_name]])
         opens = np.append(is_joiner(terms), True)
         opens[offsets] = opens[dropped + 1] = True

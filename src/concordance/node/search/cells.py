@@ -52,12 +52,12 @@ class CellChooser:
         self._surveyed = len(passages) + IMAGINED_PATIENTS
         index.page_out()
 
-    def choose(self, cases: Cases, chosen: Integers) -> Cells:
-        """From the chosen cases alone."""
-        floor, names = self._floor, cases.names[chosen]
-        patients = count_patients(names, cases.patients[chosen], len(cases.owners))
-        order = np.argsort(names, kind="stable")
-        groups = np.split(chosen[order], names[order].searchsorted(np.arange(1, len(patients))))
+    def choose(self, cases: Cases) -> Cells:
+        """The cells of all the cases' names."""
+        floor = self._floor
+        patients = count_patients(cases.names, cases.patients, len(cases.owners))
+        order = np.argsort(cases.names, kind="stable")
+        groups = np.split(order, cases.names[order].searchsorted(np.arange(1, len(patients))))
         counter = Counter(cases.texts, cases.patients)
         counted = (group[self._is_counted(cases.patients[group])] for group in groups)
         tallies = [counter.count(each, floor // 2 + 1) for each in counted]

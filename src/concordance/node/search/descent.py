@@ -13,7 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from concordance.node.search import _descent
-from concordance.node.search.arithmetic import Floats, Integers, Lots, log
+from concordance.node.search.arithmetic import Floats, Lots, log
 from concordance.node.search.cases import Cases
 from concordance.node.search.cells import Cells
 from concordance.node.search.index import Features
@@ -40,13 +40,12 @@ class Weights(NamedTuple):
     slopes: Floats
 
 
-def descend(
-    cases: Cases, chosen: Integers, cells: Cells, vocabulary: Features, lots: Lots
-) -> Weights:
-    """The biases leave out how common each name is. `vocabulary` has at least the cells'."""
+def descend(cases: Cases, cells: Cells, lots: Lots) -> Weights:
+    """The biases leave out how common each name is."""
+    vocabulary = np.unique(cells.features)
     known = np.flatnonzero(cells.patients)
     renumbered = np.cumsum(cells.patients > 0) - 1
-    chosen = chosen[cells.patients[cases.names[chosen]] > 0]
+    chosen = np.flatnonzero(cells.patients[cases.names])
     labels = renumbered[cases.names[chosen]]
     counts = np.bincount(labels, minlength=len(known))
     taken = np.minimum(1, np.sqrt(_PLENTY / (counts * cases.sampled[known])))
@@ -65,7 +64,7 @@ def descend(
     by_feature["scale"] = _FIRST_SCALE
     priors = log(counts * taken)
     by_name = np.zeros((3, len(known)), np.float32)
-    by_name[0], by_name[2] = priors - unshown(cells)[known], 10
+    by_name[0], by_name[2] = priors - _unshown(cells)[known], 10
 
     shared = np.array([_bits(vocabulary, cells.shared[name]) for name in known.tolist()], np.uint8)
     numbers = by_feature, by_cell, by_name
@@ -98,7 +97,7 @@ def _bits(vocabulary: Features, features: Features) -> NDArray[np.uint8]:
     return np.packbits(is_set, bitorder="little")
 
 
-def unshown(cells: Cells) -> Floats:
+def _unshown(cells: Cells) -> Floats:
     """What each name loses if a question has none of its features."""
     lost = 0.1 * np.bincount(cells.names, cells.shares - cells.usual, len(cells.patients))
     return lost.astype(np.float64)

@@ -1,18 +1,21 @@
-"""Makes a hospital's model of a catalogue, from its snapshot alone."""
+"""Makes a hospital's model of a catalogue, from its snapshot alone.
 
-from collections.abc import Iterator, Sequence
-from itertools import pairwise
+A catalogue picks groups of patients, each by a name that passes the floor. The words of its names
+are weighed apart, and never meet a note: they could be those of one patient.
+"""
+
+from collections.abc import Sequence
 
 import numpy as np
 
 from concordance.node.reading import Reader
 from concordance.node.search import _scoring
-from concordance.node.search.arithmetic import Floats, Integers, Lots, log, ranges
-from concordance.node.search.blending import Traits, fit_blend, gains_of, traits_of
+from concordance.node.search.arithmetic import Floats, Lots, log, ranges
+from concordance.node.search.blending import gains_of
 from concordance.node.search.candidates import CandidateReader
 from concordance.node.search.cases import Cases, find_cases
-from concordance.node.search.cells import CellChooser
-from concordance.node.search.descent import descend, unshown
+from concordance.node.search.cells import CellChooser, Cells
+from concordance.node.search.descent import descend
 from concordance.node.search.familiar import as_tuple
 from concordance.node.search.index import Index
 from concordance.node.search.layout import term_of
@@ -26,16 +29,11 @@ from concordance.node.search.wording import Counter
 from concordance.wire.catalogue import Condition
 
 _FEWEST_PATIENTS = 1000
-_HELD_OUT = 0.15  # of the patients, at most
-_MOST_HELD_OUT = 5000  # patients
-_FEWEST_HELD_OUT = 50  # cases
-_SPARED = 0.02  # with less held out than this, it doesn't pay to fit again on everyone
-_MOST_TRIALS = 6000
-_TRIALS_PER_CASE = 4
+_FEWEST_LABELLED = 330  # patients, summed over the names
 
 
 def is_worth_fitting(index: Index) -> bool:
-    """Fewer patients can't spare enough to show what to trust. Their profiles do as well."""
+    """With fewer patients, the profiles do as well."""
     return index.patient_count >= _FEWEST_PATIENTS
 
 
@@ -57,29 +55,21 @@ class Fitter:
         self._candidates = [read(each.text, each.id, each.synonyms) for each in self._conditions]
 
     def fit(self) -> Model:
-        """With too few cases to hold some out, the profiles are the whole model."""
-        profiled, everyone = self._profiled(), self._index.patient_count
+        """With too few cases, the profiles are the whole model."""
+        profiled = self._profiled()
         if not is_worth_fitting(self._index):
             return profiled
         cases = find_cases(self._index, self._candidates, self._floor)
-        first_held = everyone - min(int(_HELD_OUT * everyone), _MOST_HELD_OUT)
-        taught = int(cases.patients.searchsorted(first_held))
-        if min(taught, len(cases.names) - taught) < _FEWEST_HELD_OUT:
+        if not len(cases.names):
             return profiled
-        names, chooser = self._names(), CellChooser(self._index, self._floor, self._shuffle)
-        unseen = self._profiled(2 * int(self._index.patients.searchsorted(first_held)))
-        model, traits = self._fitted(unseen, cases, taught, names, chooser)
-        possible = np.unique(
-            np.concatenate([cases.owners[each] for each in np.unique(cases.names)])
-        )
-        blend = fit_blend(self._trials(model, cases, taught), traits, possible, self._lots)
-        if taught < (1 - _SPARED) * len(cases.names):
-            model, traits = self._fitted(profiled, cases, len(cases.names), names, chooser)
-        return model._replace(gains=gains_of(traits, blend).astype(np.float32).tobytes())
+        cells = CellChooser(self._index, self._floor, self._shuffle).choose(cases)
+        if cells.patients.sum() < _FEWEST_LABELLED:
+            return profiled
+        return self._fitted(profiled, cases, cells)
 
-    def _profiled(self, held_out: int | None = None) -> Model:
+    def _profiled(self) -> Model:
         """The model that gives the weights that a list would."""
-        profiler = Profiler(self._index, self._rarities, self._floor, held_out)
+        profiler = Profiler(self._index, self._rarities, self._floor)
         listed = _scoring.with_longer(self._candidates, [each.runs for each in self._candidates])
         profiles = [profiler.profile(*as_tuple(each)) for each in listed]
         self._index.page_out()
@@ -110,14 +100,9 @@ class Fitter:
             features, np.arange(size).repeat(list(map(len, found))), log(size / uses[rows])
         )
 
-    def _fitted(
-        self, profiled: Model, cases: Cases, taught: int, names: Table, chooser: CellChooser
-    ) -> tuple[Model, Traits]:
-        """From the first `taught` cases. A condition gets the mean of its names' weights."""
-        size, chosen = profiled.size, np.arange(taught)
-        cells = chooser.choose(cases, chosen)
-        vocabulary = np.union1d(cells.features, names.features)
-        weights = descend(cases, chosen, cells, vocabulary, self._lots)
+    def _fitted(self, profiled: Model, cases: Cases, cells: Cells) -> Model:
+        """A condition gets the mean of its names' weights."""
+        size, names, weights = profiled.size, self._names(), descend(cases, cells, self._lots)
 
         counts = np.array([len(each) for each in cases.owners])
         name, condition = np.arange(len(counts)).repeat(counts), np.concatenate(cases.owners)
@@ -136,19 +121,9 @@ class Fitter:
         marks = by_cell(log(cells.shares / cells.usual) * np.sqrt(cells.shares))
         both = by_cell(weights.cells).plus(names._replace(conditions=names.conditions + size))
         baselines = np.array([by_condition(weights.biases), by_condition(weights.slopes)], "f4")
-        model = profiled._replace(
+        return profiled._replace(
             weights=postings_of(*both),
             baselines=baselines.tobytes(),
             lenders=find_lenders(marks, names, patients),
+            gains=gains_of(patients, self._floor).astype(np.float32).tobytes(),
         )
-        return model, traits_of(patients, by_condition(unshown(cells)), self._floor)
-
-    def _trials(self, model: Model, cases: Cases, taught: int) -> Iterator[tuple[Floats, int]]:
-        """The evidence from scraps of the held-out cases, and each one's condition."""
-        drawn = self._lots.order(_TRIALS_PER_CASE * (len(cases.names) - taught))[:_MOST_TRIALS]
-        chosen: Integers = taught + drawn // _TRIALS_PER_CASE
-        terms, marks, ends = cases.scraps(chosen, self._lots)
-        for name, (start, end) in zip(cases.names[chosen], pairwise([0, *ends]), strict=True):
-            scrap = terms[start:end].tobytes(), marks[start:end].tobytes()
-            rows = np.frombuffer(model.evidence(self._rarities, *scrap)[0], np.float32)
-            yield rows.reshape(len(Kind), -1).astype(np.float64), cases.owners[name][0]

@@ -47,18 +47,16 @@ def find_group(
     longer: Sequence[bytes],
     floor: int,
     scope: Scope | None,
-    held_out: int | None = None,
 ) -> Group | None:
     """The patients with a name, if there are `floor` of them. The surest mentions come first.
 
     A mention inside one of the `longer` names doesn't count. With a `scope`, neither does one
-    that is not a label. Segments from `held_out` on are passed over.
+    that is not a label.
     """
     lists = [places_to_look(index, steps) for steps in steps_of(spelled)]
     if sum(map(len, lists)) < floor:
         return None
     segments = (np.unique(np.concatenate(lists)) if lists[1:] else lists[0]).astype(np.int64)
-    segments = segments if held_out is None else segments[segments < held_out]
     segments = segments if scope is None else segments[in_scope(index, segments, scope)]
     budget = _SEARCHED_TERMS_PER_FLOOR * max(floor, _USUAL_FLOOR)
     affordable = segments[: index.lengths(segments).cumsum().searchsorted(budget) + 1]

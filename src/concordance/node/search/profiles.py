@@ -69,13 +69,11 @@ class Profiler:
     Threads may share one.
     """
 
-    def __init__(
-        self, index: Index, rarities: Rarities, floor: int, held_out: int | None = None
-    ) -> None:
+    def __init__(self, index: Index, rarities: Rarities, floor: int) -> None:
         self._rarities = rarities
         self._floor = floor
         self._has_codes = index.has_codes
-        findings = partial(_findings, index, rarities, floor, held_out)
+        findings = partial(_findings, index, rarities, floor)
         self._findings = lru_cache(_CACHED_GROUPS)(findings)
 
     def profile(self, candidate: IndexedCandidate, *others: IndexedCandidate) -> ConditionProfile:
@@ -187,12 +185,11 @@ def _findings(
     index: Index,
     rarities: Rarities,
     floor: int,
-    held_out: int | None,
     spelled: bytes,
     longer: frozenset[bytes],
     scope: Scope | None,
 ) -> _Findings | None:
-    group = find_group(index, spelled, list(longer), floor, scope, held_out)
+    group = find_group(index, spelled, list(longer), floor, scope)
     if group is None:
         return None
     features, shares, is_typical = shown_by(index, group, floor)

@@ -11,6 +11,7 @@ from concordance.node.reading import RULES, Reader
 from concordance.node.search import _scoring
 from concordance.node.search.candidates import CandidateReader
 from concordance.node.search.familiar import FamiliarCandidates
+from concordance.node.search.fitting import is_worth_fitting
 from concordance.node.search.index import Index
 from concordance.node.search.layout import term_of
 from concordance.node.search.manifest import Manifest, read_manifest
@@ -24,6 +25,7 @@ from concordance.wire.catalogue import Condition
 
 # Part of the fingerprint. Change it with any change that could alter a score.
 _METHOD = "fitted-3"
+_FIT = "fit-4"  # the same, for a change that only a hospital with a fitted model can show
 
 
 class ProfileScorer:
@@ -36,9 +38,10 @@ class ProfileScorer:
     inline = True
 
     def __init__(self, snapshot: Path, manifest: Manifest, min_patients: int) -> None:
-        identity = f"{_METHOD} {RULES} {manifest.digest} {min_patients}"
-        self.fingerprint = hashlib.sha256(identity.encode()).hexdigest()[:32]
         self._index = index = Index(snapshot, manifest)
+        method = f"{_METHOD} {_FIT}" if is_worth_fitting(index) else _METHOD
+        identity = f"{method} {RULES} {manifest.digest} {min_patients}"
+        self.fingerprint = hashlib.sha256(identity.encode()).hexdigest()[:32]
         self._reader, self._rarities = Reader(term_of), Rarities(index, min_patients)
         self._read = CandidateReader(index, self._reader, min_patients).read
         self._profiler = Profiler(index, self._rarities, min_patients)
