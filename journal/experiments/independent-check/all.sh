@@ -28,10 +28,10 @@ episodes() {
 
 chaos() {
     local workload=$folder/$name-workload open=()
-    limited -m concordance synth "$workload" --plain --documents 600 --seed "$1" || return
+    limited -m concordance synth "$workload" --plain --documents 600 --hospitals "$1" || return
     [ "$name" = chaos-answering ] && open=(--catalogue "$workload/catalogue.jsonl")
     limited -m concordance chaos "$folder/$name" --workload "$workload" --rate "$RATE" \
-        --duration 90 "${open[@]}" --seed "$@"
+        --duration 120 "${open[@]}" --seed "${@:2}"
 }
 
 part() {
@@ -48,8 +48,8 @@ part lists episodes lists $((seed + 1)) &
 {
     mkdir "$folder/keeping"
     part keeping recorder keeping "$seed" 40 "$RATE" "$folder/keeping"
-    part chaos-slack chaos $((seed + 2)) --slack
-    part chaos-five chaos $((seed + 3)) --hubs 5
+    part chaos-slack chaos 40 $((seed + 2)) --slack
+    part chaos-five chaos 20 $((seed + 3)) --hubs 5
 } &
 {
     part edges recorder edges "$seed"
@@ -59,7 +59,7 @@ part lists episodes lists $((seed + 1)) &
     else
         echo "not run: upgrading, which needs OLD_PYTHON" | tee -a "$folder/summary.txt"
     fi
-    part chaos-answering chaos $((seed + 4)) --answering-hubs 2
+    part chaos-answering chaos 20 $((seed + 4)) --answering-hubs 2
     part sharing recorder sharing 10 built-in calm long new
 } &
 for folder_of_cases in ${CASES:-}; do
