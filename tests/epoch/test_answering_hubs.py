@@ -9,7 +9,8 @@ import pytest
 
 from concordance.hub.consensus.replication import Replication
 from concordance.hub.orders.pins import OrderPins
-from tests.epoch.test_orders import FaultsAndOrders, converged
+from concordance.wire.messages import Order, Orders, OrdersReport
+from tests.epoch.test_orders import FaultsAndOrders, converged, lose_every_disk
 from tests.epoch.test_simulation import LIARS, endure
 from tests.epoch.world import holds, simulate, story
 
@@ -60,7 +61,8 @@ async def endure_with_answering_hubs(world):
     for hub in world.answering:
         assert await hub.ask_as("leaked") is None
         assert await hub.ask_as("admin") == world.hubs[0].epoch
-        assert hub.orders.entries == world.hubs[0].orders.entries
+        given_up = dict.fromkeys(hub.orders.entries, Order(0, None))
+        assert hub.orders.entries == given_up | world.hubs[0].orders.entries
         assert holds(hub.orders, world.saved_orders)
 
 
@@ -76,19 +78,59 @@ def test_p3_p4_and_orders_hold_under_faults_of_every_hub(tmp_path, seed):
 
 
 @story(answering=1)
-async def test_an_order_that_only_it_still_holds_comes_back_to_the_replicas(world):
+async def test_it_keeps_an_unsaved_order_until_every_replica_is_known_to_lack_it(world):
     (a, b, c), [extra] = world.hubs, world.answering
     await a.calibrate()
     await world.agreed()
     world.cut(a, [b, c])
     a.access.ballots.act_at_once(a.orders.quarantining("node-0", "admin"))
     await world.until(lambda: extra.orders.quarantined)
-    await world.until(lambda: b.orders.quarantined and c.orders.quarantined)
+    await a.kill()
+    await extra.restart()
+    await asyncio.sleep(2)
+    assert extra.orders.quarantined and not b.orders.quarantined
     await a.restart(wipe=True)
     world.heal()
-    await world.agreed()
-    await b.lift("node-0")
     await world.until(lambda: not extra.orders.quarantined)
+    assert await extra.ask_as("admin") == 1
+
+
+@story(answering=1)
+async def test_replicas_take_no_order_and_no_mark_from_it(world):
+    (a, *_), [extra] = world.hubs, world.answering
+    await a.calibrate()
+    await world.agreed()
+    report = OrdersReport(0, 0, 1, 0, True, True, b"\xff", b"\xff")
+    for channel in extra.peers.channels.values():
+        channel.send(Orders({"member/mole": Order(1, "admin")}, report))
+    await asyncio.sleep(1)
+    assert [(hub.orders.entries, hub.orders.mark) for hub in world.hubs] == [({}, b"")] * 3
+
+
+@pytest.mark.parametrize("is_cut_off", [False, True])
+def test_after_a_restore_it_follows_the_new_orders_and_not_the_lost_ones(tmp_path, is_cut_off):
+    async def main(world):
+        (a, *_), [extra] = world.hubs, world.answering
+        await a.calibrate()
+        await world.agreed()
+        a.back_up(backup := tmp_path / "backup.zip")
+        for value in ("x", "y", "z"):
+            await a.give({"issuer/north": value, "issuer/south": value})
+        if is_cut_off:
+            world.cut(extra, world.hubs)
+        await lose_every_disk(world, backup)
+        assert await a.revoke("leaked")
+        assert await a.give({"issuer/north": None}, at_once=True)
+        assert await extra.ask_as("leaked") is None
+        await a.calibrate("next")
+        await a.access.after_calibration(accepts_loss=True)
+        world.heal()
+        await asyncio.sleep(2)
+        for hub in world.every_hub:
+            assert not any(hub.orders.of("issuer").values())
+            assert [bool(await hub.ask_as(each)) for each in ("leaked", "admin")] == [False, True]
+
+    simulate(main, tmp_path, answering=1)
 
 
 @story(answering=1)

@@ -241,6 +241,30 @@ async def test_no_order_is_given_with_a_made_up_ballot_or_for_a_caller_that_has_
     assert not a.orders.of("bar")
 
 
+@pytest.mark.parametrize("seed", range(5))
+def test_two_revocations_at_once_leave_an_admin_token(tmp_path, seed):
+    async def main(world):
+        a, b, c = await calibrated(world)
+        both = a.access.revoke_token("admin", Attempt()), b.access.revoke_token("leaked", Attempt())
+        assert any(await asyncio.gather(*both, return_exceptions=True))
+        await converged(world)
+        first, *others = c.tokens.listed()
+        for each in others:
+            assert await c.access.revoke_token(each.name, Attempt()) is None
+        assert c.tokens.listed() == [first]
+
+    simulate(main, tmp_path, seed)
+
+
+@story()
+async def test_revoking_again_with_no_majority_says_that_the_order_is_in_force(world):
+    a, *_ = await calibrated(world)
+    world.cut(a, world.hubs)
+    for _ in range(2):
+        with pytest.raises(NoMajority, match="in force on the hubs in reach"):
+            await a.access.revoke_token("leaked", Attempt())
+
+
 @story()
 async def test_a_token_that_was_revoked_behind_the_nodes_backs_gives_no_order(world):
     a, b, c = await calibrated(world)
@@ -266,21 +290,65 @@ async def test_unknown_tokens_share_a_round_and_only_a_majority_calls_them_false
     await c.admit("admin", "ask")
 
 
+async def lose_every_disk(world, backup, wait_s=5):
+    for hub in world.hubs:
+        await hub.kill()
+        shutil.rmtree(hub.folder)
+    restore(world.hubs[0].store, backup)
+    world.given.clear()
+    world.orders.clear()  # a majority of disks is lost, so the invariant no longer applies
+    for hub in world.hubs:
+        hub.start()
+    await asyncio.sleep(wait_s)
+
+
+@pytest.mark.parametrize("nodes_are_late", [False, True])
+def test_no_new_order_or_restart_hides_a_loss(tmp_path, nodes_are_late):
+    async def main(world):
+        a, *_ = await calibrated(world)
+        a.back_up(backup := tmp_path / "backup.zip")
+        await a.revoke("leaked")
+        for node in world.nodes if nodes_are_late else ():
+            world.cut(node)
+        await lose_every_disk(world, backup, wait_s=0.5)
+        asyncio.get_running_loop().call_later(1, world.heal)
+        for number in range(5):
+            await a.give({f"member/{number}": "admin"})
+        for hub in world.hubs:
+            await hub.restart()
+        for node in world.nodes:
+            node.restart()
+        await asyncio.sleep(5)
+        assert [await hub.ask_as("leaked") for hub in world.hubs] == [None] * 3
+        assert all("no replica holds" in hub.access.problem for hub in world.hubs)
+
+    simulate(main, tmp_path)
+
+
+@story()
+async def test_a_backup_of_lost_orders_undoes_none_that_was_given_after_the_loss(world):
+    a, *_ = await calibrated(world)
+    a.back_up(monday := a.folder.parent / "monday.zip")
+    for terms in ("x", "y", "z"):
+        await a.give({"issuer/north": terms})
+    a.back_up(tuesday := a.folder.parent / "tuesday.zip")
+    await lose_every_disk(world, monday)
+    world.clock_us += 5_000_000
+    assert await a.give({"issuer/north": None}, at_once=True)
+    await a.kill()
+    restore(a.store, tuesday)
+    a.start()
+    await converged(world)
+    assert a.orders.of("issuer") == {"north": None}
+
+
 @story()
 async def test_after_an_old_backup_hubs_answer_only_once_a_calibration_accepts_the_loss(world):
     a, *_ = await calibrated(world)
     await a.give({"member/north": "admin"})
     back_up(a.store, backup := a.folder.parent / "backup.zip")
     await a.revoke("leaked")
-    for hub in world.hubs:
-        await hub.kill()
-        shutil.rmtree(hub.folder)
-    restore(a.store, backup)
-    world.given.clear()
-    world.orders.clear()  # a majority of disks is lost, so the invariant no longer applies
-    for hub in world.hubs:
-        hub.start()
-    await asyncio.sleep(5)
+    await lose_every_disk(world, backup)
     assert [await hub.ask_as("leaked") for hub in world.hubs] == [None] * 3
     assert "standing orders that no replica holds" in a.access.problem
     await a.admit()

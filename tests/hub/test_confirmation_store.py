@@ -80,7 +80,10 @@ def run(folder, seed, story):
             link(hubs[at - 1], hubs[at])
         await story(*hubs)
 
-    with asyncio.Runner(loop_factory=lambda: SimulatedLoop(random.Random(seed))) as runner:
+    with (
+        mock.patch("concordance.hub.consensus.ballots.clock_us", lambda: 0),
+        asyncio.Runner(loop_factory=lambda: SimulatedLoop(random.Random(seed))) as runner,
+    ):
         runner.run(main())
 
 

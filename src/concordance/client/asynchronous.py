@@ -297,14 +297,20 @@ class AsyncClient:
         )
         request = Request("GET", f"/v1/audit?{urlencode(query)}", self._admin_token)
         outcomes = await self._every(request, api.AuditPage)
-        pages = successes(outcomes).values()
+        # The last copy of a summary is kept, so the hubs that know the most go last.
+        pages = sorted(
+            successes(outcomes).values(),
+            key=lambda page: (not page.stale_diagnoses, -len(page.unread_hubs)),
+        )
         next_ms = min((page.next_ms for page in pages if page.next_ms), default=None)
         once = {(each.time_ms, each.answer_id): each for page in pages for each in page.answers}
         answers = [once[key] for key in sorted(once) if key[0] < (next_ms or until_ms)]
         named = (each for page in pages for each in page.unread_hubs.items())
         unread = {url: cause for url, cause in named if url not in outcomes}  # not in the profile
         unread |= {url: str(each) for url, each in outcomes.items() if isinstance(each, Failure)}
-        return api.AuditPage(answers, next_ms, unread)
+        sure = {each.answer_id for p in pages if not p.stale_diagnoses for each in p.answers}
+        is_stale = any(each.answer_id not in sure for each in answers)
+        return api.AuditPage(answers, next_ms, unread, is_stale)
 
     async def audit_summary(self, answer_id: str) -> api.AuditSummary | None:
         """Who asked and what came back, which outlives the replies and the hub that answered."""

@@ -30,11 +30,16 @@ unknown only after the first way.
 
 An order that only takes trust away is put in force before any of this, and spreads over every link
 that is up. Without a majority it is not saved, and the operator is told so.
+
+If nodes show a mark that a majority of voters lack, disks were lost. A replica saves that as an
+order in a new era, whose mark stops every hub that lacks it. No hub answers until a calibration.
 """
 
 import asyncio
 import logging
 from collections.abc import Callable
+from contextlib import suppress
+from functools import partial
 
 from concordance.epoch import fence
 from concordance.hub.config import TokenEntry
@@ -91,7 +96,7 @@ class Access:
         self._peers = peers
         self._epochs = epochs
         self._changes = Changes()
-        self._lost = b""  # a mark that nodes showed, and that a majority of replicas lack
+        self._has_heard_members = False
         self._next_round: asyncio.Task[bool] | None = None  # for unknown tokens, and not yet begun
 
     @property
@@ -107,7 +112,7 @@ class Access:
     @property
     def problem(self) -> str | None:
         """What is amiss with this replica's orders, in plain words."""
-        if self._lost > self._orders.mark:
+        if self._orders.has_loss:
             return _LOST
         if self._exchange.disk_error:
             return str(self._exchange.disk_error)
@@ -181,6 +186,24 @@ class Access:
         attempt.require_caller(outcome)
         return await self._save(self.ballots.cast(values, ballot), outcome)
 
+    async def revoke_token(self, name: str, attempt: Attempt) -> str | None:
+        """As `restrict`. With a majority, two revocations at once can't end every admin token."""
+        tokens = self._tokens
+        if not tokens.has_known(name):  # it may be newer than this hub's orders
+            await self.read_majority()
+        values = tokens.revoking(name)
+        # Each says that it is leaving and then looks, so at least one of the two sees the other.
+        if (leaving := tokens.leaving(name)) and self._exchange.reaches_majority:
+            with suppress(HubRefusal, TimeoutError):  # a stolen token must end all the same
+                async with asyncio.timeout(_SHORT_WAIT_S):
+                    await self.note(leaving, attempt)
+                    await self.read_majority()
+            if tokens.are_all_admins_leaving():
+                await self.note(dict.fromkeys(leaving), Attempt())
+                detail = "every other admin token that never expires is being revoked too"
+                raise HubRefusal("conflict", f"{detail}; issue another first")
+        return await self.restrict(values, attempt)
+
     async def note(self, values: Values, attempt: Attempt) -> None:
         """Saves a request's place in order, or refuses it. No hub acts on these values."""
         await self.read_majority()
@@ -194,15 +217,21 @@ class Access:
         if not await self._wait(lambda: self._exchange.is_answered(number)):
             raise NoMajority(self._peers, outcome)
 
+    async def silent_among(self, hubs: list[str], wait_s: float) -> list[str]:
+        """Waits for these hubs to echo a new round. Returns those that did not."""
+        silent = partial(self._exchange.unheard, hubs, self._exchange.start_round())
+        await self._changes.until(lambda: not silent(), wait_s)
+        return silent()
+
     async def after_calibration(self, *, accepts_loss: bool) -> list[str]:
         """Have any new members pin the orders. Returns notes for the calibration's report."""
-        notes, revision = [], len(self._orders.log)
-        if self._lost > self._orders.mark:
+        notes = []
+        if self._orders.has_loss:
             notes.append(_LOSS_ACCEPTED if accepts_loss else _LOST)
             if accepts_loss:
-                revision = self._exchange.outrank(self._lost)
+                self._orders.accept_loss()
         try:
-            if await self._save(revision, _MEMBERS_LACK_ORDERS):
+            if await self._save(len(self._orders.log), _MEMBERS_LACK_ORDERS):
                 notes.append(_MEMBERS_LACK_ORDERS)
         except HubRefusal as refusal:
             notes.append(str(refusal))
@@ -210,7 +239,7 @@ class Access:
 
     def _is_current(self) -> bool:
         """Whether this hub has confirmed its orders, and has seen no sign of newer ones since."""
-        return self._pins.may_ask and self._pins.shown <= max(self._orders.mark, self._lost)
+        return self._pins.may_ask and self._pins.shown <= self._orders.mark
 
     async def _stay_current(self) -> None:
         while True:
@@ -235,7 +264,7 @@ class Access:
         )
         if shown > self._orders.mark:
             log.error(_LOST)
-            self._lost = shown
+            self._orders.note_loss(shown)
 
     async def _confirm(self) -> bool:
         number = self._exchange.start_round()
@@ -259,9 +288,18 @@ class Access:
         return await self._changes.until(lambda: self._exchange.is_answered(number), _CATCH_UP_S)
 
     async def _reserve(self, outcome: str) -> int:
+        await self._look_for_loss(outcome)
         ballot, revision = self.ballots.reserve()
         await self._wait_for_majority(revision, outcome)
         return ballot
+
+    async def _look_for_loss(self, outcome: str) -> None:
+        """After a restore, a new order could outweigh a lost mark that nodes have yet to show."""
+        if not self._has_heard_members:
+            heard = partial(self._is_pinned, 0)
+            self._has_heard_members = await self._changes.until(heard, _SHORT_WAIT_S)
+        if not await self._wait(self._is_current):
+            raise NoMajority(self._peers, outcome)
 
     async def _wait_for_majority(self, revision: int, outcome: str = UNCHANGED) -> None:
         await self._wait_for_disk(revision, f"{outcome}, but this hub cannot write to its disk")

@@ -527,6 +527,7 @@ class AuditPage(Struct):
     answers: list[AuditSummary]
     next_ms: int | None  # the `since_ms` of the next page, even if this one is empty
     unread_hubs: dict[str, str] = {}  # by URL: why answers that only it holds are left out
+    stale_diagnoses: bool = False  # with no majority, a diagnosis may be outdated, erased or absent
 
 
 class Dropped(Struct):

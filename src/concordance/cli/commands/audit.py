@@ -11,7 +11,7 @@ from concordance.cli.terminal import say, warn
 
 if TYPE_CHECKING:
     from concordance.client.blocking import Client
-    from concordance.wire.api import AuditSummary
+    from concordance.wire.api import AuditPage, AuditSummary
 
 _CONDITIONS_SHOWN = 10
 _WHEN = "such as 2027-01-31 or 2027-01-31T14:30; in UTC, unless it has an offset"
@@ -34,40 +34,47 @@ def audit(
     import msgspec
 
     from concordance.client.blocking import Client
-    from concordance.wire.api import LAST_MS
+    from concordance.wire.api import LAST_MS, AuditPage
 
     since_ms = moment_ms(since, "--since", day_ends=False) if since else 0
     until_ms = moment_ms(until, "--until", day_ends=True) if until else LAST_MS
     if since_ms >= until_ms:
         raise typer.BadParameter("it must be after --since", param_hint="--until")
-    unread: dict[str, str] = {}
+    doubts = AuditPage([], None)
     with Client.from_profile(profile) as client:
-        summaries = _summaries(client, caller, since_ms, until_ms, unread)
+        summaries = _summaries(client, caller, since_ms, until_ms, doubts)
         if as_json:
             # One object, printed as it arrives, since a busy day's would not fit in memory.
             first = next(summaries, None)
             typer.echo(b'{"answers":[' + (msgspec.json.encode(first) if first else b""), nl=False)
             for summary in summaries:
                 typer.echo(b"," + msgspec.json.encode(summary), nl=False)
-            typer.echo(b'],"unread_hubs":' + msgspec.json.encode(unread) + b"}")
+            rest = {"unread_hubs": doubts.unread_hubs, "stale_diagnoses": doubts.stale_diagnoses}
+            typer.echo(b"]," + msgspec.json.encode(rest).removeprefix(b"{"))
         else:
             count = 0
             for summary in summaries:
                 say(_line(summary))
                 count += 1
             say(f"{count:,} answer{'' if count == 1 else 's'}")
-    for url, cause in unread.items():
+    for url, cause in doubts.unread_hubs.items():
         warn(f"warning: any answers that only {url} holds are left out: {cause}")
+    if doubts.stale_diagnoses:
+        warn(
+            "warning: some answers come only from a hub that reaches no majority, so their "
+            "diagnoses may be outdated, erased or left out"
+        )
 
 
 def _summaries(
-    client: "Client", caller: str | None, since_ms: int, until_ms: int, unread: dict[str, str]
+    client: "Client", caller: str | None, since_ms: int, until_ms: int, doubts: "AuditPage"
 ) -> "Iterator[AuditSummary]":
     next_ms: int | None = since_ms
     while next_ms is not None:
         page = client.audit(caller=caller, since_ms=next_ms, until_ms=until_ms)
         yield from page.answers
-        unread |= page.unread_hubs
+        doubts.unread_hubs |= page.unread_hubs
+        doubts.stale_diagnoses |= page.stale_diagnoses
         next_ms = page.next_ms
 
 

@@ -177,6 +177,12 @@ class ConfirmationStore:
         number = self._exchange.start_round()
         await self._wait(lambda: self._exchange.is_answered(number), UNCHANGED)
 
+    async def try_to_catch_up(self) -> bool:
+        """As `read_majority`, but it says at once or soon whether that worked."""
+        number = self._exchange.start_round()
+        wait_s = _SHORT_WAIT_S if self._peers.reach_majority else 0
+        return await self._entries.changes.until(lambda: self._exchange.is_answered(number), wait_s)
+
     def is_erased(self, answer_id: str) -> bool:
         """Whether the answer can no longer be confirmed."""
         return self._entries.of("confirmed").get(answer_id, "") is None

@@ -7,10 +7,14 @@ this one, even if this one failed, and is left on one disk or is still on its wa
 A caller may reserve the ballot itself, and send it with every copy of a request. A copy that a hub
 reads late then keeps its place, and does not pass for a new write.
 
+If a majority of disks is lost, so are the ballots, and a later backup may bring their writes back.
+For that case alone, a ballot is also above the Unix time in microseconds.
+
 A ballot is the first of a block of versions. Each replica writes with its own even one, so two
 never give one version to one key. The odd one above it is for an order that can't wait.
 """
 
+import time
 from collections.abc import Callable
 from typing import NamedTuple
 
@@ -21,6 +25,7 @@ from concordance.wire.api import UNCHANGED
 from concordance.wire.messages import Order
 
 _RESERVED = key_of("ballot", "reserved")
+_LATEST_US = 1 << 52  # so that no wrong clock makes a ballot too large for JavaScript
 
 
 class Attempt(NamedTuple):
@@ -35,6 +40,11 @@ class Attempt(NamedTuple):
             raise HubRefusal("not_saved", f"the caller has gone; {outcome}")
 
 
+def clock_us() -> int:
+    """The least that a ballot may be now."""
+    return min(time.time_ns() // 1000, _LATEST_US)
+
+
 class Ballots:
     """Gives versions to one replica's writes. Methods that write return the map's new revision."""
 
@@ -47,7 +57,7 @@ class Ballots:
 
     def reserve(self) -> tuple[int, int]:
         """Call after reading a majority. Returns a ballot, and the revision to save before use."""
-        turn = (self._orders.highest_version + 1) // self._turn + 1
+        turn = max(self._orders.highest_version + 1, clock_us()) // self._turn + 1
         ballot = turn * self._turn + self._seat * self._block
         self._orders.merge({_RESERVED: Order(ballot, None)})
         return ballot, len(self._orders.log)

@@ -13,27 +13,30 @@ From the reports a replica learns three things, on which hub/access.py builds:
 A report counts only while its link lasts. A replica that restarts must hear from this one on a new
 link before it votes again, so a report from a disk that is now lost is never counted after that.
 
-An answering-only hub passes orders on like any other, but its reports are never counted. No replica
-waits for it when recovering, so it can't tell what is saved, and takes marks only from others.
+An answering-only hub only copies the orders. Replicas take none from it, and count no report.
+No replica waits for it when recovering, so it can't tell what is saved, and makes no mark.
 """
 
 import asyncio
 import logging
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 
 from concordance.epoch.store import DiskError
 from concordance.hub.consensus.peers import Peers
-from concordance.hub.orders.standing import StandingOrders
+from concordance.hub.orders.standing import StandingOrders, key_of
 from concordance.wire.channel import Channel
-from concordance.wire.messages import Confirmations, Order, Orders, OrdersReport
+from concordance.wire.messages import HIGHEST_VERSION, Confirmations, Order, Orders, OrdersReport
 
 log = logging.getLogger(__name__)
 
 PAGE_ORDERS = 1_000  # about 200 KB
 _PAGE_CHARACTERS = 256 << 10  # and one value more, which still fits a frame
 _RETRY_S = 0.5
+_NO_ORDER = Order(0, None)
+_SAMPLED = key_of("sampled", "")
+_CONFIRMED = key_of("confirmed", "")
 
 
 @dataclass
@@ -50,6 +53,8 @@ class _ReplicaLink:
     stored: int = 0  # a place in the other's log, before which everything is on this disk
     # Later such places, each with the revision that this disk must reach first.
     unstored: deque[tuple[int, int]] = field(default_factory=deque)
+    # At an answering-only hub: the other's order for each key that it has not matched on this link.
+    lacks: dict[str, Order] | None = None
 
 
 class OrderExchange:
@@ -71,6 +76,10 @@ class OrderExchange:
         """Whether enough replicas are linked, and vote or soon will."""
         voters = len(self.voters()) + self.is_recovered
         return not self._peers.away() or voters >= self._peers.majority
+
+    @property
+    def _only_copies(self) -> bool:
+        return self._kind is Orders and not self._peers.is_replica
 
     def voters(self) -> list[str]:
         """The other replicas that are linked, and vote."""
@@ -95,6 +104,11 @@ class OrderExchange:
         others = sum(link.answered >= number for link in links if link)
         return others + self.is_recovered >= self._peers.majority
 
+    def unheard(self, hubs: list[str], number: int) -> list[str]:
+        """Those of these hubs that have sent nothing since they saw that round."""
+        heard = {name: link.theirs.heard for name, link in self._links.items() if link.theirs}
+        return [name for name in hubs if heard.get(name, 0) < number]
+
     def is_mark_saved(self, mark: bytes) -> bool:
         """Whether a majority of voters has this mark, or a higher one, on disk."""
         ours = self._orders.on_disk.mark >= mark
@@ -104,11 +118,6 @@ class OrderExchange:
         """Whether every linked replica that has reported holds at least this mark."""
         reports = self._reports()
         return all(reports[name].mark >= mark for name in self._peers.linked() if name in reports)
-
-    def outrank(self, mark: bytes) -> int:
-        """Start a new era. Returns the revision that includes it."""
-        self._orders.merge(self._orders.outranking(mark))
-        return len(self._orders.log)
 
     async def run(self) -> None:
         """Sends, receives and stores orders as they change, until cancelled."""
@@ -137,21 +146,53 @@ class OrderExchange:
 
     def _take(self, link: _ReplicaLink, message: Orders) -> None:
         orders, report = self._orders, message.report
-        orders.merge(message.entries)
+        is_replica = link.channel.peer.name in self._peers.names
+        orders.merge(message.entries if is_replica else self._from_answering_hub(message.entries))
         if is_same := report.summary == orders.summary:
             link.sent = len(orders.log)
-        if is_same or report.complete:
+        if is_replica and (is_same or report.complete):
             orders.raise_mark(report.mark)
             link.had_all = len(orders.log) if link.had_all is None else link.had_all
             link.answered = max(link.answered, report.heard if report.voting else 0)
         if report.sent > (link.theirs.sent if link.theirs else 0):
             link.unstored.append((report.sent, len(orders.log)))
         link.theirs = report
+        if self._only_copies:
+            self._follow_replica(link, message.entries)
+
+    def _from_answering_hub(self, entries: Mapping[str, Order]) -> Mapping[str, Order]:
+        return {}
+
+    def _follow_replica(self, link: _ReplicaLink, entries: Mapping[str, Order]) -> None:
+        """An answering-only hub gives up what every replica lacks, or no order could end it.
+
+        Those are orders that were lost with their disks. It can't remove a key, so it withdraws it.
+        """
+        orders = self._orders
+        if link.lacks is None:
+            link.lacks = dict.fromkeys(orders.entries, _NO_ORDER)
+        for key in entries.keys() & link.lacks.keys():
+            link.lacks[key] = entries[key]
+            if entries[key] == orders.entries[key]:
+                del link.lacks[key]
+        reports = self._reports().values()
+        if sum(each.complete and each.voting for each in reports) < len(self._peers.names):
+            return
+        lacks = [self._links[name].lacks or {} for name in self._peers.names]
+        theirs = {
+            key: max((each[key] for each in lacks), key=lambda order: order.version)
+            for key in set(link.lacks).intersection(*lacks)
+        }
+        if lost := {key: order for key, order in theirs.items() if order != orders.entries[key]}:
+            log.warning("gave up %d standing orders that no replica holds", len(lost))
+            orders.merge(lost, overrule=True)
+            orders.mark = min(orders.mark, max(each.mark for each in reports))
 
     def _send(self, link: _ReplicaLink) -> None:
         """Send the next page once the last was taken, and a report whenever it changes."""
         theirs, on_disk = link.theirs, self._orders.on_disk
-        page = self._next_page(link) if theirs and theirs.pages_heard == link.pages else {}
+        is_ready = theirs and theirs.pages_heard == link.pages and not self._only_copies
+        page = self._next_page(link) if is_ready else {}
         while link.unstored and link.unstored[0][1] <= on_disk.revision:
             link.stored, _ = link.unstored.popleft()
         report = OrdersReport(
@@ -161,8 +202,8 @@ class OrderExchange:
             pages_heard=theirs.pages if theirs else 0,
             complete=link.sent == len(self._orders.log),
             voting=self.is_recovered,
-            summary=on_disk.summary,
-            mark=on_disk.mark,
+            summary=b"" if self._only_copies else on_disk.summary,  # so that it is sent everything
+            mark=b"" if self._only_copies else on_disk.mark,
             sent=link.sent,
             stored=link.stored,
         )
@@ -254,3 +295,12 @@ class ConfirmationExchange(OrderExchange):
 
     def _has_recovered(self) -> bool:
         return not self.unmatched()
+
+    def _from_answering_hub(self, entries: Mapping[str, Order]) -> Mapping[str, Order]:
+        """Its draws, and erasures, which must outlast the loss of every replica's disk."""
+        return {
+            key: entry
+            for key, entry in entries.items()
+            if (key.startswith(_SAMPLED) and entry.version == 0)
+            or (key.startswith(_CONFIRMED) and entry == Order(HIGHEST_VERSION, None))
+        }

@@ -3,15 +3,19 @@
 import asyncio
 import hmac
 import logging
+import time
 
 from concordance.hub.answering.audit import Audit
 from concordance.hub.answering.confirmations import Confirmation
 from concordance.hub.config import TokenEntry
+from concordance.hub.consensus.summary_blocks import DAY_S
 from concordance.hub.http.actions import attempt_of
 from concordance.hub.http.bodies import ReceivedRequest, Response, as_json, read_body
+from concordance.hub.http.places import Places
 from concordance.hub.http.services import Services
 from concordance.hub.refusal import HubRefusal, refuse_identifiers
 from concordance.wire.api import (
+    UNCHANGED,
     AuditSummary,
     Ballot,
     Candidate,
@@ -26,7 +30,9 @@ from concordance.wire.catalogue import Catalogue, fold
 log = logging.getLogger(__name__)
 
 _REPEAT_WITHIN_MS = 600_000
-_PAUSES_S = (0, 0.03, 0.04, 0.05, 0.1, 0.3, 0.5, 1)  # a summary may come by way of another replica
+_FIRST_PAUSES_S = (0, 0.03, 0.04, 0.05, 0.1)
+_ECHO_S = 0.5
+_LATER_PAUSES_S = (0.3, 0.5, 1)  # a summary may come by way of another replica
 
 
 class Confirming:
@@ -35,16 +41,27 @@ class Confirming:
     def __init__(self, hub: Services) -> None:
         self._hub = hub
         self._store = hub.confirmations
+        self._places = Places()
         self._searching = asyncio.Lock()  # so that threads are left for the disk's writes
 
     async def ballot(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """POST /v1/confirmation-ballots: reserves the place of a confirmation that will follow."""
         self._hub.required_audit()
-        await self._store.read_majority()
-        return as_json(Ballot(await self._store.reserve()))
+        async with self._places.of(caller.name):
+            await self._store.read_majority()
+            return as_json(Ballot(await self._store.reserve()))
 
     async def confirm(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """POST /v1/confirmations. A second one for the same answer corrects the first."""
+        async with self._places.of(caller.name):
+            return await self._confirm(request, caller)
+
+    async def erase(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
+        """DELETE /v1/confirmations/ID. It works after the answer's summary has expired too."""
+        async with self._places.of(caller.name):
+            return await self._erase(request, caller)
+
+    async def _confirm(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         given, audit = await read_body(request, ConfirmationRequest), self._hub.required_audit()
         refuse_identifiers("the question or its diagnosis", given.question, [given.answer])
         await self._catch_up(caller)
@@ -63,8 +80,7 @@ class Confirming:
         log.info("%s: answer %s is confirmed", caller.name, summary.answer_id)
         return as_json(Confirmed(summary.answer_id, diagnosis, covered, is_sampled))
 
-    async def erase(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
-        """DELETE /v1/confirmations/ID. It works after the answer's summary has expired too."""
+    async def _erase(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         answer_id, audit = request.path_params["id"], self._hub.required_audit()
         await self._catch_up(caller)
         if not self._store.is_erased(answer_id):
@@ -93,18 +109,43 @@ class Confirming:
 
     async def _summary(self, audit: Audit, answer_id: str) -> AuditSummary:
         """It waits a moment for one that is on its way from the hub that answered."""
-        time_ms = time_of_answer(answer_id)
-        for pause_s in _PAUSES_S if time_ms else ():
-            await asyncio.sleep(pause_s)
-            for each in (await audit.search(time_ms, time_ms + 1)).answers:
-                if each.answer_id == answer_id:
-                    return each
-        if lag := audit.exchange.lag:
-            raise HubRefusal("not_saved", f"this hub may lack the answer's record ({lag})")
+        if time_ms := time_of_answer(answer_id):
+            if summary := await _find(audit, answer_id, _FIRST_PAUSES_S):
+                return summary
+            # A hub that is heard now has had time to send its summaries by the last search.
+            silent = await self._hub.access.silent_among(self._holders(answer_id), _ECHO_S)
+            if summary := await _find(audit, answer_id, _LATER_PAUSES_S):
+                return summary
+            doubt = f"{', '.join(silent)} is out of reach" if silent else audit.exchange.lag
+            if doubt and not self._has_expired(time_ms):
+                detail = f"this hub may lack the answer's record ({doubt}); {UNCHANGED}"
+                raise HubRefusal("not_saved", detail)
         detail = "no such answer is on record: the id is wrong, or older than `audit.keep_days`"
-        if away := self._hub.peers.away():
-            detail += f", or known only to {', '.join(away)}, which is out of reach"
         raise HubRefusal("not_found", detail)
+
+    def _holders(self, answer_id: str) -> list[str]:
+        """The other hubs that may be alone in holding the answer's summary."""
+        peers, origin = self._hub.peers, answer_id.rsplit("-", 2)[0]
+        if origin == peers.own_name and self._hub.access.voting:
+            return []
+        if origin in self._hub.access.voters():
+            return [origin]
+        # It may have lost its disk, after only one replica had copied the summary.
+        return [*peers.names, *([origin] if origin in peers.answering else [])]
+
+    def _has_expired(self, time_ms: int) -> bool:
+        kept = self._hub.config.audit
+        return kept is not None and time_ms < (time.time() - (kept.keep_days + 1) * DAY_S) * 1000
+
+
+async def _find(audit: Audit, answer_id: str, pauses_s: tuple[float, ...]) -> AuditSummary | None:
+    time_ms = time_of_answer(answer_id)
+    for pause_s in pauses_s:
+        await asyncio.sleep(pause_s)
+        for each in (await audit.search(time_ms, time_ms + 1)).answers:
+            if each.answer_id == answer_id:
+                return each
+    return None
 
 
 def _require_asker(caller: TokenEntry, asker: str) -> None:

@@ -132,6 +132,7 @@ class Operating:
         urls = [hub.addresses.hubs[name].url for name in ahead]
         page = await audit.search(query.since_ms, query.until_ms, query.caller)
         page.unread_hubs = dict.fromkeys(urls, f"{hub.config.name} is behind it")
+        page.stale_diagnoses = not await hub.confirmations.try_to_catch_up()
         for each in page.answers:
             each.sampled = hub.confirmations.sample.has(each.answer_id)
             if confirmation := hub.confirmations.sample.confirmation(each.answer_id):
@@ -240,10 +241,8 @@ class Operating:
 
     async def revoke_token(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """DELETE /v1/tokens/NAME. It acts at once, even with no majority."""
-        name, tokens = name_in(request), self._hub.tokens
-        if not tokens.has_known(name):  # it may be newer than this hub's orders
-            await self._access.read_majority()
-        remark = await self._access.restrict(tokens.revoking(name), attempt_of(request))
+        name = name_in(request)
+        remark = await self._access.revoke_token(name, attempt_of(request))
         return done(caller, f"the token {name} is revoked", remark)
 
     async def _epoch(self, request: ReceivedRequest) -> tuple[EpochRecord, Calibration]:

@@ -27,8 +27,8 @@ class OrderPins:
 
     @property
     def is_behind(self) -> bool:
-        """Whether a node has shown orders that this replica may lack."""
-        return self.shown > self._orders.mark
+        """Whether a node has shown orders that this replica may lack, or that are lost."""
+        return self.shown > self._orders.mark or self._orders.has_loss
 
     @property
     def announcement(self) -> tuple[bool, bytes, int]:

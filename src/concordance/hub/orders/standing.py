@@ -28,11 +28,12 @@ CONFIRMATIONS_FOLDER = "confirmations"  # holds a second map: see hub/answering/
 
 Kind = (
     Literal["quarantine", "hold", "member", "revocation", "token", "expiring-token", "switch"]
-    | Literal["issuer", "bar", "sampled", "confirmed", "ballot", "muting"]
+    | Literal["issuer", "bar", "sampled", "confirmed", "ballot", "muting", "leaving"]
 )
 Values = Mapping[str, str | None]  # by key. None withdraws the order.
 
 _ERA = "switch/era"
+_UNACCEPTED = "orders were lost, and no calibration has accepted that"
 _ERA_BYTES = 8
 _WEIGHT_BYTES = 16
 _CHECKSUM_BYTES = 16
@@ -136,16 +137,28 @@ class StandingOrders:
         holds = [key_of("hold", each) for each in self.of("hold") if each.startswith(f"{name}/")]
         return dict.fromkeys([key_of("quarantine", name), *holds])
 
-    def outranking(self, mark: bytes) -> dict[str, Order]:
-        """The order that starts a new era, in which every summary is higher than `mark`."""
-        return {_ERA: Order(int.from_bytes(mark[:_ERA_BYTES]) + 1, "orders were lost")}
+    @property
+    def has_loss(self) -> bool:
+        """Whether orders were lost, and the operator has yet to accept that."""
+        return _ERA in self.entries and self.entries[_ERA].value == _UNACCEPTED
 
-    def merge(self, entries: Mapping[str, Order]) -> None:
-        """Takes each order that beats the one held under its key, and notifies `changes`."""
+    def note_loss(self, mark: bytes) -> None:
+        """Starts a new era, in which every summary is higher than the lost one that `mark` is."""
+        self.merge({_ERA: Order(int.from_bytes(mark[:_ERA_BYTES]) + 1, _UNACCEPTED)})
+
+    def accept_loss(self) -> None:
+        """Ends `has_loss`, at every hub."""
+        self.merge({_ERA: Order(self.entries[_ERA].version + 1, "orders were lost")})
+
+    def merge(self, entries: Mapping[str, Order], *, overrule: bool = False) -> None:
+        """Takes each order that beats the one held under its key, and notifies `changes`.
+
+        With `overrule` it takes them all, which only a hub that never votes may do.
+        """
         kinds = set()
         for key, entry in entries.items():
             if (known := self.entries.get(key)) is not None:
-                if _precedence(entry) <= _precedence(known):
+                if _precedence(entry) <= _precedence(known) and not overrule:
                     continue
                 self._weight -= known.version + 1
                 self._checksum ^= _checksum(key, known)

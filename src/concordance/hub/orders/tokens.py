@@ -107,7 +107,7 @@ class Tokens:
     def revoking(self, name: str) -> Values:
         """The orders that revoke a token. Revoking it again is no error."""
         named = self._named(name)
-        if not (values := self._withdrawing(name)):
+        if not self._withdrawing(name):
             raise HubRefusal("not_found", "no token has that name")
         if any(map(_is_lasting_admin, named)) and not any(
             _is_lasting_admin(token) and token.entry.name != name
@@ -115,7 +115,19 @@ class Tokens:
         ):
             detail = "this is the last admin token that never expires; issue another first"
             raise HubRefusal("conflict", detail)
-        return values
+        # Both kinds, since a write that this replica lacks may have issued the other.
+        return dict.fromkeys([_LASTING + name, _EXPIRING + name])
+
+    def leaving(self, name: str) -> Values:
+        """Word that a lasting admin token is about to be revoked. Other tokens need none."""
+        admins = filter(_is_lasting_admin, self._named(name))
+        return {key_of("leaving", token.entry.sha256): name for token in admins}
+
+    def are_all_admins_leaving(self) -> bool:
+        """Whether the revocations that are under way would leave no lasting admin token."""
+        self._follow_orders()
+        admins = filter(_is_lasting_admin, self._by_hash.values())
+        return all(self._orders.of("leaving").get(token.entry.sha256) for token in admins)
 
     def _valid(self, sha256: str) -> _Token:
         self._follow_orders()
