@@ -87,6 +87,24 @@ def test_an_edition_that_splits_a_condition_or_widens_a_stratum_needs_new_cases(
     assert len(after(stored, catalogue=[*rare[:1], *OLD[1:], POX]).extra) == 1
     with pytest.raises(HubRefusal, match="give them again with --extra"):
         after(stored, catalogue=rare)
+    assert len(after(stored, catalogue=rare, extra_questions=labelled("gout", "ague")).extra) == 1
+
+
+def test_extra_cases_join_the_stored_ones_and_none_goes_without_a_word():
+    def extra(name, count):
+        return [LabelledQuestion(f"{name} {n} has a sore toe", "gout") for n in range(count)]
+
+    rare = [replace(OLD[0], stratum="rare"), *OLD[1:]]
+    stored = after(
+        None, questions=labelled("flu"), catalogue=rare, extra_questions=extra("man", 30)
+    )
+    for _ in range(2):
+        stored = after(stored, extra_questions=extra("boy", 2))
+        assert len(stored.extra) == 32
+    anew = {"questions": labelled("flu"), "extra_questions": extra("girl", 1)}
+    for request in anew, {"catalogue": OLD}, {"extra_questions": []}:
+        plan = questions_for(CalibrationRequest(**request), stored, 0.05)
+        assert "32 stored extra cases were dropped" in plan.notes[0]
 
 
 def test_cases_on_the_default_list_follow_it_whether_stored_or_exported():

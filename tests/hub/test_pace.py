@@ -5,7 +5,7 @@ import math
 
 import pytest
 
-from concordance.hub.calibration.pace import Pace, usual_highest_per_s
+from concordance.hub.calibration.pace import Pace, usual_floor_per_s, usual_highest_per_s
 from concordance.node.config import ScorerConfig
 from tests.clusters import calibrate as calibrate_cluster
 from tests.faults.scorers import FACTORY, script
@@ -37,9 +37,10 @@ class Batched(Queueing):
         return wait_s and math.ceil((sent_s + wait_s) / 0.02) * 0.02 - sent_s
 
 
-def calibrate(nodes, questions=2500, highest_per_s=FASTEST_PER_S):
+def calibrate(nodes, questions=2500, highest_per_s=FASTEST_PER_S, pace=None):
     """Each node's share of timely replies, and the time taken."""
-    pace, now_s, closings, timely = Pace(len(nodes), 400, highest_per_s), 0.0, [], [0] * len(nodes)
+    pace = pace or Pace(len(nodes), 400, highest_per_s)
+    now_s, closings, timely = 0.0, [], [0] * len(nodes)
     for _ in range(questions):
         while closings and closings[0][0] <= now_s:
             pace.observe(*heapq.heappop(closings)[1:])
@@ -93,6 +94,29 @@ def test_a_stall_of_a_second_costs_a_node_few_of_its_replies(questions):
 
 def test_a_liar_that_feigns_a_queue_cannot_go_below_the_lowest_rate():
     assert calibrate([lambda sent_s: 0.39 if sent_s else 0.001])[1] < 2500 / 25 + 1
+
+
+def impatient(nodes, questions):
+    """The seats that were left behind, the others' least share, and the time taken."""
+    pace = Pace(len(nodes), 400, usual_highest_per_s(questions), usual_floor_per_s(questions), 8)
+    shares, took_s = calibrate(nodes, questions, pace=pace)
+    kept = [each for seat, each in enumerate(shares) if seat not in pace.left_behind]
+    return sorted(pace.left_behind), min(kept), took_s
+
+
+@pytest.mark.parametrize("liars", [1, 8])
+@pytest.mark.parametrize("per_s", [40, 100, 270, 300])
+def test_liars_that_feign_a_queue_cannot_stretch_a_calibration_to_minutes(liars, per_s):
+    slow = [Queueing(per_s) for _ in range(liars)]
+    left, share, took_s = impatient(slow + [Queueing(5000) for _ in range(9)], 10_000)
+    assert set(left) <= set(range(liars)) and share > 0.97
+    assert took_s < 65
+
+
+def test_nobody_is_left_behind_if_all_are_slow_or_the_budget_has_no_room():
+    left, share, _ = impatient([Queueing(60 + n) for n in range(20)], 5_000)
+    assert left == [] and share > 0.97
+    assert impatient([Queueing(60), Queueing(5000), *[lambda _: None] * 8], 5_000)[0] == []
 
 
 @pytest.mark.long

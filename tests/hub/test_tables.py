@@ -78,6 +78,28 @@ def test_p5_a_restart_builds_nothing_and_has_the_rule_of_a_fresh_build(tmp_path,
     assert first == asyncio.run(start()) == outcomes(EpochRule(RECORD, CALIBRATION))
 
 
+def test_a_child_that_dies_between_two_calls_costs_one_try_and_is_reported(tmp_path, monkeypatch):
+    hold = Worker.hold
+
+    async def hold_and_die(worker, *arguments):
+        await hold(worker, *arguments)
+        worker._child.process.kill()
+        worker._child.process.wait()
+
+    async def scenario():
+        async with running(tmp_path) as tables:
+            monkeypatch.setattr(Worker, "hold", hold_and_die)
+            with pytest.raises(EOFError):
+                await tables.prepare(RECORD, CALIBRATION)
+            assert "child process has ended" in tables.problem
+            monkeypatch.undo()
+            await tables.compute(os.getpid)
+            assert (await tables.prepare(RECORD, CALIBRATION)).rule.exact
+            assert tables.problem is None
+
+    asyncio.run(scenario())
+
+
 def test_p5_each_cause_of_a_muting_has_its_own_floors_and_only_epochs_in_use_have_files(tmp_path):
     down, ordered = muting("down"), muting("operator")
 

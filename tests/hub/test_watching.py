@@ -56,6 +56,22 @@ def test_spot_checks_may_rely_on_the_default_list(make_cluster, tmp_path):
     eventually(lambda: "spot_checks_unusable" not in alerts(cluster))
 
 
+def test_spot_checks_that_are_all_refused_raise_their_alert(make_cluster, small_workload):
+    cluster = make_cluster(start=False, hubs=1)
+    checks = SpotCheckConfig(small_workload / "heldout.jsonl", interval_s=0.01)
+    cluster.configure("hub-0", spot_checks=checks)
+    cluster.up()
+    cases = labelled(cluster, "calibration")[:200]
+    short = [msgspec.structs.replace(each, candidates=[each.answer, "other"]) for each in cases]
+    with Client.from_profile(cluster.profile) as client:
+        client.calibrate(CalibrationRequest(questions=short, force=True))
+    eventually(lambda: "spot_checks_unusable" in alerts(cluster))
+    calibrate(cluster, 200)
+    eventually(lambda: "spot_checks_unusable" not in alerts(cluster))
+    cluster.kill(*cluster.nodes[:3])
+    eventually(lambda: "spot_checks_unusable" in alerts(cluster))
+
+
 def test_spot_checks_keep_patients_who_read_alike_and_skip_identifiers(tmp_path):
     def cases(name):
         own = [f"{name} {number} has had a cough since Monday" for number in range(5)]

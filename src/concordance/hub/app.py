@@ -130,6 +130,7 @@ class Hub:
             confirmations.run,
             drift.run,
             muting.run,
+            self.services.calibrator.latecomers.run,
             partial(follow_addresses, orders, addresses, peers.admit),
             partial(_follow_certificates, credentials, https_certificate),
             partial(keep_note, config.data_dir, orders, partial(_lag, self.services)),

@@ -30,12 +30,18 @@ class Worker:
 
     def __init__(self) -> None:
         self._child: _Child | None = None
+        self._holder: _Child | None = None  # the child that made the last object
         self._thread = ThreadPoolExecutor(1, "worker")
 
     @property
     def is_running(self) -> bool:
         """If not, the next call starts a child that holds nothing."""
         return self._child is not None and self._child.process.poll() is None
+
+    @property
+    def is_holding(self) -> bool:
+        """Whether the child that made the last object still runs."""
+        return self.is_running and self._child is self._holder
 
     async def run(self, function: Callable[..., Result], *arguments: object) -> Result:
         """Calls the function in the child. It, its arguments and its result must pickle."""
@@ -44,7 +50,9 @@ class Worker:
 
     async def hold(self, factory: Callable[..., object], *arguments: object) -> None:
         """Make an object that stays in the child, in place of the last."""
+        self._holder = None
         await self._call("hold", factory, arguments)
+        self._holder = self._child
 
     async def ask(self, method: Callable[..., Result], *arguments: object) -> Result:
         """Call a method of the object that the child holds."""
@@ -61,6 +69,8 @@ class Worker:
     async def _call(self, mode: Mode, function: object, arguments: tuple[object, ...]) -> Any:
         if not self.is_running:
             await self.aclose()
+        if mode == "ask" and (self._child is None or self._child is not self._holder):
+            raise EOFError("the hub's child process has ended")
         child = self._child = self._child or _Child()
         try:
             exchange = self._thread.submit(child.exchange, (mode, function, arguments))

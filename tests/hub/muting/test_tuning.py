@@ -5,9 +5,11 @@ import pytest
 from msgspec.structs import replace
 
 from concordance.epoch.record import Calibration, Member
+from concordance.epoch.rule import rank_in
 from concordance.hub.muting.caps import expected_sizes
 from concordance.hub.muting.terms import LONGEST_TERM_S, Mutes, has_served
 from concordance.hub.muting.tuning import tuned
+from concordance.hub.refusal import HubRefusal
 from concordance.measure.support_table import SupportTable
 from concordance.merge.rank import rank
 from tests.hub.muting.stage import heldout, honest_consortium, labelled, names
@@ -69,11 +71,20 @@ def test_a_calibration_keeps_operators_mutings_and_strikes_but_ends_terms():
     assert [(mute.name, mute.strikes) for mute in choice.released] == [(MEMBERS[1], 1)]
 
 
-def test_a_smaller_budget_ends_the_operators_mutings_that_no_longer_fit_and_says_so():
+def test_a_calibration_that_cannot_keep_the_operators_mutings_is_refused():
     mutes = Mutes().muting(MEMBERS[:3], "operator", "by hand", 0)
-    choice, notes = chosen(labelled(), budget=2, mutes=mutes)
-    assert names(choice.muted) == MEMBERS[:2]
-    assert MEMBERS[2] in notes[0]
+    for scored, budget in (labelled(), 2), (labelled().take(range(150)), BUDGET):
+        with pytest.raises(HubRefusal, match="mute --lift"):
+            chosen(scored, budget, mutes=mutes)
+
+
+def test_an_operators_muting_comes_before_the_choice_of_a_cap():
+    first = replace(honest_consortium().first, risk_parts=2)
+    fewest = next(n for n in range(135, 1_000) if rank_in(first, n, 1))
+    mutes = Mutes().muting(MEMBERS[:1], "operator", "by hand", 0)
+    choice, notes = chosen(labelled().take(range(fewest)), mutes=mutes, is_fixed=False)
+    assert (names(choice.muted), choice.cap, choice.rank) == (MEMBERS[:1], 1, 1)
+    assert "there is no cap" in notes[0]
 
 
 def test_terms_stop_doubling_at_a_day_and_survive_a_clock_that_jumps():

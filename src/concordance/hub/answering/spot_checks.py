@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import random
 
 from concordance.epoch.record import Calibration, EpochRecord
@@ -17,6 +18,8 @@ from concordance.wire.api import AskRequest, LabelledQuestion
 
 log = logging.getLogger(__name__)
 
+_MOST_FAILURES = 10  # in a row
+
 
 class SpotChecks:
     """Asks one of its questions now and then, and keeps the count of misses."""
@@ -30,6 +33,8 @@ class SpotChecks:
         self._pool: list[LabelledQuestion] = []
         self._alarm: CoverageAlarm | None = None
         self._random = random.SystemRandom()
+        self._failures = 0  # since the last check that was answered
+        self._last_failure = ""
         self.covered = 0
         self.missed = 0
 
@@ -39,9 +44,16 @@ class SpotChecks:
         return self._alarm is not None and self._alarm.rejected
 
     @property
-    def usable(self) -> bool:
-        """False if none of the configured questions can be used with this calibration."""
-        return not self._calibration or bool(self._pool)
+    def problem(self) -> str | None:
+        """Why no checks are being made, if so."""
+        if self._calibration and not self._pool:
+            return (
+                "every spot-check question was used for calibration, has no candidates, or has "
+                "too long a list"
+            )
+        if self._failures >= _MOST_FAILURES:
+            return f"the last {self._failures:,} spot checks got no answer: {self._last_failure}"
+        return None
 
     async def run(self) -> None:
         """Asks one known question at a time, at random moments, until cancelled."""
@@ -53,6 +65,7 @@ class SpotChecks:
                     await self._follow(epoch)
                 except (EOFError, OSError) as error:  # from the child process
                     log.warning("cannot choose the spot checks: %s", error)
+                    self._failures, self._last_failure = self._failures + 1, str(error)
                     continue
                 if self._pool and self._alarm is not None:
                     await self._check(self._random.choice(self._pool), self._alarm)
@@ -61,7 +74,11 @@ class SpotChecks:
         """Start afresh at each calibration, without the questions that it has seen."""
         if epoch.record.calibration_digest != self._calibration:
             study = self._epochs.tables.study
-            self._pool = await study(unseen, epoch.record, epoch.calibration, self._questions)
+            longest = math.inf if epoch.calibration.catalogue else epoch.summary.longest_list
+            fitting = [each for each in self._questions if len(each.candidates or ()) <= longest]
+            self._pool = await study(unseen, epoch.record, epoch.calibration, fitting)
+            if too_long := len(self._questions) - len(fitting):
+                log.warning("%d spot checks have longer lists than the epoch takes", too_long)
             self._alarm = CoverageAlarm(epoch.record.alpha, len(self._pool)) if self._pool else None
             self._calibration = epoch.record.calibration_digest
 
@@ -69,8 +86,10 @@ class SpotChecks:
         request = AskRequest(known.question, [*known.candidates] if known.candidates else None)
         try:
             answer = await self._answerer.answer(request, "spot check")
-        except HubRefusal:
-            return  # a refusal keeps the promise
+        except HubRefusal as refusal:  # it keeps the promise, but shows nothing
+            self._failures, self._last_failure = self._failures + 1, refusal.problem.code
+            return
+        self._failures = 0
         covered = answer.holds(known.answer)
         self.covered += covered
         self.missed += not covered

@@ -3,6 +3,8 @@
 import logging
 import time
 from collections.abc import Callable
+from contextlib import suppress
+from functools import partial
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -15,8 +17,15 @@ from concordance.epoch.record import (
 )
 from concordance.hub.answering.confirmations import ConfirmationStore
 from concordance.hub.calibration import confirmed_cases
-from concordance.hub.calibration.pace import usual_highest_per_s
-from concordance.hub.calibration.panel import catalogue_prepared, differs_from, members_of, panel_of
+from concordance.hub.calibration.latecomers import Awaited, Latecomers
+from concordance.hub.calibration.pace import usual_floor_per_s, usual_highest_per_s
+from concordance.hub.calibration.panel import (
+    catalogue_prepared,
+    differs_from,
+    members_of,
+    panel_of,
+    with_new_scorers,
+)
 from concordance.hub.calibration.questions import CalibrationPlan, questions_for
 from concordance.hub.calibration.report import (
     estimated_size,
@@ -25,7 +34,7 @@ from concordance.hub.calibration.report import (
     outlook_of,
     report_on,
 )
-from concordance.hub.calibration.scoring import Scoring, answered_shares
+from concordance.hub.calibration.scoring import Scoring, answered_shares, require_caller
 from concordance.hub.calibration.zero_cutoff import explain_zero_cutoff, may_have_zero_cutoff
 from concordance.hub.config import HubConfig
 from concordance.hub.consensus.archive import Epoch
@@ -46,11 +55,13 @@ from concordance.merge.limits import (
 )
 from concordance.merge.rank import rank
 from concordance.merge.votes import NO_CAP
-from concordance.wire.api import CalibrationReport, CalibrationRequest, Progress
+from concordance.wire.api import CalibrationReport, CalibrationRequest, NodeCalibration, Progress
 
 log = logging.getLogger(__name__)
 
 _MAX_STARTS = 5
+_TOO_SLOW = "it was too slow for the calibration"
+_FITTING = "it was still preparing the catalogue"
 
 ReadRequest = Callable[[], CalibrationRequest]  # slow, so only the child process calls it
 
@@ -65,6 +76,7 @@ class _Plan(NamedTuple):
     questions: CalibrationPlan
     panel: Panel
     outline: EpochRecord
+    awaited: Awaited | None = None  # if it is only to take back latecomers
 
 
 class _Outdated(Exception):
@@ -90,12 +102,15 @@ class Calibrator:
         self._tables = epochs.tables
         self._links = links
         self._fanout = fanout
-        self.progress: Progress | None = None
+        self.progress: Progress | None = None  # of a calibration that somebody asked for
+        self.latecomers = Latecomers(
+            epochs, links, lambda: self.progress is not None, self._take_back
+        )
 
     async def calibrate(
         self, request: CalibrationRequest, read: ReadRequest, abandoned: Callable[[], bool]
     ) -> CalibrationReport:
-        """It stops if it is `abandoned` while scoring. After that, it runs to its end.
+        """It stops if it is `abandoned` before the epoch is written.
 
         It starts again if another hub changes what it carries over, so that nothing is undone.
         """
@@ -120,6 +135,17 @@ class Calibrator:
             raise HubRefusal("calibration_failed", str(error)) from error
         finally:
             self.progress = None
+
+    async def _take_back(self, awaited: Awaited, abandoned: Callable[[], bool]) -> None:
+        """Calibrates again on the same cases, unless that would do an operator's work."""
+        request, newest = awaited.request, await self._epochs.newest()
+        if newest is None or newest.record.calibration_digest != awaited.record.calibration_digest:
+            return
+        self._epochs.require_majority()
+        plan = await self._plan(request, partial(replace, request), newest, newest)
+        if plan.panel.names == [each.name for each in newest.record.members]:
+            with suppress(_Outdated):
+                await self._calibrate(plan._replace(awaited=awaited), Progress(0, 0), abandoned)
 
     async def _plan(
         self,
@@ -166,7 +192,7 @@ class Calibrator:
     async def _calibrate(
         self, plan: _Plan, progress: Progress, abandoned: Callable[[], bool]
     ) -> CalibrationReport:
-        request, _, _, parent, questions, panel, outline = plan
+        request, _, _, parent, questions, panel, outline, awaited = plan
         previous, stored = parent or (None, None)
         if (
             request.if_changed
@@ -184,14 +210,35 @@ class Calibrator:
         progress.done, progress.total = 0, len(questions.everything)
         log.info("calibrating on %d questions", progress.total)
         highest_per_s = request.rate_per_s or usual_highest_per_s(progress.total)
-        scoring = Scoring(self._fanout, panel, highest_per_s, progress, abandoned)
-        async with catalogue_prepared(self._links, panel):
+        floor_per_s = 0 if awaited else usual_floor_per_s(progress.total)
+        scoring = Scoring(self._fanout, panel, highest_per_s, progress, abandoned, floor_per_s)
+        async with catalogue_prepared(self._links, panel, abandoned) as fitting:
+            scoring.leave_behind(fitting)
+            for asked in questions.everything[:1]:
+                await scoring.warm_up(asked, with_new_scorers(panel, parent))
             calibration = questions.with_replies(await scoring.run(questions.everything))
             log.info("scored the questions; choosing the cap and building the table")
             digest = await self._tables.digest(calibration)
             scored = Epoch(replace(outline, calibration_digest=digest), calibration)
             down = scoring.down_seats(await self._tables.study(_answered_shares, *scored))
-            report = await self._conclude(plan, scored, down)
+            late = {
+                name: _FITTING if name in fitting else _TOO_SLOW for name in scoring.left_behind
+            }
+            if awaited and previous:
+                was_down = {each.name for each in previous.muted if each.cause == "down"}
+                if not {panel.names[seat] for seat in down} < was_down:
+                    raise HubRefusal("calibration_failed", "no fewer nodes were down than before")
+            report = await self._conclude(plan, scored, down, late, abandoned)
+        if report.epoch is not None:
+            names = [name for name in late if not awaited or name in awaited.names]
+            saved = replace(scored.record, number=report.epoch)
+            again = CalibrationRequest(force=request.force, rate_per_s=request.rate_per_s)
+            self.latecomers.expect(Awaited(saved, names, again) if names else None)
+        report.notes += [
+            f"{name} is muted for now, as {why}. This hub will calibrate again by itself for it"
+            for name, why in late.items()
+            if report.epoch is not None
+        ]
         report.repeats, report.lacking = questions.repeats, questions.lacking
         report.notes += questions.notes + scoring.notes
         return report
@@ -237,9 +284,17 @@ class Calibrator:
             cap_is_fixed=cap is not None,
         )
 
-    async def _conclude(self, plan: _Plan, scored: Epoch, down: list[int]) -> CalibrationReport:
+    async def _conclude(
+        self,
+        plan: _Plan,
+        scored: Epoch,
+        down: list[int],
+        late: dict[str, str],
+        abandoned: Callable[[], bool],
+    ) -> CalibrationReport:
         """Choose the cap and the muted nodes, save but for a trial, and report."""
-        request, calibration, drafts = plan.request, scored.calibration, []
+        request, calibration = plan.request, scored.calibration
+        drafts: list[tuple[EpochRecord, list[str], list[NodeCalibration]]] = []
         study = self._tables.study
 
         async def change(newest: Epoch | None) -> Epoch:
@@ -247,6 +302,13 @@ class Calibrator:
             await self._require_current(plan, newest)
             previous = newest.record if newest else None
             draft, notes = await study(tuned, *scored, down, previous, time.time())
+            muted = (
+                replace(each, detail=late.get(each.name, each.detail))
+                if each.cause == "down"
+                else each
+                for each in draft.muted
+            )
+            draft = replace(draft, muted=tuple(muted))
             size: float | None
             if await study(_can_be_saved_unbuilt, draft, calibration):
                 size = await study(estimated_size, draft, calibration)
@@ -258,7 +320,10 @@ class Calibrator:
                         detail = f"{notes[-1]}. --force saves it anyway"
                         raise HubRefusal("calibration_failed", detail)
                 size = await mean_size(calibration, rule)
-            drafts.append((draft, notes, await study(nodes_of, draft, calibration)))
+            nodes = await study(nodes_of, draft, calibration)
+            if not drafts:  # an earlier draft may have been written, and must be seen through
+                require_caller(abandoned)
+            drafts.append((draft, notes, nodes))
             return Epoch(replace(draft, usual_size=size or 0), calibration)
 
         outcome = None

@@ -64,6 +64,22 @@ class Choices:
         else:
             require_cases_for_list(self._default, self._stored)
 
+    def still_fair(
+        self, extra: list[CalibrationQuestion], *, has_new: bool
+    ) -> list[CalibrationQuestion]:
+        """Stored extra cases, less those of a stratum that has grown. That needs new ones."""
+        if not (self.edition and self._catalogue and extra):
+            return extra
+        conditions, grown = self._catalogue.conditions, self.edition.grown_strata
+        strata = [None if each.candidates else conditions[each.answer].stratum for each in extra]
+        if (unfair := grown.intersection(strata)) and not has_new:
+            raise HubRefusal(
+                "invalid_request",
+                f"the stratum {min(unfair)!r} gains conditions that its extra cases were not "
+                "collected for; give them again with --extra",
+            )
+        return [each for each, stratum in zip(extra, strata, strict=True) if stratum not in grown]
+
     def answerable(self, cases: list[CalibrationQuestion]) -> list[CalibrationQuestion]:
         """The cases that the nodes can be asked."""
         return [each for each in cases if not (self._catalogue and each.candidates)]

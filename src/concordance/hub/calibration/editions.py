@@ -85,17 +85,13 @@ class Edition:
                 broad, narrow = self._catalogue.texts[each.answer], split[each.answer].text
                 raise _needs_the_file(f"which patients with {broad!r} have {narrow!r}")
 
-    def require_extra_cases(self) -> None:
-        """Extra cases were collected for the strata as they were."""
+    @property
+    def grown_strata(self) -> set[str]:
+        """The strata that gain conditions, which their extra cases were not collected for."""
         old = self._old.conditions if self._old else ()
         before = {(place, each.stratum) for place, each in zip(self._places, old, strict=True)}
-        for place, each in enumerate(self._catalogue.conditions):
-            if each.stratum is not None and (place, each.stratum) not in before:
-                raise HubRefusal(
-                    "invalid_request",
-                    f"the stratum {each.stratum!r} gains {each.text!r}, which its extra cases were "
-                    "not collected for; give them again with --extra",
-                )
+        now = ((place, each.stratum) for place, each in enumerate(self._catalogue.conditions))
+        return {stratum for place, stratum in now if stratum and (place, stratum) not in before}
 
     def _find(self, id: str | None, text: str, successors: Mapping[str, str]) -> int | None:
         names = successors.get(fold(id or text)), successors.get(fold(text)), id, text

@@ -4,6 +4,9 @@ The rate climbs with each question that closes. A node that can't keep up shows 
 replies that all waited in its queue, and how fast they came is its capacity. The rate then drops
 below that. A node that stalls and catches up replies in a burst, which shows no lack of capacity,
 and a silent one shows nothing. Liars can feign a queue, but only down to the lowest rate.
+
+A pace with a `floor_per_s` is patient only at first. After that, a node that would take it below
+the floor is left behind, if the budget has room for every node that is about as slow.
 """
 
 import math
@@ -23,11 +26,17 @@ _QUEUEING_SHARE = 0.25  # of the deadline
 _RUN = 12
 _RUN_S = 0.08  # of sending. Replies come a batch at a time, so a run must span several batches.
 _SHARE_OF_CAPACITY = 0.8
+_PATIENCE_S = 15.0
 
 
 def usual_highest_per_s(questions: int) -> float:
     """Only a large calibration hurries. In a short one, a node's stall would cost it too much."""
     return min(max(questions / 10, 500), 2_500)
+
+
+def usual_floor_per_s(questions: int) -> float:
+    """It takes 45 s for them all, but asks no more of a node than live questions do."""
+    return min(questions / 45, _BRISK_PER_S)
 
 
 class _Reply(NamedTuple):
@@ -38,7 +47,19 @@ class _Reply(NamedTuple):
 class Pace:
     """The rate, from the waits of the questions that have closed."""
 
-    def __init__(self, nodes: int, deadline_ms: int, highest_per_s: float) -> None:
+    def __init__(
+        self,
+        nodes: int,
+        deadline_ms: int,
+        highest_per_s: float,
+        floor_per_s: float = 0,
+        budget: int = 0,
+    ) -> None:
+        self._floor_per_s = min(floor_per_s, highest_per_s)
+        self._budget = budget
+        self._started_s = math.inf
+        self._sustained_per_s: dict[int, float] = {}  # by seat, when it last had a queue
+        self.left_behind: list[int] = []
         self._highest_per_s = highest_per_s
         self._queueing_ms = _QUEUEING_SHARE * deadline_ms
         self._least_waits_ms = [math.inf] * nodes
@@ -49,8 +70,9 @@ class Pace:
     def observe(self, sent_s: float, waits_ms: Sequence[float | None]) -> None:
         """Take a closed question's waits, by seat. None is a node that gave no response."""
         self.rate_per_s = min(self.rate_per_s + self._rise_per_s(), self._highest_per_s)
+        self._started_s = min(self._started_s, sent_s)
         for seat, wait_ms in enumerate(waits_ms):
-            if wait_ms is None:
+            if wait_ms is None or seat in self.left_behind:
                 continue
             self._least_waits_ms[seat] = min(self._least_waits_ms[seat], wait_ms)
             run = self._queued[seat]
@@ -63,8 +85,19 @@ class Pace:
             is_long = len(run) >= _RUN and sent_s - run[0].sent_s >= _RUN_S
             if is_long and (took_s := run[-1].came_s - run[0].came_s) > 0:
                 sustained_per_s = max(_SHARE_OF_CAPACITY * (len(run) - 1) / took_s, _LOWEST_PER_S)
-                if sustained_per_s < self.rate_per_s:
+                self._sustained_per_s[seat] = sustained_per_s
+                if sent_s > self._started_s + _PATIENCE_S and self._can_leave(seat, waits_ms):
+                    self.left_behind.append(seat)
+                    self.slowest_seat = None
+                elif sustained_per_s < self.rate_per_s:
                     self.rate_per_s, self.slowest_seat = sustained_per_s, seat
+
+    def _can_leave(self, seat: int, waits_ms: Sequence[float | None]) -> bool:
+        missing = {at for at, each in enumerate(waits_ms) if each is None} | {*self.left_behind}
+        room = max(self._budget - len(missing), 0)
+        rates = sorted(rate for at, rate in self._sustained_per_s.items() if at not in missing)
+        kept_per_s = rates[room] if len(rates) > room else math.inf
+        return self._sustained_per_s[seat] < min(self._floor_per_s, kept_per_s / 2)
 
     def _rise_per_s(self) -> float:
         if self.slowest_seat is not None:

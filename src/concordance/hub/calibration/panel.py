@@ -1,11 +1,12 @@
 """Whom a calibration asks: each member of the roster, at its newest snapshot."""
 
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
 
 from concordance.epoch.record import EpochRecord, Member
-from concordance.hub.calibration.scoring import too_many_down
+from concordance.hub.calibration.scoring import require_caller, too_many_down
+from concordance.hub.consensus.archive import Epoch
 from concordance.hub.nodes.links import STALLED, UNPREPARED, NodeLinks
 from concordance.hub.nodes.outcome import Panel
 from concordance.wire.catalogue import Catalogue
@@ -14,6 +15,7 @@ from concordance.wire.messages import CALIBRATION
 # Matches no node, so one that connects halfway through is not asked with an unknown snapshot.
 _NEVER_REACHED = "never reached"
 _QUORUM_PREPARES_S = 600.0
+_CALLER_CHECK_S = 0.5
 _LAST_PREPARE_S = 15.0  # beyond as long again as the quorum took. A liar may never be ready.
 
 
@@ -51,11 +53,23 @@ def differs_from(panel: Panel, previous: EpochRecord) -> bool:
     )
 
 
+def with_new_scorers(panel: Panel, previous: Epoch | None) -> list[str]:
+    """The members whose scorers the previous epoch has not used in this way."""
+    if previous is None or previous.calibration.catalogue != panel.catalogue:
+        return panel.names
+    return [each.name for each in members_of(panel) if each not in previous.record.members]
+
+
 @asynccontextmanager
-async def catalogue_prepared(links: NodeLinks, panel: Panel) -> AsyncIterator[None]:
-    """Have the nodes ready for the panel's catalogue, if it has one, for the length of a block."""
+async def catalogue_prepared(
+    links: NodeLinks, panel: Panel, abandoned: Callable[[], bool]
+) -> AsyncIterator[list[str]]:
+    """Have the nodes ready for the panel's catalogue, if it has one, for the length of a block.
+
+    It gives those that were still preparing when the wait ended.
+    """
     if panel.catalogue is None:
-        yield
+        yield []
         return
     members = members_of(panel)
 
@@ -69,16 +83,23 @@ async def catalogue_prepared(links: NodeLinks, panel: Panel) -> AsyncIterator[No
     def none_is_preparing() -> bool:
         return UNPREPARED not in absences().values()
 
+    async def until(condition: Callable[[], bool], wait_s: float) -> None:
+        end_s = time.monotonic() + wait_s
+        while (
+            not await links.changes.until(condition, _CALLER_CHECK_S) and time.monotonic() < end_s
+        ):
+            require_caller(abandoned)
+
     links.want_catalogue(panel, panel.catalogue, {each.name: each.fingerprint for each in members})
     try:
         started_s = time.monotonic()
-        await links.changes.until(
+        await until(
             lambda: len(absences()) <= panel.budget or none_is_preparing(), _QUORUM_PREPARES_S
         )
         if len(absent := absences()) > panel.budget:
             name, reason = next(iter(absent.items()))
             raise too_many_down(list(absent), panel, f". As for {name}, {reason}")
-        await links.changes.until(none_is_preparing, time.monotonic() - started_s + _LAST_PREPARE_S)
-        yield
+        await until(none_is_preparing, time.monotonic() - started_s + _LAST_PREPARE_S)
+        yield [name for name, reason in absences().items() if reason == UNPREPARED]
     finally:
         links.forget_catalogue(panel)

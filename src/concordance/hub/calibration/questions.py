@@ -107,16 +107,20 @@ def questions_for(
 
     old = _from_files(stored) if adds else _added(first or stored, stored)
     old_extra = [each.asked for each in stored.extra]
-    old_extra = old_extra if has_strata and request.extra_questions is None else []
+    has_extra = request.extra_questions is not None
+    if not has_strata or (has_extra and not (adds and request.extra_questions)):
+        old_extra = []
     clean = [[e for e in part if not _identifies(e)] for part in (old, old_extra)]
     kept, kept_extra = map(choices.carried, clean)
     if adds:
         choices.require_cases()
-    if choices.edition and old_extra:
-        choices.edition.require_extra_cases()
+    identifying = len(old) + len(old_extra) - sum(map(len, clean))
+    kept_extra = choices.still_fair(kept_extra, has_new=has_extra)
+    if dropped := len(stored.extra) - len(kept_extra):
+        notes.append(f"{dropped:,} stored extra cases were dropped; earlier epochs still hold them")
     newer, older = (given, kept) if adds else (kept, given)
     cases = newer + not_in(older, newer, catalogue)
-    extra_cases = not_in(given_extra + kept_extra, cases, catalogue)
+    extra_cases = not_in(given_extra + not_in(kept_extra, given_extra, catalogue), cases, catalogue)
     questions, extras = map(choices.answerable, (cases, extra_cases))
 
     objection = _objection_to(catalogue, choices.answerable(given), questions, extras)
@@ -124,7 +128,7 @@ def questions_for(
         scored = ([e for e in part if was_scored(e, stored)] for part in (old, old_extra))
         if not (stored_was_checked and _objection_to(stored.catalogue, *scored)):
             raise HubRefusal("invalid_request", objection)
-    if identifying := len(old) + len(old_extra) - sum(map(len, clean)):
+    if identifying:
         notes.append(f"{identifying:,} stored cases were left out, as they identify patients")
         if len(questions) < fewest_questions(alpha):
             raise HubRefusal("invalid_request", f"{notes[-1]}; give a file of cases that don't")

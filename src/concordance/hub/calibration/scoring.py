@@ -9,7 +9,8 @@ import logging
 import random
 import time
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
+from dataclasses import replace
 from functools import partial
 
 from concordance.epoch.record import CalibrationQuestion, ScoredQuestion
@@ -33,6 +34,8 @@ _GIVE_UP_AFTER = 40  # questions in a row that a live hub would have refused
 _WAIT_FOR_LATE_AFTER = 4
 _WAIT_FOR_LATE_S = 0.25
 _MAX_CATCH_UP_S = 0.01
+_WARMING_PAUSES_S = (0.25, 0.5, 1, 2, 4)
+_LEFT_BEHIND = "left behind"  # a fingerprint that no node has, so that it is asked no more
 
 
 class Scoring:
@@ -45,13 +48,16 @@ class Scoring:
         highest_per_s: float,
         progress: Progress,
         abandoned: Callable[[], bool],
+        floor_per_s: float = 0,
     ) -> None:
         self._fanout = fanout
         self._panel = panel
         self._progress = progress
         self._abandoned = abandoned
         self._limit = InflightLimit(smallest=2, first=4, largest=512, queueing_share=0.1)
-        self._pace = Pace(len(panel.names), panel.deadline_ms, highest_per_s)
+        self._pace = Pace(
+            len(panel.names), panel.deadline_ms, highest_per_s, floor_per_s, panel.budget
+        )
         self._refused_in_a_row = 0
         self._last_was_late = False
         self._last_missing: list[str] = []
@@ -59,6 +65,31 @@ class Scoring:
         self._reported_seats: set[int] = set()
         # By seat: the time spent on questions that it answered, less that spent on the others.
         self._answering_s = [0.0] * len(panel.names)
+
+    def leave_behind(self, names: Collection[str]) -> None:
+        """Stops asking these nodes, and any that the pace has left behind."""
+        self._pace.left_behind += self._panel.seats_of(names)
+        left, before = self._pace.left_behind, self._panel.fingerprints
+        if len(left) > before.count(_LEFT_BEHIND):
+            now = [_LEFT_BEHIND if seat in left else each for seat, each in enumerate(before)]
+            self._panel = replace(self._panel, fingerprints=now)
+
+    async def warm_up(self, asked: CalibrationQuestion, names: Collection[str]) -> None:
+        """Asks one question, alone, until these nodes are no longer at work on it.
+
+        A new scorer's first call may be slow. Many at once would outlast the whole calibration.
+        """
+        for pause_s in _WARMING_PAUSES_S if names else ():
+            closed = asyncio.Future[Outcome]()
+            self._fanout.ask(
+                self._panel, asked.question, [*asked.candidates], None, closed.set_result
+            )
+            outcome = await asyncio.shield(closed)
+            at_work = (outcome.pending | outcome.busy) - outcome.absent - outcome.unreceipted
+            if at_work.isdisjoint(names):
+                return
+            await asyncio.sleep(pause_s)
+            self._check_caller()
 
     async def run(self, questions: Sequence[CalibrationQuestion]) -> list[ScoredQuestion]:
         """The questions in their given order, though they are asked in a random one."""
@@ -93,7 +124,12 @@ class Scoring:
             self._fanout, self._panel, scored, self._pace.rate_per_s, self._check_caller
         )
         self._unrepeatable = [self._panel.names[seat] for seat in seats]
-        return without_replies_of(seats, scored)
+        return without_replies_of([*seats, *self._pace.left_behind], scored)
+
+    @property
+    def left_behind(self) -> list[str]:
+        """The nodes that were too slow to wait for. None of their replies is kept."""
+        return [self._panel.names[seat] for seat in self._pace.left_behind]
 
     def down_seats(self, shares: Sequence[float]) -> list[int]:
         """The nodes with `answered_shares` under a half. More than the budget is a failure.
@@ -125,6 +161,7 @@ class Scoring:
 
     def _count(self, sent_s: float, gap_s: float, outcome: Outcome) -> None:
         self._pace.observe(sent_s, outcome.waits_ms)
+        self.leave_behind(())
         for seat, reply in enumerate(outcome.replies):
             self._answering_s[seat] += -gap_s if reply is None else gap_s
         self._progress.done += 1
@@ -138,13 +175,18 @@ class Scoring:
             self._last_missing, self._last_was_late = outcome.without_reply(), outcome.expired
 
     def _check_caller(self) -> None:
-        if self._abandoned():
-            raise HubRefusal("calibration_failed", "the caller left, so nothing was saved")
+        require_caller(self._abandoned)
 
     def _check_progress(self) -> None:
         self._check_caller()
         if self._refused_in_a_row >= _GIVE_UP_AFTER:
             raise too_many_down(self._last_missing, self._panel)
+
+
+def require_caller(abandoned: Callable[[], bool]) -> None:
+    """Stops a calibration that nobody wants any more."""
+    if abandoned():
+        raise HubRefusal("calibration_failed", "the caller left, so nothing was saved")
 
 
 def answered_shares(scored: Sequence[ScoredQuestion]) -> list[float]:

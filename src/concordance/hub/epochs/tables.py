@@ -39,6 +39,7 @@ class Tables:
         self._worker = Worker()
         self._working = asyncio.Lock()
         self._held: bytes | None = None  # the digest of the calibration that the child holds
+        self.problem: str | None = None  # why the last epoch could not be prepared
 
     async def run(self) -> None:
         """Keeps the disk in step with the tables in use, until cancelled. Then ends the child."""
@@ -51,9 +52,14 @@ class Tables:
     async def prepare(self, record: EpochRecord, calibration: Calibration) -> PreparedEpoch:
         """Builds the rule, and meanwhile checks that the nodes still score as calibrated."""
         # Nodes are checked before the switch, so that none is missing because of it.
-        built, _ = await asyncio.gather(
-            self._built(record, calibration), self._drift.include(record, calibration)
-        )
+        try:
+            built, _ = await asyncio.gather(
+                self._built(record, calibration), self._drift.include(record, calibration)
+            )
+        except Exception as error:
+            self.problem = f"cannot prepare epoch {record.number}: {error!r}"
+            raise
+        self.problem = None
         self._in_use[key_of(record)] = built
         self._changes.notify()
         return PreparedEpoch(record, calibration, built.rule, built.vocabulary, built.numbering)
@@ -78,8 +84,6 @@ class Tables:
     async def compute(self, function: Callable[..., Result], *arguments: object) -> Result:
         """Calls a function in the child, with arguments that are quick to pickle."""
         async with self._working:
-            if not self._worker.is_running:
-                self._held = None
             return await self._worker.run(function, *arguments)
 
     async def study(
@@ -112,7 +116,7 @@ class Tables:
             return built
 
     async def _hold(self, calibration: Calibration, digest: bytes | None) -> bytes:
-        if digest is None or digest != self._held or not self._worker.is_running:
+        if digest is None or digest != self._held or not self._worker.is_holding:
             self._held, stored = None, await stored_form(calibration)
             if digest is None:
                 digest = (await asyncio.to_thread(hashlib.sha256, stored)).digest()

@@ -61,7 +61,12 @@ def alerts_of(hub: Services, status: Status) -> dict[str, str | None]:
     soon_s = time.time() + EXPIRY_WARNING_DAYS * 86_400
     expiring = [name for name, expires_s in expiries_of(hub, status).items() if expires_s < soon_s]
     spent = epoch is not None and status.budget_in_use >= max(epoch.record.budget, 1)
-    lagging = hub.epochs.problem, hub.access.problem, hub.confirmations.problem
+    lagging = (
+        hub.epochs.problem,
+        hub.epochs.tables.problem,
+        hub.access.problem,
+        hub.confirmations.problem,
+    )
     free_bytes = status.disk_free_bytes or 0
     misses = {
         "spot checks miss too often: too many nodes may lie": checks and checks.coverage_low,
@@ -73,9 +78,7 @@ def alerts_of(hub: Services, status: Status) -> dict[str, str | None]:
         "questions_unusual": epoch
         and hub.live_watch.are_questions_unusual(epoch)
         and "many live questions are worded unlike the labelled ones, so sets may miss too often",
-        "spot_checks_unusable": checks
-        and not checks.usable
-        and "every spot-check question was used for calibration, or has no candidates",
+        "spot_checks_unusable": checks and checks.problem,
         "lists_longer": epoch and hub.list_lengths.excess(epoch),
         "sets_large": epoch and hub.answerer.set_sizes.excess(epoch.record),
         "budget_spent": spent

@@ -6,6 +6,7 @@ from concordance.epoch.record import Calibration, EpochRecord
 from concordance.epoch.rule import questions_for_table, rank_in
 from concordance.hub.muting.caps import costliest, with_chosen_cap
 from concordance.hub.muting.terms import Mutes
+from concordance.hub.refusal import HubRefusal
 
 
 def tuned(
@@ -21,23 +22,32 @@ def tuned(
     """
     names = [member.name for member in outline.members]
     questions = questions_for_table(outline, calibration)
-    most = most_muted(outline if outline.cap_is_fixed else costliest(outline, questions), questions)
     mutes = Mutes.of(previous).among(names) if previous else Mutes()
     ordered = [mute.name for mute in mutes.muted if mute.cause == "operator"]
-    notes = [f"{name} is no longer muted: only {most} may be now" for name in ordered[most:]]
+    if len(ordered) > (most := most_muted(outline, questions)):
+        raise HubRefusal(
+            "calibration_failed",
+            f"an operator has muted {', '.join(ordered)}, and these cases and this budget can pay "
+            f"to mute only {most}; give more cases, or end a muting with `mute --lift`",
+        )
+    notes, with_choice = [], most_muted(costliest(outline, questions), questions)
+    if chooses_cap := not outline.cap_is_fixed and with_choice >= len(ordered):
+        most = with_choice
+    elif not outline.cap_is_fixed:
+        notes.append("there is no cap, since these questions can't pay for both it and the muting")
     if most < outline.budget:
         notes.append(
             f"these questions can pay to mute only {most} of {outline.budget} liars, so liars "
             "can keep sets large; label more, and use --add"
         )
-    mutes = mutes.releasing(set(names) - set(ordered[:most]))
+    mutes = mutes.releasing(set(names) - set(ordered))
     # An operator's muting outlasts a node's absence.
-    absent = {names[node] for node in down} - set(ordered[:most])
+    absent = {names[node] for node in down} - set(ordered)
     mutes = mutes.muting(
         absent, "down", "it answered under half of the calibration questions", now_s
     )
     draft = mutes.applied_to(outline, questions)
-    if not outline.cap_is_fixed:
+    if chooses_cap:
         draft = mutes.applied_to(with_chosen_cap(draft, calibration), questions)
     return draft, notes
 

@@ -1,0 +1,24 @@
+# Slow nodes were muted for good, or held a calibration up for minutes
+
+Found by the review that opened the round, as four bugs.
+
+| How it showed | Fix |
+|---|---|
+| The largest hospital was muted as down while it fitted a new catalogue, and stayed so | The report says why, and the hub calibrates again once the node is ready |
+| One liar that feigned a queue stretched 10,000 cases to 400 s | After 15 s, a node under the floor is left behind, and taken back in the same way |
+| A plug-in's node got no scores in after its nightly index, as many threads made its first call | One question is asked alone first, until new scorers have finished it |
+| A calibration whose caller had left took effect | The caller is checked until the epoch is written, and during the wait for a fit |
+
+The first two pull against each other, since a liar can feign either a fit or a queue. Waiting longer helps the liar, and
+waiting less hurts the honest node. So the wait was moved to where nobody is waiting: `hub/calibration/latecomers.py`.
+
+Leaving a node behind at its first slow reading was dropped on paper. On busy cores a healthy node gives such readings, and in a
+consortium of equally slow plug-ins it would mute the first eight. Hence the 15 s, and the comparison with the others.
+
+In the simulation of `tests/hub/test_pace.py`, 1 or 8 liars at 40 to 300 a second keep 10,000 cases under 65 s. The other
+tests are in `tests/hub/test_latecomers.py`. The review's script for the nightly index muted nobody in one run before the
+fix, so its test uses a plug-in whose first calls take a second each.
+
+**Costs.** A liar can add about 10 s of warming up, and cause one calibration in the background. That ends automatic
+mutings, as any calibration does. An honest slow node is muted until its turn is over. The hub forgets the turn if it
+restarts. If the budget has no room to leave the slow nodes behind, they still set the pace.

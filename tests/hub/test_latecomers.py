@@ -1,0 +1,110 @@
+"""Healthy nodes that are slow to start, to fit or to score, on real processes."""
+
+import asyncio
+import os
+import signal
+import threading
+import time
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+import pytest
+
+from concordance.client.asynchronous import AsyncClient
+from concordance.files.catalogue import read_catalogue
+from concordance.node.config import ScorerConfig
+from concordance.node.search.scorer import open_scorer
+from concordance.wire.api import CalibrationRequest
+from tests.clusters import calibrate, eventually, labelled
+from tests.faults.scorers import FACTORY, script
+
+
+class Late:
+    """Its fit ends once `gate` exists. Until its first list is scored, each call delays all."""
+
+    def __init__(self, name, options):
+        self._scorer, self._gate = open_scorer(name, options), options.get("gate")
+        self._turn, self._is_warm = threading.Lock(), False
+        self.fingerprint = self._scorer.fingerprint
+
+    def score(self, question, candidates):
+        if not self._is_warm:
+            with self._turn:
+                time.sleep(1)
+            self._is_warm = True
+        return self._scorer.score(question, candidates)
+
+    def for_catalogue(self, conditions):
+        while not Path(self._gate).exists():
+            time.sleep(0.05)
+        return self._scorer.for_catalogue(conditions)
+
+
+def muted(cluster):
+    return cluster.status("hub-0").epoch.muted
+
+
+def test_a_scorer_whose_first_calls_are_slow_loses_no_replies(make_cluster):
+    cluster = make_cluster(start=False, hubs=1, scorer=FACTORY)
+    cluster.configure(cluster.nodes[0], scorer=ScorerConfig(f"{__name__}:Late", concurrency=8))
+    cluster.up()
+    assert calibrate(cluster, 200).nodes[0].answered > 0.95
+
+
+@pytest.mark.long
+def test_a_node_that_is_still_fitting_is_taken_back_once_it_is_ready(make_cluster, tmp_path):
+    cluster = make_cluster(start=False, hubs=1, scorer=FACTORY)
+    scorer = ScorerConfig(f"{__name__}:Late", options={"gate": str(tmp_path / "gate")})
+    cluster.configure(cluster.nodes[0], scorer=scorer)
+    cluster.up()
+    report = calibrate(cluster, 200, catalogue=read_catalogue(cluster.workload / "catalogue.jsonl"))
+    assert "still preparing" in report.nodes[0].muted
+    assert "calibrate again by itself" in report.notes[-1]
+    (tmp_path / "gate").touch()
+    eventually(lambda: muted(cluster) == [], limit_s=60)
+
+
+@pytest.mark.long
+def test_a_slow_node_holds_up_no_operator_and_is_taken_back_at_its_own_pace(make_cluster):
+    cluster = make_cluster(start=False, hubs=1, scorer=FACTORY, deadline_ms=1000)
+    cluster.configure(cluster.nodes[0], scorer=ScorerConfig(FACTORY, concurrency=1))
+    cluster.up()
+    script(cluster, cluster.nodes[0], delay_s=1 / 35)
+    assert "too slow" in calibrate(cluster, 2_000).nodes[0].muted
+    eventually(lambda: muted(cluster) == [], limit_s=200)
+
+
+def test_a_calibration_whose_caller_leaves_after_the_scoring_is_not_saved(make_cluster):
+    cluster = make_cluster(hubs=1)
+    first = calibrate(cluster, 200).epoch
+    log, scored = cluster.processes["hub-0"].log, "scored the questions"
+
+    async def leave():
+        async with AsyncClient.from_profile(cluster.profile) as client:
+            request = CalibrationRequest(labelled(cluster, "calibration")[:1_000], force=True)
+            call = asyncio.create_task(client.calibrate(request))
+            await asyncio.to_thread(eventually, lambda: cluster.status("hub-0").calibrating)
+            await asyncio.to_thread(eventually, lambda: log.read_text().count("calibrating on") > 1)
+            with paused_children(cluster.processes["hub-0"].pid):
+                await asyncio.to_thread(eventually, lambda: log.read_text().count(scored) > 1)
+                call.cancel()
+                with suppress(asyncio.CancelledError):
+                    await call
+                await asyncio.sleep(0.2)
+
+    asyncio.run(leave())
+    eventually(lambda: not cluster.status("hub-0").calibrating)
+    assert cluster.status("hub-0").epoch.number == first
+
+
+@contextmanager
+def paused_children(pid):
+    lists = Path(f"/proc/{pid}/task").glob("*/children")
+    children = [int(each) for path in lists for each in path.read_text().split()]
+    for child in children:
+        os.kill(child, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        for child in children:
+            os.kill(child, signal.SIGCONT)
