@@ -12,6 +12,7 @@ from concordance.wire import channel as channels
 from concordance.wire.channel import WITH_HUB, WITH_NODE, Channel
 from concordance.wire.frames import frame
 from concordance.wire.messages import PROTOCOL, Decline, Heartbeat, Hello, Reply, Standing
+from concordance.wire.meter import Meter
 
 encode = msgspec.msgpack.encode
 CERTIFICATE = {
@@ -45,7 +46,10 @@ class Ends:
     def ignore(self, *arguments):
         pass
 
-    write = abort = opened = closed = ignore
+    def opened(self, channel):
+        channel.meter = Meter()
+
+    write = abort = closed = ignore
 
 
 def hear(*payloads, hello=None, prepare=lambda channel, ends: None):
@@ -121,7 +125,7 @@ def test_the_first_release_is_turned_away_though_its_protocol_has_the_same_numbe
 def test_a_node_may_send_what_it_was_asked_for_and_not_much_more():
     replies = [encode([Reply(number, True, bytes(100))]) for number in range(2_000)]
     assert hear(*replies)[0] == "sent far more than it was asked for"
-    assert hear(*replies, prepare=lambda channel, _: channel.allow(2_000, 200_000))[0] is None
+    assert hear(*replies, prepare=lambda channel, _: channel.allow(2_000, 200_000, 1))[0] is None
 
 
 def test_a_peer_that_stops_reading_is_dropped():

@@ -3,7 +3,9 @@
 import asyncio
 import logging
 import socket
+from collections import defaultdict
 from collections.abc import Callable, Coroutine
+from contextlib import suppress
 from typing import Any
 
 from concordance.wire.bucket import Bucket
@@ -21,6 +23,9 @@ _HANDSHAKE_TIMEOUT_S = 10.0
 _HANDSHAKES_PER_S = 50
 _HANDSHAKE_BURST = 300
 _MAX_ADDRESSES = 10_000
+# For all addresses together, which take turns. A burst is spread out, and stops no question.
+_BEGUN_PER_S = 200
+_BEGUN_AT_ONCE = 20
 
 Take = Callable[[socket.socket, str], Coroutine[Any, Any, None]]
 
@@ -90,6 +95,9 @@ class LinkListener:
         self._credentials = credentials
         self._route = route
         self._buckets: dict[str, Bucket] = {}
+        self._lines: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)  # by address
+        self._turn = asyncio.Lock()
+        self._begun = Bucket(_BEGUN_PER_S, _BEGUN_AT_ONCE)
         self._complaints = Bucket(rate_per_s=0.2, burst=10)
 
     async def run(self) -> None:
@@ -99,12 +107,29 @@ class LinkListener:
     def _admits(self, host: str, now_s: float) -> bool:
         if len(self._buckets) >= _MAX_ADDRESSES:
             self._buckets.clear()
+            self._lines.clear()
         bucket = self._buckets.setdefault(host, Bucket(_HANDSHAKES_PER_S, _HANDSHAKE_BURST))
         return bucket.take(now_s)
 
+    async def _gets_turn(self, host: str) -> bool:
+        now = asyncio.get_running_loop().time
+        if not self._admits(host, now()):
+            return False
+        with suppress(TimeoutError):
+            async with asyncio.timeout(_HANDSHAKE_TIMEOUT_S), self._lines[host], self._turn:
+                await asyncio.sleep(self._begun.wait_s(now()))
+                self._begun.spend(now())
+                return True
+        return False
+
     async def _shake_hands(self, connection: socket.socket, host: str) -> None:
-        if not self._admits(host, asyncio.get_running_loop().time()):
-            connection.close()
+        has_turn = False
+        try:
+            has_turn = await self._gets_turn(host)
+        finally:
+            if not has_turn:
+                connection.close()
+        if not has_turn:
             return
         channel = Channel(self._route, dialled=False)
         try:

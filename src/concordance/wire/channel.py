@@ -1,6 +1,7 @@
 """One mutual-TLS connection: its handshake, heartbeats, bounds and coalesced writes."""
 
 import asyncio
+import math
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -10,9 +11,9 @@ import msgspec
 
 from concordance.version import __version__
 from concordance.wire import messages
-from concordance.wire.bucket import Bucket
 from concordance.wire.frames import FrameReader, Violation, frame, frames_of
 from concordance.wire.messages import Heartbeat, Hello, Message
+from concordance.wire.meter import Meter
 from concordance.wire.tls import Identity, identify
 
 # Silence is counted in ticks, not seconds, so that a process that was itself paused does not
@@ -21,12 +22,8 @@ TICK_S = 0.25
 QUIET_TICKS = 4
 DEAD_TICKS = 16
 HUNG_UP = "closed the connection"
-
-# A metered peer spends an allowance of bytes, which it earns with time and with each question.
-_MESSAGE_COST_BYTES = 128
-_ALLOWANCE_BYTES_PER_S = 32 << 10
-_FIRST_ALLOWANCE_BYTES = 64 << 10
-_MAX_ALLOWANCE_BYTES = 16 << 20
+# A node that was paused for as long as a link can bear then responds to all that it missed.
+_OWED_TICKS = DEAD_TICKS + QUIET_TICKS
 
 
 @dataclass(frozen=True)
@@ -37,11 +34,10 @@ class Terms:
     receive_limit_bytes: int
     send_limit_bytes: int
     backlog_limit_bytes: int
-    metered: bool = False
 
 
 _NODE, _HUB = messages.MAX_NODE_FRAME_BYTES, messages.MAX_HUB_FRAME_BYTES
-WITH_NODE = Terms(msgspec.msgpack.Decoder(list[messages.FromNode]), _NODE, _HUB, 8 << 20, True)
+WITH_NODE = Terms(msgspec.msgpack.Decoder(list[messages.FromNode]), _NODE, _HUB, 8 << 20)
 WITH_HUB = Terms(msgspec.msgpack.Decoder(list[messages.ToNode]), _HUB, _NODE, 8 << 20)
 BETWEEN_HUBS = Terms(msgspec.msgpack.Decoder(list[messages.BetweenHubs]), _HUB, _HUB, 32 << 20)
 
@@ -75,9 +71,7 @@ class Channel(asyncio.Protocol):
         self._ticks = 0
         self._silent_ticks = 0
         self._wrote = False  # since the last tick
-        self._allowance = Bucket(
-            _ALLOWANCE_BYTES_PER_S, _MAX_ALLOWANCE_BYTES, _FIRST_ALLOWANCE_BYTES
-        )
+        self.meter: Meter | None = None  # a hub gives a node's link one as it opens
         self.version: str | None = None  # the peer's, once it has said hello
         self.close_reason: str | None = None
         self.ended = asyncio.Event()
@@ -113,9 +107,11 @@ class Channel(asyncio.Protocol):
         if self._transport.get_write_buffer_size() > self._terms.backlog_limit_bytes:
             self.close("stopped reading")
 
-    def allow(self, replies: int, support_bytes: int) -> None:
-        """Let a metered peer send these replies, with as much again to spare."""
-        self._allowance.add(4 * _MESSAGE_COST_BYTES * replies + 2 * support_bytes)
+    def allow(self, responses: int, support_bytes: int, deadline_s: float) -> None:
+        """Lets a metered peer send these responses, until a few seconds past their deadline."""
+        if self.meter is not None and self.close_reason is None:
+            last_tick = self._ticks + math.ceil(deadline_s / TICK_S) + _OWED_TICKS
+            self.meter.expect(responses, support_bytes, last_tick)
 
     def close(self, reason: str) -> None:
         """Drops the link at once. The first reason given is the one that is kept."""
@@ -143,6 +139,8 @@ class Channel(asyncio.Protocol):
             return
         try:
             for payload in self._reader.feed(data):
+                if self.close_reason is not None:
+                    return
                 self._silent_ticks = 0
                 if self.version is None:
                     self._greet(self._handler, payload)
@@ -173,10 +171,8 @@ class Channel(asyncio.Protocol):
 
     def _deliver(self, handler: Handler, payload: bytearray) -> None:
         batch = self._terms.decoder.decode(payload)
-        if self._terms.metered:
-            cost_bytes = len(payload) + _MESSAGE_COST_BYTES * max(len(batch), 1)
-            if not self._allowance.take(self._ticks * TICK_S, cost_bytes):
-                raise Violation("sent far more than it was asked for")
+        if self.meter is not None:
+            self.meter.charge(batch, len(payload), self._loop.time())
         if self._dialled and any(type(message) is Heartbeat for message in batch):
             self.send(Heartbeat())
         handler.received(self, batch)
@@ -186,6 +182,8 @@ class Channel(asyncio.Protocol):
             return
         self._ticks += 1
         self._silent_ticks += 1
+        if self.meter is not None:
+            self.meter.lapse(self._ticks)
         if self._silent_ticks > DEAD_TICKS:
             self.close("stopped sending heartbeats")
             return

@@ -212,7 +212,7 @@ class Fanout:
             if panel.numbering and asked:
                 link.explain(panel.numbering)
             receipt = 0 if name in panel.muted else number
-            link.channel.allow(len(asked) + 1, support_bytes)
+            link.channel.allow(len(asked) + bool(receipt), support_bytes, panel.deadline_s)
             link.channel.send_now(
                 Questions(panel.epoch, fingerprint, *terms, receipt) if asked else Probe(number)
             )

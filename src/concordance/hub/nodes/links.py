@@ -1,7 +1,9 @@
 """The hub's end of the nodes' links: who is there, what each has pinned, and who may count."""
 
+import asyncio
 import logging
 import time
+from collections import defaultdict, deque
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 
@@ -30,6 +32,7 @@ from concordance.wire.messages import (
     SnapshotFacts,
     Standing,
 )
+from concordance.wire.meter import Meter
 from concordance.wire.numbering import Numbering
 from concordance.wire.tls import Identity
 
@@ -94,6 +97,8 @@ class NodeLinks:
         self._announced: tuple[Activation | None, bool] = None, False
         self._named_fingerprints: Mapping[str, str] = {}
         self._catalogues = CatalogueSupply()
+        self._pulls: deque[tuple[Channel, CataloguePull]] = deque()
+        self._meters: defaultdict[str, Meter] = defaultdict(Meter)
         self._last_opened_s = 0.0
         self._fewest = 0  # the fewest links since the last `wait_for_returning`
         self.by_name: dict[str, Link] = {}
@@ -226,6 +231,8 @@ class NodeLinks:
         """Seats a node in place of any older link of its own, and tells it what to pin."""
         name = channel.peer.name
         self.check_revocation(channel.peer)  # again: it may have held back its hello
+        self._meters[name].open_link(time.monotonic())
+        channel.meter = self._meters[name]
         if name in self.by_name:
             self.by_name[name].channel.close("connected a second time")
             self.on_lost(name)
@@ -247,7 +254,9 @@ class NodeLinks:
             elif type(message) is OrdersPin:
                 self._pins.take(name, message)
             elif type(message) is CataloguePull:
-                channel.send_now(self._catalogues.piece(name, message, time.monotonic()))
+                if not self._pulls:
+                    asyncio.get_running_loop().call_soon(self._serve_pull)
+                self._pulls.append((channel, message))
         if name not in self.quarantined:
             self.on_messages(name, batch)
 
@@ -263,6 +272,17 @@ class NodeLinks:
             self._fewest = min(self._fewest, len(self.by_name))
             self.changes.notify()
 
+    def _serve_pull(self) -> None:
+        """Pieces are large, so only one leaves in each turn of the loop."""
+        channel, pull = self._pulls.popleft()
+        if self._pulls:
+            asyncio.get_running_loop().call_soon(self._serve_pull)
+        if channel.close_reason is None:
+            try:
+                channel.send_now(self._catalogues.piece(channel.peer.name, pull, time.monotonic()))
+            except Violation as violation:
+                channel.close(str(violation))
+
     def _tell_wanted(self, link: Link) -> None:
         wanted = self._catalogues.wanted_of(link.channel.peer.name, link.newest)
         if wanted != link.wanted:
@@ -272,7 +292,7 @@ class NodeLinks:
     def _announce_to(self, channel: Channel) -> None:
         fingerprint = self._named_fingerprints.get(channel.peer.name, "")
         (activation, vouches), (may_vouch, mark, probe) = self._announced, self._pins.announcement
-        channel.allow(1, 0)  # for the `OrdersPin` that it may bring
+        self._meters[channel.peer.name].expect_news()
         orders = mark, probe, ordered_addresses(self._orders)
         channel.send(Announcement(activation, vouches and may_vouch, fingerprint, *orders))
 

@@ -1,0 +1,125 @@
+"""What a hacked node can make a hub do, through real channels on fake transports."""
+
+import asyncio
+
+import msgspec
+import pytest
+
+from concordance.hub.listening import LinkListener
+from concordance.hub.nodes.outcome import Panel
+from concordance.wire.channel import DEAD_TICKS, Channel
+from concordance.wire.frames import frame, frames_of
+from concordance.wire.messages import (
+    MAX_NODE_FRAME_BYTES,
+    PROTOCOL,
+    CataloguePull,
+    Heartbeat,
+    Hello,
+    OrdersPin,
+    Receipt,
+    Reply,
+    Standing,
+)
+from tests.hub.benches import make_bench
+from tests.wire.test_channel import Ends
+
+CUT_OFF = "sent far more than it was asked for"
+PIN = OrdersPin(b"", 1, 1, True)
+QUESTIONS = 2_000
+
+
+def run(tmp_path, test):
+    async def main():
+        await test(make_bench(tmp_path))
+
+    asyncio.run(main())
+
+
+def dial(bench, ends=None):
+    channel = Channel(lambda peer: bench.links, dialled=False)
+    channel.connection_made(ends or Ends())
+    channel.data_received(frame(msgspec.msgpack.encode(Hello(PROTOCOL, "1.2.3"))))
+    return channel
+
+
+def say(channel, *messages):
+    channel.data_received(frames_of(messages, MAX_NODE_FRAME_BYTES))
+    return channel.close_reason
+
+
+async def asked_much(bench):
+    channel, panel = dial(bench), Panel(1, ["north"], [""], 0, 400)
+    say(channel, Standing(None, True, ("a" * 32,)))
+    for _ in range(QUESTIONS):
+        bench.fanout.ask(panel, "why", ["x", "y"])
+    await asyncio.sleep(0.05)
+    return channel
+
+
+def test_dialling_again_earns_no_fresh_allowance(tmp_path):
+    async def test(bench):
+        assert say(dial(bench), *[PIN] * 350) is None
+        assert say(dial(bench), *[PIN] * 350) == CUT_OFF
+
+    run(tmp_path, test)
+
+
+def test_a_node_that_dials_too_often_is_turned_away_and_keeps_its_link(tmp_path):
+    async def test(bench):
+        channels = [dial(bench) for _ in range(100)]
+        assert [each.close_reason for each in channels].count("dialled far too often") > 70
+        assert bench.links.by_name["north"].channel.close_reason is None
+
+    run(tmp_path, test)
+
+
+@pytest.mark.parametrize("costly", [PIN, CataloguePull(bytes(32), 0), Standing(None, True, ())])
+def test_questions_earn_only_responses(tmp_path, costly):
+    async def test(bench):
+        assert say(await asked_much(bench), *[costly] * 1_000) == CUT_OFF
+
+    run(tmp_path, test)
+
+
+@pytest.mark.parametrize(("ticks", "reason"), [(DEAD_TICKS, None), (2 * DEAD_TICKS, CUT_OFF)])
+def test_responses_are_owed_through_the_longest_pause_and_then_lapse(tmp_path, ticks, reason):
+    async def test(bench):
+        channel = await asked_much(bench)
+        for _ in range(ticks):
+            channel._tick()
+            say(channel, Heartbeat())
+        replies = [Reply(number, True, bytes(4)) for number in range(QUESTIONS)]
+        assert say(channel, Receipt(1), *replies) == reason
+
+    run(tmp_path, test)
+
+
+def test_one_piece_of_a_catalogue_leaves_in_a_turn_of_the_loop(tmp_path):
+    async def test(bench):
+        ends, written = Ends(), []
+        channel = dial(bench, ends)
+        await asyncio.sleep(0)
+        ends.write = written.append
+        say(channel, *[CataloguePull(bytes(32), 0)] * 100)
+        for turn in range(1, 101):
+            await asyncio.sleep(0)
+            assert turn <= len(written) <= turn + 2  # and perhaps a heartbeat
+
+    run(tmp_path, test)
+
+
+def test_a_burst_of_handshakes_is_spread_out_and_holds_up_no_other_address():
+    async def main():
+        listener, begun = LinkListener("127.0.0.1:0", None, None), []
+
+        async def begin(host):
+            assert await listener._gets_turn(host)
+            begun.append(host)
+
+        started_s = asyncio.get_running_loop().time()
+        with listener._acceptor.socket:
+            await asyncio.gather(*map(begin, ["127.0.0.2"] * 120 + ["127.0.0.3"]))
+        assert asyncio.get_running_loop().time() - started_s > 0.4
+        assert begun.index("127.0.0.3") <= 2
+
+    asyncio.run(main())
