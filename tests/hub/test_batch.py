@@ -64,7 +64,8 @@ def test_p2_a_question_is_refused_early_once_it_is_hopeless():
 def test_a_question_that_too_few_nodes_could_answer_is_not_sent():
     batch = Batch(1, Panel(1, NAMES, [""] * 40, 8, 400), {7: 2}, ReceiptTimers(), NAMES[:31])
     step = batch.handle(Moment.DUE, 0)
-    assert (step.send, step.released, batch.is_over) == (None, [(7, "abandoned")], True)
+    endings = [(number, each.ending) for number, each in step.released]
+    assert (step.send, endings, batch.is_over) == (None, [(7, "abandoned")], True)
     assert step.settled == step.closed
 
 
@@ -74,11 +75,11 @@ def test_p4_an_answer_needs_17_confirmed_replies():
 
 
 def test_the_last_eight_nodes_cannot_make_a_question_count_as_load():
-    assert Question(NAMES[:32]).released == "replied"
+    assert Question(NAMES[:32]).released.ending == "replied"
     question = Question(NAMES[:31])
     assert not question.released
     question.at_deadline()
-    assert question.released == "expired"
+    assert question.released.ending == "expired"
 
 
 def test_muted_nodes_are_awaited_only_to_make_up_the_32():

@@ -3,16 +3,26 @@
 Load is shed here, and never after a node has seen the question. A later refusal would let liars
 choose, by timing, which questions are answered.
 
-Two limits can be full. One counts *places*, of which a question takes more the longer it will keep
-a node busy, and it follows the waits. But a slow scorer is swamped before its first late reply. So
-the other, the *room*, counts questions by what each receipt says that its node holds and can score.
-While neither is full, every question goes. Then only those of tokens under an equal share do.
+Three limits can be full. While none is, every question goes. Then only those of tokens under an
+equal share do.
+
+The first counts *places*, of which a question takes more the longer it will keep a node busy. It
+follows the waits of all but the tolerated nodes, so liars can't move it.
+
+That alone would feed the slowest honest nodes more than they can score. So a question *lags* from
+when the others have replied until it is settled, and its places then count several times over,
+against a fixed limit. Liars can make every question lag, so none lags for long.
+
+A slow scorer is swamped before its first late reply. So the last limit, the *room*, counts
+questions by what each receipt says that its node holds and can score.
 """
 
-from collections import Counter
-from collections.abc import Sequence
+import math
+from collections import Counter, OrderedDict
+from collections.abc import Sequence, Set
 from typing import NamedTuple
 
+from concordance.hub.nodes.batch import Release
 from concordance.hub.nodes.inflight import InflightLimit, Stay
 from concordance.hub.nodes.outcome import Panel
 from concordance.hub.refusal import overloaded
@@ -25,6 +35,8 @@ from concordance.wire.messages import Capacity
 _MOST_PLACES = 4_096
 _QUEUEING_SHARE = 0.3  # of the deadline. Work that would take this long fills every place.
 _ROOM_SHARE = 0.4  # of the time that a call of the scorer leaves before the deadline
+_LAG_WEIGHT = 3  # each of three hubs feeds the same nodes
+_LONGEST_LAG_SHARE = 0.5  # of the deadline
 _BYTES_IN_A_PLACE = 512
 # Whatever the shares allow, honest nodes must not look as if they had stopped reading.
 _PLACES_IN_A_LINK = (WITH_NODE.backlog_limit_bytes - 2 * MAX_REQUEST_BYTES) // _BYTES_IN_A_PLACE
@@ -87,6 +99,9 @@ class Admission:
         )
         self._places, self._questions = Shares(), Shares()
         self._familiar: set[str] = set()  # the candidates of recent answers
+        self._lagging: OrderedDict[Stay, float] = OrderedDict()  # with when each stops counting
+        self._lagging_places = 0
+        self._round_trips_s: dict[str, float] = {}  # the best on each node's link
         self._reports: dict[str, _Report] = {}
         self._room: Bucket | None = None  # with too few reports, there is no end to it
         self._room_is_stale = False
@@ -97,8 +112,9 @@ class Admission:
     ) -> None:
         """Raises `overloaded` unless this token may ask now."""
         has_no_room = self._room is not None and self._room.wait_s(now_s) > 0
+        is_full = self._lags_too_much(now_s) or self._limit.full
         if self._places.total >= _PLACES_IN_A_LINK or not (
-            self._places.allows(token, places, is_full=self._limit.full, may_be_cheap=may_be_cheap)
+            self._places.allows(token, places, is_full=is_full, may_be_cheap=may_be_cheap)
             and self._questions.allows(token, 1, is_full=has_no_room)
         ):
             raise overloaded()
@@ -128,7 +144,38 @@ class Admission:
             self._questions.add(token, sign)
 
         hold(1)
-        return self._limit.enter(places, lambda: hold(-1))
+        return self._limit.enter(places, lambda: hold(-1), token)
+
+    def release(
+        self, stay: Stay, release: Release, panel: Panel, entered_s: float, now_s: float
+    ) -> None:
+        """Learns from the question's wait. It then lags until `settle`."""
+        queueing_s = self._queueing_s(release, panel, now_s - entered_s)
+        self._limit.leave(stay, release.ending, entered_s, now_s, panel.deadline_s, queueing_s)
+        self._lagging[stay] = now_s + _LONGEST_LAG_SHARE * panel.deadline_s
+        self._lagging_places += stay.places
+        self._places.add(stay.token, stay.places)
+
+    def settle(self, stay: Stay) -> None:
+        """The question no longer lags, if it did."""
+        if self._lagging.pop(stay, None) is not None:
+            self._lagging_places -= stay.places
+            self._places.add(stay.token, -stay.places)
+
+    def note_round_trip(self, name: str, took_s: float) -> None:
+        """A receipt came this long after it was asked for."""
+        if took_s < self._round_trips_s.get(name, math.inf):
+            self._round_trips_s[name] = took_s
+
+    def forget(self, name: str) -> None:
+        """The node's link has closed."""
+        self._round_trips_s.pop(name, None)
+        self.note_capacity(name, None)
+
+    def keep_reports_of(self, names: Set[str]) -> None:
+        """Only these nodes send receipts now. Another's last report would grow ever more wrong."""
+        for name in self._reports.keys() - names:
+            self.note_capacity(name, None)
 
     def note_capacity(
         self, name: str, capacity: Capacity | None, sent_s: float = 0, admitted_before: int = 0
@@ -145,6 +192,27 @@ class Admission:
         if len(self._familiar) > MAX_CONDITIONS:
             self._familiar.clear()
         self._familiar.update(unnumbered)
+
+    def _lags_too_much(self, now_s: float) -> bool:
+        while self._lagging and self._lagging[oldest := next(iter(self._lagging))] <= now_s:
+            self.settle(oldest)
+        return self._places.total + (_LAG_WEIGHT - 1) * self._lagging_places >= _MOST_PLACES
+
+    def _queueing_s(self, release: Release, panel: Panel, took_s: float) -> float:
+        """How long the question has queued at more than the tolerated nodes, at most.
+
+        Each node is set against its own distance and scorer, so none can make another look late.
+        """
+        if took_s <= _QUEUEING_SHARE * panel.deadline_s:
+            return took_s
+        queued_s = []
+        for name, reply, wait_ms in zip(
+            panel.names, release.replies, release.waits_ms, strict=True
+        ):
+            wait_s = took_s if reply is None or wait_ms is None else wait_ms / 1000
+            call_s = report.capacity.call_us / 1e6 if (report := self._reports.get(name)) else 0
+            queued_s.append(wait_s - self._round_trips_s.get(name, 0) - call_s)
+        return max(sorted(queued_s)[: panel.nearly_all], default=took_s)
 
     def _places_for(self, panel: Panel, question: str, unnumbered: Sequence[str]) -> int:
         size = len(question.encode())

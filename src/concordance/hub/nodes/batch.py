@@ -22,7 +22,7 @@ node that is *in doubt* is never marked. It is not awaited past its timer either
 
 **A question** passes three points, each once, and often the last two together:
 
-    released  All but the tolerated nodes have replied, or it is closed. It is no longer load.
+    released  All but the tolerated nodes have replied, or it is closed. Its wait shows the load.
     settled   The hub waits no longer, and the responses are frozen.
     closed    Muted nodes have had their time as well. Later replies are ignored.
 
@@ -94,10 +94,18 @@ class Lost(Struct):
 Event = Moment | Responded | Receipted | Overdue | Lost
 
 
+class Release(Struct, frozen=True):
+    """How a question came to be released, and what each seat had sent by then, and when."""
+
+    ending: Ending
+    replies: Sequence[bytes | None]
+    waits_ms: Sequence[float | None]
+
+
 class Step(Struct, frozen=True):
     """What follows from one event. Questions are named by their ids."""
 
-    released: Sequence[tuple[int, Ending]] = ()
+    released: Sequence[tuple[int, Release]] = ()
     settled: Sequence[tuple[int, Outcome]] = ()
     closed: Sequence[tuple[int, Outcome]] = ()
     send: Collection[str] | None = None  # write the batch to these nodes, and then say `SENT`
@@ -330,7 +338,7 @@ class Batch:
 
     def _review(self, tallies: Iterable[_Tally], now_s: float, *, closes: bool = False) -> Step:
         """Moves each of these questions past every point that it has reached."""
-        released: list[tuple[int, Ending]] = []
+        released: list[tuple[int, Release]] = []
         settled, closed = [], []
         for tally in list(tallies):
             outcome = earlier = tally.outcome
@@ -346,7 +354,8 @@ class Batch:
             if not tally.is_released and (is_nearly_done or is_closed):
                 tally.is_released = True
                 lapse: Ending = "expired" if self._expired else "abandoned"
-                released.append((tally.id, "replied" if is_nearly_done else lapse))
+                ending = "replied" if is_nearly_done else lapse
+                released.append((tally.id, Release(ending, tally.replies[:], tally.waits_ms[:])))
             if outcome is not None and is_closed:
                 del self._tallies[tally.id]
                 closed.append((tally.id, _updated(earlier, tally) if earlier else outcome))

@@ -110,6 +110,8 @@ class Fanout:
         unsent, self._unsent, self._unsent_bytes = self._unsent, {}, 0
         for panel, questions in unsent.items():
             links = self._links.present(panel)
+            if panel.epoch > 0:
+                self.admission.keep_reports_of(links.keys() - panel.muted)
             sizes = {id: each.candidates for id, each in questions.items()}
             in_doubt = self._doubts.since_s.keys() - self._links.without_plugin
             terms = self._timers, links, in_doubt, self._links.quarantined
@@ -141,6 +143,7 @@ class Fanout:
         self._timers.receive(name, receipt.number, sent_s, now_s)
         if flight is None or receipt.intake == "expired" or name not in flight.links:
             return
+        self.admission.note_round_trip(name, now_s - flight.batch.due_s)
         if flight.questions:
             self.admission.note_capacity(name, receipt.capacity, sent_s, flight.admitted_before)
         # A scorer that hangs, is down or is busy may be so because of earlier questions.
@@ -150,7 +153,7 @@ class Fanout:
 
     def _lose(self, name: str) -> None:
         self._timers.forget(name)
-        self.admission.note_capacity(name, None)
+        self.admission.forget(name)
         for flight in list(self._by_number.values()):
             self._handle(flight, Lost(name), time.monotonic())
 
@@ -165,15 +168,21 @@ class Fanout:
 
     def _hand_back(self, flight: _Flight, step: Step, now_s: float) -> None:
         batch, questions = flight.batch, flight.questions
-        for id, ending in step.released:
-            if stay := questions[id].stay:
-                stay.limit.leave(stay, ending, batch.due_s, now_s, batch.panel.deadline_s)
+        for id, release in step.released:
+            if (stay := questions[id].stay) and stay.token:
+                self.admission.release(stay, release, batch.panel, batch.due_s, now_s)
+            elif stay:
+                stay.limit.leave(stay, release.ending, batch.due_s, now_s, batch.panel.deadline_s)
         for id, outcome in step.settled:
+            if stay := questions[id].stay:
+                self.admission.settle(stay)
             self._doubts.observe(outcome, batch.due_s, now_s)
             if not questions[id].settled.cancelled():
                 questions[id].settled.set_result(outcome)
         for id, outcome in step.closed:
             del self._by_question[id]
+            if stay := questions[id].stay:  # a refusal is settled before it is released
+                self.admission.settle(stay)
             if on_closed := questions[id].on_closed:
                 on_closed(outcome)
 

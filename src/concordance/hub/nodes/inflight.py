@@ -2,7 +2,8 @@
 
 The signal is the time that a question takes to get nearly all its replies, above the least such
 time seen lately. The least time stands for distance and scoring, and the rest for queueing, in
-the hub or in the nodes. As many bad nodes as the epoch tolerates cannot raise it.
+the hub or in the nodes. As many bad nodes as the epoch tolerates cannot raise it. They can lower
+the least time, and so can one cached question, so the caller may say what else is no queue.
 
 The limit is in *places*. An ordinary question takes one, and a costly question takes more.
 """
@@ -23,13 +24,14 @@ _SLOW_STREAK = 16  # places. Fewer slow questions in a row may be chance.
 Ending = Literal["replied", "expired", "abandoned"]
 
 
-@dataclass(slots=True)
+@dataclass(slots=True, eq=False)
 class Stay:
     """One question's places. End it once, with the limit's `leave`."""
 
     limit: "InflightLimit"
     places: int
     on_ended: Callable[[], None] | None
+    token: str = ""  # whose question it is, if it is a live one
 
 
 class InflightLimit:
@@ -56,17 +58,27 @@ class InflightLimit:
         """Whether as many places are taken as the limit allows."""
         return self._inside >= self._limit
 
-    def enter(self, places: int = 1, on_ended: Callable[[], None] | None = None) -> Stay:
+    def enter(
+        self, places: int = 1, on_ended: Callable[[], None] | None = None, token: str = ""
+    ) -> Stay:
         """Takes places, even past the limit."""
         self._inside += places
-        return Stay(self, places, on_ended)
+        return Stay(self, places, on_ended, token)
 
     def leave(
-        self, stay: Stay, ending: Ending, entered_s: float, now_s: float, deadline_s: float
+        self,
+        stay: Stay,
+        ending: Ending,
+        entered_s: float,
+        now_s: float,
+        deadline_s: float,
+        most_queueing_s: float = math.inf,
     ) -> None:
         """Frees the places. A prompt question raises the limit, and a queue lowers it."""
         was_full, allowed_s = self.full, self._queueing_share * deadline_s
-        if ending == "replied" and self._queueing_s(now_s - entered_s, now_s) <= allowed_s:
+        if ending == "replied" and (
+            min(self._queueing_s(now_s - entered_s, now_s), most_queueing_s) <= allowed_s
+        ):
             self._streaks.pop(order := stay.places.bit_length(), None)
             self._prompt_s[order] = entered_s
             # Slowly near the limit. Far below it the load has gone, and bursts need room.
