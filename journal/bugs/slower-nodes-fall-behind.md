@@ -1,0 +1,21 @@
+# One token's long questions pushed slower nodes out of every answer
+
+**Found by** the review that opened the round. It is the open cause in [sharing-nodes.md](../sharing-nodes.md).
+
+**How it showed.** Ten of 40 honest nodes took 23 ms for a long question, and the rest 18 ms. Beside a greedy token, another had
+18 of 360 answers whole, and 202 refused.
+
+**Cause.** A question's places were freed at its 29th reply. So hubs fed the nodes as fast as the 29th could score, and every
+slower node queued up to the deadline.
+
+**Fix.** From that reply until it is settled, a question *lags*. Its places then count three times against a fixed limit, for at
+most half the deadline. The limit that follows the waits is as it was, so liars still can't move it.
+
+**Ideas that were dropped, on paper.** Holding the places until the question closes leaves three hubs with 15 long questions at a
+slow node, which is 345 ms of a 400 ms deadline. Letting the limit learn from the last reply would let one staller close the door.
+
+**Tests.** `tests/hub/test_shedding.py`, which also attacks the fix with 8 liars that never reply. On 6 cores, the review's script
+gave 357 of 360 whole with 10 slower nodes, and 353 with 3. With the built-in scorer it gave 450 of 450.
+
+**Cost.** A hub can't tell a staller from a slow honest node. Stallers can cut one hub's room for costly questions to about a fifth,
+by calculation, until it stops waiting for them. They got none of 300 ordinary questions a second shed.
