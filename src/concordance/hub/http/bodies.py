@@ -1,7 +1,7 @@
 """What an endpoint sees of a request, and its replies: JSON, or a problem document."""
 
 import math
-from collections.abc import Mapping
+from collections.abc import Awaitable, Callable, Mapping
 from dataclasses import dataclass
 from typing import Protocol, TypeVar
 from urllib.parse import parse_qsl
@@ -39,6 +39,7 @@ class ReceivedRequest:
     head: Head
     caller: Caller
     path_params: Mapping[str, str]
+    take_turn: Callable[[], Awaitable[None]] | None = None  # before any costly work; see turns.py
 
     @property
     def method(self) -> str:
@@ -66,7 +67,10 @@ async def read_body(
     request: ReceivedRequest, kind: type[Body], limit_bytes: int = MAX_REQUEST_BYTES
 ) -> Body:
     """Reads the body as JSON of this type, or refuses with `invalid_request`."""
-    return decode_body(await request.caller.read_body(limit_bytes), kind)
+    body = await request.caller.read_body(limit_bytes)
+    if request.take_turn:
+        await request.take_turn()
+    return decode_body(body, kind)
 
 
 def decode_body(body: bytearray | memoryview, kind: type[Body]) -> Body:

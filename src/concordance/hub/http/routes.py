@@ -3,8 +3,10 @@
 import logging
 import re
 import time
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable, Coroutine, Mapping
 from dataclasses import dataclass, replace
+from functools import partial
+from typing import Any
 from urllib.parse import quote
 
 from concordance.hub.config import TokenEntry
@@ -20,6 +22,8 @@ from concordance.hub.http.operating import Operating
 from concordance.hub.http.page.files import PAGE_PATHS, Page
 from concordance.hub.http.parsing import Head
 from concordance.hub.http.services import Services
+from concordance.hub.http.turns import CostlyTurns
+from concordance.hub.orders.tokens import hash_token
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import Role, account_of
 from concordance.wire.bucket import Bucket
@@ -29,7 +33,8 @@ log = logging.getLogger(__name__)
 PublicEndpoint = Callable[[ReceivedRequest], Awaitable[Response]]
 
 _CHALLENGE = 'Bearer realm="concordance"'
-_SAVING_NOTHING = ("/v1/answers", "/v1/explanations")  # though they are POSTs
+_ANSWERS = "/v1/answers"
+_SAVING_NOTHING = (_ANSWERS, "/v1/explanations")  # though they are POSTs
 
 
 @dataclass(frozen=True)
@@ -46,6 +51,7 @@ class Routes:
         self._hub = hub
         self._access = hub.access
         self._actions = RepeatedActions()
+        self._turns = CostlyTurns()
         self._access_log = AccessLog()
         self._metrics = Metrics(hub)
         self._complaints = Bucket(rate_per_s=0.1, burst=5)
@@ -55,7 +61,7 @@ class Routes:
         asking, operating = Asking(hub, self._metrics), Operating(hub)
         confirming, issuers, route = Confirming(hub), Issuers(hub), self._guarded
         self._routes = [
-            route("POST", "/v1/answers", "ask", asking.answer),
+            route("POST", _ANSWERS, "ask", asking.answer),
             _route("GET", "/health/live", asking.live),
             _route("GET", "/health/ready", asking.ready),
             route("GET", "/v1/status", "ask", asking.status),
@@ -124,11 +130,14 @@ class Routes:
             shown = request.head.headers.get("authorization", "")
             try:
                 writes = request.method not in ("GET", "HEAD")
-                token = await self._access.authorize(shown, role, writes=writes, counting=counting)
+                authorizing = partial(
+                    self._access.authorize, shown, role, writes=writes, counting=counting
+                )
+                token = await self._authorized(authorizing, shown, request.caller.address)
                 request.caller.identified(account_of(token.name))
                 if writes and not (self._hub.peers.is_replica or path in _SAVING_NOTHING):
                     return self._to_replica(request.head)
-                response = await self._actions.run(endpoint, request, token)
+                response = await self._in_turn(endpoint, request, token)
                 if role == "admin" and request.method == "GET":
                     self._access_log.downloaded(request, token.name)
                 return response
@@ -142,6 +151,27 @@ class Routes:
                 raise
 
         return _route(methods, path, guarded)
+
+    async def _authorized(
+        self, authorize: Callable[[], Coroutine[Any, Any, TokenEntry]], shown: str, address: str
+    ) -> TokenEntry:
+        """Whatever it costs to verify a sign-on token, its address pays."""
+        sign_on, token = self._hub.tokens.sign_on, shown.partition(" ")[2].strip()
+        if "." not in token or not sign_on.providers() or sign_on.has_verified(hash_token(token)):
+            return await authorize()
+        await self._turns.wait(address, is_stranger=True)
+        return await self._turns.run(address, authorize(), is_stranger=True)
+
+    async def _in_turn(
+        self, endpoint: Endpoint, request: ReceivedRequest, token: TokenEntry
+    ) -> Response:
+        """An answer's own cost is the epoch's doing, and admission shares answers out."""
+        if token.role == "admin":
+            return await self._actions.run(endpoint, request, token)
+        request.take_turn = partial(self._turns.wait, token.name)
+        await request.take_turn()
+        work = self._actions.run(endpoint, request, token)
+        return await self._turns.run(token.name, work, is_result_free=request.head.path == _ANSWERS)
 
     def _to_replica(self, head: Head) -> Response:
         """Only a replica changes anything. One that votes is best, and then one that is linked."""

@@ -66,7 +66,7 @@ class ConnectionBudget:
                 del self._connections[owner], self._held[owner]
 
 
-class _Turns:
+class Turns:
     """Waiting steps. Owners take turns, so one with many delays another by only one."""
 
     def __init__(self) -> None:
@@ -81,6 +81,7 @@ class _Turns:
         self._wake()
 
     def discard(self, owner: str, step: Action) -> None:
+        """Forgets the step, if it is still waiting."""
         if steps := self._waiting.get(owner):
             steps.pop(step, None)
             if not steps:
@@ -97,7 +98,7 @@ class _Turns:
         raise NotImplementedError
 
 
-class WorkQueue(_Turns):
+class WorkQueue(Turns):
     """Runs the work that must not delay questions.
 
     It gets a slice of each turn of the event loop: a third as long as the rest of the turn, within
@@ -128,7 +129,7 @@ class WorkQueue(_Turns):
             self._wake()
 
 
-class HandshakeQueue(_Turns):
+class HandshakeQueue(Turns):
     """Keeps the costly part of TLS handshakes off the event loop. OpenSSL needs no GIL for it.
 
     A step runs when the threads have room, and may then call `in_thread` once.

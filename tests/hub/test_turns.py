@@ -1,0 +1,49 @@
+"""Who waits for the event loop, and who doesn't."""
+
+import asyncio
+import time
+
+import pytest
+
+from concordance.hub.http.turns import CostlyTurns
+from concordance.hub.refusal import HubRefusal
+
+
+async def compute(seconds):
+    until_s = time.thread_time() + seconds
+    while time.thread_time() < until_s:
+        pass
+
+
+def test_a_costly_caller_is_refused_what_exceeds_half_the_hub_and_nobody_else_waits():
+    async def run():
+        turns, order = CostlyTurns(), []
+
+        async def call(caller, cost_s):
+            await turns.wait(caller)
+            await turns.run(caller, compute(cost_s))
+            order.append(caller)
+
+        calls = [*(call("greedy", 0.1) for _ in range(100)), call("plain", 0)]
+        outcomes = await asyncio.gather(*calls, return_exceptions=True)
+        assert {each.problem.code for each in outcomes if each} == {"rate_limited"}
+        assert order.count("greedy") <= 8
+        assert order.index("plain") <= 2
+
+    asyncio.run(run())
+
+
+def test_timed_work_gets_its_results_errors_and_cancellation():
+    async def refuse():
+        await asyncio.sleep(0)
+        raise HubRefusal("not_found", "nothing")
+
+    async def run():
+        turns = CostlyTurns()
+        assert await turns.run("a", asyncio.sleep(0.001, "result")) == "result"
+        with pytest.raises(HubRefusal):
+            await turns.run("a", refuse())
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(turns.run("a", asyncio.sleep(60)), 0.01)
+
+    asyncio.run(run())
