@@ -42,7 +42,7 @@ def test_a_diagnosis_is_confirmed_and_later_corrected_through_another_hub(browse
 
         page.locator("#clear").click()
         expect(page.locator("#answer-question")).to_have_value("")
-        page.route(f"{cluster.urls['hub-0']}/v1/confirmations", lambda route: route.abort())
+        page.route(f"{cluster.urls['hub-0']}/v1/confirmation*", lambda route: route.abort())
         page.locator("#answer-id").fill(answer_id)
         page.locator("#answer-question").fill(first.question)
         expect(confirm(page, second.answer)).to_contain_text(f"Saved: {second.answer}")
@@ -68,8 +68,8 @@ def test_a_save_that_fails_after_the_next_patient_is_reported_and_can_be_repeate
         ask(page, case.question)
         page.get_by_role("button", name="Confirm the diagnosis").click()
         answer_id = page.locator("#answer-id").input_value()
-        page.route("**/v1/confirmations", lambda route: held.append(route), times=1)
-        with page.expect_request("**/v1/confirmations"):
+        page.route("**/v1/confirmations?*", lambda route: held.append(route), times=1)
+        with page.expect_request("**/v1/confirmations?*"):
             confirm(page, case.answer)
         page.locator("#clear").click()
         held[0].fulfill(status=413, json={"code": "too_large"})
@@ -78,3 +78,18 @@ def test_a_save_that_fails_after_the_next_patient_is_reported_and_can_be_repeate
         page.locator("#diagnosis").press("Enter")
         expect(page.locator("#confirmed")).to_contain_text(f"Saved: {case.answer}")
         expect(page.locator("#unsaved")).to_be_hidden()
+
+
+def test_a_late_copy_of_a_save_does_not_undo_its_correction(browser, cluster):
+    first, *others = labelled(cluster)
+    second = next(each for each in others if each.answer != first.answer)
+    with visit(browser, cluster) as page, Client.from_profile(cluster.profile) as client:
+        ask(page, first.question)
+        page.get_by_role("button", name="Confirm the diagnosis").click()
+        answer_id = page.locator("#answer-id").input_value()
+        with page.expect_request(lambda sent: "/v1/confirmations" in sent.url) as sent:
+            expect(confirm(page, first.answer)).to_contain_text(f"Saved: {first.answer}")
+        expect(confirm(page, second.answer)).to_contain_text(f"Saved: {second.answer}")
+        late = sent.value
+        page.request.post(late.url, data=late.post_data, headers=late.headers)
+        assert client.audit_summary(answer_id).diagnosis.text == second.answer

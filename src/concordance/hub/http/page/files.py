@@ -22,7 +22,13 @@ _FILES = {
     if (media_type := _MEDIA_TYPES.get(PurePath(file.name).suffix))
 }
 PAGE_PATHS = list(_FILES)
-_CALLED_PATHS = ("/v1/answers", "/v1/status", "/v1/catalogue", "/v1/confirmations")
+_CALLED_PATHS = (
+    "/v1/answers",
+    "/v1/status",
+    "/v1/catalogue",
+    "/v1/confirmations",
+    "/v1/confirmation-ballots",
+)
 _DEFAULT_PORTS = {"http": ":80", "https": ":443"}
 _REPLY_HEADERS = {"Access-Control-Expose-Headers": "Retry-After"}
 _PREFLIGHT_HEADERS = {

@@ -5,6 +5,7 @@ const PATIENCE_MS = 10_000;
 const NOT_READY_PAUSE_MS = 250;
 const LIMITED_PAUSE_MS = 1_000;
 const LIMITED_TRIES = 3;
+const BALLOTS = "v1/confirmation-ballots";
 // Another hub might not refuse with these. If all do, the one that comes first here is reported.
 const PASSING = [
   "too_many_missing",
@@ -25,6 +26,7 @@ export class Hubs {
   #token;
   #urls; // the one that last answered comes first
   #highestEpoch = 0;
+  #lastBallot = Promise.resolve();
 
   constructor(token) {
     const listed = document.querySelector("meta[name=hubs]").content.split(" ");
@@ -50,10 +52,14 @@ export class Hubs {
     }
   }
 
-  // Saving takes a majority of hubs, so each hub is given longer.
-  confirm(confirmation) {
-    const body = JSON.stringify(confirmation);
-    return this.#withinRate(() => this.#race("v1/confirmations", body, PATIENCE_MS));
+  // Every copy of one save carries one ballot, so a late copy can't undo a later save. Ballots are
+  // taken one after another. Saving takes a majority of hubs, so each hub is given longer.
+  async confirm(confirmation) {
+    const post = (path, body) => this.#withinRate(() => this.#race(path, body, PATIENCE_MS));
+    const taken = await (this.#lastBallot = this.#lastBallot.then(() => post(BALLOTS, "{}")));
+    if (taken.code && taken.code !== "not_found") return taken;
+    const query = taken.code ? "" : `?ballot=${taken.ballot}`; // the hubs may not be upgraded yet
+    return post(`v1/confirmations${query}`, JSON.stringify(confirmation));
   }
 
   // The page makes calls in pairs, and a token may be allowed only one at a time.
@@ -67,12 +73,12 @@ export class Hubs {
 
   // Starts on the next hub when one fails, or is silent for too long. The first to answer wins.
   async #race(path, body, deadlineMs, isWanted = () => true) {
-    const attempts = [];
+    const [attempts, losers] = [[], new AbortController()];
     let settle;
     const settled = new Promise((resolve) => (settle = resolve));
     for (const url of this.#urls) {
       if (!isWanted()) return { code: "unreachable" };
-      const attempt = this.#fetch(url + path, body, deadlineMs).then((reply) => {
+      const attempt = this.#fetch(url + path, body, deadlineMs, losers.signal).then((reply) => {
         if (!isPassing(reply)) settle({ url, reply });
         return reply;
       });
@@ -84,6 +90,7 @@ export class Hubs {
       settled,
       Promise.all(attempts).then((failures) => ({ failures })),
     ]);
+    losers.abort();
     if (failures) {
       return failures.sort((a, b) => PASSING.indexOf(a.code) - PASSING.indexOf(b.code))[0];
     }
@@ -91,9 +98,10 @@ export class Hubs {
     return reply;
   }
 
-  async #fetch(url, body, deadlineMs) {
+  async #fetch(url, body, deadlineMs, lost) {
     if (!/^[!-~]+$/.test(this.#token)) return { code: "unauthorized" };
     const giveUp = new AbortController();
+    lost.addEventListener("abort", () => giveUp.abort());
     const timer = setTimeout(() => giveUp.abort(), PATIENCE_MS + deadlineMs);
     try {
       const response = await fetch(url, {
