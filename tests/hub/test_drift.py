@@ -3,7 +3,7 @@
 import asyncio
 import random
 from functools import partial
-from itertools import pairwise
+from itertools import count, pairwise
 
 import pytest
 from msgspec.structs import replace
@@ -164,6 +164,15 @@ def verdicts_after(folder, changes, low, high):
 )
 def test_p1_a_change_is_caught_however_narrow_the_scorers_range(tmp_path, low, high, change):
     assert verdicts_after(tmp_path, [list, change, change], low, high) == [None, DRIFTED, DRIFTED]
+
+
+def test_p1_a_node_that_was_caught_stays_out_while_one_call_in_five_is_wrong(tmp_path):
+    calls = count()
+
+    def sometimes_reversed(weights):
+        return weights if next(calls) % 5 else weights[::-1]
+
+    assert verdicts_after(tmp_path, [sometimes_reversed] * 10, 0, 1) == [DRIFTED] * 10
 
 
 @pytest.mark.parametrize(("low", "high"), [(0.0, 1.0), (0.0, 0.001), (0.97, 1.02)])

@@ -33,6 +33,8 @@ SILENT = "it gave no scores when calibration questions were replayed"
 _PROBES = 4
 _DRAWS = 64
 _MOST_ROUNDS = 16  # of probes in one check, while a node's replies are near but not the same
+# A node that was caught must repeat this many in a row, and twice as many after each relapse.
+_FEWEST_OWED, _MOST_OWED = 64, 1_024
 _SHORTEST_DEADLINE_MS = 1_500
 _TICK_S = 0.1  # checks fall due with time, and heartbeats come back without notice
 _AGAIN_AFTER_S = {None: 30.0, DRIFTED: 1.0, SILENT: 0.25}
@@ -44,6 +46,23 @@ def replay_key(record: EpochRecord) -> bytes:
     return hashlib.sha256(record.calibration_digest + fingerprints).digest()
 
 
+@dataclass
+class _Standing:
+    """What replays have shown of one member, over all its links."""
+
+    lean: Lean = field(default_factory=Lean)
+    # A node must pass the question that it failed, and not just a luckier draw.
+    failed: ScoredQuestion | None = None
+    # It may be wrong on only some calls, as when one backend in four has another model.
+    owed: int = 0
+    run_length: int = 0
+
+    def caught(self, probe: ScoredQuestion) -> None:
+        if not self.owed:
+            self.run_length = min(max(2 * self.run_length, _FEWEST_OWED), _MOST_OWED)
+        self.failed, self.owed = probe, self.run_length
+
+
 @dataclass(eq=False)
 class _Subject:
     """One calibration, and the state of the checks against it."""
@@ -52,9 +71,9 @@ class _Subject:
     questions: tuple[ScoredQuestion, ...]
     catalogue: Catalogue | None
     due_s: dict[Link, float] = field(default_factory=dict)
-    # A node must pass the question that it failed, and not just a luckier draw.
-    failed: dict[str, ScoredQuestion] = field(default_factory=dict)
-    leans: dict[str, Lean] = field(default_factory=lambda: defaultdict(Lean))
+    standings: dict[int, _Standing] = field(
+        default_factory=lambda: defaultdict(_Standing)
+    )  # by seat
 
     @property
     def deadline_ms(self) -> int:
@@ -136,8 +155,7 @@ class DriftCheck:
 
     async def _judge(self, subject: _Subject, seat: int, has_passed: bool) -> str | None:
         """Asks on while there is doubt. Until a link has passed, any difference is cause for it."""
-        name = subject.record.members[seat].name
-        lean = subject.leans[name]
+        standing = subject.standings[seat]
         for _ in range(_MOST_ROUNDS):
             probes = self._probes(subject, seat)
             replies = await self._replay(subject, seat, probes)
@@ -147,19 +165,20 @@ class DriftCheck:
                     continue
                 recorded = probe.replies[seat] or b""
                 if differs(reply, recorded, probe.asked):
-                    subject.failed[name] = probe
+                    standing.caught(probe)
                     return DRIFTED
-                is_in_doubt |= lean.note(reply, recorded, probe)
+                standing.owed = max(standing.owed - 1, 0)
+                is_in_doubt |= standing.lean.note(reply, recorded, probe)
                 is_in_doubt |= reply != recorded and not has_passed
-            telling = replies[:1] if name in subject.failed else replies
+            telling = replies[:1] if standing.failed else replies
             if probes and all(reply is None for reply in telling):
                 return SILENT
-            subject.failed.pop(name, None)
-            if lean.suspects():
+            standing.failed = None
+            if standing.lean.suspects():
                 return DRIFTED
-            if not is_in_doubt:
+            if not (is_in_doubt or standing.owed):
                 break
-        return None
+        return DRIFTED if standing.owed else None
 
     async def _replay(
         self, subject: _Subject, seat: int, probes: list[ScoredQuestion]
@@ -187,7 +206,7 @@ class DriftCheck:
         answered = [each for each in drawn if each.replies[seat] is not None]
         answered.sort(key=lambda each: not any(each.replies[seat] or b""))
         clean = (e for e in answered if not identifiers_in(e.asked.question, e.asked.candidates))
-        name = subject.record.members[seat].name
-        again = [subject.failed[name]] if name in subject.failed else []
-        again += subject.leans[name].suspects()[: _PROBES // 2]
+        standing = subject.standings[seat]
+        again = [standing.failed] if standing.failed else []
+        again += standing.lean.suspects()[: _PROBES // 2]
         return [*again, *islice(clean, _PROBES - len(again))]
