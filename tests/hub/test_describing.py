@@ -1,5 +1,7 @@
 """An open answer reads the same whether its entries were made beforehand or for the caller."""
 
+from types import SimpleNamespace
+
 import numpy as np
 
 from concordance.epoch.record import Calibration
@@ -7,6 +9,7 @@ from concordance.epoch.rule import EpochRule, Responses
 from concordance.hub.answering.candidates import choices_in, describe_kept, describe_not_excluded
 from concordance.hub.epochs.prepared import PreparedEpoch
 from concordance.merge.sparse import pack_sparse
+from concordance.wire.api import Candidate
 from tests.hub.made_up_epochs import CATALOGUE, COMMON, open_question, record_for
 
 
@@ -31,3 +34,14 @@ def test_no_filter_gives_the_answer_of_a_filter_that_lets_everything_by():
             precautions |= {each.precaution and not each.assured_support for each in whole[0]}
             backed |= {each.backed for each in whole[1]}
     assert precautions == backed == {True, False}
+
+
+def test_a_filter_goes_by_its_texts_and_gives_back_every_id_of_the_callers():
+    epoch = SimpleNamespace(calibration=Calibration((), (), catalogue=CATALOGUE))
+    first, second, third = CATALOGUE.texts[:3]
+    given = [Candidate(first, "C5"), Candidate(first.upper(), "mine"), second, second]
+    assert choices_in(epoch, [*given, Candidate("my words", "C2")]).named == {
+        0: [Candidate(first, "C5"), Candidate(first, "mine")],
+        1: [Candidate(second, "C1")],
+        2: [Candidate(third, "C2")],
+    }

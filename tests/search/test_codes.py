@@ -122,6 +122,9 @@ def test_a_case_belongs_to_the_nearest_entry_above_its_code():
         "71",
     ]
     assert not any(map(id_of, ["H17", "712", "ICPC|H16", "H16.0 H16.2", "keratitis", "", "|"]))
+    doubtful = ["?H16.2", "H16.2 ruled out", "H16.2 or H17.1", "not keratitis (H16.2)"]
+    assert not any(map(id_of, [*doubtful, "H16.2 Suspected keratitis", "H16.2 - keratitis?"]))
+    assert id_of("H16.2 Keratitis or ulcer, not elsewhere classified") == "H16.2"
 
 
 def test_a_hospital_is_told_which_codes_do_not_match():

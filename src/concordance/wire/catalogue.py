@@ -18,6 +18,11 @@ MAX_SYNONYMS = 200
 MAX_STRATA = 8
 MAX_CATALOGUE_BYTES = 32 << 20
 
+_DOUBT = re.compile(
+    r"(?i)^\W*(?:not?|negative|or|and|h/o|history of)\b|\?|\bor [A-Z]\d\d"
+    r"|\b(?:rul(?:ed?|ing)[ -]out|r/o|excluded|unconfirmed|not confirmed|vs|versus"
+    r"|(?:un)?likely|suspected|probabl[ey]|possibl[ey]|provisional|query)\b"
+)
 _JOINER = "\u034f"
 _ACCENTS = re.compile("[\u0300-\u036f]+")  # other marks are parts of letters, as in Hindi
 
@@ -118,12 +123,19 @@ class Catalogue:
         return self._by_name.get(fold(name), [])
 
     def place_of(self, name: str) -> int | None:
-        """The one condition with this id or text, or else the nearest that its code belongs to."""
+        """The one condition with this id or text, or else the nearest that its code belongs to.
+
+        A code that is provisional, denied or one of several is no diagnosis.
+        """
         place = self._by_id.get(name, self._by_text.get(fold(name)))
-        if place is None and len(codes := read_diagnosis(name).codes) == 1:
-            places = self.places_of(codes[0])
-            return places[0] if len(places) == 1 else None
-        return place
+        if place is not None:
+            return place
+        read = read_diagnosis(name)
+        places = self.places_of(read.codes[0]) if read.certain and len(read.codes) == 1 else []
+        if len(places) != 1:
+            return None
+        is_its_name = "|" in name or places[0] in self.find(read.words)
+        return places[0] if is_its_name or not _DOUBT.search(read.words) else None
 
     def places_of(self, code: Code) -> list[int]:
         """The conditions that have this code, or else its nearest ancestor."""

@@ -132,16 +132,17 @@ def _list(given: Given) -> Choices:
 
 
 def _filter(catalogue: Catalogue, given: Given) -> dict[int, list[Candidate]]:
-    named = {}
+    """The text decides, since a caller's own id may happen to be some other condition's."""
+    named: dict[int, dict[str | None, Candidate]] = {}
     for each in map(_as_candidate, given):
-        places = (catalogue.find(each.id) if each.id else []) + catalogue.find(each.text)
+        places = catalogue.find(each.text) or catalogue.find(each.id or "")
         if not places:
             raise UnknownCondition(each.text, catalogue)
         for place in places:
             condition = catalogue.conditions[place]
-            own_id = each.id if each.id and not catalogue.find(each.id) else None
-            named[place] = [Candidate(condition.text, own_id or condition.id)]
-    return named
+            id = each.id or condition.id
+            named.setdefault(place, {})[id] = Candidate(condition.text, id)
+    return {place: list(by_id.values()) for place, by_id in named.items()}
 
 
 def _as_candidate(given: str | Candidate) -> Candidate:
