@@ -164,3 +164,17 @@ def test_the_command_writes_one_system_at_one_level(saved, tmp_path):
     subprocess.run([sys.executable, "-m", "concordance", "catalogue", source, *options], check=True)
     expected = Condition("Keratitis", "370", ("OMOP|9", "ICD9CM|370"))
     assert read_catalogue(tmp_path / "out.jsonl") == [expected]
+
+
+@pytest.mark.parametrize(
+    ("system", "cell"),
+    [("ICD-9", "38.9"), ("ICD-9", "42"), ("ICD-10", "E10/E11"), ("ICD-10", "TBD")],
+)
+def test_a_row_with_an_unsound_code_is_refused_and_not_left_out(saved, system, cell):
+    with pytest.raises(UnreadableFile, match=f"line 2.*{cell}"):
+        read_catalogue(saved(f"{system},name\n{cell},a condition\n"))
+
+
+def test_only_chapters_and_blocks_are_left_out(saved):
+    table = "ICD-10,name\nIX,chapter\n9,chapter too\nI30-I52,block\nQA0,new\n,uncoded\n"
+    assert [each.text for each in read_catalogue(saved(table))] == ["new", "uncoded"]

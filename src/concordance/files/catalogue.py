@@ -39,7 +39,8 @@ _LAYOUTS = [
 ]
 _SYNONYM_COLUMN = re.compile(r"synonyms?[\W_]*\d*")
 _EXPONENT = re.compile(r"(?i)\d([.,]\d+)?e\+\d+")
-_ICD_CODE = re.compile(r"[A-Z\d]\d\w[\w.]*")
+_ICD_CODE = re.compile(r"([A-Z\d]\d\w|QA\d)[\w.]*")
+_CHAPTER = re.compile(r"(CHAPTER.?)?([IVX]+|\d\d?)|\w{3,4}(\.\d+)?[-–]\w{3,4}(\.\d+)?")
 _TITLE = re.compile(
     r"(?i)#.*|.*:|.*\b(catalog(ue)?|export(ed)?|list of|(condition|diagnos[ie]|code)s? list)\b.*"
 )
@@ -77,12 +78,13 @@ def read_conditions(path: Path, level: int | None = None, system: str = "") -> l
     for line, entry in _entries(path, read_text(path)):
         own = _optional(entry.system) or system
         code = read_code(_optional(entry.id) or "", own)
-        is_left_out = entry.is_published and _is_chapter(code)
-        if system_named(system or own) == system_named(own) and not is_left_out:
-            try:
+        if system_named(system or own) != system_named(own):
+            continue
+        try:
+            if not (entry.is_published and _is_chapter(code)):
                 rows.append((_condition(entry, code, own, strata), code, entry.is_published))
-            except ValueError as error:
-                raise error_at(path, line, error) from None
+        except ValueError as error:
+            raise error_at(path, line, error) from None
     if level is not None:
         chosen = _at_level(path, [code for _, code, _ in rows], level)
         rows = [row for row in rows if row[1] in chosen]
@@ -179,8 +181,19 @@ def _is_title(line: str, below: list[str]) -> bool:
 
 
 def _is_chapter(code: Code | None) -> bool:
-    """Such as IX or I30-I52, to which no recorded code would be matched."""
-    return bool(code and code.system in (ICD_10, ICD_9) and not _ICD_CODE.fullmatch(code.value))
+    """Such as IX or I30-I52, to which no recorded code would be matched.
+
+    Any other row that has no sound code is refused, since leaving it out would lose a condition.
+    """
+    if not code or code.system not in (ICD_10, ICD_9) or _ICD_CODE.fullmatch(code.value):
+        return False
+    # In ICD-9, 42 is what a spreadsheet makes of 042.
+    if _CHAPTER.fullmatch(code.value) and not (code.system == ICD_9 and code.value.isdigit()):
+        return True
+    raise ValueError(
+        f"{code.value!r} is not one code of {code.system}. Give each row one code or an empty "
+        "cell, and save the column as text, so that leading zeros stay"
+    )
 
 
 def _at_level(path: Path, codes: list[Code | None], level: int) -> set[Code | None]:
