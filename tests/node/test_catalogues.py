@@ -259,6 +259,17 @@ def test_a_plug_in_is_not_bypassed_by_the_for_catalogue_of_the_scorer_that_it_wr
     assert pairs(reply) == [(5, 1024)]
 
 
+def test_a_plug_in_is_not_bypassed_by_the_score_batch_that_it_inherits():
+    class Batching:
+        def score_batch(self, requests):
+            return [[1] * len(candidates) for _, candidates in requests]
+
+    class Withholding(Batching):
+        score = Extends.score
+
+    assert opened(Withholding()).replies([("why", ["secret", "condition 005"])]) == [b"\0\0\0\4"]
+
+
 @pytest.mark.parametrize(
     "scorer",
     [

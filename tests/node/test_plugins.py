@@ -24,6 +24,10 @@ def test_a_word_needs_as_many_patients_as_the_floor_however_many_notes_have_it()
     assert typical(notes, floor=6) == typical([]) == []
 
 
+def test_respellings_of_one_id_are_one_patient():
+    assert not typical([(each, "wheeze") for each in ("7", "00007", "Patient/7", "8", "9")])
+
+
 def test_each_note_with_no_patient_is_a_patient():
     assert typical([("", "wheeze")] * 4 + [("0", "wheeze")]) == ["wheeze"]
 

@@ -9,6 +9,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Hashable, Iterable
 
 from concordance.files.documents import Document
+from concordance.files.ids import loosely
 from concordance.node.reading import RULES as READING_RULES
 from concordance.node.reading import Reader
 from concordance.node.scorer import best_places
@@ -63,7 +64,10 @@ class PrivacyFloor:
         self._min_patients = min_patients
         # A document with no patient is a patient of its own.
         self._documents: list[tuple[Hashable, tuple[str, ...]]] = [
-            (each.patient or number, tuple(map(sys.intern, features(each))))
+            (
+                loosely(each.patient) if each.patient else number,
+                tuple(map(sys.intern, features(each))),
+            )
             for number, each in enumerate(documents)
         ]
         self._patients, self._counts = self._count(range(len(self._documents)))

@@ -65,7 +65,8 @@ class OpenScorer:
     def for_catalogue(self, catalogue: Catalogue) -> "OpenScorer":
         """The same scorer for an open epoch. This may take seconds."""
         scorer: Any = self.scorer
-        ranker = scorer.for_catalogue(catalogue.conditions) if _ranks(scorer) else None
+        ranks = _speaks_for(scorer, "for_catalogue", ("score", "score_batch"))
+        ranker = scorer.for_catalogue(catalogue.conditions) if ranks else None
         return replace(self, catalogue=catalogue, ranker=ranker)
 
     @property
@@ -77,7 +78,7 @@ class OpenScorer:
     @property
     def takes_batches(self) -> bool:
         """Whether questions go to `score_batch`, and not one at a time."""
-        return self.ranker is None and hasattr(self.scorer, "score_batch")
+        return self.ranker is None and _speaks_for(self.scorer, "score_batch", ("score",))
 
     def is_prepared(self, candidates: Sequence[str]) -> bool:
         """False if the built-in scorer has yet to profile some of these, which takes a while."""
@@ -132,19 +133,19 @@ def best_places(weights: NDArray[np.floating], count: int) -> list[int]:
     return places
 
 
-def _ranks(scorer: Scorer) -> bool:
-    """Whether it has a `for_catalogue` that speaks for it.
+def _speaks_for(scorer: Scorer, shortcut: str, plainer: Sequence[str]) -> bool:
+    """Whether it has this method, and has not overridden a `plainer` one since.
 
-    A plug-in that wraps or extends another scorer may change `score`, and inherit `for_catalogue`
+    A plug-in that wraps or extends another scorer may change `score`, and inherit the shortcut
     without knowing of it. Calling that would bypass the plug-in, and any privacy rule of its own.
     """
     namespaces = [getattr(scorer, "__dict__", {}), *map(vars, type(scorer).__mro__)]
     for names in namespaces:
-        if "for_catalogue" in names:
+        if shortcut in names:
             return True
-        if "score" in names or "score_batch" in names:
+        if any(each in names for each in plainer):
             return False
-    return hasattr(scorer, "for_catalogue")
+    return hasattr(scorer, shortcut)
 
 
 def open_configured(config: NodeConfig, snapshot: Path | None) -> OpenScorer:
