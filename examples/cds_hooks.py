@@ -39,8 +39,9 @@ WITH_RESULT = {"preliminary", "final", "amended", "corrected"}
 # SNOMED CT's qualifiers and HL7's interpretations, by code, and then the words for them.
 PRESENT = {"52101004", "10828004", "260373001", "373066001", "pos", "det", "a", "aa", "y"}
 PRESENT |= {"present", "positive", "detected", "yes", "abnormal", "mild", "moderate", "severe"}
-ABSENT = {"2667000", "260385009", "260415000", "373067005", "neg", "nd", "n"}
-ABSENT |= {"absent", "negative", "not detected", "no", "none", "normal"}
+ABSENT = {"2667000", "260385009", "260415000", "373067005", "neg", "nd", "n", "nr"}
+ABSENT |= {"absent", "negative", "not detected", "no", "none", "normal", "non-reactive"}
+NORMAL, ABNORMAL = {"n", "normal"}, {"a", "aa", "abnormal"}
 # With one of these as its code, an Observation's value is the finding.
 ASSERTIONS = {"assertion", "75321-0", "75325-1", "404684003"}
 # In free text, these may be a record number, a date or a person's name.
@@ -74,37 +75,53 @@ def may_identify(name, observation):
 
 
 def time_of(observation, now):
-    """When it was last seen, or None. A bare year or month counts from its first day."""
+    """When it was last seen, or None. A bare year or month counts from its first day.
+
+    A period with no end goes on until `now` or, without that, counts from its start.
+    """
     period = observation.get("effectivePeriod", {})
-    if period and "end" not in period:
-        return now  # it goes on
+    if period and "end" not in period and now:
+        return now
     fields = ("effectiveDateTime", "effectiveInstant", "issued")
-    if written := period.get("end") or next(filter(None, map(observation.get, fields)), None):
+    times = (period.get("end"), period.get("start"), *map(observation.get, fields))
+    if written := next(filter(None, times), None):
         time = datetime.fromisoformat(written + "-01-01"[len(written) - 4 :])
         return time if time.tzinfo else time.replace(tzinfo=UTC)
     return None
 
 
+def subject_of(observation):
+    """The concept that names its finding."""
+    is_assertion = terms_of(observation["code"]) & ASSERTIONS
+    return observation.get("valueCodeableConcept", {}) if is_assertion else observation["code"]
+
+
+def keys_of(observation):
+    """Two Observations are of one finding if they share a code or a name."""
+    subject = subject_of(observation)
+    codings = (each for each in subject.get("coding", []) if each.get("code"))
+    return {(name_of(subject) or "").lower(), *((c.get("system"), c["code"]) for c in codings)}
+
+
 def read_finding(observation):
     """Its name, and whether the patient has it: None if the Observation doesn't clearly say."""
     code, value = observation["code"], observation.get("valueCodeableConcept", {})
+    name = name_of(subject_of(observation))
     if "dataAbsentReason" in observation or "modifierExtension" in observation:
-        return name_of(code), None
-    is_assertion = terms_of(code) & ASSERTIONS
-    name = name_of(value if is_assertion else code)
-    text = {"text": observation.get("valueString", "")}
-    # Interpretations count only for a value that can't speak for itself, such as a measurement.
-    said = terms_of(value, text) & (PRESENT | ABSENT) or terms_of(
-        *observation.get("interpretation", [])
-    )
+        return name, None
+    flags = terms_of(*observation.get("interpretation", [])) - {""}
+    said = terms_of(value, {"text": observation.get("valueString", "")}) & (PRESENT | ABSENT)
     if "valueBoolean" in observation:
-        return name, observation["valueBoolean"] is True
-    if said & (PRESENT | ABSENT):
-        return name, not said & ABSENT
-    has_more = any(
-        field.startswith(("value", "_value", "component", "hasMember")) for field in observation
-    )
-    return name, True if is_assertion or not has_more else None
+        said = {"yes" if observation["valueBoolean"] is True else "no"}
+    if said:
+        # Bowel sounds that are absent and abnormal are a finding, but their name doesn't say which.
+        is_present = not said & ABSENT
+        return name, None if flags & (NORMAL if is_present else ABNORMAL) else is_present
+    # Interpretations speak for a value that can't, such as a measurement.
+    if flags & (PRESENT | ABSENT):
+        return name, not flags & ABSENT
+    more = ("component", "hasMember", *(() if terms_of(code) & ASSERTIONS else ("value", "_value")))
+    return name, None if flags or any(field.startswith(more) for field in observation) else True
 
 
 def findings_in(bundle, days=DAYS):
@@ -122,15 +139,15 @@ def findings_in(bundle, days=DAYS):
             if resource is bundle or severities & {"error", "fatal"}:
                 raise NoFindings("The EHR reported an error when it looked for them.")
         elif kind == "Observation" and resource.get("status", "final") in WITH_RESULT:
-            dated.append((time_of(resource, now) or oldest, resource))
-    findings = {}
-    for time, observation in sorted(dated, key=lambda each: each[0], reverse=True):
-        if time < oldest:
-            break
-        name, is_present = read_finding(observation)
-        findings.setdefault(
-            name, None if not name or may_identify(name, observation) else is_present
-        )
+            dated.append((time_of(resource, None) or oldest, resource))
+    findings, decided = {}, set()
+    # Those with no date count as just recent enough, and an open period as old as its start.
+    for _, observation in sorted(dated, key=lambda each: each[0], reverse=True):
+        is_recent = (time_of(observation, now) or oldest) >= oldest
+        if is_recent and decided.isdisjoint(keys_of(observation)):
+            name, is_present = read_finding(observation)
+            findings[name] = None if not name or may_identify(name, observation) else is_present
+        decided |= keys_of(observation)
     return findings
 
 

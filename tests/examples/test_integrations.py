@@ -128,6 +128,13 @@ NOT_PRESENT = [
     {"valueString": "denies"},
     {"valueQuantity": {"value": 37}},
     {"interpretation": [concept("NEG")]},
+    *({"interpretation": [concept(flag)]} for flag in ("IND", "NR")),
+    {"valueString": "Present", "interpretation": [concept("N")]},
+    {
+        "code": concept("ASSERTION"),
+        "valueCodeableConcept": concept(text="fever"),
+        "component": [{"code": concept(text="Presence"), "valueString": "Absent"}],
+    },
     {"dataAbsentReason": concept("not-performed")},
     {"modifierExtension": [{"url": "urn:negated"}]},
 ]
@@ -150,11 +157,21 @@ def ago(hours, zone=UTC):
 
 def test_dates_decide_which_is_newest_whatever_the_order_and_the_zone():
     earlier = {"effectiveDateTime": ago(3, timezone(timedelta(hours=10))), "issued": ago(0)}
-    for later in ({"effectiveInstant": ago(1)}, {"effectivePeriod": {"start": ago(9000)}}):
+    for later in ({"effectiveInstant": ago(1)}, {"effectivePeriod": {"start": ago(2)}}):
         for present in (True, False):
             both = [earlier | {"valueBoolean": not present}, later | {"valueBoolean": present}]
             for order in (both, both[::-1]):
                 assert cds_hooks.question_for(bundle_of(*order)) == "fever" * present
+
+
+def test_a_later_denial_ends_a_finding_under_any_name_and_in_an_open_period():
+    def coded(display):
+        return {"code": {"coding": [{"code": "386661006", "display": display}]}}
+
+    ongoing = coded("Fever") | {"effectivePeriod": {"start": ago(9000)}}
+    denial = coded("Pyrexia") | {"effectiveDateTime": ago(24), "valueBoolean": False}
+    assert cds_hooks.question_for(bundle_of(ongoing)) == "Fever"
+    assert not cds_hooks.question_for(bundle_of(ongoing, denial))
 
 
 @pytest.mark.parametrize(
