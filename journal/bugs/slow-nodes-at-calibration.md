@@ -19,6 +19,9 @@ In the simulation of `tests/hub/test_pace.py`, 1 or 8 liars at 40 to 300 a secon
 tests are in `tests/hub/test_latecomers.py`. The review's script for the nightly index muted nobody in one run before the
 fix, so its test uses a plug-in whose first calls take a second each.
 
+Another tester's script then showed a fifth way, on busy cores: a node with the built-in scorer and a new snapshot answered 22% of
+245 cases with lists, and was muted. A new scorer that is down in this way is now taken back too.
+
 **Costs.** A liar can add about 10 s of warming up, and cause one calibration in the background. That ends automatic
 mutings, as any calibration does. An honest slow node is muted until its turn is over. The hub forgets the turn if it
 restarts. If the budget has no room to leave the slow nodes behind, they still set the pace.

@@ -60,3 +60,15 @@ def test_two_files_share_the_patients_that_they_share_and_not_those_who_read_ali
     assert all(also_in(january, february + january))
     assert sum(also_in(february + january, january)) == 1000
     assert sum(also_in(january + february, february + march)) == pytest.approx(1000, rel=0.02)
+
+
+@pytest.mark.parametrize("answer", ["a", "b"])
+def test_a_short_complaint_that_each_file_has_once_is_two_patients_unless_the_files_are_one(answer):
+    stored, week = [*clinic(0, 100, 0), ("rash", "a")], [*clinic(1, 20, 0), ("rash", answer)]
+    assert not any(also_in(stored, week))
+    assert all(also_in(stored, [*stored[:-1], ("rash", answer)]))
+
+
+def test_a_long_wording_with_no_spaces_is_one_patients():
+    case = "三天前开始咳嗽伴发热和右侧胸痛", "a"
+    assert sum(also_in([*clinic(0, 20, 0), case], [*clinic(1, 20, 0), case])) == 1

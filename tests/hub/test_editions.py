@@ -134,6 +134,19 @@ def test_maps_apply_to_confirmed_cases_at_every_later_calibration():
         after(stored, catalogue=second, successors={"swelling": "typo"})
 
 
+def test_ids_that_are_row_numbers_relabel_no_case():
+    def numbered(*texts):
+        return [Condition(text, str(row)) for row, text in enumerate(texts)]
+
+    stored = after(None, questions=labelled(*ALL[:4]), catalogue=numbered(*ALL[:4]))
+    sampled = [drawn("toe", "gout", "0"), drawn("shivers", "flu", "1")]
+    for request in {"catalogue": numbered("pox", "dropsy", "gout", "ague")}, {}:
+        plan, period = with_confirmed(stored, sampled, **request)
+        found = [answer for _, answer in cases_of(plan.cutoff, plan.catalogue)]
+        assert (found, period.unconfirmed) == (["gout", "gout", "dropsy", "ague"], 1)
+        stored = after(stored, **request)
+
+
 def test_confirmed_patients_who_read_alike_all_count():
     stored = after(None, questions=labelled("gout"), catalogue=OLD)
     fevers = [drawn("fever", answer, is_repeat=True) for answer in ("flu", "flu", "ague")]

@@ -74,6 +74,15 @@ def test_a_slow_node_holds_up_no_operator_and_is_taken_back_at_its_own_pace(make
     eventually(lambda: muted(cluster) == [], limit_s=200)
 
 
+def test_a_new_scorer_that_misses_most_of_the_calibration_is_taken_back(make_cluster):
+    cluster = make_cluster(hubs=1, scorer=FACTORY)
+    most = [each.question for at, each in enumerate(labelled(cluster, "calibration")) if at % 5]
+    script(cluster, cluster.nodes[0], raises=True, only=most)
+    assert calibrate(cluster, 200).nodes[0].muted
+    script(cluster, cluster.nodes[0])
+    eventually(lambda: muted(cluster) == [], limit_s=120)
+
+
 def test_a_calibration_whose_caller_leaves_after_the_scoring_is_not_saved(make_cluster):
     cluster = make_cluster(hubs=1)
     first = calibrate(cluster, 200).epoch

@@ -19,7 +19,11 @@ def test_indexing_the_confirmed_patients_makes_no_cutoff_bolder(make_cluster, tm
     live = [each for each in labelled(cluster) if each.group != "rare"]
     with Client.from_profile(cluster.profile) as client, ThreadPoolExecutor(4) as threads:
         asked = zip(threads.map(lambda each: client.ask(each.question), live), live, strict=True)
-        sampled = [(answer.answer_id, each.question, each.answer) for answer, each in asked if answer.sampled]
+        sampled = [
+            (answer.answer_id, each.question, each.answer)
+            for answer, each in asked
+            if answer.sampled
+        ]
         list(threads.map(lambda each: client.confirm(*each), sampled))
         period = ConfirmedRequest(newest=len(sampled))
         before = client.calibrate(CalibrationRequest(confirmed=period, cap=1, force=True))
@@ -30,7 +34,9 @@ def test_indexing_the_confirmed_patients_makes_no_cutoff_bolder(make_cluster, tm
                 for id, question, answer in sampled[seat :: len(cluster.nodes)]
             ]
             notes = (cluster.workload / f"{name}.jsonl").read_text()
-            (path := tmp_path / f"{name}.jsonl").write_text(notes + "\n".join(map(json.dumps, visits)))
+            (path := tmp_path / f"{name}.jsonl").write_text(
+                notes + "\n".join(map(json.dumps, visits))
+            )
             concordance("node", "index", cluster.config_path(name), path)
         eventually(lambda: all(each.new_snapshot for each in client.status().nodes))
         after = client.calibrate(CalibrationRequest(if_changed=True, force=True))

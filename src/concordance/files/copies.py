@@ -5,6 +5,7 @@ them once would set cutoffs on too easy a mixture. But a copy is no new evidence
 so the wordings that can be only one patient's show how much was copied, and the rest follow them.
 """
 
+import re
 from collections import Counter
 from collections.abc import Sequence
 from math import gcd
@@ -13,6 +14,9 @@ from statistics import fmean, median_low
 from concordance.wire.catalogue import fold
 
 _WORDS_OF_ONE_PATIENT = 6
+_UNSPACED = re.compile(
+    "[\u0e00-\u0eff\u3040-\u9fff]"
+)  # scripts in which two characters are about a word
 # A detailed wording that comes more often, and as often as few others do, is a form's stock phrase.
 _STRAY_COPIES = 3
 _CASES_IN_A_COPIED_FILE = 5
@@ -43,16 +47,22 @@ def originals(cases: Sequence[Case], occurrences: Sequence[int | None] = ()) -> 
 def also_in(cases: Sequence[Case], others: Sequence[Case]) -> list[bool]:
     """For each case, whether its patient is among `others`. Neither holds copies of its own.
 
-    A wording that each has once is one patient's, even if the answer has been corrected.
+    A detailed wording that each has once is one patient's, even if the answer has been corrected.
+    A short one is so only if most of either side's patients are shared.
     """
     cases, others = _folded(cases), _folded(others)
     here, there = Counter(cases), Counter(others)
     wordings = Counter(text for text, _ in cases), Counter(text for text, _ in others)
     common = {text for text, count in (wordings[0] | wordings[1]).items() if count > 1}
     own_here, own_there = (each.keys() - common for each in wordings)
-    shared, left = own_here & own_there, here & there
+    detailed = [set(filter(_is_detailed, own)) for own in (own_here, own_there)]
+    telling = detailed if all(detailed) else [own_here, own_there]
+    share_here, share_there = (len(telling[0] & telling[1]) / (len(own) or 1) for own in telling)
+    shared = (
+        own_here & own_there if max(share_here, share_there) >= 0.5 else detailed[0] & detailed[1]
+    )
+    left = here & there
     if not (here <= there or there <= here):
-        share_here, share_there = (len(shared) / (len(own) or 1) for own in (own_here, own_there))
         for case, most in left.items():
             left[case] = min(most, round(max(share_here * here[case], share_there * there[case])))
     found = []
@@ -60,6 +70,10 @@ def also_in(cases: Sequence[Case], others: Sequence[Case]) -> list[bool]:
         found.append(case[0] in shared or left[case] > 0)
         left[case] -= 1
     return found
+
+
+def _is_detailed(text: str) -> bool:
+    return len(text.split()) + len(_UNSPACED.findall(text)) / 2 >= _WORDS_OF_ONE_PATIENT
 
 
 def _patients(rows: Counter[Case]) -> dict[Case, int]:

@@ -214,16 +214,19 @@ class Calibrator:
         scoring = Scoring(self._fanout, panel, highest_per_s, progress, abandoned, floor_per_s)
         async with catalogue_prepared(self._links, panel, abandoned) as fitting:
             scoring.leave_behind(fitting)
+            new = with_new_scorers(panel, parent)
             for asked in questions.everything[:1]:
-                await scoring.warm_up(asked, with_new_scorers(panel, parent))
+                await scoring.warm_up(asked, new)
             calibration = questions.with_replies(await scoring.run(questions.everything))
             log.info("scored the questions; choosing the cap and building the table")
             digest = await self._tables.digest(calibration)
             scored = Epoch(replace(outline, calibration_digest=digest), calibration)
-            down = scoring.down_seats(await self._tables.study(_answered_shares, *scored))
-            late = {
-                name: _FITTING if name in fitting else _TOO_SLOW for name in scoring.left_behind
-            }
+            shares = await self._tables.study(_answered_shares, *scored)
+            down, present = scoring.down_seats(shares), self._links.present(panel)
+            # A new scorer has nothing cached, and may fall behind before the pace can tell.
+            behind = {panel.names[seat] for seat in down if shares[seat]}.intersection(new, present)
+            slow = [*scoring.left_behind, *sorted(behind)]
+            late = {name: _FITTING if name in fitting else _TOO_SLOW for name in slow}
             if awaited and previous:
                 was_down = {each.name for each in previous.muted if each.cause == "down"}
                 if not {panel.names[seat] for seat in down} < was_down:

@@ -5,7 +5,7 @@ patients those are, so the cases must change with it. If the hubs don't hold wha
 operator has to give the file again.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 
 from concordance.epoch.record import Calibration, CalibrationQuestion
 from concordance.hub.refusal import HubRefusal
@@ -27,10 +27,12 @@ class Edition:
         given = {fold(name): successor for name, successor in given.items()}
         self._is_new = old != catalogue
         moves = given if self._is_new else {}  # so that a command can be run twice
+        reused = _with_reused_ids(old, catalogue, given) if old else {}
+        moves = reused | moves
         # For each place in the stored catalogue, the place in this one.
         self._places = [self._find(e.id, e.text, moves) for e in (old.conditions if old else ())]
         earlier = stored.unasked.successors if stored else ()
-        self.successors = {name: self._followed(each) for name, each in earlier} | given
+        self.successors = {name: self._followed(each) for name, each in earlier} | reused | given
 
     def place_of(self, id: str | None, text: str) -> int | None:
         """Of a diagnosis as any edition named it."""
@@ -94,7 +96,8 @@ class Edition:
         return {stratum for place, stratum in now if stratum and (place, stratum) not in before}
 
     def _find(self, id: str | None, text: str, successors: Mapping[str, str]) -> int | None:
-        names = successors.get(fold(id or text)), successors.get(fold(text)), id, text
+        successor = successors.get(fold(text)) or successors.get(fold(id or text))
+        names = (successor,) if successor else (text, id)
         places = map(self._catalogue.place_of, filter(None, names))
         return next((place for place in places if place is not None), None)
 
@@ -112,6 +115,18 @@ def require_cases_for_list(default: Sequence[str], stored: Calibration) -> None:
         folded = set(map(fold, known))
         if added := [each for each in default if fold(each) not in folded]:
             raise _needs_the_file(f"patients with {added[0]!r}, as the default list adds it")
+
+
+def _with_reused_ids(old: Catalogue, new: Catalogue, given: Collection[str]) -> dict[str, str]:
+    """Conditions whose ids have gone to other old ones, as row numbers do, go by text alone."""
+    texts = {fold(each.text) for each in old.conditions}
+    now = {each.id: fold(each.text) for each in new.conditions if each.id}
+    return {
+        text: each.text
+        for each in old.conditions
+        if each.id in now and (text := fold(each.text)) != now[each.id] and now[each.id] in texts
+        if text not in given and fold(each.id) not in given
+    }
 
 
 def _names(condition: Condition) -> tuple[str, ...]:
