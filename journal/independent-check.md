@@ -14,9 +14,65 @@ It needs Linux, a C compiler and curl. `check.py RUN` checks a saved record agai
 `JOBS` modes run at once, and each needs about 13 cores and 15 GB. With four at once on 32 cores, calibrations ran
 past the check's limit of 60 s. On 18 cores of their own, `open` took 25 minutes, `lists` 20 and `general` 6.
 
-**No run broke P1, P3 to P7 or the guarantee for orders, or answered with 9 nodes missing.** On `6438e90`, `lists` passed all
+[The next section](#every-promise-on-932df4e) has the newest verdicts. The sections after it are about earlier commits.
+
+**No earlier run broke P1, P3 to P7 or the guarantee for orders, or answered with 9 nodes missing.** On `6438e90`, `lists` passed all
 35 checks, and `open` 36 of 37. `general` kept its coverage, but **a muting filled every set that had 3 nodes absent**.
 No full upgrade run has passed on this version. See [the runs](#runs).
+
+## Every promise, on `932df4e`
+
+[PROMISES.md](experiments/independent-check/PROMISES.md) lists the 100 promises. This repeats the check on a checkout that has its `.venv`:
+
+    OLD_PYTHON=OLD/.venv/bin/python journal/experiments/independent-check/all.sh CHECKOUT FOLDER SEED
+
+It runs `open` and `lists`, the scripts in `recorders/`, and `chaos` with `--slack`, with 5 replicas and with answering-only hubs.
+With seed 5201 it took 21 minutes on 12 busy cores. To fit, each cluster got **60 questions a second, and not 300**. `RATE` sets that.
+The records hold about 170,000 questions. Under that load, the two last `chaos` runs played only one seeded episode each, so
+they now use 20 hospitals. 37 of the scripts behind the known bugs ran too, through `CASES`, of which one crashed for want of a port. A name in italics below is one of those.
+
+64 promises held, 30 were broken and 6 were not checked. *Held* means that nothing in these runs broke the promise. "Another tester" marks a find of the same session that this check did not repeat.
+
+| Verdict | Promises | Evidence |
+|---|---|---|
+| Held | B2, B7, R1, R2, R3, R4, S4 | No set came with 9 nodes silent, and 3,544 came with exactly 8. `missing` was true in all 95,326 answers of `open` and `lists`. |
+| Held | B3, D1, D3, D5, D6 | 19 acknowledged calibrations were each on a majority of disks. Proposers were killed, and calibrations raced. |
+| Held | B4, O1, O2, O3, Y1 | Every answer, against all that had returned before it was sent |
+| Held | B5, B6, A1, A2, A3, A4, C1, S3, Z1, Z2 | 3,000 sets were recomputed by the checker's own search, and 1,962 by replicas. |
+| Held | C2, C3, C5, C6, C8, S1, S2 | Coverage was over 97% under each lie, also in the spare places. The stratum excluded little, so C3 was not pressed. No zero cutoff was sent. |
+| Held | Z3, Z4, Z5 | No more than 8 were muted, and none under one token's costly questions. *reindexed_plug_in_is_muted* did not repeat, in 5 calibrations. |
+| Held | T3, T4, T5, T8, F5, F6, F8, U2, U3, K1, H2, H3, H4 | `open`, `keeping.py` and `edges.py`. In `keeping.py`, a kill lost up to 0.15 s of summaries. |
+| Held | G1, G2, G4, G5, L3, L4, Y2, Y3, V2, V3, I2, I4 | The same. `/health/ready` and a killed `node index` were not tried. |
+| Held | X1, X2 | An upgrade from 0.2.0 on 10 hospitals answered all 1,203 questions. What 0.1.0 stored was not tried. |
+| Broken | B1 | It held under every lie and fault. But *wider_catalogue* gave 92.2%, *map_skips_confirmed* 92.5%, *new_default_list* 93.9% and *refusals_shape_the_sample* 91.2%. |
+| Broken | B8, C7 | *drift_tolerance* gave 5.9%. Nodes that differed on one call in four were caught, but counted 90% of the time. With all 10 so, coverage was 93.9%. |
+| Broken | D2 | *restore_on_the_survivor_reuses_numbers* |
+| Broken | Z6 | *slow_fit_muted* |
+| Broken | T1, T7, H1, K3 | A refused lift undid 9 of 72 acknowledged bars. *failed_order_undoes_a_later_one*, *answering_hub_ignores_orders_after_a_restore*. Another tester broke K3. |
+| Broken | F1, F2, F4, F7 | *refused_confirmation_undoes_a_later_one*, *confirming_gets_404_for_a_kept_answer*, *erased_text_stays_in_the_live_file*, *moved_entries_overwrite_summaries* |
+| Broken | F3, U4 | With one replica cut off, `audit` listed an erased diagnosis and gave no warning, in `edges.py`. |
+| Broken | U1 | Killed hubs whose disks survived lost 36 of the 495 summaries that they made within 1 s of the kill. |
+| Broken | K2, K5, K6 | *backup_of_a_failing_disk_gives_no_warning*, *backup_races_prune*, *lost_disk_after_hub_move*, *prune_leaves_calibrations* |
+| Broken | G3 | *builder_killed_wedges_the_hub*, *damaged_summaries_stop_the_hub* |
+| Broken | L1 | *starved_hub_does_not_shed*, on busy cores: 46,458 of 67,500 calls had no reply in 5 s. |
+| Broken | L2 | *plug_in_threads_collapse*: the other token got 130 of 300 answers. With the built-in scorer it got all. |
+| Broken | V1, V4, I1, I3 | *labelled_identifiers_pass*, *catalogue_reads_one_patient*, *index_not_repeatable*, *excluded_patients_return* |
+| Broken | D4, T2, T6, K4 | They held in these runs. Another tester broke each. |
+| Not checked | B9 | 40 hospitals were never asked 300 questions a second. |
+| Not checked | C4, C9, U5, Y4, X3 | Of C4, only the refusal of a long list was tried. Of U5, only that no token is in a log. |
+
+In each of `open` and `lists`, one calibration that had to succeed took over 60 s, which failed `operators_get_the_documented_outcome`.
+Four clusters shared the cores then. The limit was left as it is.
+
+The same tester then read the core's source, and showed two losses that no numbered promise names. A second `calibrate --extra`
+replaced the stored extra cases. And files given by `--add` displaced a third of the stored short cases, though coverage stayed at 97%.
+
+### Changes to the check
+
+- `audit_files_hold_every_answer` could forge an answer whose list hid the change, or whose loss a kill excused. It now picks one with neither.
+  Both forgeries were caught in both modes. The record in which one was missed was not at hand, so which cause it had is not known.
+- `kills_lose_no_summary` is new, and `keeping.py` has its like. A killed hub whose disk survives may lose no summary.
+- `edges.py` asked a replica to calibrate before it had dialled the others again, and crashed on the refusal. It now asks again while it gets `not_saved`.
 
 ## Method
 
