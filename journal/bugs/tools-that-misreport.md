@@ -8,3 +8,5 @@
 | `examples/haproxy.cfg` blocked eight scripts of the page, and confirming | A list of paths from when the page had one script | It passes the page's files and confirmations, which it never retries | `test_it_passes_the_page_and_confirmations_but_never_repeats_a_write` |
 | `status` said to upgrade every node and then calibrate, which refuses every question | It listed nodes with the hubs | It says to calibrate after each few nodes | `tests/hub/test_upgrading.py` |
 | `evaluate` said "holds" of a stratum that excludes nothing | Width counted the set alone, and coverage `not_excluded` too | Both count the same conditions | `test_a_stratum_that_excludes_nothing_is_not_said_to_hold` |
+| A trial forecast 578 candidates from a catalogue of 501 | The forecast is scaled to the real rule's size, with no limit | It stops at the number of candidates | `test_no_outlook_has_more_candidates_than_a_question` |
+| `mute` did not say that absences would then fill the sets | It looked only at the cutoff with nobody absent | It looks at the spare places too | `test_an_operator_is_told_if_absences_would_fill_the_sets_after_a_muting` |

@@ -116,6 +116,20 @@ def test_p1_an_operator_cannot_mute_more_than_the_questions_pay_for(tmp_path):
         asyncio.run(muting.mute(LIAR_NAMES[0], "admin", never_overtaken))
 
 
+def test_an_operator_is_told_if_absences_would_fill_the_sets_after_a_muting(tmp_path):
+    stage = Stage()
+    epochs, scored = Epochs(stage, spare=1), stage.consortium.calibration
+    # Five hospitals know these answers: with one muted and three left out, one absence is too many.
+    few = (replace(e, replies=(*e.replies[:5], *[None] * 8)) for e in scored.cutoff)
+    record = epochs.epoch.record
+    muted = Mutes.of(record).muting([record.members[0].name], "operator", "", 0).muted
+    rule = EpochRule(replace(record, muted=muted), replace(scored, cutoff=tuple(few)))
+    epochs.active = SimpleNamespace(rule=rule)
+    muting = driver.Muting(epochs, StandingOrders(tmp_path), on_by_default=True)
+    message, _ = asyncio.run(muting.mute(record.members[0].name, "admin", never_overtaken))
+    assert "with 1 of the others absent, sets may now hold every candidate" in message
+
+
 def test_a_muting_that_the_real_rule_does_not_bear_out_is_not_saved(tmp_path):
     class WithZeroCutoffs(Epochs):
         async def rule(self, record, calibration):

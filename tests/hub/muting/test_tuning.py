@@ -2,10 +2,11 @@
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from concordance.epoch.record import Calibration, Member
 from concordance.epoch.rule import rank_in
+from concordance.hub.calibration.report import outlook_of
 from concordance.hub.muting.caps import expected_sizes
 from concordance.hub.muting.terms import LONGEST_TERM_S, Mutes, has_served
 from concordance.hub.muting.tuning import tuned
@@ -51,6 +52,13 @@ def test_the_outlook_for_twice_the_questions_is_near_what_they_give():
     assert attacked < now
     assert usual == pytest.approx(whole.mean_size(heldout(), frozenset()), rel=0.15)
     assert attacked == pytest.approx(whole.mean_size(heldout(), frozenset(LIARS)), rel=0.15)
+
+
+def test_no_outlook_has_more_candidates_than_a_question():
+    scored = labelled().take(range(1000))
+    candidates = np.mean([len(each.candidates) for each in scored.questions])
+    outlook = outlook_of(chosen(scored)[0], Calibration(scored.as_records(), ()), candidates - 1)
+    assert max(max(astuple(each)[1:]) for each in outlook) == pytest.approx(candidates, abs=0.01)
 
 
 @pytest.mark.parametrize(("nodes", "budget"), [(1, 0), (4, 0), (4, 1), (221, 44)])

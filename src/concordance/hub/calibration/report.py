@@ -78,11 +78,12 @@ def outlook_of(
 ) -> list[Outlook]:
     """Sizes for these questions and for twice as many, scaled to the real rule's expected size."""
     outlook, scale = [], 0.0
+    choices = fmean(calibration.choices(each.asked) for each in calibration.cutoff)
     for times in (1, 2):
         most = most_muted(draft, times * questions_for_table(draft, calibration))
         sizes = expected_sizes(draft, calibration, most, times)
         scale = scale or (expected_size or sizes[0]) / sizes[0]
-        usual, attacked = (round(scale * size, 2) for size in sizes)
+        usual, attacked = (round(min(scale * size, choices), 2) for size in sizes)
         questions = times * len(calibration.cutoff)
         outlook.append(Outlook(questions, usual, attacked if most == draft.budget else None))
     return outlook

@@ -103,6 +103,9 @@ class Muting:
         active = self._epochs.active
         if active and active.rule.smallest_cutoff == 0:
             message += "; the smallest cutoff is now zero, so sets may hold every candidate"
+        elif active and active.rule.smallest_with_spare == 0:
+            absent = active.rule.table.absences_that_fill
+            message += f"; with {absent} of the others absent, sets may now hold every candidate"
         return message, remark
 
     async def lift(self, name: str, check: Check) -> tuple[str, str | None]:
