@@ -3,7 +3,7 @@
 import pytest
 
 from concordance.files.catalogue import read_catalogue
-from concordance.files.exclusions import read_ids
+from concordance.files.exclusions import read_exclusions
 from concordance.files.questions import read_candidates
 from concordance.files.streams import UnreadableFile
 from concordance.wire.catalogue import Condition
@@ -104,7 +104,10 @@ def test_a_bad_catalogue_is_refused_with_the_cause(saved, content, cause):
 
 
 def test_ids_lose_their_header_and_quotes_and_a_table_is_refused(saved):
-    assert read_ids(saved('\ufeffPatient ID\r\n"p1"\r\np2,\r\n')) == {"p1", "p2"}
+    assert read_exclusions(saved('\ufeffPatient ID\r\n"p1"\r\np2,\r\n'), "patients").ids == {
+        "p1",
+        "p2",
+    }
     for content in ("p1,p2", "id,reason\np1,labelled\np2,opted out", "p1\np2".encode("utf-16-be")):
         with pytest.raises(UnreadableFile):
-            read_ids(saved(content))
+            read_exclusions(saved(content), "patients")

@@ -112,3 +112,9 @@ def test_patients_whose_cases_read_alike_all_count(tmp_path):
         save_part(tmp_path, part, questions, {"north": [bytes(4)] * 8})
     scores = load_scores(tmp_path)
     assert (len(scores.heldout), len(scores.pooled())) == (8, 16)
+
+
+def test_only_its_owner_may_read_a_file_of_scores(tmp_path):
+    case = CalibrationQuestion("painless chancre", ("gout", "syphilis"), 1)
+    [path] = save_part(tmp_path, "cases", [case], {"north": [bytes(4)]})
+    assert path.stat().st_mode & 0o077 == 0

@@ -1,3 +1,4 @@
+import base64
 import json
 import random
 from collections import Counter
@@ -121,9 +122,52 @@ def test_what_is_left_out_is_counted_and_not_excluded(tmp_path):
     ]
     notes, out, said = write_notes(tmp_path, *others), tmp_path / "cases.jsonl", []
     write_cases(tmp_path, [notes], out, ReadOptions(), CATALOGUE, 99, said.append)
-    assert sum(line.startswith("Left out drawn visits") for line in said) == 3
-    assert f"Wrote 20 cases to {out}, from 23 visits drawn at random." in said
-    assert remembered(tmp_path).patients == {f"p{n}" for n in range(20)}
+    assert sum(line.startswith("Left out drawn visits") for line in said) == 2
+    assert f"Wrote 21 cases to {out}, from 23 visits drawn at random." in said
+    assert remembered(tmp_path).patients == {"b", *(f"p{n}" for n in range(20))}
+
+
+def test_a_diagnosis_that_the_catalogue_lacks_still_gives_a_case():
+    question, answer, remarks = case_of("Cough. Known pneumonia. Imp: pneumonia.", "J18.9")
+    assert (question, answer) == ("Cough.", "J18.9")
+    assert any("the catalogue lacks" in each for each in remarks)
+
+
+@pytest.mark.parametrize("family", ["Núñez-Okafor", ["Núñez", "Okafor"]])
+def test_what_a_fhir_export_says_of_who_a_patient_is_stays_out_of_their_case(tmp_path, family):
+    text = (
+        "Ada NUNEZ is breathless. Brought in by Bola, from flat 7b, Weirside. On 0113 496 0000. "
+        "Band Z99Q1. Since 1961-04-03. Okafor's ankles are swollen.\nPlan: rest"
+    )
+    subject = {"subject": {"reference": "Patient/7"}}
+    attachment = {"contentType": "text/plain", "data": base64.b64encode(text.encode()).decode()}
+    resources = {
+        "Patient": {
+            "id": "7",
+            "name": [{"use": "official", "family": family, "given": ["Ada"]}],
+            "birthDate": "1961-04-03",
+            "identifier": [{"system": "urn:band", "value": "Z99Q1"}],
+            "contact": [{"name": {"text": "Bola"}, "telecom": [{"value": "(0113) 496-0000"}]}],
+            "address": [{"line": ["Flat 7B Weirside"]}],
+        },
+        "Condition": {
+            "id": "c",
+            **subject,
+            "encounter": {"reference": "Encounter/e"},
+            "code": {"text": "Heart failure"},
+        },
+        "DocumentReference": {
+            "id": "d",
+            **subject,
+            "context": {"encounter": [{"reference": "Encounter/e"}]},
+            "content": [{"attachment": attachment}],
+        },
+    }
+    (export := tmp_path / "export").mkdir()
+    for kind, fields in resources.items():
+        (export / f"{kind}.ndjson").write_text(json.dumps({"resourceType": kind, **fields}))
+    write_cases(tmp_path, [export], out := tmp_path / "c.jsonl", ReadOptions(), None, 1, print)
+    assert json.loads(out.read_text())["question"] == "is breathless. 's ankles are swollen."
 
 
 def test_no_file_appears_unless_its_patients_are_remembered(tmp_path, monkeypatch):

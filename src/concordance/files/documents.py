@@ -34,6 +34,7 @@ from concordance.files.streams import (
 
 if TYPE_CHECKING:
     from concordance.files.fhir import FhirExport
+    from concordance.files.fhir_details import DescribedAs
     from concordance.files.omop import OmopExport
 
 _OMOP_NOTE = ("note_id", "note_text")
@@ -72,16 +73,19 @@ def read_documents(
     omissions: Omissions | None = None,
     scratch: Path | None = None,
     known_as: KnownAs = lambda patient, names: None,
+    described_as: "DescribedAs | None" = None,
 ) -> Iterator[Document]:
     """Every document of every source. A missing source is found before any is read.
 
     Plain notes come in their order. Those of exports follow, having waited in the folder `scratch`.
-    Before them, `known_as` hears of the other names that an export has for its patients.
+    Before them, `known_as` hears of the other names that an export has for its patients, and
+    `described_as` of who they are.
     """
     options, omissions = options or ReadOptions(), omissions or Omissions()
     listed = [(source, source_files(source, omissions)) for source in sources]
     with ExitStack() as spools:
-        for origin, notes in _Reader(options, omissions, scratch, spools, known_as).read(listed):
+        reader = _Reader(options, omissions, scratch, spools, known_as, described_as)
+        for origin, notes in reader.read(listed):
             for id, written, patient, diagnoses in notes:
                 try:
                     text = plain_text(written)
@@ -158,12 +162,14 @@ class _Reader:
         scratch: Path | None,
         spools: ExitStack,
         known_as: KnownAs,
+        described_as: "DescribedAs | None",
     ) -> None:
         self._options = options
         self._omissions = omissions
         self._scratch = scratch
         self._spools = spools
         self._known_as = known_as
+        self._described_as = described_as
         self._exports: dict[str, FhirExport | OmopExport] = {}
 
     def read(
@@ -267,7 +273,7 @@ class _Reader:
     def _fhir(self) -> "FhirExport":
         from concordance.files.fhir import FhirExport
 
-        export = FhirExport(self._spool, self._omissions, self._known_as)
+        export = FhirExport(self._spool, self._omissions, self._known_as, self._described_as)
         self._exports["the FHIR export"] = export
         return export
 

@@ -1,12 +1,13 @@
 """The notes and patients that the operator keeps out of an index, and a node's memory of them."""
 
+import re
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Literal
 
 import msgspec
 
-from concordance.durable import write_durably
+from concordance.durable import make_folder, write_durably
 from concordance.errors import ConcordanceError
 from concordance.files.documents import Document
 from concordance.files.ids import is_rounded, loosely
@@ -15,11 +16,6 @@ from concordance.files.omissions import Omissions
 from concordance.files.streams import UnreadableFile, read_text
 
 _FILE_NAME = "exclusions.json"
-
-
-def read_ids(path: Path) -> frozenset[str]:
-    """Ids, one on each line."""
-    return frozenset(id for _, id in list_items(path, read_text(path)))
 
 
 class Exclusions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -44,23 +40,54 @@ class Exclusions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
         )
 
 
+def read_exclusions(path: Path, kind: Literal["patients", "notes", "either"]) -> Exclusions:
+    """Ids of that kind, one on each line, or else a file that a node wrote, which has its kinds."""
+    text = read_text(path)
+    if re.match(r'\s*\{\s*"(format|patients|notes|either)"', text):
+        return _decoded(path, text)
+    ids = frozenset(id for _, id in list_items(path, text))
+    return msgspec.structs.replace(Exclusions(), **{kind: ids})
+
+
+def write_exclusions(path: Path, exclusions: Exclusions) -> None:
+    """The ids are sorted, so their order says nothing of which case is whose."""
+    content = msgspec.json.format(msgspec.json.encode(exclusions, order="deterministic"))
+    write_durably(path, content + b"\n", private=True)
+
+
+def memory_files(data_dir: Path) -> tuple[Path, Path]:
+    """A node keeps two copies, since nothing can replace them."""
+    return data_dir / _FILE_NAME, data_dir / "snapshots" / _FILE_NAME
+
+
 def remembered(data_dir: Path) -> Exclusions:
-    """What this node keeps out of every index."""
-    if not (path := data_dir / _FILE_NAME).exists():
-        return Exclusions()
-    try:
-        return msgspec.json.decode(read_text(path), type=Exclusions)
-    except msgspec.DecodeError as error:
-        raise UnreadableFile(
-            f"{path}: {error}; run `node index` with --forget-exclusions and every list of ids"
-        ) from None
+    """What this node keeps out of every index: all that either copy has."""
+    found = Exclusions()
+    copies = [path for path in memory_files(data_dir) if path.exists()]
+    for path in copies:
+        try:
+            found = found.plus(_decoded(path, read_text(path)))
+        except UnreadableFile as error:
+            spare = "delete it, as the node has a second copy, or " if copies[1:] else ""
+            raise UnreadableFile(
+                f"{error}; {spare}run `node index` with --forget-exclusions and every list of ids"
+            ) from None
+    return found
 
 
 def remember(data_dir: Path, exclusions: Exclusions) -> None:
     """Replaces what the node remembers. The caller holds the lock on its snapshots."""
-    if exclusions.ids or (data_dir / _FILE_NAME).exists():
-        content = msgspec.json.format(msgspec.json.encode(exclusions, order="deterministic"))
-        write_durably(data_dir / _FILE_NAME, content + b"\n", private=True)
+    if exclusions.ids or any(map(Path.exists, memory_files(data_dir))):
+        for path in memory_files(data_dir):
+            make_folder(path.parent, 0o700)
+            write_exclusions(path, exclusions)
+
+
+def _decoded(path: Path, text: str) -> Exclusions:
+    try:
+        return msgspec.json.decode(text, type=Exclusions)
+    except msgspec.DecodeError as error:
+        raise UnreadableFile(f"{path}: {error}") from None
 
 
 class ExclusionFilter:

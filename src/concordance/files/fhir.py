@@ -19,6 +19,7 @@ from concordance.files import fhir_resources as fhir
 from concordance.files.attachments import Attachment, NoText, text_of
 from concordance.files.diagnoses import Note
 from concordance.files.fhir_copies import Copies
+from concordance.files.fhir_details import DescribedAs
 from concordance.files.fhir_patients import Patients
 from concordance.files.fhir_resources import codes, value_of
 from concordance.files.omissions import Omissions
@@ -66,11 +67,15 @@ class FhirExport:
     """
 
     def __init__(
-        self, new_file: Callable[[], IO[bytes]], omissions: Omissions, known_as: KnownAs
+        self,
+        new_file: Callable[[], IO[bytes]],
+        omissions: Omissions,
+        known_as: KnownAs,
+        described_as: DescribedAs | None = None,
     ) -> None:
         self._omissions, self._known_as = omissions, known_as
         self._visits: Visits[tuple[str, ...]] = Visits(omissions)
-        self._patients = Patients(new_file())
+        self._patients = Patients(new_file(), described_as)
         self._notes, self._binaries = Spool(new_file(), _Waiting), Spool(new_file(), Attachment)
         self._copies = {
             kind: Copies() for kind in ("DocumentReference", "Binary", "Condition", "Encounter")

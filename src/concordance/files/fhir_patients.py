@@ -8,6 +8,7 @@ from typing import IO, NamedTuple
 
 import numpy as np
 
+from concordance.files.fhir_details import DescribedAs, Details, details_of
 from concordance.files.fhir_resources import URN, Identifier, Patient, value_of
 from concordance.files.plain import KnownAs
 from concordance.files.spool import Spool
@@ -20,6 +21,7 @@ class _Record(NamedTuple):
     id: str
     born: str
     identifiers: tuple[Identifier, ...]
+    details: Details | None
 
     def marks(self) -> set[int]:
         """A hash for each identifier with the date of birth."""
@@ -32,7 +34,8 @@ class Patients:
     Every copy of a record counts, since an identifier that it once had is still that person's.
     """
 
-    def __init__(self, file: IO[bytes]) -> None:
+    def __init__(self, file: IO[bytes], described_as: DescribedAs | None = None) -> None:
+        self._described_as = described_as
         self._records = Spool(file, _Record)
         self._marks = array("q")
         self._links: list[tuple[str, str]] = []  # names; the second is the one in use
@@ -41,7 +44,8 @@ class Patients:
 
     def add(self, patient: Patient) -> None:
         """Takes in one Patient resource."""
-        record = _Record(patient.id, patient.birth_date, patient.identifier)
+        details = details_of(patient) if self._described_as else None
+        record = _Record(patient.id, patient.birth_date, patient.identifier, details)
         self._records.append(record)
         self._marks.extend(record.marks())
         for link in patient.link:
@@ -59,7 +63,9 @@ class Patients:
         records = [self._record(name, holders) for name in names]
         people = [self._person(record) for record in records]
         _refuse_mixture(names, people)
-        for id, _, identifiers in self._records:
+        for id, _, identifiers, details in self._records:
+            if self._described_as and details:
+                self._described_as(value_of(self._person(id)), details)
             others = [name for each in identifiers for name in each.names[:1]]
             known_as(value_of(self._person(id)), [id, *others, *map(value_of, others)])
         joined: dict[str, list[str]] = defaultdict(list)
@@ -77,7 +83,7 @@ class Patients:
         holders: dict[str, set[str]] = {name: set() for name in used if "|" in name}
         if not holders:
             return {}
-        for id, _, identifiers in self._records:
+        for id, _, identifiers, _ in self._records:
             own = [name for each in identifiers for name in each.names]
             for name in holders.keys() & {*own, *(URN + value_of(each) for each in (id, *own))}:
                 holders[name].add(id)

@@ -200,6 +200,10 @@ class Patient(_Resource, frozen=True, kw_only=True):
     identifier: tuple[Identifier, ...] = ()
     birth_date: str = ""
     link: tuple[_Link, ...] = ()
+    name: msgspec.Raw = _EMPTY
+    telecom: msgspec.Raw = _EMPTY
+    address: msgspec.Raw = _EMPTY
+    contact: msgspec.Raw = _EMPTY
 
 
 class Bundle(_Resource, frozen=True):

@@ -115,7 +115,7 @@ def save_part(
             content = _File(_LISTS, *common)
         else:
             content = _File(_OPEN, *common, catalogue.encoded, list(map(len, replies[node])))
-        write_durably(path, msgspec.msgpack.encode(content))
+        write_durably(path, msgspec.msgpack.encode(content), private=True)
     return list(paths.values())
 
 

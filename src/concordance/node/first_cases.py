@@ -6,6 +6,7 @@ of what was changed or left out show how far the file is from a fair sample.
 
 import random
 import re
+import unicodedata
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from heapq import nsmallest
@@ -16,11 +17,20 @@ import msgspec
 from concordance.durable import replacing
 from concordance.errors import ConcordanceError
 from concordance.files.documents import Document, ReadOptions, read_documents
-from concordance.files.exclusions import ExclusionFilter, Exclusions, remember, remembered
+from concordance.files.exclusions import (
+    ExclusionFilter,
+    Exclusions,
+    read_exclusions,
+    remember,
+    remembered,
+    write_exclusions,
+)
+from concordance.files.fhir_details import Details
 from concordance.files.giveaways import names_of, words_of
 from concordance.files.omissions import Omissions
 from concordance.files.questions import check_new_file
 from concordance.node import snapshots
+from concordance.node.letters import UNSPACED, decomposed, unaccented
 from concordance.node.reading import Reader
 from concordance.node.search.cases import EARLY
 from concordance.node.search.layout import term_of
@@ -44,6 +54,7 @@ _TITLE = (
 _HEADING = re.compile(
     rf"(?im)\b{_TITLE}[* ]{{0,3}}:|^[#*=\d. ]{{0,8}}(?:{_TITLE}[*=. \r]{{0,8}}(?:$|[-–—] )|A:)"
 )
+_WORD = re.compile(rf"[^\W_{UNSPACED}]+|[{UNSPACED}]")
 _VERDICT = re.compile(r"(?i)\b(?:diagnos|impression|consistent with|treat(?:ed|ing) (?:as|for))")
 # Not after a title, an initial or a label, which would part an identifier from its sign.
 _SENTENCE_END = re.compile(
@@ -66,13 +77,19 @@ def write_cases(
     tell: Callable[[str], None],
     words: int | None = None,
 ) -> None:
-    """The node remembers the cases' patients as excluded, and only then writes the file."""
+    """The node remembers the cases' patients as excluded, and only then writes the file.
+
+    Beside it goes all that the node then excludes, for the day when the node's disk is lost.
+    """
     check_new_file(out)
+    listing = out.with_name(f"{out.name}.exclusions.json")
+    earlier_list = read_exclusions(listing, "either") if listing.exists() else Exclusions()
     omissions, cutter = Omissions(), CaseCutter(catalogue, words)
     with snapshots.locked(data_dir) as scratch, replacing(out) as file:
-        earlier = remembered(data_dir)
+        earlier = earlier_list.plus(remembered(data_dir))
         excluding = ExclusionFilter(earlier)
-        documents = read_documents(sources, options, omissions, scratch, excluding.known_as)
+        hearers = excluding.known_as, cutter.described_as
+        documents = read_documents(sources, options, omissions, scratch, *hearers)
         documents = cutter.learning_from(excluding.apply(documents, omissions))
         drawn = draw_visits(documents, count, omissions)
         cases = {}
@@ -87,9 +104,15 @@ def write_cases(
             raise ConcordanceError("no visit gave a case, so nothing was written or excluded")
         patients = frozenset(each.patient for each in cases if each.patient)
         notes = frozenset(each.id for each in cases if not each.patient)
-        remember(data_dir, earlier.plus(Exclusions(patients=patients, notes=notes)))
+        excluded = earlier.plus(Exclusions(patients=patients, notes=notes))
+        remember(data_dir, excluded)
+        write_exclusions(listing, excluded)
         file.write(msgspec.json.Encoder().encode_lines(cases.values()))
     tell(f"Wrote {len(cases):,} cases to {out}, from {len(drawn):,} visits drawn at random.")
+    tell(
+        f"{listing} names the excluded patients. Keep it in the hospital, off the node's disk, "
+        "and give it to `node index --exclude` if that disk is lost."
+    )
     for remark, cases_with_it in cutter.remarks.items():
         tell(f"Cases that {remark}: {cases_with_it:,}.")
     if len(cases) < len(drawn):
@@ -126,11 +149,17 @@ class CaseCutter:
         self._reader = Reader(term_of)
         self.remarks: Counter[str] = Counter()
         self._openings: dict[str, list[frozenset[str]]] = defaultdict(list)
+        self._details: dict[str, Details] = {}
+
+    def described_as(self, patient: str, details: Details) -> None:
+        """Hears who a patient is, from one of their records."""
+        names, phrases = self._details.get(patient, Details())
+        self._details[patient] = Details(names + details.names, phrases + details.phrases)
 
     def learning_from(self, documents: Iterable[Document]) -> Iterator[Document]:
-        """With no catalogue, a bare code's names are what its notes' assessments open with."""
+        """Unless the catalogue has it, a bare code's names are what its assessments open with."""
         for document in documents:
-            if document.diagnoses and self._catalogue is None:
+            if document.diagnoses:
                 openings = self._openings[document.diagnoses[0]]
                 if len(openings) < _NOTES_TO_LEARN_FROM:
                     openings.append(frozenset(words_of(_parts(document.text)[1] or "")))
@@ -140,13 +169,16 @@ class CaseCutter:
         """What was known before the assessment, with the main diagnosis as its answer."""
         text, opening = _parts(visit.text)
         main = self._main(visit.diagnoses, opening or "")
-        answer, names, before = self._answer(main), self._names(main), _sentences(text)
-        is_bare = not (self._catalogue or read_diagnosis(main).words)
+        place, names, before = self._place(main), self._names(main), _sentences(text)
+        answer = self._catalogue.texts[place] if self._catalogue and place is not None else main
+        is_bare = place is None and not read_diagnosis(main).words
         names += names_of(opening, None) if is_bare and opening else []
         known = _before_verdict(before, names) if opening is None else before
         unnamed = [each for each in known if not _is_named(names, each)]
-        kept = [each for each in unnamed if not _identifies(each, visit)]
-        whole = " ".join(" ".join(kept).split()[: self._words])
+        details = self._details.get(visit.patient, Details())
+        kept = [each for each in unnamed if not _identifies(each, visit, details)]
+        nameless = _without(details.names, " ".join(kept))
+        whole = " ".join(nameless.split()[: self._words])
         question = whole[:MAX_QUESTION_CHARACTERS]
         if not question:
             raise _Unusable("with nothing to keep before their assessment")
@@ -155,9 +187,13 @@ class CaseCutter:
         remarks = {
             "lost a sentence which named their diagnosis": unnamed != known,
             "lost a sentence which identified a patient": kept != unnamed,
+            "lost a name which the patient's record gives": nameless != " ".join(kept),
             f"were cut at {MAX_QUESTION_CHARACTERS:,} characters": question != whole,
             "have no heading for an assessment, so read them with care": opening is None,
             "have a bare code, whose names only --catalogue gives for sure": is_bare,
+            "have a diagnosis that the catalogue lacks, and are for its later editions": (
+                self._catalogue is not None and place is None
+            ),
         }
         self.remarks.update(remark for remark, holds in remarks.items() if holds)
         return LabelledQuestion(question, answer)
@@ -169,13 +205,6 @@ class CaseCutter:
         named = (each for each in certain if _is_named(self._names(each), affirmed))
         return next(named, certain[0])
 
-    def _answer(self, diagnosis: str) -> str:
-        if self._catalogue is None:
-            return diagnosis
-        if (place := self._place(diagnosis)) is None:
-            raise _Unusable("whose main diagnosis the catalogue lacks")
-        return self._catalogue.texts[place]
-
     def _place(self, diagnosis: str) -> int | None:
         if self._catalogue is None:
             return None
@@ -186,7 +215,7 @@ class CaseCutter:
     def _names(self, diagnosis: str) -> list[set[str]]:
         """The words of each name that the record, the catalogue or else other notes have for it."""
         names, place = names_of(read_diagnosis(diagnosis).words, None), self._place(diagnosis)
-        if not names:
+        if not names and place is None:
             openings = Counter(self._openings.get(diagnosis, ()))
             least = _LEAST_NAMING_SHARE * openings.total()
             names = [set(each) for each, count in openings.items() if each and count >= least]
@@ -216,10 +245,27 @@ def _before_verdict(sentences: list[str], names: list[set[str]]) -> list[str]:
         if _VERDICT.search(each) or (at + 1 > EARLY * len(sentences) and _is_named(names, each)):
             return sentences[:at]
     if not names:
-        raise _Unusable("whose assessment can't be found without --catalogue")
+        raise _Unusable("whose assessment can't be found without a --catalogue that has their code")
     return sentences
 
 
-def _identifies(sentence: str, visit: Document) -> bool:
+def _identifies(sentence: str, visit: Document, details: Details) -> bool:
+    words = f" {' '.join(_folded_words(sentence))} "
+    phrases = (" ".join(_folded_words(each)) for each in details.phrases)
+    has_detail = any(len(each) >= _SHORTEST_ID and f" {each} " in words for each in phrases)
     has_id = len(visit.patient) >= _SHORTEST_ID and visit.patient in sentence
-    return has_id or bool(identifiers_in(sentence))
+    return has_id or has_detail or bool(identifiers_in(sentence))
+
+
+def _without(names: Sequence[str], text: str) -> str:
+    """The sentences stay, since the one with the patient's name often has the complaint too."""
+    words = {word for name in names for word in _folded_words(name) if word[1:] or word > "z"}
+    if not words:
+        return text
+    composed = unicodedata.normalize("NFC", text)
+    rest = _WORD.sub(lambda word: word[0] * words.isdisjoint(_folded_words(word[0])), composed)
+    return text if rest == composed else rest
+
+
+def _folded_words(text: str) -> list[str]:
+    return _WORD.findall(unaccented(decomposed(text)).casefold())

@@ -208,7 +208,7 @@ class HubLinks:
         return pinned is not None and pinned.digest == self._links[channel].digest
 
     def _scorer_for(self, batch: Questions) -> OpenScorer | None:
-        scorer = self._versions.find(batch.fingerprint)
+        scorer = self._versions.find(batch.fingerprint, to_calibrate=batch.epoch == CALIBRATION)
         if scorer is None or self._is_leaving:
             return None
         preparation = Preparation(scorer.fingerprint, batch.catalogue) if batch.catalogue else None

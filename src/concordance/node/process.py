@@ -4,6 +4,7 @@ import asyncio
 import sys
 from contextlib import AbstractContextManager, nullcontext
 
+from concordance.node import running
 from concordance.node.config import NodeConfig
 from concordance.node.job import Job
 from concordance.node.links import HubLinks
@@ -27,6 +28,7 @@ class Node:
     def __init__(self, config: NodeConfig) -> None:
         self._config = config
         self._credentials = Credentials(config.tls)
+        running.lock(config.data_dir)
         self._versions = ScorerVersions(config)
         # Former settings keep their own limits: that scorer may not be safe in more threads.
         self._workers: dict[tuple[str, int, int], Workers] = {}

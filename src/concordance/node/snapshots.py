@@ -10,9 +10,10 @@ import logging
 import os
 import shutil
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
+import msgspec
 import numpy as np
 
 from concordance.durable import make_folder, sync_path, write_durably
@@ -28,6 +29,7 @@ from concordance.node.search.manifest import FILE_NAME, read_manifest
 log = logging.getLogger(__name__)
 
 _LEAST_SHARE = 0.5  # of the last snapshot's sizes, that the next has unless the operator agrees
+_CLEARED = "cleared.sha256"  # in a snapshot: of exclusions that it is known to keep
 _CODED = "documents with coded diagnoses"
 
 
@@ -77,6 +79,7 @@ def build(
             _check_sizes(data_dir, sizes)
         exclusions = exclusions.plus(Exclusions(patients=frozenset(excluding.records)))
         remember(data_dir, exclusions)
+        _mark_cleared(directory, exclusions)
     if exclusions.ids:
         tell(f"The node remembers {len(exclusions.ids):,} ids to exclude from every later index.")
     if unmatched := excluding.unmatched:
@@ -93,6 +96,7 @@ def ensure(data_dir: Path, corpus: Path, options: ReadOptions | None = None) -> 
     marker, digest = data_dir / "snapshots" / "corpus.sha256", _corpus_digest(corpus)
     older = listed(data_dir)
     if older and marker.exists() and marker.read_text() == digest:
+        _drop_excluded(data_dir, older[-1])
         return
     omissions = Omissions()
     try:
@@ -114,6 +118,28 @@ def ensure(data_dir: Path, corpus: Path, options: ReadOptions | None = None) -> 
     write_durably(marker, digest.encode())
 
 
+def holds_excluded(snapshot: Path, exclusions: Exclusions) -> bool:
+    """It reads every note, unless the snapshot is known to keep these very exclusions."""
+    if not exclusions.ids:
+        return False
+    with suppress(FileNotFoundError):
+        if (snapshot / _CLEARED).read_bytes() == _digest_of(exclusions):
+            return False
+    omissions = Omissions()
+    for _ in ExclusionFilter(exclusions).apply(stored_documents(snapshot), omissions):
+        if omissions.counts:
+            break
+    return bool(omissions.counts)
+
+
+def check_exclusions(snapshot: Path, exclusions: Exclusions) -> None:
+    """Refuses one of this node's snapshots if it holds what the node has since excluded."""
+    if holds_excluded(snapshot, exclusions):
+        raise ConcordanceError("it holds notes that this node excludes")
+    with suppress(OSError):  # it will only be read again
+        _mark_cleared(snapshot, exclusions)
+
+
 def check_patients(snapshot: Path) -> None:
     """Refuses a snapshot in which one person's notes could pass for several people's."""
     if count := read_manifest(snapshot).without_patient:
@@ -122,6 +148,28 @@ def check_patients(snapshot: Path) -> None:
             "patients. Index again with their patients. Only if every such note is about a "
             "different person, set `each_note_is_a_patient = true` in the node's configuration"
         )
+
+
+def _digest_of(exclusions: Exclusions) -> bytes:
+    encoded = msgspec.json.encode(exclusions, order="deterministic")
+    return hashlib.sha256(encoded).hexdigest().encode()
+
+
+def _mark_cleared(snapshot: Path, exclusions: Exclusions) -> None:
+    if exclusions.ids:
+        write_durably(snapshot / _CLEARED, _digest_of(exclusions))
+
+
+def _drop_excluded(data_dir: Path, snapshot: Path) -> None:
+    """Indexes its notes again if some have since been excluded. It serves on if that fails."""
+    try:
+        if holds_excluded(snapshot, remembered(data_dir)):
+            with _new_snapshot(data_dir) as directory:
+                excluding = ExclusionFilter(exclusions := remembered(data_dir))
+                write_snapshot(directory, excluding.apply(stored_documents(snapshot), Omissions()))
+                _mark_cleared(directory, exclusions)
+    except (ConcordanceError, OSError) as error:
+        log.error("the excluded notes could not be taken out of %s: %s", snapshot, error)
 
 
 def _is_snapshot(corpus: Path) -> bool:
@@ -166,12 +214,10 @@ def _adopt(data_dir: Path, snapshot: Path, needs_patients: bool) -> None:
         check_patients(snapshot)
     with _new_snapshot(data_dir) as directory:
         _check_sizes(data_dir, _sizes(snapshot))
-        if (exclusions := remembered(data_dir)).ids:
-            kept = ExclusionFilter(exclusions).apply(stored_documents(snapshot), Omissions())
-            if sum(1 for _ in kept) < read_manifest(snapshot).documents:
-                raise ConcordanceError(
-                    f"{snapshot} holds notes that this node excludes; build it again without them"
-                )
+        if holds_excluded(snapshot, remembered(data_dir)):
+            raise ConcordanceError(
+                f"{snapshot} holds notes that this node excludes; build it again without them"
+            )
         for path in filter(Path.is_file, snapshot.iterdir()):
             shutil.copyfile(path, directory / path.name)
         read_manifest(directory)  # the original may have been changing

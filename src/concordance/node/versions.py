@@ -4,17 +4,22 @@ A version is the scorer's settings on one snapshot. Calibration takes the newest
 epoch goes on using the one that it was calibrated with. Once an epoch names a version, those before
 it are dropped and their snapshots deleted. A version whose snapshot the operator has deleted is
 dropped at once, even if it is in use.
+
+A snapshot that holds excluded notes may hold the calibration's own cases. It serves the active
+epoch to the end, but takes no part in a calibration.
 """
 
 import asyncio
 import logging
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
 from concordance.errors import ConcordanceError
-from concordance.node import in_use, snapshots
+from concordance.files.exclusions import memory_files, remembered
+from concordance.node import in_use, running, snapshots
 from concordance.node.config import NodeConfig
 from concordance.node.scorer import OpenScorer, open_configured
 from concordance.node.search.manifest import FILE_NAME
@@ -54,6 +59,8 @@ class ScorerVersions:
         self._in_use = ""  # the fingerprint that the pinned epoch names, once a hub has said
         self._recorded = ""
         self._news = asyncio.Event()
+        self._barred: set[_Snapshot | None] = set()  # from calibrations
+        self._check_exclusions(self._versions[-1:])
 
     @property
     def fingerprints(self) -> tuple[str, ...]:
@@ -74,9 +81,11 @@ class ScorerVersions:
             if (version := self._find(fingerprint)) and version.snapshot
         )
 
-    def find(self, fingerprint: str) -> OpenScorer | None:
-        """The scorer with this fingerprint, or the newest for an empty one."""
+    def find(self, fingerprint: str, *, to_calibrate: bool = False) -> OpenScorer | None:
+        """The scorer with this fingerprint. An empty one means that for the next calibration."""
         version = self._find(fingerprint)
+        if version and version.snapshot in self._barred and (to_calibrate or not fingerprint):
+            return None
         return version.scorer if version else None
 
     def mark_in_use(self, fingerprint: str) -> None:
@@ -88,6 +97,7 @@ class ScorerVersions:
     async def run(self, changed: Callable[[], None]) -> None:
         """Calls `changed` after each change to the versions, until it is cancelled."""
         async with asyncio.TaskGroup() as opening:
+            opening.create_task(self._follow_exclusions())
             while True:
                 with suppress(TimeoutError):
                     async with asyncio.timeout(_LOOK_AT_DISK_S):
@@ -112,6 +122,33 @@ class ScorerVersions:
                 return each
         return None
 
+    async def _follow_exclusions(self) -> None:
+        checked = None
+        while True:
+            versions = self._versions.copy()
+            files = [_identity(path) for path in memory_files(self._config.data_dir)]
+            if checked != (state := (files, [each.snapshot for each in versions])):
+                await in_thread(partial(self._check_exclusions, versions))
+                checked = state
+            await asyncio.sleep(_LOOK_AT_DISK_S)
+
+    def _check_exclusions(self, versions: list[_Version]) -> None:
+        """A snapshot that can't be shown to keep them is barred too. This may read every note."""
+        for snapshot in filter(None, (each.snapshot for each in reversed(versions))):
+            try:
+                snapshots.check_exclusions(snapshot.path, remembered(self._config.data_dir))
+            except (ConcordanceError, OSError) as error:
+                if snapshot not in self._barred:
+                    log.warning(
+                        "snapshot %s takes no part in calibrations, which need a newer one from "
+                        "`node index`: %s",
+                        snapshot.path.name,
+                        error,
+                    )
+                self._barred.add(snapshot)
+            else:
+                self._barred.discard(snapshot)
+
     def _is_kept(self, version: _Version, used: _Version | None) -> bool:
         if not self._exists(version):
             return False
@@ -128,12 +165,14 @@ class ScorerVersions:
             version = await in_thread(lambda: _open(self._config, snapshot))
         except (ConcordanceError, OSError) as error:
             log.error("snapshot %s does not open: %s", snapshot.path.name, error)
+            await asyncio.to_thread(running.tell_opened, snapshot.path, str(error))
             return
         if self._exists(version):
             self._versions.append(version)
             self._versions.sort(key=lambda each: (each.config is self._config, _name(each)))
             log.info("snapshot %s will serve from the next calibration", snapshot.path.name)
             changed()
+            await asyncio.to_thread(running.tell_opened, snapshot.path)
 
     async def _settle_on(self, used: _Version) -> None:
         """Record its settings, and delete the snapshots before its own."""
@@ -153,14 +192,15 @@ class ScorerVersions:
 
 
 def _on_disk(data_dir: Path) -> list[_Snapshot]:
-    found = []
-    for path in snapshots.listed(data_dir):
-        try:
-            manifest = (path / FILE_NAME).stat()
-            found.append(_Snapshot(path, manifest.st_ino, manifest.st_mtime_ns))
-        except OSError:
-            found.append(_Snapshot(path, 0, 0))  # opening it will say what is wrong
-    return found
+    return [_Snapshot(path, *_identity(path / FILE_NAME)) for path in snapshots.listed(data_dir)]
+
+
+def _identity(path: Path) -> tuple[int, int]:
+    try:
+        status = path.stat()
+    except OSError:
+        return 0, 0  # reading it will say what is wrong
+    return status.st_ino, status.st_mtime_ns
 
 
 def _name(version: _Version) -> str:
@@ -177,7 +217,9 @@ def _open_all(config: NodeConfig, found: list[_Snapshot]) -> list[_Version]:
     for snapshot in found:
         try:
             versions.append(_open(config, snapshot))
+            running.tell_opened(snapshot.path)
         except (ConcordanceError, OSError) as error:
+            running.tell_opened(snapshot.path, str(error))
             if snapshot is found[-1] and not versions:
                 raise
             log.error("snapshot %s does not open: %s", snapshot.path.name, error)

@@ -1,8 +1,9 @@
 """`concordance node index` and `node cases`, which read the same sources."""
 
 from dataclasses import replace
+from functools import reduce
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated
+from typing import TYPE_CHECKING, Annotated, Literal
 
 import typer
 from typer import Option
@@ -14,6 +15,8 @@ if TYPE_CHECKING:
     from concordance.files.documents import ReadOptions
     from concordance.files.plain import Columns
     from concordance.node.config import NodeConfig
+
+_OPENING_S = 1800.0  # a plug-in may embed every note
 
 Config = Annotated[Path, typer.Argument(help="The node's configuration file.")]
 Sources = Annotated[
@@ -71,26 +74,26 @@ def index(
     """Index all of the hospital's documents as a new snapshot. The node may keep running."""
     from rich.console import Console
 
-    from concordance.files.exclusions import Exclusions, read_ids
+    from concordance.files.exclusions import Exclusions, read_exclusions
     from concordance.files.omissions import Omissions
     from concordance.files.plain import Columns
     from concordance.files.settings import read_settings
-    from concordance.node import snapshots
+    from concordance.node import running, snapshots
     from concordance.node.config import NodeConfig
     from concordance.node.search.manifest import read_manifest
 
-    def ids(paths: list[Path] | None) -> frozenset[str]:
-        lists = {path: read_ids(path) for path in paths or ()}
-        for path in (path for path, listed in lists.items() if not listed):
+    def listed(path: Path, kind: Literal["patients", "notes", "either"]) -> Exclusions:
+        if not (found := read_exclusions(path, kind)).ids:
             say(f"{path} lists no ids to exclude.")
-        return frozenset().union(*lists.values())
+        return found
 
     settings = read_settings(config, NodeConfig)
     columns = Columns(id_column, text_column, patient_column, diagnoses_column)
     options = _reading(settings, columns, quotes, skip_without_patient)
-    exclusions = Exclusions(
-        patients=ids(exclude_patients), notes=ids(exclude_notes), either=ids(exclude)
-    )
+    lists = [listed(path, "patients") for path in exclude_patients or ()]
+    lists += [listed(path, "notes") for path in exclude_notes or ()]
+    lists += [listed(path, "either") for path in exclude or ()]
+    exclusions = reduce(Exclusions.plus, lists, Exclusions())
     omissions = Omissions()
     try:
         with Console(stderr=True).status("Reading") as status:
@@ -109,6 +112,8 @@ def index(
         for line in omissions.lines():
             say(line)
     manifest = read_manifest(snapshot)
+    with Console(stderr=True).status("Waiting for the node to open it"):
+        running.await_opened(settings.data_dir, snapshot, _OPENING_S)
     say(
         f"Snapshot {snapshot.name} holds {manifest.documents:,} documents. "
         "It serves from the next calibration."
@@ -153,7 +158,7 @@ def cases(
     write_cases(settings.data_dir, _paths(sources), out, options, conditions, count, say, words)
     say(
         "The node remembers these patients as excluded. Its index still holds them until "
-        "`concordance node index` runs again, so run that before anyone calibrates."
+        "`concordance node index` runs again, and until then it takes no part in a calibration."
     )
     say(
         "These cases will leave the hospital: the hubs store them, and every hospital sees their "

@@ -1,0 +1,16 @@
+# Drawn cases held names, and lacked some diagnoses
+
+The review that opened the round found all three of these.
+
+**All 13 cases from the sample FHIR export held the patient's name.** The identifier check misses a bare name, and the Patient
+resource's own names were never read. `node cases` now takes those words out, with the contacts' names, and drops a sentence that has
+one of the record's numbers, street addresses or its date of birth. None of the 13 holds a name now. Dropping the whole sentence would
+have lost the age and often the complaint. A patient called White also loses the word "white". Other kinds of source give no names.
+
+**`--catalogue` dropped visits whose diagnosis the catalogue lacked**, so a later edition had no cases for its new conditions. Such
+a case now keeps its diagnosis as recorded, and its patient is excluded like any other.
+
+**`node score` wrote cases' texts with mode 644.** It is 600 now. I read every other place that writes a file. Cases, exclusions,
+backups and epochs were 600 already, and snapshots, orders and the audit record lie in folders of mode 700. An `evaluate` report holds no question.
+
+The tests are in `tests/node/test_first_cases.py` and `tests/measure/test_score_files.py`.

@@ -1,0 +1,22 @@
+# Labelled patients got back into the index
+
+Found by the review that opened the round. All ten drawn patients were in the snapshot that the next calibration used, by each of
+four routes. The tester of clients found a fifth.
+
+| Route | Cause | Fix |
+|---|---|---|
+| The node's disk is lost | `node cases` gave no list | It writes one beside the cases, which `--exclude` takes |
+| `exclusions.json` is deleted or damaged | It was the only copy | There are two, and the node excludes what either has |
+| A configured `corpus` | It was indexed again only if its files changed | The node indexes its snapshot's notes again, less the excluded, at its start |
+| The new snapshot does not open, is deleted, or was never made | The node offered its newest open snapshot | One that holds excluded notes declines calibrations, and serves only its epoch |
+| A plug-in is still opening the new one | The same | That, and `node index` waits until the running node offers the snapshot |
+
+A node that declines is muted as down in that calibration, and comes back with the next. Withdrawing its fingerprint would have taken
+it out of the active epoch too. Nothing in the protocol changed.
+
+A snapshot records a digest of the exclusions that it is known to keep. One from an older version is read through once, at the
+node's first start, if the node excludes anyone. That time was not measured.
+
+`tests/node/test_excluded_patients.py` has each route, and both of the review's scripts pass.
+
+A node that loses its whole disk and is indexed without its lists can't know. Its fingerprint then differs, so it serves only after a calibration.

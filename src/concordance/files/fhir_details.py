@@ -1,0 +1,47 @@
+"""What a FHIR export says of who a patient is, which must not leave the hospital in a case."""
+
+from collections.abc import Callable, Iterator
+from typing import NamedTuple
+
+import msgspec
+
+from concordance.files.fhir_resources import Patient
+
+_NAMES = frozenset({"family", "given", "text"})  # of a HumanName
+_PHRASES = frozenset({"value", "line", "text", "postalCode"})  # of a ContactPoint or an Address
+
+
+class Details(NamedTuple):
+    """Of a patient and their contacts."""
+
+    names: tuple[str, ...] = ()
+    phrases: tuple[str, ...] = ()  # numbers, addresses and the date of birth
+
+
+DescribedAs = Callable[[str, Details], None]  # hears of each record of a patient
+
+
+def details_of(patient: Patient) -> Details:
+    """The fields are read loosely, since their shapes differ between versions of FHIR."""
+    name, telecom, address, contacts = (
+        msgspec.json.decode(each)
+        for each in (patient.name, patient.telecom, patient.address, patient.contact)
+    )
+    names, places = [name], [telecom, address]
+    for contact in contacts if isinstance(contacts, list) else ():
+        if isinstance(contact, dict):
+            names.append(contact.get("name"))
+            places += [contact.get("telecom"), contact.get("address")]
+    birth = [patient.birth_date] if len(patient.birth_date) > len("2000-01") else []
+    numbers = [each.value for each in patient.identifier]
+    return Details(tuple(_texts(names, _NAMES)), (*_texts(places, _PHRASES), *numbers, *birth))
+
+
+def _texts(value: object, keys: frozenset[str]) -> Iterator[str]:
+    if isinstance(value, str):
+        yield value
+    elif isinstance(value, list):
+        for each in value:
+            yield from _texts(each, keys)
+    elif isinstance(value, dict):
+        yield from _texts([each for key, each in value.items() if key in keys], keys)
