@@ -152,11 +152,11 @@ class Authority:
             self._entry("issued", name, certificate).unlink()
         return self.revoked(name)
 
-    def revoked_beyond(self, serials: Container[str], name: str = "*") -> list[x509.Certificate]:
+    def revoked_beyond(self, serials: Container[str]) -> list[x509.Certificate]:
         """Hospitals' unexpired certificates that are revoked here, but not among these serials."""
         return [
             each
-            for each in self.revoked(name)
+            for each in self.revoked("*")
             if certificates.name_and_role(each)[1] == "node"
             and f"{each.serial_number:x}" not in serials
             and each.not_valid_after_utc.timestamp() > time.time()

@@ -1,6 +1,5 @@
 """Keys, signing requests and certificates, with no files involved."""
 
-import hashlib
 import ipaddress
 from collections.abc import Iterable
 from datetime import UTC, datetime, timedelta
@@ -14,6 +13,8 @@ from cryptography.hazmat.primitives.asymmetric.types import (
     PublicKeyTypes,
 )
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
+
+from concordance.wire.tls import KEY_NUMBER_BYTES, key_number
 
 DEFAULT_DAYS = 365
 _AUTHORITY_DAYS = 20 * 365
@@ -45,10 +46,7 @@ def pem(signed: x509.Certificate | x509.CertificateSigningRequest) -> bytes:
 
 def key_digest(key: PublicKeyTypes) -> str:
     """Short enough to compare over the telephone."""
-    encoded = key.public_bytes(
-        serialization.Encoding.DER, serialization.PublicFormat.SubjectPublicKeyInfo
-    )
-    return hashlib.sha256(encoded).digest()[:16].hex("-", 2)
+    return key_number(key).to_bytes(KEY_NUMBER_BYTES).hex("-", 2)
 
 
 def name_and_role(signed: x509.Certificate | x509.CertificateSigningRequest) -> tuple[str, str]:

@@ -1,11 +1,15 @@
 """Mutual TLS. The certificate is the identity: its common name is the name, its unit the role."""
 
+import hashlib
 import logging
 import ssl
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+from cryptography import x509
+from cryptography.hazmat.primitives.asymmetric.types import PublicKeyTypes
+from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 from msgspec import Struct
 
 from concordance.errors import ConcordanceError
@@ -14,6 +18,7 @@ log = logging.getLogger(__name__)
 
 # Given none at all, OpenSSL asks the terminal for an encrypted key's, and the loop stands still.
 NO_PASSWORD = "-"
+KEY_NUMBER_BYTES = 16
 EXPIRY_WARNING_DAYS = 30
 
 
@@ -33,16 +38,24 @@ class Identity:
     role: str  # "hub" or "node"
     serial: int
     expires_s: int
+    key: int | None = None  # see `key_number`
 
 
-def identify(certificate: dict[str, Any]) -> Identity:
-    """Read a verified peer certificate, as `ssl` gives it."""
+def key_number(key: PublicKeyTypes) -> int:
+    """The start of a public key's hash. A revocation may name it in place of a serial number."""
+    encoded = key.public_bytes(Encoding.DER, PublicFormat.SubjectPublicKeyInfo)
+    return int.from_bytes(hashlib.sha256(encoded).digest()[:KEY_NUMBER_BYTES])
+
+
+def identify(certificate: dict[str, Any], encoded: bytes | None = None) -> Identity:
+    """Read a verified peer certificate, as `ssl` gives it. Only its DER form has the key."""
     subject = dict(pair for part in certificate["subject"] for pair in part)
     return Identity(
         name=subject.get("commonName", ""),
         role=subject.get("organizationalUnitName", ""),
         serial=int(certificate["serialNumber"], 16),
         expires_s=int(ssl.cert_time_to_seconds(certificate["notAfter"])),
+        key=key_number(x509.load_der_x509_certificate(encoded).public_key()) if encoded else None,
     )
 
 

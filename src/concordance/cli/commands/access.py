@@ -41,28 +41,47 @@ def remove(names: Hospitals, profile: ProfileOption = None) -> None:
 def revoke_member(
     name: str,
     consortium: Annotated[Path, typer.Option(metavar="DIR", help="The operator's folder.")],
+    again: Annotated[
+        bool, typer.Option("--again", help="After a restore: only what was revoked before.")
+    ] = False,
     profile: ProfileOption = None,
 ) -> None:
     """Turn away all of a hospital's certificates now, and leave it out of the next calibration."""
     from contextlib import suppress
 
     from concordance.client.blocking import Client
-    from concordance.client.errors import NotFound, NotSaved
+    from concordance.client.errors import NotFound
+    from concordance.client.hubs import successes
+    from concordance.provision import revoking
     from concordance.provision.authority import Authority
+    from concordance.provision.plan import check_name
     from concordance.wire.api import Done
 
+    authority = Authority(consortium)
+    earlier = authority.revoked(check_name(name))
+    if again and not earlier:
+        raise ConcordanceError(f"{consortium} has revoked no certificate of {name}")
     with Client.from_profile(profile) as client:
-        certificates = Authority(consortium).revoke(name)
-        unsaved, remark = None, None
-        for certificate in certificates:
-            try:
-                remark = client.revoke_certificate(f"{certificate.serial_number:x}").remark
-            except NotSaved as error:  # it acts on the hubs in reach, so go on to the others
-                unsaved = error
-        if unsaved:
-            raise unsaved
+        if earlier and authority.issued(name):
+            views = () if again else successes(client.statuses()).values()
+            if again or name in revoking.forgotten(authority, views):
+                remark = revoking.give(client, earlier, None)
+                say_orders([Done(f"Revoked the earlier keys of {name} again.", remark)])
+                if again:
+                    return
+                raise ConcordanceError(
+                    f"the hubs had lost that order, so the newer key of {name} was left alone; "
+                    "if it is stolen too, run this again"
+                )
+        certificates = authority.revoke(name)
+        remark = revoking.give(client, certificates, name)
         with suppress(NotFound):  # it may have been signed and never added
             remark = client.remove_member(name).remark  # the last order's mark covers them all
+        if not remark and revoking.stays_linked(client, name):
+            raise ConcordanceError(
+                f"{name} is still linked, with a certificate that {consortium} does not know of; "
+                f"run `concordance quarantine {name}`, and find the newest copy of that folder"
+            )
     revoked = f"Revoked every certificate of {name} ({len(certificates)})."
     missing = "As a member it is missing, and uses budget, until you run `concordance calibrate`."
     say_orders([Done(revoked, remark), Done(missing)])

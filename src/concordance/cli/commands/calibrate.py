@@ -156,20 +156,34 @@ def calibrate(
         if file:
             labelled = read_questions(file, *_answers(request, client), keeps_lacking=True)
             request.questions, repeats = labelled.questions, labelled.repeats
-        run_calibration(client, request, repeats, as_json=as_json)
+        run_calibration(client, request, profile, repeats, as_json=as_json)
 
 
 def run_calibration(
-    client: "Client", request: "CalibrationRequest", repeats: int = 0, *, as_json: bool = False
+    client: "Client",
+    request: "CalibrationRequest",
+    profile: Path | None,
+    repeats: int = 0,
+    *,
+    as_json: bool = False,
 ) -> None:
     """Shows its progress, and then its report. `repeats` were left out of the request."""
+    from concordance.cli import removed_cases
+
+    keeps_stored = request.questions is None or request.add
+    back = removed_cases.brought_back(client, profile) if keeps_stored else []
+    request.remove = list(dict.fromkeys([*request.remove, *back]))
     with progress("Calibrating") as show:
         report = client.calibrate(request, lambda now: show(now.done, now.total))
     report.repeats += repeats
+    if back:
+        report.notes.append(f"{len(back):,} removed cases had been restored, and were left out")
     if as_json:
         say_json(report)
     else:
         _say_report(report)
+    if request.remove and report.epoch and not request.trial:
+        removed_cases.remember(profile, request.remove, report.epoch)
     if report.outcome == "saved":
         raise ConcordanceError(
             f"epoch {report.epoch} is saved, but too few nodes have pinned it yet; see `status`"

@@ -69,7 +69,7 @@ def remove(
     from concordance.wire.api import CalibrationRequest
 
     with Client.from_profile(profile) as client:
-        run_calibration(client, CalibrationRequest(remove=ids, force=force))
+        run_calibration(client, CalibrationRequest(remove=ids, force=force), profile)
 
 
 def _stored(epoch: int | None, profile: Path | None) -> "list[StoredCase]":
@@ -77,7 +77,7 @@ def _stored(epoch: int | None, profile: Path | None) -> "list[StoredCase]":
 
     with Client.from_profile(profile) as client:
         if epoch is None:
-            if (active := client.status().epoch) is None:
+            view = client.status()
+            if (epoch := view.epoch.number if view.epoch else view.stored_epoch) is None:
                 raise ConcordanceError("no epoch is active; run `concordance calibrate`")
-            epoch = active.number
         return client.cases(epoch)

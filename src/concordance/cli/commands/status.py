@@ -1,6 +1,7 @@
 """`concordance status`."""
 
 import time
+from pathlib import Path
 from typing import TYPE_CHECKING
 
 from concordance.cli.app import JsonOption, ProfileOption, app
@@ -21,6 +22,7 @@ def status(as_json: JsonOption = False, profile: ProfileOption = None) -> None:
     with Client.from_profile(profile) as client:
         outcomes = client.statuses()
     views = successes(outcomes)
+    _note_forgotten_revocations(list(views.values()), profile)
     best = max(views.values(), key=lambda view: (_number(view), view.voting, -view.budget_in_use))
     if as_json:
         hubs = [
@@ -49,6 +51,21 @@ def status(as_json: JsonOption = False, profile: ProfileOption = None) -> None:
     for alert in dict.fromkeys(alert for view in views.values() for alert in view.alerts):
         say(f"ALERT: {alert}")
     return None
+
+
+def _note_forgotten_revocations(views: "list[Status]", profile: Path | None) -> None:
+    """If the profile lies in the operator's folder, checks the hubs against its ledger."""
+    from concordance.client.profile import profile_path
+    from concordance.provision.authority import Authority
+    from concordance.provision.revoking import forgotten
+
+    if Authority.is_in(folder := profile_path(profile).resolve().parent):
+        for name in forgotten(Authority(folder), views):
+            for view in views:
+                view.alerts.append(
+                    f"revocation_lost: the hubs accept a revoked key of {name}; run "
+                    f"`concordance member revoke {name} --again --consortium {folder}`"
+                )
 
 
 def _number(view: "Status") -> int:

@@ -1,0 +1,26 @@
+# A backup said that it was whole when it was not
+
+**Found by** the review that opened the round.
+
+**How it showed.** A backup of a replica whose writes failed lacked the newest epoch and a revocation, with no warning.
+One that overlapped `calibrate` and `prune --keep 1` held no calibration, and replaced the last good backup. A backup
+overwrote any file, `hub.toml` included, and so did `evaluate --report`. By reading: nothing kept a backup within the
+sizes that a restore takes.
+
+**Causes.** The hub left word of its lag in a file on the very disk that took no writes, so silence meant "current".
+The active epoch was checked before the copy, and its absence afterwards was excused by the pruning that had removed it.
+
+**Fix.** `lag_note.py` turns the default round. The backup writes "did not confirm" into the note, and only a running hub
+that can write corrects it. That covers a paused hub too, and a stopped one is told by its lock. A backup starts again
+if the pruning order changed or the active epoch was not copied. Maps past a file's limit go on in further files, and
+the backup runs the restore's own check of its listing before it replaces anything. Both commands look at the start of
+an existing target, and replace only their own kind of file.
+
+**Tests.** `tests/epoch/test_whole_backups.py`.
+
+**Dropped.** A note that the hub rewrites every second costs a sync each time, and its drafts would trip whatever
+copies a running hub's folder.
+
+**Cost.** A backup waits 1.5 s, so that a hub which was just cut off has noticed, and up to 10 s more if the hub can't
+reply. It needs to write in `data_dir`. A hub of the last release never replies, so its backup by the new command warns.
+The last release refuses a backup with split maps, as it refused any that large.

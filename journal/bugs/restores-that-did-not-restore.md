@@ -1,0 +1,22 @@
+# The documented restore let old things back in
+
+**Found by** the review that opened the round.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A restore on the surviving disk used an epoch's number twice | Numbers jumped only if the backup was newer than the disk | Every restore jumps to the Unix time |
+| A stolen key worked again, with no sign. Revoking it again revoked its replacement too. | Nothing compared the hubs with the authority's ledger | `status` does, with the operator's profile. `member revoke --again` gives only the old revocations, and the plain command stops at those if the hubs lack them. |
+| A case that was removed after the backup went to every hospital again | Its removal was lost with the disks | `cases remove` notes the ids beside the profile. A calibration leaves them out if the epoch that removed them was lost. |
+| `token revoke` said that too few nodes had heard of it | The pins were counted among the members of an epoch that was lost | They are counted among those of the newest epoch left, once every replica is linked and none has the lost one |
+| Every later backup warned of the lost epoch | A missing record was a gap even below the pruning | It no longer is |
+
+**Tests.** `tests/end_to_end/test_restoring.py`, and the last two in `tests/epoch/test_whole_backups.py`.
+
+**Dropped.** Refusing a plain `calibrate` after a restore would have broken the documented step 3, and the operator
+still would not have known which cases to remove. A list of ids with no epochs would have undone a deliberate re-adding.
+
+**Not fixed.** A calibration from another profile, such as a timer's, does not see the noted ids. Hubs that serve the
+backup's epoch may also replay a removed case to nodes until step 3.
+
+**Cost.** A status has two new fields, `revocations` and `stored_epoch`. While the newest epoch is lost, an order takes
+1.5 s. After any restore, even on one replica of a sound consortium, the next `calibrate --if-changed` runs.
