@@ -92,6 +92,13 @@ async def test_a_backup_that_a_pruning_overtakes_holds_the_epoch_that_is_kept(wo
     assert a.epochs.active.calibration == make_calibration("second")
 
 
+def test_a_backup_is_refused_if_the_folder_of_confirmations_is_gone(store, tmp_path):
+    (store.folder.parent / "behind").touch()  # as any hub that takes confirmations leaves it
+    shutil.rmtree(store.folder.parent / "confirmations")
+    with pytest.raises(ConcordanceError, match=r"confirmations/orders\.sqlite is missing"):
+        back_up(store, tmp_path / "backup.zip")
+
+
 def test_maps_too_large_for_one_file_are_restored_whole(store, tmp_path):
     folders = ".", "confirmations"
     entries = {f"member/{n}": Order(n, "x" * 50) for n in range(100)}
@@ -159,6 +166,32 @@ async def test_p4_a_restore_on_the_surviving_disk_uses_no_number_again(world):
         hub.start()
     await world.agreed()
     assert (await a.calibrate("next")).record.number > lost.record.number
+
+
+@story()
+async def test_p3_a_restore_does_not_replace_the_epochs_that_were_made_after_a_loss(world):
+    a = world.hubs[0]
+    for index in range(4):
+        await a.calibrate(f"old {index}")
+    await a.prune(keep=1)
+    await asyncio.sleep(1)
+    a.back_up(backup := a.folder.parent / "backup.zip")
+    await lose_disks(world.hubs)
+    for node in world.nodes:
+        node.restart()
+    for known in (world.digests, world.orders, world.acknowledged):
+        known.clear()  # a majority of disks is lost, so the promises start afresh
+    world.highest_seen = 0
+    for hub in world.hubs:
+        hub.start()
+    saved = [await a.calibrate(f"new {index}") for index in range(2)]
+    await asyncio.sleep(1)
+    await a.kill()
+    assert "none of the backup's is restored" in restore(a.store, backup)[0].gaps[0]
+    a.start()
+    assert await world.agreed() == saved[-1].record
+    await asyncio.sleep(5)
+    assert all(hub.has(saved[0].record) and hub.numbers_on_disk() == [1, 2] for hub in world.hubs)
 
 
 @story()

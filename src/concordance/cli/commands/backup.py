@@ -46,7 +46,8 @@ def _report(verb: str, backup: "Backup", end: str) -> None:
     for gap in backup.gaps:
         warn(f"warning: {gap}")
     rest = f"{backup.orders:,} standing orders and {backup.answers:,} answers' summaries"
-    say(f"{verb} the epochs up to {backup.epoch}, {rest}{end}")
+    epochs = f"the epochs up to {backup.epoch}" if backup.epoch else "no epochs"
+    say(f"{verb} {epochs}, {rest}{end}")
 
 
 def _open(config: Path) -> "tuple[HubConfig, Store, SummaryStore | None]":

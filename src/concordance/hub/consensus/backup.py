@@ -1,7 +1,8 @@
 """A replica's epochs, orders, confirmations and audit summaries as a ZIP file, and merging it back.
 
 A restore only merges, so it neither takes the epoch backwards nor undoes a later order. The replica
-then recovers from the others, as after any start.
+then recovers from the others, as after any start. A disk whose epochs were made afresh, after the
+backup's were lost, takes none of the backup's: they are older, whatever their numbers.
 
 A backup is refused if the active epoch, the orders or the summaries are missing or damaged. Any
 other gap is named, both then and at a restore. That includes a replica's being behind the others,
@@ -68,6 +69,10 @@ _LIMITS_BYTES = {
     "calibration": MAX_BLOB_BYTES,
 }
 _FORMAT_1_GAP = "a backup this old has no audit summaries, and may lack orders without saying so"
+_OTHER_HISTORY = (
+    "this replica's epochs were made afresh after the backup's were lost, so they stay, and none "
+    "of the backup's is restored"
+)
 _UNREADABLE = (
     zipfile.BadZipFile,
     zlib.error,
@@ -85,7 +90,7 @@ _decode_blocks = msgspec.msgpack.Decoder(list[AuditBlock]).decode
 class Backup(NamedTuple):
     """What a backup holds."""
 
-    epoch: int
+    epoch: int  # 0: its epochs were not restored
     orders: int
     answers: int
     gaps: list[str]  # what it lacks or may lack, in plain words
@@ -146,7 +151,8 @@ def _back_up(store: Store, target: Path, summaries: SummaryStore | None, gaps: l
             f"{data_dir / standing.FILE} is missing or empty, so a restore would let revoked "
             "tokens in; use another replica, or restart this one and wait until it votes"
         )
-    if (folder := data_dir / CONFIRMATIONS_FOLDER).exists() and not has_orders_file(folder):
+    folder = data_dir / CONFIRMATIONS_FOLDER  # every hub that leaves a note has made it
+    if (folder.exists() or (data_dir / NOTE_FILE).exists()) and not has_orders_file(folder):
         raise Damaged(f"{folder / standing.FILE} is missing or empty; use another replica")
     orders = StandingOrders(data_dir)
     if summaries and not summaries.path.exists() and not (data_dir / NOTE_FILE).exists():
@@ -195,7 +201,10 @@ def restore(
             if _GAPS_FILE in archive.namelist():
                 gaps = msgspec.json.decode(_read(archive, _GAPS_FILE), type=list[str])
             answers = _unpack_summaries(archive, summaries)
-            names = filter(BLOB_NAME.fullmatch, archive.namelist())
+            names = list(filter(BLOB_NAME.fullmatch, archive.namelist()))
+            if _has_other_history(store, archive, theirs):
+                gaps, names, theirs = [*gaps, _OTHER_HISTORY], [], State(theirs.promise)
+                orders.pop(standing.key_of("switch", PRUNED_BEFORE), None)
             with ThreadPoolExecutor(_FILES_AT_ONCE) as threads:
                 list(threads.map(partial(_unpack, archive, store), names))
         _merge_into(store.folder.parent, orders)
@@ -213,6 +222,24 @@ def restore(
         os.close(lock)
     backup = Backup(entry_of(theirs.settled).number, len(orders), answers, gaps)
     return backup, entry_of(state.settled).number
+
+
+def _has_other_history(store: Store, archive: zipfile.ZipFile, theirs: State) -> bool:
+    """Whether this disk has an epoch that the backup would know of, were they of one history."""
+    ours = entry_of(store.read_state().settled)
+    backed_up = records_among(filter(BLOB_NAME.fullmatch, archive.namelist()))
+    if not ours.number or ours in (*backed_up, *named_in(theirs)):
+        return False
+    on_disk = records_among(store.names())
+    in_both = {each.number for each in on_disk} & {each.number for each in backed_up}
+    if in_both - {each.number for each in set(on_disk).intersection(backed_up)}:
+        return True
+    # The backup's history has passed this epoch by, unless it names it and only lacks its file.
+    later = (_read(archive, record_name(e)) for e in backed_up if e.number > ours.number)
+    first = next(later, None)
+    return (
+        first is not None and msgspec.msgpack.decode(first, type=EpochRecord).parent < ours.number
+    )
 
 
 def _merge_into(folder: Path, entries: dict[str, Order]) -> None:
