@@ -250,9 +250,13 @@ class AsyncClient:
         """Drops the node from the next calibration. It stays a member until then."""
         return await self._act("DELETE", f"/v1/members/{_segment(name)}")
 
-    async def revoke_certificate(self, serial: str) -> api.Done:
-        """`serial` is the certificate's serial number, in hexadecimal."""
-        return await self._act("PUT", f"/v1/revocations/{_segment(serial)}", is_urgent=True)
+    async def revoke_certificate(self, serial: str, member: str | None = None) -> api.Done:
+        """`serial` is a serial number, or a key's digest without its dashes, in hexadecimal.
+
+        A `member` that is named takes no spare place until it is added again.
+        """
+        query = f"?member={_segment(member)}" if member else ""
+        return await self._act("PUT", f"/v1/revocations/{_segment(serial)}{query}", is_urgent=True)
 
     async def issue_token(self, request: api.TokenRequest) -> api.TokenInfo:
         """Makes a token. The reply is the only place where its text is ever shown."""

@@ -42,6 +42,7 @@ from contextlib import suppress
 from functools import partial
 
 from concordance.epoch import fence
+from concordance.epoch.record import EpochRecord
 from concordance.hub.config import TokenEntry
 from concordance.hub.consensus.ballots import Attempt, Ballots
 from concordance.hub.consensus.orders import OrderExchange
@@ -327,11 +328,18 @@ class Access:
         await self._changes.until(
             lambda: self._is_pinned(probe) and exchange.linked_peers_hold(mark), _SHORT_WAIT_S
         )
-        return None if self._is_pinned(probe) else _NOT_PINNED
+        if self._is_pinned(probe):
+            return None
+        # A lost epoch's members are unknown, and the invariant does not outlast such a loss.
+        record = await self._epochs.record_before_loss()
+        return None if record and self._members_echo(record, probe) else _NOT_PINNED
 
     def _is_pinned(self, probe: int) -> bool:
         if (record := self._epochs.settled_record) is None:
             return not self._epochs.newest_known  # before the first epoch, nodes confirm nothing
+        return self._members_echo(record, probe)
+
+    def _members_echo(self, record: EpochRecord, probe: int) -> bool:
         echoes = self._pins.echoes(probe, (member.name for member in record.members))
         return len(echoes) >= len(record.members) - record.budget
 

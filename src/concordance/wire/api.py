@@ -382,6 +382,8 @@ class Status(Struct, kw_only=True):
     to_do: list[str] = []  # the steps that are left after an upgrade
     answering_only: bool = False  # such a hub never votes
     answering_hubs: list[ReplicaStatus] = []  # at a replica: the answering-only hubs
+    revocations: list[str] | None = None  # of certificates and keys, in hexadecimal
+    stored_epoch: int | None = None  # the newest on its disk, which after a restore may not serve
 
 
 class Done(Struct, omit_defaults=True):

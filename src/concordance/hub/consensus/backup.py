@@ -70,8 +70,8 @@ _LIMITS_BYTES = {
 }
 _FORMAT_1_GAP = "a backup this old has no audit summaries, and may lack orders without saying so"
 _OTHER_HISTORY = (
-    "this replica's epochs were made afresh after the backup's were lost, so they stay, and none "
-    "of the backup's is restored"
+    "this replica's epochs are of another history, as after calibrating on empty disks, so they "
+    "stay, and none of the backup's is restored"
 )
 _UNREADABLE = (
     zipfile.BadZipFile,
@@ -202,7 +202,7 @@ def restore(
                 gaps = msgspec.json.decode(_read(archive, _GAPS_FILE), type=list[str])
             answers = _unpack_summaries(archive, summaries)
             names = list(filter(BLOB_NAME.fullmatch, archive.namelist()))
-            if _has_other_history(store, archive, theirs):
+            if _has_other_history(store, names, theirs):
                 gaps, names, theirs = [*gaps, _OTHER_HISTORY], [], State(theirs.promise)
                 orders.pop(standing.key_of("switch", PRUNED_BEFORE), None)
             with ThreadPoolExecutor(_FILES_AT_ONCE) as threads:
@@ -224,22 +224,14 @@ def restore(
     return backup, entry_of(state.settled).number
 
 
-def _has_other_history(store: Store, archive: zipfile.ZipFile, theirs: State) -> bool:
-    """Whether this disk has an epoch that the backup would know of, were they of one history."""
+def _has_other_history(store: Store, names: list[str], theirs: State) -> bool:
+    """Whether one number names different epochs, and the backup knows nothing of the disk's."""
     ours = entry_of(store.read_state().settled)
-    backed_up = records_among(filter(BLOB_NAME.fullmatch, archive.namelist()))
+    on_disk, backed_up = set(records_among(store.names())), set(records_among(names))
     if not ours.number or ours in (*backed_up, *named_in(theirs)):
         return False
-    on_disk = records_among(store.names())
     in_both = {each.number for each in on_disk} & {each.number for each in backed_up}
-    if in_both - {each.number for each in set(on_disk).intersection(backed_up)}:
-        return True
-    # The backup's history has passed this epoch by, unless it names it and only lacks its file.
-    later = (_read(archive, record_name(e)) for e in backed_up if e.number > ours.number)
-    first = next(later, None)
-    return (
-        first is not None and msgspec.msgpack.decode(first, type=EpochRecord).parent < ours.number
-    )
+    return bool(in_both - {each.number for each in on_disk & backed_up})
 
 
 def _merge_into(folder: Path, entries: dict[str, Order]) -> None:

@@ -199,7 +199,10 @@ class Operating:
         def change() -> Values:
             if not (joins or name in self._hub.config.members or name in orders.of("member")):
                 raise HubRefusal("not_found", f"{name} is not a member of the next calibration")
-            return {key_of("member", name): caller.name if joins else None}
+            values = {key_of("member", name): caller.name if joins else None}
+            if joins and name in orders.of("revoked-member"):
+                values[key_of("revoked-member", name)] = None
+            return values
 
         remark = await self._access.give(change, caller, attempt_of(request))
         standing = "a member" if joins else "no member"
@@ -210,8 +213,10 @@ class Operating:
         serial = request.path_params["serial"]
         if not re.fullmatch(r"[0-9a-fA-F]{1,40}", serial):
             raise HubRefusal("invalid_request", "a serial number is up to 40 hexadecimal digits")
-        key = key_of("revocation", f"{int(serial, 16):x}")
-        remark = await self._access.restrict({key: caller.name}, attempt_of(request))
+        keys = [key_of("revocation", f"{int(serial, 16):x}")]
+        if (member := request.query_params.get("member")) is not None:
+            keys.append(key_of("revoked-member", _checked_name(member)))
+        remark = await self._access.restrict(dict.fromkeys(keys, caller.name), attempt_of(request))
         return done(caller, f"certificate {serial} is revoked", remark)
 
     async def move_hubs(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
@@ -254,7 +259,10 @@ class Operating:
 
 def name_in(request: ReceivedRequest) -> str:
     """The name in the path, or a refusal."""
-    name = request.path_params["name"]
+    return _checked_name(request.path_params["name"])
+
+
+def _checked_name(name: str) -> str:
     if not re.fullmatch(api.NAME_PATTERN, name):
         raise HubRefusal("invalid_request", "a name is 1 to 63 letters, digits, dots, - and _")
     return name

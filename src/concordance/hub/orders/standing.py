@@ -29,6 +29,7 @@ CONFIRMATIONS_FOLDER = "confirmations"  # holds a second map: see hub/answering/
 Kind = (
     Literal["quarantine", "hold", "member", "revocation", "token", "expiring-token", "switch"]
     | Literal["issuer", "bar", "sampled", "confirmed", "ballot", "muting", "leaving"]
+    | Literal["revoked-member"]
 )
 Values = Mapping[str, str | None]  # by key. None withdraws the order.
 
