@@ -32,7 +32,7 @@ class Ends:
         self.messages = []
 
     def get_extra_info(self, name):
-        return CERTIFICATE
+        return CERTIFICATE if name == "peercert" else None
 
     def get_write_buffer_size(self):
         return self.backlog

@@ -122,7 +122,8 @@ class Channel(asyncio.Protocol):
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         """Picks a handler by the peer's certificate, says hello and starts the heartbeat."""
         self._transport = cast(asyncio.Transport, transport)
-        self.peer = identify(transport.get_extra_info("peercert"))
+        tls = transport.get_extra_info("ssl_object")
+        self.peer = identify(transport.get_extra_info("peercert"), tls and tls.getpeercert(True))
         try:
             self._handler = self._route(self.peer)
         except Violation as violation:

@@ -45,6 +45,8 @@ def status_of(hub: Services) -> Status:
         unrecorded_answers=hub.audit.lost if hub.audit else 0,
         answering_only=not hub.peers.is_replica,
         answering_hubs=[_replica(hub, name) for name in hub.peers.answering],
+        revocations=sorted(hub.orders.of("revocation")),
+        stored_epoch=hub.epochs.newest_stored,
     )
     is_old_epoch = epoch is not None and epoch.record.format_version < FORMAT_VERSION
     status.to_do = steps_after_upgrade(status, is_old_epoch=is_old_epoch)
@@ -133,7 +135,7 @@ def _node(hub: Services, epoch: PreparedEpoch | None, name: str, next_member: bo
     )
     if link is not None:
         node.confirmed, node.pinned = link.confirmed, link.pinned
-        node.new_snapshot = seat is not None and link.newest not in ("", fingerprint)
+        node.new_snapshot = bool(fingerprint) and link.newest not in ("", fingerprint)
         node.version = link.channel.version
         node.certificate_expires_s = link.channel.peer.expires_s
         if link.snapshots:
