@@ -17,7 +17,7 @@ consortium of equally slow plug-ins it would mute the first eight. Hence the 15 
 
 In the simulation of `tests/hub/test_pace.py`, 1 or 8 liars at 40 to 300 a second keep 10,000 cases under 65 s. The other
 tests are in `tests/hub/test_latecomers.py`. The review's script for the nightly index muted nobody in one run before the
-fix, so its test uses a plug-in whose first calls take a second each.
+fix, so its test uses a plug-in whose first calls each outlast the deadline.
 
 Another tester's script then showed a fifth way, on busy cores: a node with the built-in scorer and a new snapshot answered 22% of
 245 cases with lists, and was muted. A new scorer that is down in this way is now taken back too.

@@ -15,7 +15,7 @@ from concordance.files.catalogue import read_catalogue
 from concordance.node.config import ScorerConfig
 from concordance.node.search.scorer import open_scorer
 from concordance.wire.api import CalibrationRequest
-from tests.clusters import calibrate, eventually, labelled
+from tests.clusters import PATIENT_DEADLINE_MS, calibrate, eventually, labelled
 from tests.faults.scorers import FACTORY, script
 
 
@@ -30,7 +30,7 @@ class Late:
     def score(self, question, candidates):
         if not self._is_warm:
             with self._turn:
-                time.sleep(1)
+                time.sleep(PATIENT_DEADLINE_MS / 1000 + 1)
             self._is_warm = True
         return self._scorer.score(question, candidates)
 
