@@ -59,6 +59,7 @@ def read_questions(
     *,
     skips_identifying: bool = False,
     keeps_lacking: bool = False,
+    as_written: bool = False,
 ) -> QuestionFile:
     """Reads JSON Lines or CSV. Each row is a patient, unless it is a copy of another.
 
@@ -66,6 +67,7 @@ def read_questions(
     it is among the row's candidates or, if there are none, the default ones. None stands for a
     default list or a catalogue that only the hub knows. A case that identifies a patient is an
     error, unless it is to be skipped. So is an answer that the catalogue lacks, unless it is kept.
+    With `as_written`, a catalogue changes no answer, and is left to the hub that has the newest.
     """
     text = read_text(path)
     defaults = (
@@ -78,7 +80,7 @@ def read_questions(
         json_objects(path, text, _Row) if is_json(path, text) else _csv_rows(path, text)
     ):
         try:
-            question = _checked(row, defaults, catalogue, keeps_lacking)
+            question = _checked(row, defaults, catalogue, keeps_lacking, as_written)
         except ValueError as error:
             raise error_at(path, line, error) from None
         if question.group:  # "Rare" and "rare" are one group, spelt as it first was
@@ -156,7 +158,11 @@ def _identifying_error(path: Path, kinds_by_line: dict[int, list[str]]) -> Unrea
 
 
 def _checked(
-    row: _Row, defaults: dict[str, str] | None, catalogue: Catalogue | None, keeps_lacking: bool
+    row: _Row,
+    defaults: dict[str, str] | None,
+    catalogue: Catalogue | None,
+    keeps_lacking: bool,
+    as_written: bool,
 ) -> LabelledQuestion:
     question, answer = row.question.strip(), str(row.answer).strip()
     if not question or not answer:
@@ -168,7 +174,7 @@ def _checked(
     own = _by_folded(row.candidates) if row.candidates else None
     if catalogue is not None:
         if (place := catalogue.place_of(answer)) is not None:
-            answer = catalogue.texts[place]
+            answer = answer if as_written else catalogue.texts[place]
         elif not keeps_lacking:
             raise ValueError(f"the answer {answer[:80]!r} is no id or text in the catalogue")
     elif (listed := own or defaults) is not None:

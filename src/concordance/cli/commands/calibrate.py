@@ -151,10 +151,12 @@ def calibrate(
     with Client.from_profile(profile) as client:
         if extra:
             _, conditions = _answers(request, client)
-            labelled = read_questions(extra, None, conditions, keeps_lacking=True)
+            labelled = read_questions(extra, None, conditions, keeps_lacking=True, as_written=True)
             request.extra_questions = labelled.questions
         if file:
-            labelled = read_questions(file, *_answers(request, client), keeps_lacking=True)
+            labelled = read_questions(
+                file, *_answers(request, client), keeps_lacking=True, as_written=True
+            )
             request.questions, repeats = labelled.questions, labelled.repeats
         run_calibration(client, request, profile, repeats, as_json=as_json)
 

@@ -11,6 +11,7 @@ from concordance.cli.terminal import say, say_json, say_table
 from concordance.errors import ConcordanceError
 
 if TYPE_CHECKING:
+    from concordance.client.blocking import Client
     from concordance.wire.api import StoredCase
 
 cases_app = group("cases", "List, export and remove the stored labelled cases.")
@@ -76,8 +77,21 @@ def _stored(epoch: int | None, profile: Path | None) -> "list[StoredCase]":
     from concordance.client.blocking import Client
 
     with Client.from_profile(profile) as client:
-        if epoch is None:
-            view = client.status()
-            if (epoch := view.epoch.number if view.epoch else view.stored_epoch) is None:
-                raise ConcordanceError("no epoch is active; run `concordance calibrate`")
-        return client.cases(epoch)
+        return client.cases(epoch or _newest_epoch(client))
+
+
+def _newest_epoch(client: "Client") -> int:
+    """A hub that is cut off still shows its old epoch, so every hub is asked."""
+    from concordance.wire.api import Status
+
+    views = [each for each in client.statuses().values() if isinstance(each, Status)]
+    views = views or [client.status()]  # which says why none answers
+    newest = max(each.epoch.number if each.epoch else each.stored_epoch or 0 for each in views)
+    if not newest:
+        raise ConcordanceError("no epoch is active; run `concordance calibrate`")
+    if not any(2 * sum(e.connected for e in view.replicas) > len(view.replicas) for view in views):
+        raise ConcordanceError(
+            f"no hub reaches a majority, so epoch {newest} may be outdated; "
+            f"--epoch {newest} takes it anyway"
+        )
+    return newest
