@@ -13,6 +13,8 @@
 **Tests.** `tests/faults/test_confirmations.py`, `tests/client/test_ballots.py`, and
 `test_two_revocations_at_once_leave_an_admin_token` in `tests/epoch/test_orders.py`.
 
+The tester's script for the last still exits with 1: it takes two refusals for one, and so overlooks a third admin token.
+
 **Cost.** Each page of `audit` takes a round between hubs. While a hub is down, a wrong id that names it gets 503. Revoking
 a lasting admin token waits up to 1.5 s before it acts. With no majority it must act unchecked, so two such revocations
 on hubs that are cut off from each other can still end both tokens.

@@ -2,11 +2,13 @@
 
 import json
 import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from concordance import Client
 from concordance.client.errors import NotFound, NotSaved
+from concordance.hub.http.places import AT_ONCE
 from concordance.lab.chaos.sightings import client_of
 from concordance.wire.api import TokenRequest
 from tests.clusters import concordance, eventually
@@ -77,6 +79,17 @@ def test_a_late_copy_of_a_write_undoes_no_later_one(make_rig):
             assert call(cluster, C, cluster.admin_token, method, path, sent) == 409, path
         assert client.audit_summary(answer_id).diagnosis.text == "gout"
         assert not any(each.quarantined or each.muted for each in client.status().nodes)
+
+
+def test_a_flood_of_erasures_of_unknown_answers_is_refused_and_not_worked_through(make_rig):
+    cluster = make_rig().cluster
+    path = f"/v1/confirmations/{A}-1a2e7282337-2b2cd626e8"  # each search for it takes 2 s
+
+    def erase(_):
+        return call(cluster, A, cluster.token, "DELETE", path)
+
+    with ThreadPoolExecutor(5 * AT_ONCE) as threads:
+        assert set(threads.map(erase, range(5 * AT_ONCE))) == {404, 429}
 
 
 def test_a_hub_that_cannot_write_an_order_says_that_it_does_not_vote(make_rig):
