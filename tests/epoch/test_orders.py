@@ -311,6 +311,7 @@ def test_no_new_order_or_restart_hides_a_loss(tmp_path, nodes_are_late):
         for node in world.nodes if nodes_are_late else ():
             world.cut(node)
         await lose_every_disk(world, backup, wait_s=0.5)
+        world.clock_us += 5_000_000  # so that one new order outweighs the lost one
         asyncio.get_running_loop().call_later(1, world.heal)
         for number in range(5):
             await a.give({f"member/{number}": "admin"})
