@@ -9,17 +9,20 @@ from pathlib import Path
 from types import SimpleNamespace
 
 import msgspec
+import pytest
 
 from concordance.epoch.codec import decode_calibration
 from concordance.epoch.record import EpochRecord, digest
 from concordance.epoch.rule import EpochRule
 from concordance.epoch.store import Store, calibration_name, record_name, records_among
-from concordance.hub.answering.audit_files import find_entry
+from concordance.hub.answering.audit_files import entries_in, files_in, find_entry
 from concordance.hub.answering.audit_upgrade import summarise_old_entries
 from concordance.hub.answering.explaining import explain
 from concordance.hub.consensus.archive import Epoch
+from concordance.hub.consensus.summary_blocks import DAY_S, Packer, summary_of
 from concordance.hub.consensus.summary_store import SummaryStore
 from concordance.hub.refusal import HubRefusal
+from concordance.hub.waiting import Changes
 from concordance.wire.api import LAST_MS, Answer
 from tests.epoch.builders import calibration_digest
 
@@ -44,7 +47,7 @@ def saved_epochs(tmp_path, pruned=()):
         return stored[number]
 
     tables = SimpleNamespace(rule=lambda *epoch: asyncio.sleep(0, EpochRule(*epoch)))
-    return SimpleNamespace(load=load, tables=tables)
+    return SimpleNamespace(load=load, tables=tables, changes=Changes(), active=stored[4])
 
 
 def test_format_2_explains_the_answers_that_were_served(tmp_path):
@@ -84,6 +87,43 @@ def test_an_old_entry_whose_catalogue_was_pruned_still_says_who_asked(tmp_path):
     found, served = sets_of(upgraded(tmp_path, pruned=range(5))), sets_of(SERVED)
     assert {key: len(each) for key, each in found.items()} == {k: len(v) for k, v in served.items()}
     assert any("of a pruned catalogue" in text for each in found.values() for text in each)
+
+
+@pytest.mark.parametrize("pruned", [(), range(5)])
+@pytest.mark.parametrize("not_excluded", [[0], None])
+def test_entries_on_a_new_disk_hide_no_summary_that_was_kept(tmp_path, pruned, not_excluded):
+    store = SummaryStore(
+        folder := shutil.copytree(SAMPLES / "audit-2", tmp_path / "audit"), tmp_path
+    )
+    epochs = saved_epochs(tmp_path / "old")
+    for entry in (entry for path in files_in(folder) for entry in entries_in(path)):
+        catalogue = asyncio.run(epochs.load(entry.epoch)).calibration.catalogue
+        summaries = [summary_of(entry, not_excluded)]
+        day = entry.time_ms // 1000 // DAY_S
+        store.add(Packer().pack(day, None if entry.candidates else catalogue, summaries))
+    before = store.search(0, LAST_MS).answers
+    asyncio.run(summarise_old_entries(store, saved_epochs(tmp_path, pruned)))
+    assert store.search(0, LAST_MS).answers == before
+    assert sets_of(before) == sets_of(SERVED)
+    store.close()
+
+
+def test_a_hub_on_a_new_disk_waits_for_the_epochs_before_it_names_conditions(tmp_path):
+    store = SummaryStore(shutil.copytree(SAMPLES / "audit-2", tmp_path / "audit"), tmp_path)
+    epochs = saved_epochs(tmp_path, lacking := set(range(5)))
+    active, epochs.active = epochs.active, None
+
+    async def catch_up():
+        summarising = asyncio.create_task(summarise_old_entries(store, epochs))
+        await asyncio.wait([summarising], timeout=1)
+        lacking.clear()
+        epochs.active = active
+        epochs.changes.notify()
+        await summarising
+
+    asyncio.run(catch_up())
+    assert sets_of(store.search(0, LAST_MS).answers) == sets_of(SERVED)
+    store.close()
 
 
 def test_summaries_of_format_1_open(tmp_path):

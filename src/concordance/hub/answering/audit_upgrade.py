@@ -1,7 +1,8 @@
 """Gives summaries to the entries that a hub wrote before it kept any.
 
-The file `unsummarised` holds a number, below which the files of entries are yet to be read. A
-crash may have one file read twice, which is harmless: a search lists each answer once.
+The file `unsummarised` holds a number, below which the files of entries are yet to be read. A file
+may be read twice, after a crash or on a new disk. That is harmless: a search lists each answer
+once, by its fullest summary.
 """
 
 import asyncio
@@ -12,7 +13,13 @@ from pathlib import Path
 from concordance.durable import write_durably
 from concordance.errors import ConcordanceError
 from concordance.hub.answering.audit_files import entries_in, files_in
-from concordance.hub.consensus.summary_blocks import DAY_S, Packer, StoredSummary, summary_of
+from concordance.hub.consensus.summary_blocks import (
+    DAY_S,
+    UNNAMED,
+    Packer,
+    StoredSummary,
+    summary_of,
+)
 from concordance.hub.consensus.summary_store import SummaryStore
 from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.refusal import HubRefusal
@@ -48,8 +55,8 @@ def _summaries_in(path: Path) -> list[tuple[tuple[int, int], list[StoredSummary]
 
 
 async def _catalogue_of(epochs: Epochs, number: int) -> Catalogue | None:
+    await epochs.changes.until(lambda: epochs.active)  # before then, a new disk lacks every epoch
     try:
         return (await epochs.load(number)).calibration.catalogue
     except HubRefusal:
-        names = (f"condition {place:05} of a pruned catalogue" for place in range(MAX_CONDITIONS))
-        return Catalogue(map(Condition, names))
+        return Catalogue(Condition(UNNAMED.format(place)) for place in range(MAX_CONDITIONS))

@@ -23,6 +23,7 @@ from concordance.wire.messages import AuditBlock
 
 DAY_S = 86_400
 NAMES = -1  # in place of a block's second
+UNNAMED = "condition {:05} of a pruned catalogue"  # for a summary that was made from an entry
 _RANDOM_BITS = 40
 _BLOCK_BYTES = 256 << 10  # and one item more, which still fits a frame between hubs
 

@@ -8,7 +8,7 @@ import sqlite3
 import threading
 import zlib
 from collections import Counter
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import closing, contextmanager
 from functools import cache
 from itertools import groupby, takewhile
@@ -19,7 +19,14 @@ from msgspec.structs import astuple
 
 from concordance.durable import make_folder
 from concordance.epoch.store import DiskError, leave_room_for_epochs
-from concordance.hub.consensus.summary_blocks import NAMES, day_of, names_in, summaries_in
+from concordance.hub.consensus.summary_blocks import (
+    NAMES,
+    UNNAMED,
+    StoredSummary,
+    day_of,
+    names_in,
+    summaries_in,
+)
 from concordance.wire.api import AuditPage, AuditSummary, Candidate, account_of
 from concordance.wire.messages import AuditBlock
 
@@ -51,6 +58,27 @@ _LAST_BEFORE = """
 Counts = Mapping[int, int]  # of blocks, by volume
 
 _by_second = attrgetter("second")
+
+
+def _fullest(
+    blocks: Iterable[AuditBlock], names: Callable[[int], list[Candidate]]
+) -> dict[tuple[int, str], tuple[StoredSummary, int]]:
+    """One summary of each answer, with its volume, by time and id. Every replica picks the same.
+
+    One that was made later from an entry lacks `not_excluded`, and may lack its conditions' names.
+    """
+
+    def fullness(copy: tuple[StoredSummary, int]) -> tuple[bool, bool, int]:
+        summary, volume = copy
+        is_named = names(volume)[:1] != [Candidate(UNNAMED.format(0))]
+        return summary.not_excluded is not None, is_named, volume
+
+    found: dict[tuple[int, str], tuple[StoredSummary, int]] = {}
+    for block in blocks:
+        for summary in summaries_in(block):
+            key, copy = (summary.time_ms, summary.answer_id), (summary, block.volume)
+            found[key] = max(found[key], copy, key=fullness) if key in found else copy
+    return found
 
 
 class SummaryStore:
@@ -134,15 +162,14 @@ class SummaryStore:
         found: list[AuditSummary] = []
         names, items, last_ms = cache(self._names), 0, -1
         for _, blocks in groupby(self._between(since_ms, until_ms), _by_second):
-            once = {(s.time_ms, s.answer_id): (s, b) for b in blocks for s in summaries_in(b)}
-            for (time_ms, _), (summary, block) in sorted(once.items()):
+            for (time_ms, _), (summary, volume) in sorted(_fullest(blocks, names).items()):
                 if not since_ms <= time_ms < until_ms:
                     continue
                 if items >= _PAGE_ITEMS and time_ms > last_ms:
                     return AuditPage(found, time_ms)
                 items, last_ms = items + 1, time_ms
                 if caller in (None, summary.caller, account_of(summary.caller).removesuffix("/")):
-                    found.append(summary.named(names(block.volume)))
+                    found.append(summary.named(names(volume)))
                     items += len(summary.answers) + len(summary.not_excluded or ())
         return AuditPage(found, None)
 
