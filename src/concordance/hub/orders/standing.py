@@ -38,12 +38,16 @@ _UNACCEPTED = "orders were lost, and no calibration has accepted that"
 _ERA_BYTES = 8
 _WEIGHT_BYTES = 16
 _CHECKSUM_BYTES = 16
+# The file's `application_id`, while it holds no trace of an erased confirmation.
+_SCRUBBED = 1
+_LOCK_WAIT_S = 60.0  # a backup reads the file, and a scrubbing writes all of it
 _SCHEMA = f"""
     BEGIN;
     CREATE TABLE orders (key TEXT PRIMARY KEY, version INTEGER NOT NULL, value TEXT) WITHOUT ROWID;
     CREATE TABLE holdings (mark BLOB NOT NULL, checksum BLOB NOT NULL);
     INSERT INTO holdings VALUES (x'', x'{hashlib.sha256().hexdigest()}');
     PRAGMA user_version = {FORMAT_VERSION};
+    PRAGMA application_id = {_SCRUBBED};
     COMMIT;
 """
 
@@ -192,14 +196,19 @@ class StandingOrders:
         """One durable transaction. It blocks, and may run in a thread, one call at a time."""
         rows = [(key, entry.version, entry.value) for key, entry in entries.items()]
         try:
-            with closing(sqlite3.connect(self._path)) as database, database:
+            with closing(sqlite3.connect(self._path, _LOCK_WAIT_S)) as database, database:
                 database.execute("PRAGMA synchronous = EXTRA")
                 database.execute("PRAGMA secure_delete = ON")  # zeroes what is replaced
                 if _is_empty(database):
                     database.executescript(_SCHEMA)
+                database.execute("BEGIN IMMEDIATE")
+                if any(_erases(database, key) for key, _, value in rows if value is None):
+                    database.execute("PRAGMA application_id = 0")
                 database.executemany("REPLACE INTO orders VALUES (?, ?, ?)", rows)
                 sealed = holdings.mark, holdings.checksum
                 database.execute("UPDATE holdings SET mark = ?, checksum = ?", sealed)
+                database.commit()
+                _scrub(database)
         except sqlite3.Error as error:
             raise DiskError(f"cannot write to {self._path}: {error}") from error
         self.on_disk = holdings
@@ -208,7 +217,7 @@ class StandingOrders:
         if not self._path.exists():
             return
         try:
-            with closing(sqlite3.connect(self._path)) as database:
+            with closing(sqlite3.connect(self._path, _LOCK_WAIT_S)) as database:
                 database.execute("BEGIN")
                 if _is_empty(database):  # the first write never finished
                     return
@@ -228,6 +237,23 @@ class StandingOrders:
 
 def _is_empty(database: sqlite3.Connection) -> bool:
     return bool(database.execute("PRAGMA page_count").fetchone() == (0,))
+
+
+def _erases(database: sqlite3.Connection, key: str) -> bool:
+    """Whether withdrawing this key takes a confirmation out of the file."""
+    query = "SELECT 1 FROM orders WHERE key = ? AND value IS NOT NULL"
+    return key.startswith(key_of("confirmed", "")) and any(database.execute(query, (key,)))
+
+
+def _scrub(database: sqlite3.Connection) -> None:
+    """Writes the file afresh if that is owed, also after a crash or by an older version.
+
+    `secure_delete` misses the copies of a row that SQLite leaves behind when it moves one.
+    """
+    if database.execute("PRAGMA application_id").fetchone() != (_SCRUBBED,):
+        database.execute("PRAGMA temp_store = MEMORY")  # or every question would go through /tmp
+        database.execute("VACUUM")
+        database.execute(f"PRAGMA application_id = {_SCRUBBED}")
 
 
 def _damaged(path: Path, cause: object) -> ConcordanceError:
