@@ -8,3 +8,5 @@ epoch. If no hub reaches a majority, it asks for `--epoch`. The test is `tests/e
 
 The cost is that `cases` waits for a hub that hangs. The client's `status` and `catalogue` still give one hub's view, so
 `evaluate` can read its file against an old catalogue. That stores nothing.
+
+The tester's script now stops at its setup, since an edition that splits a code needs the file again. The test gives the file.
