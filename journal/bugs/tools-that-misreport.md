@@ -10,3 +10,4 @@
 | `evaluate` said "holds" of a stratum that excludes nothing | Width counted the set alone, and coverage `not_excluded` too | Both count the same conditions | `test_a_stratum_that_excludes_nothing_is_not_said_to_hold` |
 | A trial forecast 578 candidates from a catalogue of 501 | The forecast is scaled to the real rule's size, with no limit | It stops at the number of candidates | `test_no_outlook_has_more_candidates_than_a_question` |
 | `mute` did not say that absences would then fill the sets | It looked only at the cutoff with nobody absent | It looks at the spare places too | `test_an_operator_is_told_if_absences_would_fill_the_sets_after_a_muting` |
+| `bench` called 78 of 100 right sets wrong when lists differ in length | Its recheck knew only the epoch's table | `GET /v1/epochs/N` gains `bands`, and the recheck adds their floors | `test_the_check_of_sets_knows_the_floors_for_long_lists` |

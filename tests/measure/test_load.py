@@ -6,6 +6,7 @@ import time
 from collections import Counter
 
 import pytest
+from msgspec.structs import replace
 
 from concordance import Client, ConcordanceError
 from concordance.measure.load import sender
@@ -13,7 +14,7 @@ from concordance.measure.load.recheck import recheck
 from concordance.measure.load.report import summarise
 from concordance.measure.load.schedule import Arrival, Traffic, read_traffic, schedule
 from concordance.measure.load.sender import ANSWERED, Outcome
-from concordance.wire.api import KeptCandidate, LabelledQuestion
+from concordance.wire.api import CalibrationRequest, KeptCandidate, LabelledQuestion
 from tests.client.scripted_hub import answer
 from tests.clusters import labelled
 
@@ -85,6 +86,21 @@ def test_sending_waits_for_no_answer_and_a_late_start_counts_in_the_wait():
     report = summarise(asyncio.run(run()), 1)
     assert (report.answered, report.coverage) == (50, 1)
     assert report.p50_ms >= 950 and report.generator_lagged
+
+
+def test_the_check_of_sets_knows_the_floors_for_long_lists(make_cluster):
+    def shortened(case):
+        others = [each for each in case.candidates if each != case.answer]
+        return replace(case, candidates=[case.answer, *others[:19]])
+
+    cluster = make_cluster(hubs=1)
+    cases = [each for each in labelled(cluster, "calibration") if each.group != "rare"]
+    with Client.from_profile(cluster.profile) as client:
+        client.calibrate(CalibrationRequest([*cases[:300], *map(shortened, cases[300:800])]))
+        asked = [*cases[800:850], *map(shortened, cases[850:900])]
+        served = [client.ask(each.question, each.candidates, trace=True) for each in asked]
+        assert recheck(served, client.epoch) == (100, [])
+        assert recheck(served, lambda number: replace(client.epoch(number), bands=[]))[1]
 
 
 @pytest.mark.parametrize("doctored", ["nothing", "dropped", "added", "missing", "silent"])

@@ -59,6 +59,13 @@ def rank_in(record: EpochRecord, questions: int, muted: int | None = None) -> in
     return max(paid - unconfirmed, 0)
 
 
+def terms_of_floors(record: EpochRecord, questions: int) -> tuple[EpochRecord, int]:
+    """The record and the rank for floors from so many questions. The rank is 0 if too few."""
+    if questions < fewest_questions(record.alpha, record.risk_parts):  # to choose a cap
+        record = replace(record, cap=NO_CAP, risk_parts=1)
+    return record, rank_in(record, questions)
+
+
 def support_for_answers(questions: Sequence[ScoredQuestion], power: int) -> NDArray[np.uint16]:
     """Each member's sharpened support for each answer, as (members, questions)."""
     is_open = bool(questions) and not questions[0].asked.candidates
@@ -221,10 +228,7 @@ class EpochRule:
 
     def _floors(self, support: NDArray[np.uint16]) -> Rule | None:
         """Certified floors from these questions alone, or None if they are too few."""
-        record = self._record
-        if support.shape[1] < fewest_questions(record.alpha, record.risk_parts):  # to choose a cap
-            record = replace(record, cap=NO_CAP, risk_parts=1)
-        rank = rank_in(record, support.shape[1])
+        record, rank = terms_of_floors(self._record, support.shape[1])
         return self._rule(record, support, rank, table=False) if rank else None
 
     def _rule(

@@ -319,11 +319,23 @@ class EpochSummary(Struct, kw_only=True):
     size_bound: float | None = None  # as in a CalibrationReport. Only a hub's status has it.
 
 
+class LengthFloors(Struct):
+    """Further cutoffs, for lists that are longer than the last band's and at most `longest`."""
+
+    longest: int
+    questions: list[
+        int
+    ]  # the columns of `support` that set them. With none, the band adds nothing.
+    rank: int  # 0: the questions are too few, and rule nothing out
+    cap: float
+
+
 class EpochDetail(Struct):
     """GET /v1/epochs/{number}: all that is needed to recompute a set from a trace."""
 
     summary: EpochSummary
     support: list[list[int]]  # for the answer, before any cap: members by cutoff questions
+    bands: list[LengthFloors] = []  # shortest first
 
 
 class NodeStatus(Struct, kw_only=True):

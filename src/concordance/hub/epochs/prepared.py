@@ -8,12 +8,18 @@ from msgspec.structs import replace
 
 from concordance.epoch.lengths import longest_vouched_for
 from concordance.epoch.record import Calibration, EpochRecord, digest
-from concordance.epoch.rule import EpochRule
+from concordance.epoch.rule import EpochRule, terms_of_floors
 from concordance.hub.epochs.vocabulary import Vocabulary
 from concordance.hub.nodes.drift import replay_key
 from concordance.hub.nodes.outcome import Panel
 from concordance.merge.scaling import UNIT
-from concordance.wire.api import MAX_CANDIDATES, EpochSummary, KeptCandidate, NotExcluded
+from concordance.wire.api import (
+    MAX_CANDIDATES,
+    EpochSummary,
+    KeptCandidate,
+    LengthFloors,
+    NotExcluded,
+)
 from concordance.wire.numbering import Numbering
 
 
@@ -71,6 +77,16 @@ class PreparedEpoch:
         """The unmuted members that gave no reply."""
         pairs = zip(self.panel.names, replies, strict=True)
         return [name for name, reply in pairs if reply is None and name not in self.panel.muted]
+
+
+def bands_of(record: EpochRecord, calibration: Calibration) -> list[LengthFloors]:
+    """The floors for long lists, as the API shows them."""
+    lengths, bands = [len(each.asked.candidates) for each in calibration.cutoff], []
+    for band in record.bands:
+        own = [at for at, each in enumerate(lengths) if band.own_floors and each >= band.shortest]
+        terms, rank = terms_of_floors(record, len(own))
+        bands.append(LengthFloors(band.longest, own, rank, terms.cap))
+    return bands
 
 
 def summarise(record: EpochRecord, calibration: Calibration) -> EpochSummary:

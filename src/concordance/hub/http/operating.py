@@ -19,7 +19,7 @@ from concordance.hub.calibration.questions import settings_in
 from concordance.hub.config import TokenEntry
 from concordance.hub.consensus.archive import PRUNED_BEFORE, stored_form
 from concordance.hub.consensus.peers import NoMajority
-from concordance.hub.epochs.prepared import summarise
+from concordance.hub.epochs.prepared import bands_of, summarise
 from concordance.hub.http.actions import attempt_of
 from concordance.hub.http.bodies import ReceivedRequest, Response, as_json, decode_body, read_body
 from concordance.hub.http.services import Services
@@ -84,7 +84,8 @@ class Operating:
         support = np.hstack(
             await in_turns((support_for_answers(p, record.power) for p in parts), 1)
         )
-        return as_json(api.EpochDetail(summarise(record, calibration), support.tolist()))
+        summary, bands = summarise(record, calibration), bands_of(record, calibration)
+        return as_json(api.EpochDetail(summary, support.tolist(), bands))
 
     async def record(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """GET /v1/epochs/N/record: the record as it is stored."""

@@ -12,7 +12,14 @@ import numpy as np
 
 from concordance.merge.rule import Rule
 from concordance.merge.sharpening import sharpen
-from concordance.wire.api import Answer, EpochDetail, EpochSummary, ResponseStatus, Trace
+from concordance.wire.api import (
+    Answer,
+    EpochDetail,
+    EpochSummary,
+    LengthFloors,
+    ResponseStatus,
+    Trace,
+)
 from concordance.wire.catalogue import Catalogue
 
 _MOST_EPOCHS = 3  # a table takes seconds to build
@@ -39,11 +46,18 @@ def recheck(
         if summary.catalogue_digest not in (None, catalogue and catalogue.digest.hex()):
             continue
         texts = catalogue.texts if catalogue and summary.conditions else []
-        rule = _rule(detail, any_missing=any(answer.missing for answer in by_epoch[number]))
+        any_missing = any(answer.missing for answer in by_epoch[number])
+        table = _rule(detail, None, any_missing)
+        bands = [
+            (band.longest, [_rule(detail, band, any_missing)] if band.questions else [])
+            for band in detail.bands
+        ]
         for answer in by_epoch[number]:
             checked += 1
             listed = lists.get(answer.answer_id) if lists and texts else None
-            if fault := _fault(answer, summary, rule, texts, listed):
+            length = len(answer.trace.candidates) if answer.trace else 0
+            floors = next((rules for longest, rules in bands if length <= longest), [])
+            if fault := _fault(answer, summary, [table, *floors], texts, listed):
                 faults.append(f"answer {answer.answer_id}: {fault}")
     return checked, faults
 
@@ -53,13 +67,17 @@ def seats_with(status: ResponseStatus, trace: Trace, epoch: EpochSummary) -> lis
     return [seat for seat, name in enumerate(epoch.members) if trace.statuses.get(name) == status]
 
 
-def _rule(detail: EpochDetail, *, any_missing: bool) -> Rule:
-    epoch = detail.summary
+def _rule(detail: EpochDetail, band: LengthFloors | None, any_missing: bool) -> Rule:
+    """The epoch's table, or a band's floors."""
+    epoch, support = detail.summary, np.array(detail.support, np.uint16)
+    if band:
+        support = support[:, band.questions] * np.uint16(band.rank > 0)
     return Rule(
-        np.array(detail.support, np.uint16),
+        support,
         budget=epoch.budget,
-        rank=epoch.rank,
-        cap=epoch.cap,
+        rank=max(band.rank, 1) if band else epoch.rank,
+        cap=band.cap if band else epoch.cap,
+        table=not band,
         muted=[epoch.members.index(name) for name in epoch.muted],
         strict=epoch.strict,
         spare=epoch.spare if any_missing else 0,  # which changes no other set, and takes long
@@ -69,7 +87,7 @@ def _rule(detail: EpochDetail, *, any_missing: bool) -> Rule:
 def _fault(
     answer: Answer,
     epoch: EpochSummary,
-    rule: Rule,
+    rules: Sequence[Rule],
     conditions: Sequence[str],
     listed: Collection[str] | None,
 ) -> str | None:
@@ -90,23 +108,26 @@ def _fault(
     quarantined = seats_with("quarantined", trace, epoch)
     if answer.unfinished != [epoch.members[seat] for seat in unfinished]:
         return "its list of unfinished nodes is not its trace's"
-    decision = rule.decision(replies, len(trace.candidates) + 1, unfinished, quarantined)
+    asked = replies, len(trace.candidates) + 1, unfinished, quarantined
+    decisions = [rule.decision(*asked) for rule in rules]
+    kept = {index for each in decisions for index, _ in each.kept}
+    firm = {index for each in decisions for index, _ in each.kept if index not in each.precautions}
     columns = [*({text} for text in trace.candidates), set(conditions) - set(trace.candidates)]
 
     def shown(indices: Iterable[int]) -> set[str]:
         texts = set[str]().union(*(columns[index] for index in indices))
         return texts if listed is None else texts.intersection(listed)
 
-    expected = shown(index for index, _ in decision.kept)
-    served = [kept.text for kept in answer.answers]
+    expected = shown(kept)
+    served = [each.text for each in answer.answers]
     if sorted(served) != sorted(expected):
         return f"it holds {len(served)} candidates, and is not the rule's set of {len(expected)}"
     if answer.liars_tolerated is None:
         return None  # a 0.1.0 hub says no more
-    if {kept.text for kept in answer.answers if kept.precaution} != shown(decision.precautions):
+    if {each.text for each in answer.answers if each.precaution} != shown(kept - firm):
         return "its precautions are not the rule's"
-    if answer.liars_tolerated != decision.liars_tolerated:
-        return f"it tolerates {decision.liars_tolerated} liars, and says {answer.liars_tolerated}"
+    if answer.liars_tolerated != (tolerated := decisions[0].liars_tolerated):
+        return f"it tolerates {tolerated} liars, and says {answer.liars_tolerated}"
     return None
 
 
