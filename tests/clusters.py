@@ -45,3 +45,17 @@ def eventually(condition, limit_s=30):
 
 def node_status(cluster, name, hub="hub-0"):
     return next(node for node in cluster.status(hub).nodes if node.name == name)
+
+
+def whole_answer(status, ask):
+    """An answer that lacks no node. `status` is from just before, and must count them all.
+
+    With a spare place, a hub rightly passes over a node that a busy machine holds up for 50 ms.
+    Only that excuses an answer, and only twice.
+    """
+    assert {node.name: node.missing for node in status.nodes if node.member and node.missing} == {}
+    for _ in range(3):
+        if not (answer := ask()).missing:
+            return answer
+        assert (answer.unfinished, answer.liars_tolerated) == ([], status.epoch.budget)
+    raise AssertionError(f"{answer.missing} were passed over again and again")

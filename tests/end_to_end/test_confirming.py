@@ -51,14 +51,28 @@ def sampled_answer(client, question):
     return next((answer, text) for text in asked if (answer := client.ask(text)).sampled)
 
 
+def contents(folder):
+    """Every file at one moment, or None if a running hub changed any during the reading."""
+
+    def versions():
+        stats = {path: path.stat() for path in folder.rglob("*") if not path.is_dir()}
+        return {path: (each.st_ino, each.st_size, each.st_mtime_ns) for path, each in stats.items()}
+
+    try:
+        before = versions()
+        read = [path.read_bytes() for path in before]
+        return read if versions() == before else None
+    except FileNotFoundError:
+        return None
+
+
 def holders(cluster, text):
     """The hubs that have these bytes in any file."""
-    return {
-        hub
-        for hub in cluster.hubs
-        for path in cluster.config(hub).data_dir.rglob("*")
-        if path.is_file() and text.encode() in path.read_bytes()
-    }
+
+    def files(hub):
+        return eventually(lambda: contents(cluster.config(hub).data_dir))
+
+    return {hub for hub in cluster.hubs if any(text.encode() in each for each in files(hub))}
 
 
 def test_only_the_asker_or_an_admin_confirms_and_only_the_question_that_was_asked(cluster, client):

@@ -11,7 +11,7 @@ import pytest
 
 from concordance import Client
 from concordance.lab.cluster.cluster import Cluster
-from tests.clusters import concordance, labelled
+from tests.clusters import concordance, labelled, whole_answer
 
 
 @pytest.mark.long
@@ -25,7 +25,7 @@ def test_p1_the_demo_covers_where_averaging_fails_and_can_be_kept(tmp_path):
         assert cluster.config(cluster.nodes[0]).min_patients == 5
         first = labelled(cluster)[0]
         with Client.from_profile(cluster.profile) as client:
-            assert client.ask(first.question).missing == []
+            whole_answer(client.status(), lambda: client.ask(first.question))
 
 
 @pytest.mark.parametrize(

@@ -20,6 +20,7 @@ from tests.clusters import (
     eventually,
     labelled,
     node_status,
+    whole_answer,
 )
 
 UNSEEN = Condition("Quincke’s œdema", "T78.3", ("angio-oedema", "AO"), "unheard of")
@@ -108,11 +109,11 @@ def test_p5_another_replica_explains_an_open_answer(cluster, client):
 
 def test_p3_restarted_hubs_and_nodes_serve_the_same_open_sets(cluster, client):
     question = common(cluster)[1].question
-    before = client.ask(question)
+    before = whole_answer(client.status(), lambda: client.ask(question))
     cluster.kill(*cluster.processes)
     cluster.restart(*cluster.processes)
-    after = client.ask(question)
-    assert (after.answers, after.missing) == (before.answers, [])
+    for status in list(map(cluster.status, cluster.hubs)):
+        assert whole_answer(status, lambda: client.ask(question)).answers == before.answers
 
 
 def test_an_answer_outside_the_catalogue_is_refused_before_any_scoring(client):

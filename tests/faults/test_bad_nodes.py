@@ -14,7 +14,7 @@ from concordance.wire import messages
 from concordance.wire.activation import Activation, sign
 from concordance.wire.frames import frame
 from concordance.wire.messages import Decline, Order, Orders, Reply, Standing
-from tests.clusters import PATIENT_DEADLINE_MS, eventually, labelled, node_status
+from tests.clusters import PATIENT_DEADLINE_MS, eventually, labelled, node_status, whole_answer
 from tests.faults.rogue import rogue
 from tests.faults.trials import ask, new_epoch
 
@@ -50,7 +50,7 @@ def counts(rig, name=BAD):
 def answer_when(rig, act):
     with rogue(rig.cluster.config(BAD)) as node:
         eventually(lambda: counts(rig))
-        assert ask(rig).missing == []
+        whole_answer(rig.cluster.status("hub-0"), lambda: ask(rig))
         node.act = act
         answer = ask(rig, trace=True)
     eventually(lambda: not counts(rig))

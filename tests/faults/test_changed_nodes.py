@@ -11,7 +11,7 @@ from concordance.lab.chaos.sightings import client_of
 from concordance.node import snapshots
 from concordance.node.config import BUILT_IN_SCORER, ScorerConfig
 from concordance.wire.api import LabelledQuestion
-from tests.clusters import concordance, eventually, node_status
+from tests.clusters import concordance, eventually, node_status, whole_answer
 from tests.faults.scorers import BATCH_DEPENDENT, FACTORY, script
 from tests.faults.trials import FORTY, ask, load, more_calls, new_epoch, request, spent_no_budget
 
@@ -30,7 +30,7 @@ def test_p1_a_changed_node_is_missing_until_the_next_epoch(make_rig, change):
     rig = make_rig(scorer=FACTORY)
     cluster, first = rig.cluster, new_epoch(rig)
     cluster.restart(NODE)
-    assert ask(rig).missing == []
+    whole_answer(cluster.status("hub-0"), lambda: ask(rig))
     assert if_changed(cluster)["outcome"] == "unchanged"
 
     changes = {
@@ -87,7 +87,7 @@ def test_p1_a_node_whose_fingerprint_hides_a_change_never_counts_after_a_restart
     assert {node_status(cluster, NODE, hub).missing for hub in cluster.hubs} == {DRIFTED}
 
     new_epoch(rig, draw=1)
-    assert ask(rig).missing == []
+    whole_answer(cluster.status("hub-0"), lambda: ask(rig))
 
 
 def test_p1_a_node_that_drifts_while_connected_is_caught_and_counts_again_once_mended(make_rig):

@@ -2,8 +2,10 @@
 
 from collections.abc import Collection, Iterator, Mapping
 
-from concordance.hub.nodes.links import UNCHECKED
+from concordance.hub.nodes.links import UNCHECKED, UNPREPARED
 from concordance.wire.api import NodeStatus, Status
+
+_PASSING = UNCHECKED, UNPREPARED  # reasons to be missing that a node gets over by itself
 
 
 def unmet(
@@ -35,6 +37,5 @@ def unsettled(statuses: Mapping[str, Status], hub_count: int) -> bool:
 
 def _catching_up(node: NodeStatus, status: Status, can_confirm: bool) -> bool:
     served = status.epoch.number if status.epoch else 0
-    return (
-        node.missing == UNCHECKED or node.pinned != served or (can_confirm and not node.confirmed)
-    )
+    is_unconfirmed = can_confirm and not node.confirmed
+    return node.missing in _PASSING or node.pinned != served or is_unconfirmed
