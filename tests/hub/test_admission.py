@@ -58,3 +58,17 @@ def test_however_many_tokens_take_their_shares_what_is_out_fits_in_a_link():
             while True:
                 door.enter(token, 0, panel, question)
     assert 0.5 < door.admitted * len(question) / WITH_NODE.backlog_limit_bytes < 1
+
+
+def test_a_plug_in_is_let_off_costly_questions_only_as_far_as_it_scores_many_at_once():
+    def long_questions(capacities):
+        door = room_with(capacities)
+        with suppress(HubRefusal):
+            while True:
+                door.enter("ward", 0, PANEL, "\u75c5" * 2_000)
+        return door.admitted
+
+    serial, parallel = Capacity(0, 1, 100), Capacity(0, 32, 100)
+    assert long_questions([serial] * 40) == long_questions([])
+    assert long_questions([serial] * 29 + [parallel] * 11) == long_questions([])
+    assert long_questions([serial] * 11 + [parallel] * 29) > 20 * long_questions([])

@@ -8,7 +8,7 @@ scorer can't bear does not fail the others.
 import asyncio
 import logging
 import math
-import statistics
+import operator
 import threading
 import time
 import traceback
@@ -22,6 +22,7 @@ from typing import NamedTuple, TypeVar
 from concordance.merge.errors import RuleError
 from concordance.node.config import ScorerConfig
 from concordance.node.job import Job
+from concordance.node.parallelism import Parallelism, Timing
 from concordance.node.preparing import Preparer
 from concordance.node.scorer import BadWeights, OpenScorer
 from concordance.wire.bucket import Bucket
@@ -31,7 +32,7 @@ log = logging.getLogger(__name__)
 
 _MAX_QUEUED = 4_096
 _INLINE_TURN_S = 0.003  # the longest that receipts wait behind an inline scorer
-_CALLS_TIMED = 15
+_WATCH_S = 0.02  # how long calls that seem to compute may sit idle while questions wait
 # Of the time that a call leaves. Hubs admit less, so only the slowest nodes get this far.
 _QUEUEING_SHARE = 0.7
 _LAST_REPLIES_S = 0.02  # lets them leave before the links are cut
@@ -53,7 +54,7 @@ class _Call(NamedTuple):
 
 class _Outcome(NamedTuple):
     replies: list[bytes] | None  # None if the scorer failed
-    took_s: float
+    timing: Timing
 
 
 _Inbox = SimpleQueue[_Call]
@@ -69,7 +70,9 @@ class Workers:
         self._backlog: deque[Job] = deque()  # and these last
         self._running: dict[_Inbox, tuple[_Call, float]] = {}  # with when each call began
         self._idle: list[_Inbox] = []
-        self._call_times_s: deque[float] = deque(maxlen=_CALLS_TIMED)
+        self._parallelism = Parallelism(config.concurrency)
+        self._is_watching = False
+        self._waiting: set[_Inbox] = set()  # running calls that were seen to sit idle
         self._preparer = Preparer(self._enqueue)
         self._dispatch_is_due = False
         self._all_done = asyncio.Event()
@@ -87,13 +90,13 @@ class Workers:
         """Whether a batch could be scored in time, and how busy the scorer is, unless it hangs."""
         if self._is_stuck(deadline_s):
             return False, None
-        if scorer.inline or not self._call_times_s:
+        if scorer.inline or (call_s := self._parallelism.call_s) is None:
             return True, None
-        config = self._config
+        batch_size = min(self._config.batch_size if scorer.takes_batches else 1, _MAX_QUEUED)
         capacity = Capacity(
             len(self._queue) + sum(len(call.jobs) for call, _ in self._running.values()),
-            config.concurrency * min(config.batch_size if scorer.takes_batches else 1, _MAX_QUEUED),
-            math.ceil(statistics.median_high(self._call_times_s) * 1e6) or 1,
+            self._parallelism.at_once * batch_size,
+            math.ceil(call_s * 1e6) or 1,
         )
         fits = capacity.held + 1 <= min(capacity.finishes_by(left_s, _QUEUEING_SHARE), _MAX_QUEUED)
         return fits, capacity
@@ -136,7 +139,7 @@ class Workers:
     def _dispatch(self) -> None:
         self._dispatch_is_due = False
         until_s = time.monotonic() + _INLINE_TURN_S
-        while len(self._running) < self._config.concurrency and (call := self._next_call()):
+        while self._may_start_call() and (call := self._next_call()):
             # A scorer that some thread is in may not be safe to call from the loop as well.
             if call.jobs[0].scorer.inline and not self._running:
                 self._repeats += self._conclude(call, self._score(call.jobs))
@@ -150,6 +153,27 @@ class Workers:
                 inbox.put(call)
         if not self._running:
             self._all_done.set()
+        elif self._holds_back() and not self._is_watching:
+            self._is_watching = True
+            began = time.monotonic(), _others_cpu_s()
+            asyncio.get_running_loop().call_later(_WATCH_S, self._end_watch, *began)
+
+    def _may_start_call(self) -> bool:
+        most = min(self._parallelism.threads + len(self._waiting), self._config.concurrency)
+        return len(self._running) < most
+
+    def _holds_back(self) -> bool:
+        """Whether questions wait for a thread that the configuration would allow."""
+        has_work = bool(self._queue or self._repeats or self._backlog)
+        return has_work and len(self._running) < self._config.concurrency
+
+    def _end_watch(self, began_s: float, cpu_s: float) -> None:
+        self._is_watching = False
+        is_unchanged = all(since_s <= began_s for _, since_s in self._running.values())
+        used = time.monotonic() - began_s, _others_cpu_s() - cpu_s
+        if is_unchanged and self._holds_back() and self._parallelism.note_held_back(*used):
+            self._waiting.update(self._running)
+        self._dispatch()
 
     def _next_call(self) -> _Call | None:
         """The next unexpired jobs that one call can score."""
@@ -184,14 +208,15 @@ class Workers:
     def _finish(self, inbox: _Inbox, call: _Call, outcome: _Outcome) -> None:
         self._repeats += self._conclude(call, outcome)
         if outcome.replies is not None:
-            self._call_times_s.append(outcome.took_s)
+            self._parallelism.note_call(outcome.timing)
         del self._running[inbox]
+        self._waiting.discard(inbox)
         self._idle.append(inbox)
         self._dispatch()
 
     def _conclude(self, call: _Call, outcome: _Outcome) -> list[_Call]:
         """Send what can be sent, and return the calls to make again."""
-        self.scoring_s += outcome.took_s
+        self.scoring_s += outcome.timing.took_s
         if outcome.replies is not None:
             self.scored += len(call.jobs)
             for job, reply in zip(call.jobs, outcome.replies, strict=True):
@@ -201,7 +226,7 @@ class Workers:
         self.failures += 1
         failed = []
         for job in call.jobs:
-            if call.retries and job.time_left_s() > outcome.took_s:
+            if call.retries and job.time_left_s() > outcome.timing.took_s:
                 failed.append(job)
             else:
                 job.fail()
@@ -216,12 +241,12 @@ class Workers:
         return []
 
     def _score(self, jobs: list[Job]) -> _Outcome:
-        started_s, replies = time.monotonic(), None
+        started, replies = _clocks(), None
         try:
             replies = jobs[0].scorer.replies([(job.question, job.candidates) for job in jobs])
         except BaseException as error:  # SystemExit and CancelledError too, or a thread is lost
             self._complain(error)
-        return _Outcome(replies, time.monotonic() - started_s)
+        return _Outcome(replies, Timing(*map(operator.sub, _clocks(), started)))
 
     def _complain(self, error: BaseException) -> None:
         if not self._complaints.take(time.monotonic()):
@@ -232,6 +257,14 @@ class Workers:
             place = traceback.extract_tb(error.__traceback__)[-1]
             kind = type(error).__name__
             log.error("the scorer raised %s at %s:%s", kind, place.filename, place.lineno)
+
+
+def _clocks() -> Timing:
+    return Timing(time.monotonic(), time.thread_time(), time.process_time())
+
+
+def _others_cpu_s() -> float:
+    return time.process_time() - time.thread_time()
 
 
 def _may_share_call(first: OpenScorer, other: OpenScorer) -> bool:

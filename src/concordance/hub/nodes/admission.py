@@ -47,7 +47,7 @@ _CHARACTER_S = 1e-6
 _FURTHER_BYTE_S = 3e-6  # of a character in UTF-8. In Chinese, each character is a word.
 _LONGEST_READING_S = 25e-3
 _NEW_CANDIDATE_S = 1e-3
-_PLUG_IN_DISCOUNT = 32  # its costs are unknown, and it may score many questions at once
+_MOST_DISCOUNT = 32  # for a plug-in, whose costs are unknown, if it scores many questions at once
 
 
 class Shares:
@@ -224,8 +224,9 @@ class Admission:
         reading_s = len(question) * _CHARACTER_S + (size - len(question)) * _FURTHER_BYTE_S
         work_s = min(reading_s, _LONGEST_READING_S) + new * _NEW_CANDIDATE_S - _ORDINARY_S
         place_s = _QUEUEING_SHARE * panel.deadline_s / _MOST_PLACES
-        if len(self._reports) >= panel.nearly_all:  # the built-in scorer sends none
-            work_s /= _PLUG_IN_DISCOUNT
+        if work_s > 0 and len(self._reports) >= panel.nearly_all:  # the built-in scorer sends none
+            at_once = sorted(each.capacity.at_once for each in self._reports.values())
+            work_s /= min(at_once[-panel.nearly_all], _MOST_DISCOUNT)
         return 1 + min(max(int(work_s / place_s), for_bytes), _MOST_PLACES)
 
     def _estimate_room(self, panel: Panel, now_s: float) -> Bucket | None:
