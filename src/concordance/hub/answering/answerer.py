@@ -21,6 +21,7 @@ from concordance.hub.answering.set_sizes import SetSizes
 from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.epochs.prepared import PreparedEpoch
 from concordance.hub.nodes.fanout import Fanout
+from concordance.hub.nodes.fence_check import FenceCheck
 from concordance.hub.nodes.links import NodeLinks
 from concordance.hub.nodes.outcome import Asked, Outcome
 from concordance.hub.refusal import HubRefusal, refuse_identifiers
@@ -28,6 +29,7 @@ from concordance.merge.sparse import gather
 from concordance.wire.api import Answer, AskRequest, AuditEntry, Trace, account_of, time_of_answer
 
 _ASKED = "the question or its list"
+_UNPROVEN = "too few nodes have heard from a majority of hubs to prove this epoch current"
 _MAX_ATTEMPTS = 3
 
 Observer = Callable[[PreparedEpoch, Asked, Outcome], None]
@@ -49,6 +51,7 @@ class Answerer:
         self._epochs = epochs
         self._links = links
         self._fanout = fanout
+        self._fence = FenceCheck(links)
         self._audit = audit
         self.admission = fanout.admission
         self._suggestions = Suggestions()
@@ -80,11 +83,16 @@ class Answerer:
                 raise await self._suggestions.refusal(unknown) from None
             refuse_identifiers(_ASKED, question, choices.unnumbered)
             on_valid()
+            needs_proof = self._fence.is_needed(epoch.panel)
+            if needs_proof and not await self._fence.passes(epoch.panel):
+                if self._epochs.current() is not epoch:
+                    continue
+                raise HubRefusal("epoch_not_ready", _UNPROVEN, epoch=epoch.panel.epoch)
             load = epoch.panel, question, choices.unnumbered
             stay = self.admission.enter(account, time.monotonic(), *load, again=attempt > 0)
             closed, bans = asyncio.Future[Outcome](), self._links.bans
             outcome = await self._fanout.ask(
-                epoch.panel, question, choices.asked, stay, closed.set_result
+                epoch.panel, question, choices.asked, stay, closed.set_result, is_proven=needs_proof
             )
             if outcome.answerable:
                 self.admission.note_answered(choices.unnumbered)
@@ -169,8 +177,7 @@ class Answerer:
 def _refusal(outcome: Outcome) -> HubRefusal:
     panel = outcome.panel
     if outcome.has_quorum:
-        detail = "too few nodes have heard from a majority of hubs to prove this epoch current"
-        return HubRefusal("epoch_not_ready", detail, epoch=panel.epoch)
+        return HubRefusal("epoch_not_ready", _UNPROVEN, epoch=panel.epoch)
     missing = outcome.without_reply()
     # A refusal can come early. Nodes that still had time to reply are then not the cause.
     certain = [name for name in missing if name not in outcome.pending]

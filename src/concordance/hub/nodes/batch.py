@@ -184,7 +184,10 @@ class _Tally:
 
 
 class Batch:
-    """`questions` has the number of candidates, by id. `timers` is only read."""
+    """`questions` has the number of candidates, by id. `timers` is only read.
+
+    For those in `proven`, the nodes have already shown that the epoch is current.
+    """
 
     def __init__(
         self,
@@ -195,6 +198,7 @@ class Batch:
         asked: Iterable[str],
         in_doubt: Set[str] = frozenset(),
         quarantined: Set[str] = frozenset(),
+        proven: Iterable[int] = (),
     ) -> None:
         self.number = number  # that its receipts carry
         self.panel = panel
@@ -207,6 +211,8 @@ class Batch:
         places = _places_for_overdue(panel, len(unasked & quarantined))
         self._roll = Roll(places, self._asked - panel.muted, unasked - quarantined, in_doubt)
         self._tallies = {id: _Tally(id, size, panel, self._asked) for id, size in questions.items()}
+        for id in proven:
+            self._tallies[id].confirmed = len(panel.names)
         self._busy: frozenset[str] = frozenset()
         self._lost: set[str] = set()
         self._expired = False

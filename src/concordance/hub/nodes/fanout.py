@@ -48,6 +48,7 @@ class _Asking:
     settled: asyncio.Future[Outcome]
     stay: Stay | None
     on_closed: Callable[[Outcome], None] | None
+    is_proven: bool
 
 
 @dataclass(slots=True, eq=False)
@@ -86,12 +87,17 @@ class Fanout:
         candidates: list[str],
         stay: Stay | None = None,
         on_closed: Callable[[Outcome], None] | None = None,
+        *,
+        is_proven: bool = False,
     ) -> asyncio.Future[Outcome]:
-        """Gives the outcome once it is settled. `on_closed` gets it once muted nodes are in too."""
+        """Gives the outcome once it is settled. `on_closed` gets it once muted nodes are in too.
+
+        With `is_proven`, the replies need not prove that the epoch is current.
+        """
         numbers = panel.numbering.pack(candidates) if panel.numbering else None
         id, settled = next(self._ids), self._loop.create_future()
         encoded = msgspec.Raw(_encode(Question(id, question, numbers or candidates)))
-        asking = _Asking(encoded, panel.choices(candidates), settled, stay, on_closed)
+        asking = _Asking(encoded, panel.choices(candidates), settled, stay, on_closed, is_proven)
         self._unsent.setdefault(panel, {})[id] = asking
         self._unsent_bytes += len(encoded)
         wait_s = self._batching.wait_s(time.monotonic(), len(panel.names))
@@ -114,7 +120,8 @@ class Fanout:
                 self.admission.keep_reports_of(links.keys() - panel.muted)
             sizes = {id: each.candidates for id, each in questions.items()}
             in_doubt = self._doubts.since_s.keys() - self._links.without_plugin
-            terms = self._timers, links, in_doubt, self._links.quarantined
+            proven = [id for id, each in questions.items() if each.is_proven]
+            terms = self._timers, links, in_doubt, self._links.quarantined, proven
             admitted_before = self.admission.admitted - (len(questions) if panel.epoch > 0 else 0)
             batch = Batch(next(self._numbers), panel, sizes, *terms)
             self._start(_Flight(batch, links, questions, admitted_before))

@@ -91,7 +91,7 @@ class NodeLinks:
     def __init__(self, consortium: Consortium, orders: StandingOrders, pins: OrderPins) -> None:
         self._consortium = consortium
         self._orders = orders
-        self._pins = pins
+        self.pins = pins
         self._endings: dict[str, str] = {}
         self._log_limit = Bucket(rate_per_s=2, burst=500)
         self._announced: tuple[Activation | None, bool] = None, False
@@ -122,13 +122,13 @@ class NodeLinks:
         """Obey the standing orders, and tell the nodes where they stand, until cancelled."""
         told, could_ask = None, False
         while True:
-            before, told = told, self._pins.announcement
+            before, told = told, self.pins.announcement
             for link in list(self.by_name.values()):
                 if self._is_revoked(link.channel.peer):
                     link.channel.close(_REVOKED)
                 elif told != before:
                     self._announce_to(link.channel)
-            if self._pins.may_ask and not could_ask:  # the links are of use only from now
+            if self.pins.may_ask and not could_ask:  # the links are of use only from now
                 could_ask, self._last_opened_s = True, time.monotonic()
             self.changes.notify()
             await self._orders.changes.next()
@@ -147,8 +147,8 @@ class NodeLinks:
 
     async def wait_for_orders(self) -> None:
         """Refuse, after a short wait, if nodes have shown orders that this hub lacks."""
-        if self._pins.is_behind and not await self.changes.until(
-            lambda: not self._pins.is_behind, _ORDERS_S
+        if self.pins.is_behind and not await self.changes.until(
+            lambda: not self.pins.is_behind, _ORDERS_S
         ):
             detail = "nodes have seen standing orders that this hub lacks; see `status`"
             raise HubRefusal("epoch_not_ready", detail)
@@ -172,7 +172,7 @@ class NodeLinks:
         link = self.by_name.get(name)
         if name in self.quarantined:
             return "an operator has quarantined it"
-        if not self._pins.may_ask:
+        if not self.pins.may_ask:
             return "this hub doesn't know yet that its standing orders are current"
         if link is None:
             ending = self._endings.get(name)
@@ -252,7 +252,7 @@ class NodeLinks:
             if type(message) is Standing:
                 self._take_standing(self.by_name[name], message)
             elif type(message) is OrdersPin:
-                self._pins.take(name, message)
+                self.pins.take(name, message)
             elif type(message) is CataloguePull:
                 if not self._pulls:
                     asyncio.get_running_loop().call_soon(self._serve_pull)
@@ -268,7 +268,7 @@ class NodeLinks:
         if name in self.by_name and self.by_name[name].channel is channel:
             del self.by_name[name]
             self.on_lost(name)
-            self._pins.forget(name)
+            self.pins.forget(name)
             self._fewest = min(self._fewest, len(self.by_name))
             self.changes.notify()
 
@@ -291,7 +291,7 @@ class NodeLinks:
 
     def _announce_to(self, channel: Channel) -> None:
         fingerprint = self._named_fingerprints.get(channel.peer.name, "")
-        (activation, vouches), (may_vouch, mark, probe) = self._announced, self._pins.announcement
+        (activation, vouches), (may_vouch, mark, probe) = self._announced, self.pins.announcement
         self._meters[channel.peer.name].expect_news()
         orders = mark, probe, ordered_addresses(self._orders)
         channel.send(Announcement(activation, vouches and may_vouch, fingerprint, *orders))
