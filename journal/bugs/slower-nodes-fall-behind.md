@@ -19,3 +19,14 @@ gave 357 of 360 whole with 10 slower nodes, and 353 with 3. With the built-in sc
 
 **Cost.** A hub can't tell a staller from a slow honest node. Stallers can cut one hub's room for costly questions to about a fifth,
 by calculation, until it stops waiting for them. They got none of 300 ordinary questions a second shed.
+
+## The same with plug-ins
+
+A simulation of plug-ins under a flood of ordinary questions showed two more ways in. The room left out 11 nodes, though an answer
+needs all but 8. And a token's only question always goes, so a greedy token got another in at each 29th reply. With 9 slower
+nodes, 32 of a light token's 70 questions were refused after the nodes had seen them. The room now leaves out 8, and up to 3 more only
+if they are under half as fast. A token holds its share while its question lags. None was then refused late, but 9 of the 70
+were shed, since a share there is one or two questions. At 3 a second, all 30 are whole.
+
+**Still open.** Eight or fewer slower plug-ins fall behind under such a flood, and are unfinished. Following them would let liars
+set the pace of ordinary questions. `tests/known_issues/test_absence.py` shows it.

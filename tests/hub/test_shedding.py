@@ -2,6 +2,7 @@
 
 import heapq
 import itertools
+import math
 from collections import Counter
 from types import SimpleNamespace
 
@@ -172,3 +173,29 @@ def test_a_muted_nodes_last_report_does_not_shut_the_door(monkeypatch):
         world.offer(token, "why", 100, seconds=2)
     world.offer("burst", "why", 2_000, seconds=1)
     assert not any("shed" in counts for counts in world.run().values())
+
+
+def beside_a_flood_of_plug_ins(monkeypatch, slower):
+    """A light token's outcomes, when every question takes a plug-in 18 ms, or on some nodes 23."""
+    free_s, costs_s = [0.0] * 40, [0.023] * slower + [0.018] * (40 - slower)
+
+    def finish_s(seat, question):
+        if free_s[seat] + costs_s[seat] > world.now_s + 0.3:
+            return None
+        free_s[seat] = max(free_s[seat], world.now_s) + costs_s[seat]
+        return free_s[seat]
+
+    def capacity(seat):
+        held = math.ceil(max(free_s[seat] - world.now_s, 0) / costs_s[seat])
+        return Capacity(held, 1, int(costs_s[seat] * 1e6))
+
+    world = World(monkeypatch, finish_s, hubs=3)
+    world.capacity = capacity
+    world.offer("greedy", "why", 167)
+    world.offer("ward", "why", 3)
+    return world.run()["ward"]
+
+
+@pytest.mark.parametrize("slower", [9, 11])
+def test_hubs_keep_the_pace_of_slower_plug_ins_that_every_answer_needs(monkeypatch, slower):
+    assert beside_a_flood_of_plug_ins(monkeypatch, slower) == {"whole": 30}

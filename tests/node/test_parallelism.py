@@ -39,7 +39,7 @@ def test_a_scorer_that_computes_without_the_gil_gets_a_thread_for_each_core():
 def serve(monkeypatch, score, test):
     """By its clocks, the scorer has only ever computed."""
     ticks = iter(range(10**6))
-    monkeypatch.setattr(workers, "_clocks", lambda: Timing(*[next(ticks) / 1000] * 3))
+    monkeypatch.setattr(workers, "_clocks", lambda _: [next(ticks) / 1000] * 3)
 
     async def run():
         config, sent = ScorerConfig(concurrency=32), asyncio.Queue()

@@ -30,43 +30,43 @@ class Parallelism:
 
     def __init__(self, concurrency: int) -> None:
         self._concurrency = concurrency
-        self._calls: deque[Timing] = deque(maxlen=_CALLS_TIMED)
+        self._took_s: deque[float] = deque(maxlen=_CALLS_TIMED)
+        self._thread_s: deque[float] = deque(maxlen=_CALLS_TIMED)
+        self._process_s: deque[float] = deque(maxlen=_CALLS_TIMED)
         self._cores = 1
-        self._computes = False
-
-    @property
-    def threads(self) -> int:
-        """How many calls may run now. The extra one shows whether more cores can be used."""
-        return min(self._cores + 1, self._concurrency) if self._computes else self._concurrency
-
-    @property
-    def at_once(self) -> int:
-        """How many calls make progress together."""
-        return min(self._cores, self._concurrency) if self._computes else self._concurrency
+        self.is_limited = False  # whether the scorer computes, and has threads to spare
+        self.at_once = concurrency  # how many calls make progress together
+        self.threads = concurrency  # how many may run. One more shows if more cores can be used.
 
     @property
     def call_s(self) -> float | None:
         """How long a call usually takes with no more than `at_once` running, if any was timed."""
-        if not self._calls:
-            return None
-        if self.at_once < self.threads:
-            return statistics.median_high(each.thread_s for each in self._calls)
-        return statistics.median_high(each.took_s for each in self._calls)
+        times_s = self._thread_s if self.is_limited else self._took_s
+        return statistics.median_high(times_s) if times_s else None
 
     def note_call(self, timing: Timing) -> None:
         """A call has succeeded."""
-        self._calls.append(timing)
-        took_s, thread_s, process_s = map(sum, zip(*self._calls, strict=True))
+        self._took_s.append(timing.took_s)
+        self._thread_s.append(timing.thread_s)
+        self._process_s.append(timing.process_s)
+        took_s, thread_s = sum(self._took_s), sum(self._thread_s)
         if thread_s > _COMPUTES_ABOVE * took_s:
-            self._computes = True
-            if len(self._calls) == _CALLS_TIMED:
-                self._cores = max(self._cores, round(process_s / took_s))
-        elif process_s < _WAITS_BELOW * took_s or thread_s < _IDLE_BELOW * took_s:
-            self._computes = False
+            if len(self._took_s) == _CALLS_TIMED:
+                self._cores = max(self._cores, round(sum(self._process_s) / took_s))
+            self._limit_to(self._cores)
+        elif self.is_limited and (
+            thread_s < _IDLE_BELOW * took_s or sum(self._process_s) < _WAITS_BELOW * took_s
+        ):
+            self._limit_to(self._concurrency)
 
     def note_held_back(self, took_s: float, cpu_s: float) -> bool:
         """Questions waited so long for a thread. Says whether the running calls sat idle."""
         if is_idle := cpu_s < _IDLE_BELOW * took_s:
-            self._computes = False
-            self._calls.append(Timing(took_s, cpu_s, cpu_s))
+            self.note_call(Timing(took_s, cpu_s, cpu_s))
+            self._limit_to(self._concurrency)
         return is_idle
+
+    def _limit_to(self, at_once: int) -> None:
+        self.is_limited = at_once < self._concurrency
+        self.at_once = at_once if self.is_limited else self._concurrency
+        self.threads = self.at_once + self.is_limited

@@ -8,7 +8,6 @@ scorer can't bear does not fail the others.
 import asyncio
 import logging
 import math
-import operator
 import threading
 import time
 import traceback
@@ -159,8 +158,9 @@ class Workers:
             asyncio.get_running_loop().call_later(_WATCH_S, self._end_watch, *began)
 
     def _may_start_call(self) -> bool:
-        most = min(self._parallelism.threads + len(self._waiting), self._config.concurrency)
-        return len(self._running) < most
+        running = len(self._running)
+        is_useful = running < self._parallelism.threads + len(self._waiting)
+        return is_useful and running < self._config.concurrency
 
     def _holds_back(self) -> bool:
         """Whether questions wait for a thread that the configuration would allow."""
@@ -241,12 +241,15 @@ class Workers:
         return []
 
     def _score(self, jobs: list[Job]) -> _Outcome:
-        started, replies = _clocks(), None
+        has_few_threads = self._parallelism.is_limited
+        began, replies = _clocks(has_few_threads), None
         try:
             replies = jobs[0].scorer.replies([(job.question, job.candidates) for job in jobs])
         except BaseException as error:  # SystemExit and CancelledError too, or a thread is lost
             self._complain(error)
-        return _Outcome(replies, Timing(*map(operator.sub, _clocks(), started)))
+        ended = _clocks(has_few_threads)
+        timing = Timing(ended[0] - began[0], ended[1] - began[1], ended[2] - began[2])
+        return _Outcome(replies, timing)
 
     def _complain(self, error: BaseException) -> None:
         if not self._complaints.take(time.monotonic()):
@@ -259,8 +262,10 @@ class Workers:
             log.error("the scorer raised %s at %s:%s", kind, place.filename, place.lineno)
 
 
-def _clocks() -> Timing:
-    return Timing(time.monotonic(), time.thread_time(), time.process_time())
+def _clocks(with_process: bool) -> tuple[float, float, float]:
+    """The process's clock adds up every thread's, so it is read only when it can matter."""
+    thread_s = time.thread_time()
+    return time.monotonic(), thread_s, time.process_time() if with_process else thread_s
 
 
 def _others_cpu_s() -> float:

@@ -138,13 +138,9 @@ class Admission:
             self.admitted += 1
             if self._room and not self._room.take(now_s):
                 self._room.add(-1)  # a debt, which is paid before there is room again
-
-        def hold(sign: int) -> None:
-            self._places.add(token, sign * places)
-            self._questions.add(token, sign)
-
-        hold(1)
-        return self._limit.enter(places, lambda: hold(-1), token)
+        self._places.add(token, places)
+        self._questions.add(token, 1)
+        return self._limit.enter(places, token)
 
     def release(
         self, stay: Stay, release: Release, panel: Panel, entered_s: float, now_s: float
@@ -154,13 +150,13 @@ class Admission:
         self._limit.leave(stay, release.ending, entered_s, now_s, panel.deadline_s, queueing_s)
         self._lagging[stay] = now_s + _LONGEST_LAG_SHARE * panel.deadline_s
         self._lagging_places += stay.places
-        self._places.add(stay.token, stay.places)
 
     def settle(self, stay: Stay) -> None:
-        """The question no longer lags, if it did."""
+        """If the question lagged, its token gets its share back."""
         if self._lagging.pop(stay, None) is not None:
             self._lagging_places -= stay.places
             self._places.add(stay.token, -stay.places)
+            self._questions.add(stay.token, -1)
 
     def note_round_trip(self, name: str, took_s: float) -> None:
         """A receipt came this long after it was asked for."""
@@ -230,7 +226,11 @@ class Admission:
         return 1 + min(max(int(work_s / place_s), for_bytes), _MOST_PLACES)
 
     def _estimate_room(self, panel: Panel, now_s: float) -> Bucket | None:
-        """The tolerated nodes are left out of each figure, so liars can't shut the door."""
+        """The budget's worth of nodes is left out of each figure, so liars can't shut the door.
+
+        An answer needs all the others, so they set the pace. But with liars' help, one honest node
+        that is far slower than the rest would then set it. Spare places leave those out as well.
+        """
         if len(self._reports) <= panel.tolerated:
             return None
         rates_per_s, when_idle, left = [], [], []
@@ -240,4 +240,7 @@ class Admission:
             rates_per_s.append(capacity.rate_per_s)
             when_idle.append(capacity.finishes_by(panel.deadline_s, _ROOM_SHARE))
             left.append(when_idle[-1] - held)
-        return Bucket(*(sorted(each)[panel.tolerated] for each in (rates_per_s, when_idle, left)))
+        usual_per_s = sorted(rates_per_s)[panel.tolerated]
+        far_slower = sum(2 * rate_per_s < usual_per_s for rate_per_s in rates_per_s)
+        left_out = panel.budget + min(far_slower, panel.spare)
+        return Bucket(*(sorted(each)[left_out] for each in (rates_per_s, when_idle, left)))

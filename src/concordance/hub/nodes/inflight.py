@@ -9,7 +9,6 @@ The limit is in *places*. An ordinary question takes one, and a costly question 
 """
 
 import math
-from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Literal
 
@@ -30,7 +29,6 @@ class Stay:
 
     limit: "InflightLimit"
     places: int
-    on_ended: Callable[[], None] | None
     token: str = ""  # whose question it is, if it is a live one
 
 
@@ -58,12 +56,10 @@ class InflightLimit:
         """Whether as many places are taken as the limit allows."""
         return self._inside >= self._limit
 
-    def enter(
-        self, places: int = 1, on_ended: Callable[[], None] | None = None, token: str = ""
-    ) -> Stay:
+    def enter(self, places: int = 1, token: str = "") -> Stay:
         """Takes places, even past the limit."""
         self._inside += places
-        return Stay(self, places, on_ended, token)
+        return Stay(self, places, token)
 
     def leave(
         self,
@@ -87,8 +83,6 @@ class InflightLimit:
         elif ending != "abandoned" and self._is_standing_queue(stay.places, entered_s, allowed_s):
             self._shrink(stay.places, now_s)
         self._inside -= stay.places
-        if stay.on_ended:
-            stay.on_ended()
         if was_full:
             self.room.notify()
 
