@@ -1,8 +1,13 @@
 """A node run inside the test, with a real member's kit, whose live replies the test writes."""
 
 import asyncio
+import shutil
+import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from pathlib import Path
+
+from msgspec.structs import replace
 
 from concordance.node.process import Node
 
@@ -21,6 +26,15 @@ class Rogue(Node):
 
 @contextmanager
 def rogue(config):
+    """It runs on a copy of the member's folder, which it holds until this process ends."""
+    with tempfile.TemporaryDirectory() as folder:
+        copy = shutil.copytree(config.data_dir, Path(folder, "data"), symlinks=True)
+        with _running(replace(config, data_dir=copy)) as node:
+            yield node
+
+
+@contextmanager
+def _running(config):
     node, stopping, loop = Rogue(config), asyncio.Event(), asyncio.new_event_loop()
 
     def run():

@@ -23,7 +23,9 @@ class Hub:
     def __init__(self, score, inline=False):
         config = ScorerConfig(factory="a:plugin")
         self.scorer = OpenScorer(SimpleNamespace(score=score, inline=inline), None, "f", 1, config)
-        versions = SimpleNamespace(find=lambda _: self.scorer, fingerprints=("f",), snapshots=())
+        versions = SimpleNamespace(
+            find=lambda *_, **__: self.scorer, fingerprints=("f",), snapshots=()
+        )
         workers = Workers(config)
         self.node = HubLinks(
             SimpleNamespace(hubs=[0]), None, versions, workers.consider, workers.submit
