@@ -121,7 +121,7 @@ class Fanout:
             sizes = {id: each.candidates for id, each in questions.items()}
             in_doubt = self._doubts.since_s.keys() - self._links.without_plugin
             proven = [id for id, each in questions.items() if each.is_proven]
-            terms = self._timers, links, in_doubt, self._links.quarantined, proven
+            terms = self._timers, links, in_doubt, self._links.distrusted, proven
             admitted_before = self.admission.admitted - (len(questions) if panel.epoch > 0 else 0)
             batch = Batch(next(self._numbers), panel, sizes, *terms)
             self._start(_Flight(batch, links, questions, admitted_before))

@@ -114,6 +114,12 @@ class NodeLinks:
         return self._orders.quarantined
 
     @property
+    def distrusted(self) -> frozenset[str]:
+        """Those that take no spare place: the quarantined, and the revoked with no new key."""
+        revoked = (name for name, by in self._orders.of("revoked-member").items() if by is not None)
+        return self.quarantined.union(name for name in revoked if not self._has_good_link(name))
+
+    @property
     def bans(self) -> object:
         """Changes whenever orders do that say which nodes may count."""
         return self._orders.quarantined, len(self._orders.of("revocation"))
@@ -315,7 +321,11 @@ class NodeLinks:
         self.changes.notify()
 
     def _is_revoked(self, peer: Identity) -> bool:
-        return f"{peer.serial:x}" in self._orders.of("revocation")
+        revoked = self._orders.of("revocation")
+        return f"{peer.serial:x}" in revoked or (bool(peer.key) and f"{peer.key:x}" in revoked)
+
+    def _has_good_link(self, name: str) -> bool:
+        return name in self.by_name and not self._is_revoked(self.by_name[name].channel.peer)
 
     def _log(self, name: str, event: str) -> None:
         if self._log_limit.take(time.monotonic()):

@@ -1,0 +1,131 @@
+"""What the operator's own files remember, when they or the hubs come back from a backup."""
+
+import shutil
+from contextlib import suppress
+
+import pytest
+
+from concordance import Client
+from concordance.provision.authority import Authority
+from concordance.provision.joining import make_request, sign_request
+from concordance.wire.api import CalibrationRequest
+from tests.clusters import calibrate, concordance, eventually, labelled
+
+pytestmark = pytest.mark.long
+
+
+def operate(cluster, *words, **options):
+    return concordance(*words, "--profile", cluster.profile, **options)
+
+
+def node_at_hub(cluster, name):
+    with suppress(OSError):
+        return next((n for n in cluster.status("hub-0").nodes if n.name == name), None)
+
+
+def is_linked(cluster, name):
+    return (node := node_at_hub(cluster, name)) and node.connected
+
+
+def give_new_key(cluster, name, folder):
+    sign_request(Authority(cluster.directory), make_request(folder, name), new_key=True)
+    shutil.copy(folder / "tls.key", cluster.directory / "kits" / name)
+    cluster.restart(name)
+
+
+def back_up(cluster, folder):
+    concordance("hub", "backup", cluster.config_path("hub-0"), folder / "backup.zip")
+
+
+def lose_the_disk_and_restore(cluster, folder):
+    cluster.kill("hub-0")
+    shutil.rmtree(cluster.processes["hub-0"].data_dir)
+    concordance("hub", "restore", cluster.config_path("hub-0"), folder / "backup.zip")
+    cluster.restart("hub-0", wait=False)
+    eventually(lambda: all(is_linked(cluster, name) for name in cluster.nodes))
+
+
+def test_a_revocation_reaches_certificates_that_the_folder_has_lost(make_cluster, tmp_path):
+    cluster = make_cluster(hubs=1)
+    renewed, rekeyed = cluster.nodes[:2]
+    shutil.copytree(cluster.directory / "authority", tmp_path / "old" / "authority")
+    Authority(cluster.directory).renew(renewed, 30)
+    cluster.restart(renewed)
+    give_new_key(cluster, rekeyed, tmp_path)
+
+    operate(cluster, "member", "revoke", renewed, "--consortium", tmp_path / "old")
+    assert not is_linked(cluster, renewed)
+    words = "member", "revoke", rekeyed, "--consortium", tmp_path / "old"
+    assert "is still linked" in operate(cluster, *words, check=False).stderr
+
+
+def test_a_revoked_member_takes_no_spare_place_until_it_is_taken_back(make_cluster):
+    cluster = make_cluster(hubs=1)
+    calibrate(cluster, 300, spare=1, force=True)
+    name, case = cluster.nodes[0], labelled(cluster)[0]
+    with Client.from_profile(cluster.profile) as client:
+        operate(cluster, "member", "revoke", name, "--consortium", cluster.directory)
+        answer = client.ask(case.question, case.candidates)
+        assert (answer.missing, answer.liars_tolerated) == ([name], 1)
+        client.add_member(name)
+        assert client.ask(case.question, case.candidates).liars_tolerated == 2
+
+
+@pytest.mark.parametrize("again", [["--again"], []])
+def test_a_lost_revocation_is_shown_and_given_again_for_the_old_key_alone(
+    make_cluster, tmp_path, again
+):
+    cluster = make_cluster(hubs=1)
+    calibrate(cluster, 200)
+    back_up(cluster, tmp_path)
+    name = cluster.nodes[0]
+    kit = cluster.directory / "kits" / name
+    revoke = "member", "revoke", name, "--consortium", cluster.directory
+    operate(cluster, *revoke)
+    stolen = shutil.copytree(kit, tmp_path / "stolen")
+    give_new_key(cluster, name, tmp_path)
+    assert "revocation_lost" not in operate(cluster, "status").stdout
+
+    lose_the_disk_and_restore(cluster, tmp_path)
+    assert f"accept a revoked key of {name}" in operate(cluster, "status").stdout
+    done = operate(cluster, *revoke, *again, check=False)
+    assert done.returncode == (0 if again else 1), done.stderr
+    assert "revocation_lost" not in operate(cluster, "status").stdout
+    assert is_linked(cluster, name) and node_at_hub(cluster, name).next_member
+    checked = concordance("doctor", stolen / "node.toml", check=False).stdout
+    assert "turns this certificate away" in checked
+
+
+def test_after_a_restore_orders_are_acknowledged_and_a_removed_case_stays_out(
+    make_cluster, tmp_path
+):
+    cluster = make_cluster(hubs=1)
+    calibrate(cluster, 300)
+    back_up(cluster, tmp_path)
+
+    def stored(client):
+        return {each.id for each in client.cases(client.status().epoch.number)}
+
+    with Client.from_profile(cluster.profile) as client:
+        removed = client.cases(1)[0]
+    operate(cluster, "cases", "remove", removed.id)
+    lose_the_disk_and_restore(cluster, tmp_path)
+    operate(cluster, "token", "revoke", "ask")
+    profile = cluster.profile.read_text().replace(cluster.token, cluster.admin_token)
+    cluster.profile.write_text(profile)
+    assert removed.id in operate(cluster, "cases", "list").stdout
+    assert "1 removed cases had been restored" in operate(cluster, "calibrate").stdout
+    with Client.from_profile(cluster.profile) as client:
+        assert removed.id not in stored(client)
+        client.calibrate(CalibrationRequest(questions=[removed.case], add=True))
+        operate(cluster, "calibrate")
+        assert removed.id in stored(client)
+
+
+def test_a_node_that_was_down_at_calibration_is_not_said_to_have_a_new_snapshot(make_cluster):
+    cluster = make_cluster(hubs=1)
+    cluster.stop(name := cluster.nodes[0])
+    calibrate(cluster, 200, force=True)
+    cluster.restart(name, wait=False)
+    eventually(lambda: node_at_hub(cluster, name).snapshot_made_s)
+    assert not node_at_hub(cluster, name).new_snapshot
