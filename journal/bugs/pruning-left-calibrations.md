@@ -15,6 +15,10 @@ file while an older one kept it, none that restarted would have voted again. So 
 `prunes_unnamed`, and a replica keeps the file while any other lacks that field. Writing the record first would have
 prevented new strays, but removed no old ones.
 
-**Tests.** The last five in `tests/epoch/test_pruning.py`. The review's script now leaves 0 files in both of its cases.
+**Tests.** The last six in `tests/epoch/test_pruning.py`. The review's script now leaves 0 files in both of its cases.
 
-**Cost.** One field in the replicas' gossip, which older ones ignore.
+**Cost.** One field in the replicas' gossip, which older ones ignore. On real processes, three hubs of the last release with such a
+file were upgraded in turn. Each voted again, and the file went once the last was upgraded.
+
+**Also here.** A fault test that runs `prune` beside `mute` failed once under load: a hub that was switching to the muting's
+epoch refused to prune. It now waits up to 5 s for the switch. The test was not changed.

@@ -146,3 +146,13 @@ def test_a_harmed_file_leaves_no_old_calibration_unpruned(tmp_path, harm):
         assert calibrations(hub) == 1
 
     simulate(main, tmp_path, hubs=1)
+
+
+@story()
+async def test_a_pruning_waits_for_a_hub_that_is_switching_epochs(world):
+    a, b, _ = await five_calibrations(world)
+    a.table_s = 40  # so long that the others settle the next epoch without it
+    b.spawn(b.derive(b.epochs.active, power=3))
+    await asyncio.sleep(38)
+    assert a.epochs.current() is None
+    assert await a.epochs.first_to_keep(1) == 9

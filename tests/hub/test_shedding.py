@@ -71,7 +71,7 @@ class World:
         hub.ask(self.panel, question, ["x"], stay, count)
 
     def _hub(self):
-        links = SimpleNamespace(without_plugin=set(NAMES), quarantined=frozenset())
+        links = SimpleNamespace(without_plugin=set(NAMES), distrusted=frozenset())
         by_name = {name: self._link(links, seat) for seat, name in enumerate(NAMES)}
         links.present = lambda panel: by_name
         return fanout.Fanout(links, Doubts(lambda names: None))

@@ -57,6 +57,7 @@ _ANSWERING_TABLES_S = 1.0  # after the replicas', since callers can do without s
 _PINS_S = 10.0
 _TAKEOVER_S = 3.0  # for another hub's proposal to move, before finishing it here
 _SWITCH_WAIT_S = 0.5
+_PRUNE_WAIT_S = 5.0
 _NO_TABLE_WAIT_S = 0.03
 
 # Maps the newest epoch, or None before the first, to a draft. It may be called more than once.
@@ -431,6 +432,7 @@ class Epochs:
 
     async def first_to_keep(self, calibrations: int) -> int:
         """The epoch before which to prune, so as to keep the last few calibrations."""
+        await self.changes.until(self.current, _PRUNE_WAIT_S)  # a muting may be taking effect
         if not (self._replication.voting and (epoch := self.current())):
             raise HubRefusal("epoch_not_ready", "only a hub that votes and serves can prune")
         return await self._archive.oldest_of_last(calibrations, epoch.record.number)
