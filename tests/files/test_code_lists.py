@@ -116,6 +116,8 @@ def test_a_row_keeps_its_code_and_its_system(saved, content, expected):
         ["Hospital-acquired pneumonia", "gout"],
         ["Coronavirus disease 2019", "gout"],
         ["HIV", "gout"],
+        ["Liver pathology", "heart failure"],
+        ["Cardiology", "Neurology"],
         ["HEART FAILURE", "GOUT"],
         ["Prion diseases", "Liver diseases"],
     ],
@@ -141,6 +143,12 @@ def test_a_published_lists_repeated_names_are_told_apart(saved):
                 *("Problem list", "Sheet1", "Shortlist v2.1", "ACUTE MEDICINE", "Ours\n===="),
             )
         ),
+        *(
+            (f"{title}\nflu\n", None, "line 1: .*title")
+            for title in ("Cardiology", "General surgery", "Women's health", "Obs & Gynae", "ENT")
+        ),
+        ("flu\ngout\n2. Respiratory\nasthma\n", None, "line 3: .*title"),
+        ("flu\ngout\nOurs:\nasthma\n", None, "line 3: .*title"),
         ("St Mary's\n\nflu\ngout\n", None, "line 1: .*title"),
         ("St Mary's\ntext\nflu\ngout\n", None, "line 1: .*title"),
         (FORMS["order file"] + "00005 I11\n", None, "line 5: .*columns"),

@@ -60,6 +60,7 @@ def test_each_code_of_a_list_is_read(matched, cell):
         (["E8490|4280", "E840|I509"], [{"E849.0", "428.0"}, {"E84", "I50"}]),
         (["4280 E8490", "V5861 I509"], [{"E849.0", "428.0"}, {"V58", "I50"}]),
         (["E8411", "I509"], [{"E84"}, {"I50"}]),
+        (["E8490", "I509"], [{"E84"}, {"I50"}]),
         (["E8490", "E9320"], [{"E849.0"}, set()]),
         (["E039", "E84.11", "4280"], [set(), {"E84"}, {"428.0"}]),
         (["E8411", "84114007"], [{"E84"}, set()]),
@@ -91,7 +92,8 @@ def test_a_folder_is_one_table_and_sources_that_are_named_apart_are_not(tmp_path
         path.write_text(f"id,text,diagnoses\na,seen,{code}\nb,seen,E8411\n")
     with pytest.raises(UnreadableFile, match="ICD-9 or ICD-10"):
         list(read_documents([tmp_path]))
-    assert [each.diagnoses for each in read_documents(parts)][1::2] == [("ICD9|E8411",), ("E8411",)]
+    found = [each.diagnoses for each in read_documents(parts)]
+    assert found[1::2] == [("ICD9|E8411",), ("ICD10|E8411",)]
 
 
 @pytest.mark.parametrize(

@@ -1,6 +1,7 @@
 """The text of a note that FHIR carries as an attachment."""
 
 import binascii
+import re
 from email.message import Message
 from functools import lru_cache
 
@@ -29,7 +30,7 @@ def text_of(attachments: list[Attachment]) -> str:
         for data, media_type, charset in held:
             if media_type in wanted:
                 try:
-                    text = binascii.a2b_base64(data).decode(charset)
+                    text = _from_base64(data).decode(charset)
                     text.encode()  # some character sets can spell half a character
                 except (ValueError, LookupError):
                     raise NoText("whose base64 or character set is wrong") from None
@@ -39,6 +40,13 @@ def text_of(attachments: list[Attachment]) -> str:
     if any(each.url for each in attachments):
         raise NoText("whose text is at a URL and not in the export")
     return ""
+
+
+def _from_base64(data: str) -> bytes:
+    """Some systems encode a long note in pieces, and pad each."""
+    joined = "".join(data.split()).replace("-", "+").replace("_", "/")  # as in the form for URLs
+    pieces = re.split("(?<==)(?!=)", joined) if "=" in joined[:-2] else [joined]
+    return b"".join(binascii.a2b_base64(each, strict_mode=True) for each in pieces)
 
 
 @lru_cache(256)

@@ -54,6 +54,20 @@ _TITLE_SIGNS = [
     r"^[=*_~<-]{2}",
 ]
 
+# A line with only these words heads a list, or a part of one.
+_FIELD = re.compile(
+    r"(?i)\w{2,}(olog(y|ic|ical)|iatr(y|ics?)|p(a?e)dics|vascular|intestinal|skeletal|thoracic|urinary)"
+    r"|medicine|medical|surgery|surgical|obstetrics?|an(a?e)sthetics|genetics|ent|gi|msk|icu"
+    r"|cardiac|cardio|neuro|gastro|respiratory|pulmonary|renal|endocrine|metabolic|digestive|psych"
+    r"|hepatobiliary|circulatory|nervous|reproductive|maternity|gyn(ae)?|ob|obs|ortho|derm|peds"
+    r"|skin|eyes?|ears?|nose|throat|heart|lungs?|chest|liver|kidneys?|blood|brain|dental|infectious"
+    r"|general|internal|emergency|family|acute|chronic|primary|intensive|critical|palliative|urgent"
+    r"|mental|sexual|public|women'?s|men'?s|adults?|child(ren)?('?s)?|elderly|tropical|clinical"
+    r"|care|health|practice|systems?|unit|service|team|clinic|department|dept|ward|of|the|and"
+    r"|specialt(y|ies)|specialit(y|ies)|outpatients?|inpatients?|common|rare|conditions|diagnoses"
+)
+_FINDING = re.compile(r"(?i)\w\W+(path|a?eti|cyt|ser|morph)ology|\w\d")  # "liver pathology", GI1
+
 
 def read_catalogue(path: Path, level: int | None = None, system: str = "") -> list[Condition]:
     """The conditions in the file's order, checked as a hub checks them."""
@@ -162,13 +176,25 @@ def _entry(named: dict[str, object], synonym_cells: list[object]) -> Entry:
 
 def _listed(path: Path, text: str) -> list[tuple[int, Entry]]:
     items = list_items(path, text, ", or add a header row that names the columns id and text")
-    if len(items) > 2 and not re.match(r'(?i)[\s"]*text[\s",;]*\n', text):
+    advice = 'delete it, or else put the header "text" above the list'
+    is_vouched_for = re.match(r'(?i)[\s"]*text[\s",;]*\n', text)
+    if len(items) > 2 and not is_vouched_for:
         (first, title), (second, _), (third, _) = items[:3]
         is_set_off = first == 1 and second > 2 and third == second + 1
         if is_set_off or _is_title(title, [item for _, item in items[1:]]):
-            cause = 'seems to be a title; delete it, or else put the header "text" above it'
-            raise error_at(path, first, f"{title[:80]!r} {cause}")
+            raise error_at(path, first, f"{title[:80]!r} seems to be a title; {advice}")
+    headings = [each for each in items if not is_vouched_for and _is_heading(each[1])]
+    if 0 < len(headings) < len(items):  # a list of nothing else is one of specialities
+        line, heading = headings[0]
+        raise error_at(path, line, f"{heading[:80]!r} seems to be a title; {advice}")
     return [(number, Entry(item)) for number, item in items]
+
+
+def _is_heading(line: str) -> bool:
+    """Whether it ends with a colon, or only names a speciality or a part of the body."""
+    words = re.findall(r"[^\W\d_]+(?:'s)?", line.replace("’", "'"))
+    is_field = bool(words) and all(map(_FIELD.fullmatch, words))
+    return line.endswith(":") or (is_field and not _FINDING.search(line))
 
 
 def _is_title(line: str, below: list[str]) -> bool:

@@ -6,6 +6,7 @@ from functools import lru_cache
 from itertools import islice
 
 from concordance.files.rows import NULLS, split_cell
+from concordance.files.spellings import Spellings
 from concordance.files.streams import UnreadableFile
 from concordance.wire.codes import ICD_9, ICD_10, Code, is_system, read_diagnosis
 
@@ -47,7 +48,7 @@ class BareCodes:
         self._assumed: dict[str, tuple[object, str, str]] = {}  # an example for each ICD
 
     def named(self, origin: object, notes: Iterable[Note]) -> Iterator[Note]:
-        """The notes of one of the source's files, with the system before such codes of ICD-9."""
+        """The notes of one of the source's files, with the system before each such code."""
         notes = iter(notes)
         while run := list(islice(notes, _LOOK_AHEAD)):
             shown = _shown_by({label for *_, own in run for label in own})
@@ -71,7 +72,10 @@ class BareCodes:
         system = ICD_9 if (shown or self._shown) == {ICD_9} else ICD_10
         if len(shown) != 1:
             self._assumed.setdefault(system, (origin, id, unclear[0]))
-        return tuple(_in_system(e, ICD_9) if system == ICD_9 and e in unclear else e for e in own)
+        named = tuple(_in_system(each, system) if each in unclear else each for each in own)
+        if isinstance(own, Spellings):
+            return Spellings.of(dict(zip(named, own.numbers, strict=True)))
+        return named
 
 
 def _shown_by(labels: Iterable[str]) -> set[str]:

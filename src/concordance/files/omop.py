@@ -15,6 +15,7 @@ from concordance.files.rows import NULLS, CsvRows
 from concordance.files.spool import Spool
 from concordance.files.streams import error_at
 from concordance.files.visits import Visits, label, rank_of
+from concordance.wire.codes import read_code
 
 # The concepts of the Condition Status vocabulary that bear on rank or certainty, and older ones.
 _STATUSES = {
@@ -147,9 +148,20 @@ def _standing(status: str, stop_reason: str) -> tuple[bool, bool, int]:
 def _spell(
     code: str, source: str, standard: str, concepts: dict[str, _Concept], certain: bool
 ) -> tuple[str, ...]:
-    """The source's own code is in its concept's vocabulary, where CONCEPT gives that."""
-    vocabulary, _, name = concepts.get(source, ("", "", ""))
+    """The source's own code is in its concept's vocabulary only if it is that concept's code.
+
+    Some exports have the standard concept in that column, and others a local code as the value.
+    """
+    vocabulary, own_code, name = concepts.get(source, ("", "", ""))
+    if not _is_within(code, own_code, vocabulary):
+        vocabulary = name = ""
     spellings = [] if code.strip() in NULLS else [(vocabulary, code, name)]
     spellings += [concepts[each] for each in (source, standard) if each in concepts]
     spellings += [("OMOP", standard, "")]
     return tuple(filter(None, (label(*each, certain) for each in spellings)))
+
+
+def _is_within(value: str, code: str, vocabulary: str) -> bool:
+    """Whether the value is this code, however it is written, or one that belongs to it."""
+    written, known = read_code(value, vocabulary), read_code(code, vocabulary)
+    return bool(written and known and known.lineage()[0] in written.lineage())

@@ -7,8 +7,10 @@ one row of numbers: a visit is kept as its hash, and a patient or diagnosis by i
 
 import re
 import struct
+from collections import defaultdict
 from collections.abc import Hashable, Iterator, Sequence
 from functools import lru_cache
+from itertools import islice
 from typing import Any, Generic, TypeVar
 
 import numpy as np
@@ -16,6 +18,7 @@ from numpy.typing import NDArray
 
 from concordance.files.omissions import Omissions
 from concordance.files.rows import NULLS
+from concordance.files.spellings import Spellings, numbered
 
 Diagnosis = TypeVar("Diagnosis", bound=Hashable)
 Integers = NDArray[np.int64]
@@ -59,7 +62,7 @@ class Visits(Generic[Diagnosis]):
         self._conditions += self._row(patient, visit, date, number, rank)
 
     def add_alias(self, patient: str, alias: str, visit: str) -> None:
-        """Notes and conditions may name this patient's visit either way."""
+        """Notes and conditions may name this patient's visit either way. Several may share one."""
         self._aliases += self._row(patient, alias, "") + self._row(patient, visit, "")
 
     @property
@@ -88,22 +91,24 @@ class Visits(Generic[Diagnosis]):
         order = np.argsort(conditions["rank"], kind="stable").astype(np.uint32)
         spelt = np.array(list(map(bool, labels)), bool)
         order = order[((conditions["rank"] != DROPPED) & spelt[conditions["diagnosis"]])[order]]
-        visits, days = (keys[order] for keys in self._keys(conditions, persons))
+        aliases = _Aliases(np.frombuffer(self._aliases, _ROW), persons)
+        visits, days = (keys[order] for keys in _keys(conditions, persons, aliases))
         numbers, used = conditions["diagnosis"][order].data, bytearray(len(order))
         del conditions, order
-        by_visit = Lookup(visits)
+        by_visit = Lookup(*aliases.with_shared(visits))
         visitless_by_day = Lookup(days * (visits == _NONE))
         all_by_day = Lookup(days * (_NONE in self.notes["visit"]))  # only for notes with no visit
 
         @lru_cache(256)  # a long stay's notes all have the same conditions
-        def diagnoses(visit: _Span, visitless: _Span, day: _Span) -> tuple[str, ...]:
-            found: list[str] = []
-            for row in sorted([*by_visit[visit], *visitless_by_day[visitless], *all_by_day[day]]):
+        def diagnoses(visit: _Span, visitless: _Span, day: _Span) -> tuple[tuple[str, ...], bool]:
+            rows = sorted([*by_visit[visit], *visitless_by_day[visitless], *all_by_day[day]])
+            for row in rows:
                 used[row] = True
-                found += labels[numbers[row]]
-            return tuple(dict.fromkeys(found))
+            found = numbered(labels[numbers[row]] for row in rows)
+            kept = Spellings.of(dict(islice(found.items(), MOST_DIAGNOSES)))
+            return kept, len(found) > MOST_DIAGNOSES
 
-        visits, days = self._keys(self.notes, persons)
+        visits, days = _keys(self.notes, persons, aliases)
         found = map(
             diagnoses,
             by_visit.spans(visits),
@@ -111,27 +116,52 @@ class Visits(Generic[Diagnosis]):
             all_by_day.spans(days * (visits == _NONE)),
         )
         del visits, days
-        for patient, own in zip(self.notes["patient"].data, found, strict=True):
-            if len(own) > MOST_DIAGNOSES:
+        for patient, (own, is_cut) in zip(self.notes["patient"].data, found, strict=True):
+            if is_cut:
                 self._omissions.add(f"diagnoses past a note's first {MOST_DIAGNOSES}, in notes")
-            yield people[patient], own[:MOST_DIAGNOSES]
+            yield people[patient], own
         self._omissions.add("conditions with no note of their visit", count=used.count(False))
-
-    def _keys(self, rows: Rows, persons: Integers) -> tuple[Integers, Integers]:
-        """Keys that are equal for the same person's same visit, and for their same day."""
-        aliases = np.frombuffer(self._aliases, _ROW)
-        others, own = paired(persons[aliases["patient"]], aliases["visit"]).reshape(-1, 2).T
-        visits = paired(persons[rows["patient"]], rows["visit"])
-        others[Lookup(own).first(others)[0]] = _NONE  # a visit's own name goes before an alias
-        found, places = Lookup(others).first(visits)
-        visits[found] = own[places]
-        return visits, paired(persons[rows["patient"]], rows["day"])
 
     def _row(self, patient: str, visit: str, date: str, diagnosis: int = 0, rank: int = 0) -> bytes:
         if (day := _day(date[:10])) is None:
             self._omissions.add("dates that don't begin with the year, as a link to diagnoses")
         number = self._patients.setdefault(patient, len(self._patients))
         return _pack_row(hash(visit), number, day or _NONE, diagnosis, rank)
+
+
+class _Aliases:
+    """An alias that several of a person's visits share stands for all of them, which stay apart."""
+
+    def __init__(self, rows: Rows, persons: Integers) -> None:
+        others, own = paired(persons[rows["patient"]], rows["visit"]).reshape(-1, 2).T
+        others[Lookup(own).first(others)[0]] = _NONE  # a visit's own name goes before an alias
+        found, places = Lookup(others).first(others)
+        is_shared = np.isin(others, others[found[own[found] != own[places]]])
+        self._shared: dict[int, set[int]] = defaultdict(set)  # in both directions
+        for alias, visit in zip(others[is_shared].tolist(), own[is_shared].tolist(), strict=True):
+            self._shared[alias].add(visit)
+            self._shared[visit].add(alias)
+        self._others, self._own = Lookup(others * ~is_shared), own
+
+    def resolved(self, visits: Integers) -> Integers:
+        """Puts the visit in the place of each alias that only one has."""
+        found, places = self._others.first(visits)
+        visits[found] = self._own[places]
+        return visits
+
+    def with_shared(self, visits: Integers) -> tuple[Integers, Integers | None]:
+        """The keys that find these rows, and the row of each key if some rows have several."""
+        rows = np.flatnonzero(np.isin(visits, list(self._shared))).tolist()
+        if not rows:
+            return visits, None
+        keys, more = np.array([(key, row) for row in rows for key in self._shared[visits[row]]]).T
+        return np.append(visits, keys), np.append(np.arange(len(visits)), more)
+
+
+def _keys(rows: Rows, persons: Integers, aliases: _Aliases) -> tuple[Integers, Integers]:
+    """Keys that are equal for the same person's same visit, and for their same day."""
+    people = persons[rows["patient"]]
+    return aliases.resolved(paired(people, rows["visit"])), paired(people, rows["day"])
 
 
 def label(system: str, code: str, name: str, certain: bool) -> str:
@@ -163,18 +193,21 @@ def paired(people: Integers, occasions: NDArray[Any]) -> Integers:
 
 
 class Lookup:
-    """Finds rows by a key that several may share. The key 0 finds none."""
+    """Finds rows by a key that several may share. The key 0 finds none.
 
-    def __init__(self, keys: Integers) -> None:
-        rows = np.flatnonzero(keys).astype(np.uint32)
-        rows = rows[np.argsort(keys[rows])]
-        self._rows, self._keys = rows.data, keys[rows]
+    Keys are hashes that differ from run to run, so their order must decide nothing.
+    """
+
+    def __init__(self, keys: Integers, rows: Integers | None = None) -> None:
+        places = np.flatnonzero(keys).astype(np.uint32)
+        places = places[np.argsort(keys[places], kind="stable")]
+        self._rows, self._keys = (places if rows is None else rows[places]).data, keys[places]
 
     def __getitem__(self, span: _Span) -> memoryview:
         return self._rows[span[0] : span[1]]
 
     def first(self, wanted: Integers) -> tuple[Integers, Integers]:
-        """The places in `wanted` of the keys that are there, and a row of each."""
+        """The places in `wanted` of the keys that are there, and the first row of each."""
         starts, ends = self._bounds(wanted)
         found = np.flatnonzero(ends)
         return found, np.asarray(self._rows)[starts[found]]

@@ -1,6 +1,7 @@
 """The documents that a snapshot keeps for plug-in scorers. The built-in one never reads them.
 
 Each line of the file is a JSON array of documents, and each of those an array of its fields.
+An export's diagnoses are the keys of an object, whose values number the conditions that they spell.
 """
 
 import gzip
@@ -17,6 +18,7 @@ from numpy.typing import NDArray
 
 from concordance.errors import ConcordanceError
 from concordance.files.documents import Document
+from concordance.files.spellings import Spellings
 from concordance.node.reading import Names, Reader
 from concordance.node.search.arithmetic import Integers
 from concordance.node.search.candidates import CandidateReader, Name
@@ -38,7 +40,7 @@ class DocumentWriter:
 
     def write(self, batch: Sequence[Document]) -> None:
         """Appends the documents as one line, and adds it to the digest."""
-        rows = [(each.id, each.text, each.patient, each.diagnoses) for each in batch]
+        rows = [(each.id, each.text, each.patient, _storable(each.diagnoses)) for each in batch]
         line = json.dumps(rows, separators=(",", ":")).encode() + b"\n"
         self._digest.update(line)
         self._file.write(line)
@@ -128,4 +130,11 @@ def _documents_in(path: Path) -> Iterator[Document]:
     with gzip.open(path) as file:
         for line in file:
             for name, text, patient, diagnoses in json.loads(line):
-                yield Document(name, text, patient, tuple(diagnoses))
+                spelt = Spellings.of(diagnoses) if isinstance(diagnoses, dict) else tuple(diagnoses)
+                yield Document(name, text, patient, spelt)
+
+
+def _storable(diagnoses: tuple[str, ...]) -> tuple[str, ...] | dict[str, int]:
+    if diagnoses and isinstance(diagnoses, Spellings):
+        return dict(zip(diagnoses, diagnoses.numbers, strict=True))
+    return diagnoses

@@ -5,13 +5,15 @@ from typing import TypeVar
 
 from concordance.node.search import _scoring
 from concordance.node.search.candidates import RUNS_HEADER, IndexedCandidate
+from concordance.node.search.index import Index
 from concordance.node.search.profiles import Profiler
 from concordance.node.search.recent import RecentlyUsed
-from concordance.node.search.seal import Seal
 from concordance.node.search.weighing import packed_profile
 from concordance.wire.catalogue import MAX_CONDITIONS
 
 Item = TypeVar("Item")
+
+_PROFILES_BETWEEN_PAGINGS = 64
 
 
 class FamiliarCandidates:
@@ -22,8 +24,10 @@ class FamiliarCandidates:
     """
 
     def __init__(
-        self, read: Callable[[str], IndexedCandidate], profiler: Profiler, seal: Seal
+        self, read: Callable[[str], IndexedCandidate], profiler: Profiler, index: Index
     ) -> None:
+        self._pages = pages = _Pages(index)
+        seal = index.seal
         candidates = RecentlyUsed(seal.around(read), MAX_CONDITIONS)
 
         def key_of(text: str) -> bytes:
@@ -31,7 +35,10 @@ class FamiliarCandidates:
 
         def profile(keys: bytes | tuple[bytes, ...]) -> bytes:
             named = [candidates[_text_of(key)] for key in as_tuple(keys)]
-            return packed_profile(profiler.profile(*named))
+            made = packed_profile(profiler.profile(*named))
+            pages.profiles += 1
+            pages.give_back(after=_PROFILES_BETWEEN_PAGINGS)
+            return made
 
         self._keys = RecentlyUsed(key_of, MAX_CONDITIONS)
         self._profiles = RecentlyUsed(seal.around(profile), MAX_CONDITIONS)
@@ -39,7 +46,9 @@ class FamiliarCandidates:
     def profiles(self, texts: list[str]) -> list[bytes]:
         """Each one's packed profile, which is made now if need be."""
         keys = self._keys.of(texts)
-        return self._profiles.of(_scoring.with_longer(keys, keys))
+        profiles = self._profiles.of(_scoring.with_longer(keys, keys))
+        self._pages.give_back(after=1)
+        return profiles
 
     def holds(self, texts: list[str]) -> bool:
         """Whether `profiles` would make none."""
@@ -47,6 +56,19 @@ class FamiliarCandidates:
         if keys is None:
             return False
         return self._profiles.held(_scoring.with_longer(keys, keys)) is not None
+
+
+class _Pages:
+    """Those of the index that making profiles has brought into memory."""
+
+    def __init__(self, index: Index) -> None:
+        self._index = index
+        self.profiles = 0
+
+    def give_back(self, after: int) -> None:
+        if self.profiles >= after:
+            self.profiles = 0
+            self._index.page_out()
 
 
 def as_tuple(listed: Item | tuple[Item, ...]) -> tuple[Item, ...]:

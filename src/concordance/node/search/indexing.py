@@ -8,7 +8,7 @@ from contextlib import closing
 from functools import lru_cache
 from itertools import pairwise
 from pathlib import Path
-from typing import IO
+from typing import IO, NamedTuple
 
 import msgspec
 import numpy as np
@@ -16,12 +16,19 @@ from numpy.typing import NDArray
 
 from concordance.files.documents import Document
 from concordance.files.ids import loosely
+from concordance.files.spellings import Spellings, conditions_of
 from concordance.node.reading import BREAK, CAPITALS, SENTENCE, Context, Reader, contexts
 from concordance.node.search import _features, layout
 from concordance.node.search.arithmetic import Integers, ranges
 from concordance.node.search.documents import DocumentWriter
 from concordance.node.search.index import mapped
-from concordance.node.search.labelling import OTHER_DIAGNOSES, key_terms, sign_terms, signs_of
+from concordance.node.search.labelling import (
+    OTHER_DIAGNOSES,
+    describing,
+    key_terms,
+    sign_terms,
+    signs_of,
+)
 from concordance.node.search.manifest import FILE_NAME, FORMAT, Manifest, digest_of
 from concordance.wire.codes import read_diagnosis
 
@@ -29,6 +36,7 @@ _STOPS = BREAK | SENTENCE
 _PASSAGE_TERMS = 2000
 _OVERLAP_TERMS = 50
 _MOST_DIAGNOSIS_TERMS = 2000  # of one document
+_MOST_PARTS = 4  # of one document's diagnoses, each with a copy of its text
 _BATCH_DOCUMENTS = 2000
 _BATCH_CHARACTERS = 2_000_000
 _BLOCK_TERMS = 250_000
@@ -85,43 +93,64 @@ def _batches(documents: Iterable[Document]) -> Iterator[list[Document]]:
         yield batch
 
 
+class _Read(NamedTuple):
+    """A condition, in all its spellings."""
+
+    terms: bytes
+    marks: bytes
+    signs: frozenset[str]
+    has_code: bool
+    has_words: bool
+
+
 class _Spool:
     """The documents' terms and marks in their own order, and where each document's lie."""
 
     def __init__(self, terms: IO[bytes], marks: IO[bytes], is_punctuated: bool) -> None:
         self._terms, self._marks, self._is_punctuated = terms, marks, is_punctuated
         self._reader = reader = Reader(layout.term_of, _CACHED_WORDS)
-        self._diagnosis = lru_cache(_CACHED_DIAGNOSES)(lambda each: _read_diagnosis(reader, each))
+        self._condition = lru_cache(_CACHED_DIAGNOSES)(lambda each: _read_condition(reader, each))
         self._patients = array("I")
-        # For each document, the start and end of its text, and then of its diagnoses.
+        # For each part of a document, the start and end of its text, and then of its diagnoses.
         self._bounds = array("q")
+        self._sources = array("I")  # each part's document
 
     def add(self, batch: Sequence[Document]) -> None:
         reading = self._reader.read([document.text for document in batch])
         marks = reading.marks if self._is_punctuated else reading.marks & _STOPS | CAPITALS
         texts = self._append(reading.terms.tobytes(), marks.tobytes(), reading.ends)
-        coded = [self._diagnoses(document.diagnoses) for document in batch]
+        parts = [self._parts(document.diagnoses) for document in batch]
+        coded = [part for each in parts for part in each]
+        sources = np.arange(len(batch), dtype=np.uint32).repeat(list(map(len, parts)))
+        self._sources.frombytes((sources + len(self._patients)).tobytes())
         diagnoses = self._append(
             b"".join([terms for terms, _ in coded]),
             b"".join([marks for _, marks in coded]),
             np.cumsum([len(marks) for _, marks in coded]),
         )
-        self._bounds.frombytes(np.column_stack([*texts, *diagnoses]).tobytes())
+        self._bounds.frombytes(
+            np.column_stack([*(e[sources] for e in texts), *diagnoses]).tobytes()
+        )
         # Patients with like ids, or whose hashes collide, count as one. That is the private side.
         names = [loosely(each.patient) if each.patient else f"\0{each.id}" for each in batch]
         self._patients.extend([zlib.crc32(name.encode(errors="replace")) for name in names])
 
-    def _diagnoses(self, diagnoses: tuple[str, ...]) -> tuple[bytes, bytes]:
-        """The terms and marks of a document's signs, and then of each diagnosis."""
+    def _parts(self, diagnoses: tuple[str, ...]) -> list[tuple[bytes, bytes]]:
+        """A document's diagnoses, apart where the signs of some would hide the words of others."""
         if not diagnoses:
-            return b"", b""
-        terms, marks, signs = zip(*map(self._diagnosis, diagnoses), strict=True)
-        first_terms, first_marks = _signs(frozenset().union(*signs))
-        between_terms, between_marks = _OTHER_DIAGNOSES if diagnoses[1:] else (b"", b"")
-        return (
-            b"".join([first_terms, terms[0], between_terms, *terms[1:]]),
-            b"".join([first_marks, marks[0], between_marks, *marks[1:]]),
-        )
+            return [(b"", b"")]
+        conditions = list(map(self._condition, conditions_of(diagnoses)))
+        signs = frozenset[str]().union(*[each.signs for each in conditions])
+        hiding = describing(signs)
+        # In a plain list, two codes may be spellings of one condition.
+        is_plain = not isinstance(diagnoses, Spellings)
+        parts: dict[frozenset[str], list[_Read]] = {}
+        for each in conditions:
+            own = hiding if is_plain and each.has_code else describing(each.signs)
+            if not each.has_words or (own not in parts and len(parts) >= _MOST_PARTS):
+                own = hiding
+            parts.setdefault(own, []).append(each)
+        return [_stored(signs - hiding | own, part, conditions[0]) for own, part in parts.items()]
 
     def _append(self, terms: bytes, marks: bytes, ends: Integers) -> tuple[Integers, Integers]:
         first = self._marks.tell()
@@ -131,8 +160,10 @@ class _Spool:
 
     def write_passages(self, directory: Path) -> None:
         shuffled = _shuffled(np.frombuffer(self._patients, np.uint32))
-        order = np.argsort(shuffled, kind="stable")
-        sources, bounds = _passages(order, np.frombuffer(self._bounds, np.int64).reshape(-1, 4))
+        documents = np.frombuffer(self._sources, np.uint32)
+        order = np.argsort(shuffled[documents], kind="stable")
+        parts, bounds = _passages(order, np.frombuffer(self._bounds, np.int64).reshape(-1, 4))
+        sources = documents[parts]
         starts, lengths = bounds[:, 0], bounds[:, 1] - bounds[:, 0]
         _write(directory, layout.ENDS, [lengths.cumsum()])
         _write(directory, layout.SOURCES, [sources])
@@ -143,8 +174,25 @@ class _Spool:
             _write(directory, column, (spooled[places] for places in _places(starts, lengths)))
 
 
-def _read_diagnosis(reader: Reader, text: str) -> tuple[bytes, bytes, frozenset[str]]:
-    """The terms and marks of its words and then of its codes' keys, and its signs."""
+def _stored(signs: frozenset[str], part: list[_Read], main: _Read) -> tuple[bytes, bytes]:
+    """The terms and marks of the signs, of the main condition if it is here, and of the others."""
+    first = int(part[0] is main)
+    pieces = [_signs(signs), *[each[:2] for each in part]]
+    if part[first:]:
+        pieces.insert(1 + first, _OTHER_DIAGNOSES)
+    return b"".join([each[0] for each in pieces]), b"".join([each[1] for each in pieces])
+
+
+def _read_condition(reader: Reader, spellings: tuple[str, ...]) -> _Read:
+    terms, marks, signs, coded, worded = zip(
+        *(_read_diagnosis(reader, each) for each in spellings), strict=True
+    )
+    every_sign = frozenset[str]().union(*signs)
+    return _Read(b"".join(terms), b"".join(marks), every_sign, any(coded), any(worded))
+
+
+def _read_diagnosis(reader: Reader, text: str) -> _Read:
+    """The terms and marks are those of its words, and then of its codes' keys."""
     diagnosis = read_diagnosis(text)
     terms, marks, _ = reader.read([diagnosis.words])
     keys = [key for code in diagnosis.codes for key in code.filed_under()]
@@ -152,7 +200,8 @@ def _read_diagnosis(reader: Reader, text: str) -> tuple[bytes, bytes, frozenset[
     marks = np.concatenate([marks, np.frombuffer(more_marks, np.uint8)])
     if not diagnosis.certain:
         marks[contexts(marks) == Context.PRESENT] += Context.POSSIBLE.value
-    return terms.tobytes() + more_terms, marks.tobytes(), signs_of(diagnosis)
+    kind = signs_of(diagnosis), diagnosis.has_code, bool(diagnosis.words)
+    return _Read(terms.tobytes() + more_terms, marks.tobytes(), *kind)
 
 
 @lru_cache(1024)
@@ -176,7 +225,7 @@ def _shuffled(hashes: NDArray[np.uint32]) -> NDArray[np.uint32]:
 
 
 def _passages(order: Integers, bounds: Integers) -> tuple[Integers, Integers]:
-    """Each passage's document, and each segment's start and end in the spool."""
+    """Each passage's part of a document, and each segment's start and end in the spool."""
     pieces = -((bounds[:, 0] - bounds[:, 1]) // _PASSAGE_TERMS)[order]
     pieces = np.maximum(pieces, 1)
     sources = order.repeat(pieces)

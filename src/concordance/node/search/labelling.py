@@ -9,6 +9,8 @@
 The last two depend on the condition's systems, which indexing can't know. So it stores *signs* with
 a note's diagnoses. They never depend on the catalogue's other conditions, or a chosen catalogue
 could take one patient out of a group. Diagnoses that were stored with no signs hide the text.
+Where a note's conditions are described in different systems, or one has only a name, each kind is
+stored with its own copy of the text, so that one's code does not hide another's words.
 """
 
 from collections.abc import Iterable, Sequence
@@ -54,6 +56,12 @@ def signs_of(diagnosis: Diagnosis) -> frozenset[str]:
         signs |= {_WORDS} if diagnosis.words else set()
     described = [code for code in codes if code.system or diagnosis.words]
     return frozenset(signs | {f" described {code.likely_system}" for code in described})
+
+
+@lru_cache(maxsize=1024)
+def describing(signs: frozenset[str]) -> frozenset[str]:
+    """Those that hide the words of diagnoses."""
+    return frozenset(each for each in signs if each.startswith(" described "))
 
 
 @lru_cache(maxsize=1024)

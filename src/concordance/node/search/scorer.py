@@ -19,7 +19,7 @@ from concordance.node.search.migration import migrated
 from concordance.node.search.model import CatalogueRanker
 from concordance.node.search.profiles import Profiler
 from concordance.node.search.rarity import Rarities
-from concordance.node.search.stored_models import model_of
+from concordance.node.search.stored_models import keep_stored, model_of
 from concordance.node.search.weighing import SCALE
 from concordance.wire.catalogue import Condition
 
@@ -45,10 +45,11 @@ class ProfileScorer:
         self._reader, self._rarities = Reader(term_of), Rarities(index, min_patients)
         self._read = CandidateReader(index, self._reader, min_patients).read
         self._profiler = Profiler(index, self._rarities, min_patients)
-        self._familiar = FamiliarCandidates(self._read, self._profiler, index.seal)
+        self._familiar = FamiliarCandidates(self._read, self._profiler, index)
         self._model_of = partial(
             model_of, snapshot, manifest, index, self.fingerprint, min_patients
         )
+        self._keep_stored = partial(keep_stored, snapshot, self.fingerprint, min_patients)
 
     def score(self, question: str, candidates: Sequence[str]) -> list[float]:
         """One weight for each candidate, by how well its profile matches the question."""
@@ -63,7 +64,9 @@ class ProfileScorer:
     def for_catalogue(self, conditions: Sequence[Condition]) -> CatalogueRanker:
         """Fits a model now, unless one is stored. That takes minutes for millions of notes."""
         model = self._model_of(conditions)
-        return CatalogueRanker(model, self._rarities, self._reader.read_question)
+        ranker = CatalogueRanker(model, self._rarities, self._reader.read_question)
+        self._keep_stored(conditions, ranker)
+        return ranker
 
 
 def open_scorer(name: str, options: Mapping[str, object]) -> ProfileScorer:

@@ -2,8 +2,10 @@
 
 A file is named by a digest of all that its model depends on, and starts with a digest of its own
 content. It is only a cache: a model that is missing or damaged is fitted again, to the same bits.
+Whoever uses a model holds a shared lock on its file, which keeps any process from evicting it.
 """
 
+import fcntl
 import hashlib
 import logging
 import os
@@ -11,6 +13,7 @@ import subprocess
 import sys
 import threading
 import time
+import weakref
 import zlib
 from collections.abc import Sequence
 from contextlib import suppress
@@ -45,6 +48,9 @@ class _Order(msgspec.Struct):
     def digest(self) -> bytes:
         return hashlib.sha256(msgspec.msgpack.encode(self)).digest()
 
+    def path_in(self, snapshot: Path) -> Path:
+        return snapshot / f"model-{self.digest().hex()[:32]}.bin"
+
     def fit(self, index: Index) -> Model:
         shuffle, seed = zlib.crc32(self.fingerprint.encode()), int.from_bytes(self.digest())
         model = Fitter(index, self.floor, self.conditions, shuffle, seed).fit()
@@ -64,12 +70,29 @@ def model_of(
     index.seal.check()
     order = _Order(fingerprint, floor, list(conditions))
     if not is_worth_fitting(index):
+        log.info("no model is fitted, as there are too few patients; profiles are used")
         return order.fit(index)
-    path = snapshot / f"model-{order.digest().hex()[:32]}.bin"
+    path = order.path_in(snapshot)
     if (content := _stored(path)) is None:
         with _ONE_FIT:
             content = _stored(path) or _store(path, _fitted(snapshot, manifest, index, order))
-    return msgspec.msgpack.decode(content, type=Model)
+    model = msgspec.msgpack.decode(content, type=Model)
+    if not model.weights.features:
+        log.warning(
+            "no model is fitted, as too few notes have a main diagnosis in this catalogue; "
+            "profiles are used. `concordance node codes` shows how many codes match"
+        )
+    return model
+
+
+def keep_stored(
+    snapshot: Path, fingerprint: str, floor: int, conditions: Sequence[Condition], user: object
+) -> None:
+    """The model's file, if it has one, is not evicted for as long as `user` exists."""
+    with suppress(OSError):
+        file = _Order(fingerprint, floor, list(conditions)).path_in(snapshot).open("rb")
+        weakref.finalize(user, file.close)
+        fcntl.flock(file, fcntl.LOCK_SH)
 
 
 def _fitted(snapshot: Path, manifest: Manifest, index: Index, order: _Order) -> bytes:
@@ -86,21 +109,34 @@ def _stored(path: Path) -> bytes | None:
             digest, content = file.read(_DIGEST_BYTES), file.read()
     except FileNotFoundError:
         return None
+    except OSError as error:
+        log.warning("a stored model can't be read, and is fitted again: %s", error)
+        return None
     with suppress(OSError):
         path.touch()
     return content if hashlib.sha256(content).digest() == digest else None
 
 
 def _store(path: Path, content: bytes) -> bytes:
-    """Only the models that were used last stay. A node serves on even if its disk is full."""
+    """Only the latest models stay, and those in use. A node serves on even if its disk is full."""
     try:
         write_durably(path, hashlib.sha256(content).digest() + content, private=True)
-        stored = sorted(path.parent.glob("model-*.bin"), key=lambda each: each.stat().st_mtime_ns)
-        for unused in stored[:-_MOST_STORED]:
-            unused.unlink()
+        stored = sorted(path.parent.glob("model-*.bin"), key=lambda each: each.lstat().st_mtime_ns)
+        for old in stored[:-_MOST_STORED]:
+            if not _is_in_use(old):
+                old.unlink()
     except OSError as error:
         log.warning("the fitted model was not stored, so a restart will fit it again: %s", error)
     return content
+
+
+def _is_in_use(path: Path) -> bool:
+    try:
+        with path.open("rb") as file:
+            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except OSError as error:
+        return isinstance(error, BlockingIOError)
+    return False
 
 
 def _in_child(snapshot: Path, order: _Order) -> bytes:
