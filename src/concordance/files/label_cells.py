@@ -23,18 +23,32 @@ class LabelCells:
         self._cell = self._left = _Cell([], -1)
         self._unwritten = range(0)  # the columns of that cell, while it and its row are empty
         self._due: list[_Cell] = []
+        self._cells = 0  # of the row
+        self._has_heading = False  # a row above that is one `th`, and ends with a colon
+
+    @property
+    def is_later_heading(self) -> bool:
+        """Whether the row is one `th`, as an earlier heading of this table was."""
+        return self._has_heading and self._is_header and self._cells == 1
+
+    @property
+    def is_second_cell(self) -> bool:
+        """Whether one cell of the row, and so no more than a label, is before the latest."""
+        return self._cells == 2
 
     def start_row(self) -> None:
         """Call it at a `tr`."""
         if self._is_header:
             self._above = [c if c.last_row > self._row else _Cell([], -1) for c in self._above]
-        self._row += 1
+            self._has_heading |= self._cells == 1 and "".join(self._cell.words).endswith(":")
+        self._row, self._cells = self._row + 1, 0
         self._column, self._unwritten, self._due = 0, range(0), []
         self._is_header, self._has_text = True, False
 
     def start_cell(self, is_header: bool, rowspan: str | None, colspan: str | None) -> None:
         """Call it at a `th` or a `td`."""
         self._is_header &= is_header
+        self._cells += 1
         self._due += [self._above[column] for column in self._unwritten]
         while self._column < _LABEL_COLUMNS and self._above[self._column].last_row >= self._row:
             self._due.append(self._above[self._column])

@@ -2,12 +2,14 @@
 
 import re
 from collections import Counter
+from collections.abc import Iterator
 from html import unescape
 from html.parser import HTMLParser
 from typing import NamedTuple
 
 from striprtf.striprtf import rtf_to_text
 
+from concordance.files.forms import with_plain_answers
 from concordance.files.label_cells import LabelCells
 
 _HEADINGS = {"h1", "h2", "h3", "h4", "h5", "h6", "dt", "hr"}
@@ -20,7 +22,11 @@ _CELLS = {"td", "th"}
 _UNSEEN = {"script", "style", "title", "template", "del", "s", "strike"}
 _EMPTY = {"br", "hr", "input", "img", "meta", "link", "col", "wbr"}
 _UNSEEN_STYLE = re.compile(r"(?i)line-through|display: *none|visibility: *hidden")
+_SELECTOR = re.compile(r"(\w*)([.#][\w-]+)?")
+_DENIAL = re.compile(r"(?i)\s*(denies|denied|negative|absent|ruled out|excluded)")
+_SUBHEADING = re.compile(r"(?i)[mp]aternal|side|degree|relative|child")  # of a family history
 _KEPT_LINES_STYLE = re.compile(r"(?i)white-space: *pre")
+_DEEPEST_UNCLOSED = 12  # how far in a table's row is looked for
 _GAPS = _NOTHING, _SPACE, _CELL, _LINE, _BLANK_LINE = "", " ", " - ", "\n", "\n\n"
 
 _INLINE = {"a", "b", "i", "u", "em", "strong", "span", "font", "label"}
@@ -28,6 +34,7 @@ _TAGS = "|".join(sorted({"html", "body", *_BLOCKS, *_CELLS, *_UNSEEN, *_INLINE})
 _HTML = re.compile(rf"(?i)<(/({_TAGS})|br ?/?|p|li)>")
 _LAID_OUT = re.compile(rf"(?i)\A\s*<([!?]|(html|head|body|{'|'.join(sorted(_BLOCKS))})\b)|<br\b")
 _ESCAPES = dict(zip("nrtfvb\\\"'", "\n\r\t\f\v\b\\\"'", strict=True))
+_MOST_DUMPS = 3  # through which a note has passed, each escaping the last one's escapes
 _ESCAPE = re.compile(r"(?s)\\(.)")
 _SURE_ESCAPE = re.compile(r"\\[nrt](?![a-z])|(?<!\b[A-Z]:)\\n")  # not "fever\rash" or "C:\notes"
 _RTF_START = re.compile(r"(?=\{\\rtf)")
@@ -39,11 +46,16 @@ class NoText(Exception):
 
 
 def plain_text(note: str) -> str:
-    """For a note whose source doesn't say how it is written. Plain text comes back as it is."""
+    """For a note whose source doesn't say how it is written. Prose comes back as it is."""
+    return with_plain_answers(_without_markup(note))
+
+
+def _without_markup(note: str) -> str:
     note = note.replace("_x000D_", "")  # a carriage return, as it comes out of an Excel file
     if "\\" in note:
-        if _is_escaped(note):
-            note = _ESCAPE.sub(lambda found: _ESCAPES[found[1]], note)
+        for _ in range(_MOST_DUMPS):
+            if _is_escaped(note) and not _RTF_START.search(note):
+                note = _ESCAPE.sub(lambda found: _ESCAPES[found[1]], note)
         before, *documents = _RTF_START.split(note)
         if documents:
             return "\n".join([before, *map(_rtf_text, documents)]).strip()
@@ -81,6 +93,28 @@ def html_text(html: str) -> str:
     return "".join(page.pieces).lstrip()
 
 
+def _hiding_selectors(sheet: str) -> Iterator[str]:
+    """The last step of each, but for those under a condition such as `@media print`."""
+    preludes, text = [], ""
+    for piece in re.split("([{}])", re.sub(r"(?s)/\*.*?(\*/|$)|<!--|-->", "", sheet)):
+        if piece == "{":
+            preludes.append(text.rpartition(";")[2])
+        elif piece == "}" and preludes:
+            selectors = preludes.pop().split(",")
+            for steps in map(str.split, selectors if not preludes else ()):
+                is_exact = len(steps) == 1 or (steps and re.search("[.#]", steps[-1]))
+                if is_exact and _SELECTOR.fullmatch(steps[-1]) and _UNSEEN_STYLE.search(text):
+                    yield steps[-1].lower()
+        text = piece
+
+
+def _selectors(tag: str, given: dict[str, str | None]) -> Iterator[str]:
+    yield tag
+    for sign, attribute in ((".", "class"), ("#", "id")):
+        for name in (given.get(attribute) or "").lower().split():
+            yield from (sign + name, tag + sign + name)
+
+
 class _Element(NamedTuple):
     tag: str
     is_seen: bool
@@ -105,13 +139,20 @@ class _Page(HTMLParser):
         self._may_wrap = False  # whether that gap is no more than a `br`
         self._line_start = 0  # of the latest line, in the pieces
         self._heading_start = -1  # of the latest that ends with a colon
+        self._unseen_selectors: set[str] = set()  # from the style sheets
 
     def handle_starttag(self, tag: str, attrs: list[tuple[str, str | None]]) -> None:
-        if self._open[-1].tag == tag and tag in {"p", "option", *_ITEMS, *_CELLS}:
-            self.handle_endtag(tag)  # their end tags are optional
+        for each in reversed(self._open[-_DEEPEST_UNCLOSED:]) if tag in {"tr", *_CELLS} else ():
+            if each.tag == "table":
+                break
+            if each.tag in _CELLS or each.tag == tag:
+                self.handle_endtag(each.tag)
+        if self._open[-1].tag == tag and tag in {"p", "option", *_ITEMS}:
+            self.handle_endtag(tag)  # their end tags are optional, as those of cells are
         given, parent = dict(attrs), self._open[-1]
         style = given.get("style") or ""
         is_unseen = tag in _UNSEEN or "hidden" in given or _UNSEEN_STYLE.search(style)
+        is_unseen = is_unseen or not self._unseen_selectors.isdisjoint(_selectors(tag, given))
         is_seen = parent.is_seen and not (
             is_unseen or (tag == "option" and "selected" not in given)
         )
@@ -141,12 +182,15 @@ class _Page(HTMLParser):
             if ended.tag == "table":
                 self._tables.pop()
             if ended.is_seen:
+                self._mark_heading(ended)
                 self._widen(self._gap_after(ended))
             if ended.tag == tag:
                 return
 
     def handle_data(self, data: str) -> None:
         element = self._open[-1]
+        if element.tag == "style":
+            self._unseen_selectors.update(_hiding_selectors(data))
         if not element.is_seen:
             return
         if data == "\xa0" and "\n" in self._gap and element.tag in _PARAGRAPHS:
@@ -164,6 +208,21 @@ class _Page(HTMLParser):
                         self._gap = _CELL
                 self._write(words)
                 self._gap = _SPACE if line[-1].isspace() else _NOTHING
+
+    def _mark_heading(self, ended: _Element) -> None:
+        """Where the page shows a heading by its layout alone, the text must show it too."""
+        if ended.start >= len(self.pieces):
+            return
+        first, is_one_piece = self.pieces[ended.start], ended.start + 1 == len(self.pieces)
+        is_long_cell = ended.tag in _CELLS and self._line_start > ended.start
+        if ended.tag in _HEADINGS and is_one_piece and _DENIAL.fullmatch(first):
+            self.pieces[-1] += ":"  # or it would be read as the answer to the line above
+        elif ended.tag == "tr" and is_one_piece and self._tables[-1].is_later_heading:
+            if not (first.endswith(":") or _SUBHEADING.search(first)):
+                self.pieces[-1] += ":"
+        elif is_long_cell and self._tables[-1].is_second_cell and first.startswith(_CELL):
+            # On a line of its own, the label covers all the cell's lines.
+            self.pieces[ended.start] = _LINE + first.removeprefix(_CELL)
 
     def _gap_after(self, ended: _Element) -> str:
         is_long = self._line_start > ended.start
