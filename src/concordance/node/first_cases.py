@@ -27,16 +27,19 @@ from concordance.files.exclusions import (
 )
 from concordance.files.fhir_details import Details
 from concordance.files.giveaways import names_of, words_of
+from concordance.files.ids import loosely
 from concordance.files.omissions import Omissions
+from concordance.files.plain import KnownAs
 from concordance.files.questions import check_new_file
-from concordance.node import snapshots
+from concordance.files.spellings import conditions_of
+from concordance.node import excerpts, snapshots
 from concordance.node.letters import UNSPACED, decomposed, unaccented
-from concordance.node.reading import Reader
+from concordance.node.reading import Reader, contexts
 from concordance.node.search.cases import EARLY
 from concordance.node.search.layout import term_of
 from concordance.wire.api import MAX_QUESTION_CHARACTERS, LabelledQuestion
 from concordance.wire.catalogue import Catalogue
-from concordance.wire.codes import read_diagnosis
+from concordance.wire.codes import ICD_9, ICD_10, read_diagnosis
 from concordance.wire.identifiers import identifiers_in
 
 _USUAL_COUNT = 200
@@ -56,11 +59,18 @@ _HEADING = re.compile(
 )
 _WORD = re.compile(rf"[^\W_{UNSPACED}]+|[{UNSPACED}]")
 _VERDICT = re.compile(r"(?i)\b(?:diagnos|impression|consistent with|treat(?:ed|ing) (?:as|for))")
-# Not after a title, an initial or a label, which would part an identifier from its sign.
-_SENTENCE_END = re.compile(
-    r"(?i)(?<=[.!?])(?<!\b[a-z]\.)(?<!\b(?:m[rsx]|dr|no|pt)\.)(?<!\b(?:mrs|tel|dob)\.)\s+"
-    r"|(?<![:\s])\s*\n\s*"
+# An assessment that opens with a diagnosis has no other words before its first clause ends.
+_CLAUSE_END = re.compile(r"(?i)[,;(]|:\s|\s[-–—]\s|\b(?:with|due to|secondary to|so)\b")
+_LEAD = re.compile(
+    r"(?i)^[\W\d]*\s|\b(?:most|very|likely|acute|new|severe|mild|moderate|left|right|confirmed|an?"
+    r"|this|is|are|it|findings|picture|presentation|consistent with|in keeping with|diagnosis|fits?"
+    r"|treat(?:ed|ing) (?:as|for))\b"
 )
+_BACKGROUND = re.compile(
+    r"(?i)\?|\b(?:stable|controlled|known|chronic|longstanding|unchanged|continue|at goal|baseline)"
+)
+
+_Spellings = list[str]  # of one condition
 
 
 class _Unusable(Exception):
@@ -82,15 +92,18 @@ def write_cases(
     Beside it goes all that the node then excludes, for the day when the node's disk is lost.
     """
     check_new_file(out)
+    if any(each.is_dir() and out.resolve().is_relative_to(each.resolve()) for each in sources):
+        raise ConcordanceError(f"{out} would be read as notes; put it outside the sources' folders")
     listing = out.with_name(f"{out.name}.exclusions.json")
     earlier_list = read_exclusions(listing, "either") if listing.exists() else Exclusions()
     omissions, cutter = Omissions(), CaseCutter(catalogue, words)
     with snapshots.locked(data_dir) as scratch, replacing(out) as file:
         earlier = earlier_list.plus(remembered(data_dir))
         excluding = ExclusionFilter(earlier)
-        hearers = excluding.known_as, cutter.described_as
+        people = _People(excluding.known_as)
+        hearers = people.known_as, cutter.described_as
         documents = read_documents(sources, options, omissions, scratch, *hearers)
-        documents = cutter.learning_from(excluding.apply(documents, omissions))
+        documents = cutter.learning_from(people.meeting(excluding.apply(documents, omissions)))
         drawn = draw_visits(documents, count, omissions)
         cases = {}
         for visit in drawn:
@@ -102,9 +115,7 @@ def write_cases(
             tell(line)
         if not cases:
             raise ConcordanceError("no visit gave a case, so nothing was written or excluded")
-        patients = frozenset(each.patient for each in cases if each.patient)
-        notes = frozenset(each.id for each in cases if not each.patient)
-        excluded = earlier.plus(Exclusions(patients=patients, notes=notes))
+        excluded = earlier.plus(people.of(list(cases)))
         remember(data_dir, excluded)
         write_exclusions(listing, excluded)
         file.write(msgspec.json.Encoder().encode_lines(cases.values()))
@@ -119,6 +130,35 @@ def write_cases(
         tell("The visits that were left out may differ from the rest, and no case stands for them.")
 
 
+class _People:
+    """Names the drawn patients so that `node index` leaves out all their notes, and no others."""
+
+    def __init__(self, known_as: KnownAs) -> None:
+        self._tell = known_as
+        self._records: set[str] = set()  # a FHIR export's ids
+        self._patients: set[str] = set()
+        self._lone_notes: set[str] = set()
+
+    def known_as(self, patient: str, names: list[str]) -> None:
+        self._records.add(patient)
+        self._tell(patient, names)
+
+    def meeting(self, documents: Iterable[Document]) -> Iterator[Document]:
+        for each in documents:
+            (self._patients if each.patient else self._lone_notes).add(each.patient or each.id)
+            yield each
+
+    def of(self, visits: Sequence[Document]) -> Exclusions:
+        """In every spelling. A record's bare id could be someone else's record number too."""
+        patients = {loosely(each.patient) for each in visits if each.patient}
+        notes = {loosely(each.id) for each in visits if not each.patient}
+        spelt = (each for each in self._patients if loosely(each) in patients)
+        return Exclusions(
+            patients=frozenset(f"Patient/{id}" if id in self._records else id for id in spelt),
+            notes=frozenset(each for each in self._lone_notes if loosely(each) in notes),
+        )
+
+
 def draw_visits(
     documents: Iterable[Document], count: int | None, omissions: Omissions
 ) -> list[Document]:
@@ -130,7 +170,7 @@ def draw_visits(
         if not any(read_diagnosis(each).certain for each in document.diagnoses):
             omissions.add("notes with no confirmed diagnosis")
             continue
-        patient, lot = document.patient or f"\0{document.id}", random.random()
+        patient, lot = loosely(document.patient) or f"\0{document.id}", random.random()
         patients.add(patient)
         if patient not in lowest or lot < lowest[patient][0]:
             lowest[patient] = lot, document
@@ -160,7 +200,7 @@ class CaseCutter:
         """Unless the catalogue has it, a bare code's names are what its assessments open with."""
         for document in documents:
             if document.diagnoses:
-                openings = self._openings[document.diagnoses[0]]
+                openings = self._openings[_conditions(document.diagnoses)[0][0]]
                 if len(openings) < _NOTES_TO_LEARN_FROM:
                     openings.append(frozenset(words_of(_parts(document.text)[1] or "")))
             yield document
@@ -169,26 +209,33 @@ class CaseCutter:
         """What was known before the assessment, with the main diagnosis as its answer."""
         text, opening = _parts(visit.text)
         main = self._main(visit.diagnoses, opening or "")
-        place, names, before = self._place(main), self._names(main), _sentences(text)
-        answer = self._catalogue.texts[place] if self._catalogue and place is not None else main
-        is_bare = place is None and not read_diagnosis(main).words
+        place, names = self._place(main), self._names(main)
+        answer = self._catalogue.texts[place] if self._catalogue and place is not None else main[0]
+        is_bare = place is None and not any(read_diagnosis(each).words for each in main)
         names += names_of(opening, None) if is_bare and opening else []
+        text = excerpts.unwrapped(text, names)
+        before = excerpts.sentences_of(text)
         known = _before_verdict(before, names) if opening is None else before
         unnamed = [each for each in known if not _is_named(names, each)]
         details = self._details.get(visit.patient, Details())
         kept = [each for each in unnamed if not _identifies(each, visit, details)]
-        nameless = _without(details.names, " ".join(kept))
+        faithful = excerpts.self_contained(self._reader, text, kept)
+        nameless = _without(details.names, excerpts.joined(faithful))
         whole = " ".join(nameless.split()[: self._words])
-        question = whole[:MAX_QUESTION_CHARACTERS]
+        question = excerpts.beginning(self._reader, nameless, self._words, MAX_QUESTION_CHARACTERS)
         if not question:
             raise _Unusable("with nothing to keep before their assessment")
-        if identifiers_in(question):
+        # A full stop that stands for a line's end may have parted an identifier from its label.
+        as_written = _without(details.names, " ".join(faithful)).split()[: len(question.split())]
+        if identifiers_in(question) or identifiers_in(" ".join(as_written)):
             raise _Unusable("that still identify a patient")
         remarks = {
             "lost a sentence which named their diagnosis": unnamed != known,
             "lost a sentence which identified a patient": kept != unnamed,
-            "lost a name which the patient's record gives": nameless != " ".join(kept),
-            f"were cut at {MAX_QUESTION_CHARACTERS:,} characters": question != whole,
+            "lost a name which the patient's record gives": nameless != excerpts.joined(faithful),
+            "lost a sentence which would read differently on its own": faithful != kept,
+            f"were cut at {MAX_QUESTION_CHARACTERS:,} characters": len(whole)
+            > MAX_QUESTION_CHARACTERS,
             "have no heading for an assessment, so read them with care": opening is None,
             "have a bare code, whose names only --catalogue gives for sure": is_bare,
             "have a diagnosis that the catalogue lacks, and are for its later editions": (
@@ -198,25 +245,41 @@ class CaseCutter:
         self.remarks.update(remark for remark, holds in remarks.items() if holds)
         return LabelledQuestion(question, answer)
 
-    def _main(self, diagnoses: Sequence[str], opening: str) -> str:
+    def _main(self, diagnoses: tuple[str, ...], opening: str) -> _Spellings:
         """The first, unless the assessment opens by affirming another and not the first."""
-        certain = [each for each in diagnoses if read_diagnosis(each).certain]
-        affirmed = self._reader.split_denied(opening)[0]
-        named = (each for each in certain if _is_named(self._names(each), affirmed))
-        return next(named, certain[0])
+        first, *others = [e for e in _conditions(diagnoses) if read_diagnosis(e[0]).certain]
+        undenied = self._reader.split_denied(opening)[0]
+        if _is_named(self._names(first), undenied) or _BACKGROUND.search(opening):
+            return first
+        return next((each for each in others if self._opens_with(each, opening)), first)
 
-    def _place(self, diagnosis: str) -> int | None:
+    def _opens_with(self, condition: _Spellings, opening: str) -> bool:
+        """Whether it is the subject, and no background, history, doubt or denial."""
+        names = self._names(condition)
+        for end in [*(found.start() for found in _CLAUSE_END.finditer(opening)), len(opening)]:
+            clause = opening[:end]
+            said, needed = words_of(clause), words_of(_LEAD.sub(" ", clause))
+            if any(needed <= name <= said for name in names):
+                reading = self._reader.read([clause, opening])
+                length = reading.ends[0]
+                return not contexts(reading.marks[length : 2 * length]).any()
+        return False
+
+    def _place(self, condition: _Spellings) -> int | None:
+        """By any of its codes, or else by any of its names."""
         if self._catalogue is None:
             return None
-        place = self._catalogue.place_of(diagnosis)
-        by_words = self._catalogue.find(read_diagnosis(diagnosis).words)
-        return by_words[0] if place is None and len(by_words) == 1 else place
+        places = list(map(self._catalogue.place_of, condition))
+        by_words = (self._catalogue.find(read_diagnosis(each).words) for each in condition)
+        places += [each[0] for each in by_words if len(each) == 1]
+        return next((each for each in places if each is not None), None)
 
-    def _names(self, diagnosis: str) -> list[set[str]]:
+    def _names(self, condition: _Spellings) -> list[set[str]]:
         """The words of each name that the record, the catalogue or else other notes have for it."""
-        names, place = names_of(read_diagnosis(diagnosis).words, None), self._place(diagnosis)
+        names = [name for each in condition for name in names_of(read_diagnosis(each).words, None)]
+        place = self._place(condition)
         if not names and place is None:
-            openings = Counter(self._openings.get(diagnosis, ()))
+            openings = Counter(self._openings.get(condition[0], ()))
             least = _LEAST_NAMING_SHARE * openings.total()
             names = [set(each) for each, count in openings.items() if each and count >= least]
         if self._catalogue and place is not None:
@@ -228,11 +291,18 @@ def _parts(text: str) -> tuple[str, str | None]:
     """All before the assessment's heading and, if there is one, the sentence after it."""
     if (heading := _HEADING.search(text)) is None:
         return text, None
-    return text[: heading.start()], "".join(_sentences(text[heading.end() :])[:1])
+    after = excerpts.sentences_of(excerpts.unwrapped(text[heading.end() :]))
+    return text[: heading.start()], next(filter(re.compile(r"[^\W\d]").search, after), "")
 
 
-def _sentences(text: str) -> list[str]:
-    return list(filter(None, map(str.strip, _SENTENCE_END.split(text))))
+def _conditions(diagnoses: tuple[str, ...]) -> list[_Spellings]:
+    """Each one's spellings, with those first that most catalogues have: ICD-10, and then ICD-9."""
+
+    def rarity(spelling: str) -> tuple[bool, bool]:
+        systems = [code.likely_system for code in read_diagnosis(spelling).codes]
+        return ICD_10 not in systems, ICD_9 not in systems
+
+    return [sorted(each, key=rarity) for each in conditions_of(diagnoses)]
 
 
 def _is_named(names: list[set[str]], sentence: str) -> bool:
