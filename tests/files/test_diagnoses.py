@@ -63,7 +63,6 @@ def test_each_code_of_a_list_is_read(matched, cell):
         (["E8490", "I509"], [{"E84"}, {"I50"}]),
         (["E8490", "E9320"], [{"E849.0"}, set()]),
         (["E039", "E84.11", "4280"], [set(), {"E84"}, {"428.0"}]),
-        (["E8411", "84114007"], [{"E84"}, set()]),
     ],
 )
 def test_the_codes_around_one_that_fits_both_icds_tell_which(matched, cells, expected):
@@ -76,6 +75,7 @@ def test_the_codes_around_one_that_fits_both_icds_tell_which(matched, cells, exp
         ["E8490", "I509", "4280"],
         ["V58.61", "I509", "4280"],
         ["E8490|I509|4280"],
+        ["E8490", "84114007"],
         ["E8490", *["I509"] * 500, "4280"],
         ["E8490", *["4280"] * 500, "I509"],
         ["4280", *["I509"] * 500, "E8490"],

@@ -55,15 +55,20 @@ class BareCodes:
             self._shown |= shown & _ICDS
             if _EITHER in shown:
                 run = [(id, text, who, self._in_icd(origin, id, own)) for id, text, who, own in run]
-            for assumed, (place, id, code) in self._assumed.items():
-                if self._shown - {assumed}:
-                    raise UnreadableFile(
-                        f"{place}: {code!r}, in the note {id!r}, could be ICD-9 or ICD-10, and the "
-                        "other codes don't settle which. Name each row's system in a column "
-                        "`icd_version`, write such codes as ICD9:E8490 or ICD10:E8490, or add "
-                        "OMOP's CONCEPT table"
-                    )
+            if self._shown:
+                self.check()
             yield from run
+
+    def check(self) -> None:
+        """Refuses a code whose system the codes so far don't show. Call it at the source's end."""
+        for assumed, (place, id, code) in self._assumed.items():
+            if self._shown != {assumed}:
+                raise UnreadableFile(
+                    f"{place}: {code!r}, in the note {id!r}, could be ICD-9 or ICD-10, and the "
+                    "other codes don't settle which. Name each row's system in a column "
+                    "`icd_version`, write such codes as ICD9:E8490 or ICD10:E8490, or add "
+                    "OMOP's CONCEPT table"
+                )
 
     def _in_icd(self, origin: object, id: str, own: tuple[str, ...]) -> tuple[str, ...]:
         if not (unclear := [label for label in own if _EITHER in _shapes(label)]):

@@ -197,8 +197,11 @@ class _Reader:
                     self._omissions.add("files that hold neither notes nor conditions", path)
                 else:
                     yield path, codes.named(path, self._take(path, opened))
+            codes.check()
         for name, export in self._exports.items():
-            yield name, BareCodes().named(name, export.notes())
+            codes = BareCodes()
+            yield name, codes.named(name, export.notes())
+            codes.check()
 
     def _is_data(self, path: Path, folder: Path) -> bool:
         """Spark and its like leave markers and unfinished parts beside a table's files."""

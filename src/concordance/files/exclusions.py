@@ -16,6 +16,7 @@ from concordance.files.omissions import Omissions
 from concordance.files.streams import UnreadableFile, read_text
 
 _FILE_NAME = "exclusions.json"
+_PATIENT, _NOTE = "Patient/", "DocumentReference/"
 
 
 class Exclusions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -100,8 +101,8 @@ class ExclusionFilter:
 
     def __init__(self, exclusions: Exclusions) -> None:
         patients, notes, either = exclusions.patients, exclusions.notes, exclusions.either
-        self._patients = _by_bare_id([*patients, *either], "Patient/", "DocumentReference/")
-        self._notes = _by_bare_id([*notes, *either], "DocumentReference/", "Patient/")
+        self._patients = _by_bare_id([*patients, *either], _PATIENT, _NOTE)
+        self._notes = _by_bare_id([*notes, *either], _NOTE, _PATIENT)
         self._loose_patients = {loosely(id): listed for id, listed in self._patients.items()}
         self._loose_notes = {loosely(id): listed for id, listed in self._notes.items()}
         self._ambiguous = {*either} - {*patients, *notes}
@@ -109,22 +110,38 @@ class ExclusionFilter:
         self._as_patient: set[str] = set()
         self._as_note: set[str] = set()
         self._near: dict[str, str] = {}  # by listed id, its spelling in the sources
-        self._near_other_names: dict[str, str] = {}
+        self._near_other_names: list[tuple[str, str, str]] = []  # listed, spelt, and whose it is
+        # `Patient/7` is a record's id, so no identifier is a spelling of it.
+        self._loose_names = {loosely(e): e for e in self._patients.values() if _PATIENT not in e}
         self.unmatched = set(self._listed)
         self.records: set[str] = set()  # of excluded patients; a later export may not link them
+        self.versions: set[str] = set()  # of excluded notes, likewise
 
     def known_as(self, patient: str, names: list[str]) -> None:
-        """Hears of a patient's other names, such as a record number, before their documents."""
+        """Hears of a patient's other names, such as a record number, or of a note's versions."""
+        if patient.startswith(_NOTE):
+            self._exclude_together([patient.removeprefix(_NOTE), *names])
+            return
         for name in names if self._patients else ():
+            loose = self._loose_patients if name.startswith(_PATIENT) else self._loose_names
             if name in self._listed and name in self._patients:
                 self._patients.setdefault(patient, name)
                 self._as_patient.add(name)
                 if name != patient:
                     self.records.add(f"Patient/{patient}")
-            elif listed := self._loose_patients.get(loosely(name)):
-                self._near_other_names[listed] = name
+            elif listed := loose.get(loosely(name)):
+                self._near_other_names.append((listed, name, patient))
         if patient in self._patients:
             self.records.update(name for name in names if name.startswith("Patient/"))
+
+    def _exclude_together(self, versions: list[str]) -> None:
+        if listed := [self._notes[id] for id in versions if id in self._notes]:
+            self._as_note.update(listed)
+            self.versions.update(_NOTE + id for id in versions if id not in self._notes)
+            self._notes.update((id, listed[0]) for id in versions if id not in self._notes)
+        for id in versions if self._notes and not listed else ():
+            if near := self._loose_notes.get(loosely(id)):
+                self._near[near] = id
 
     def apply(self, documents: Iterable[Document], omissions: Omissions) -> Iterator[Document]:
         """Yields the documents that are not excluded, and refuses doubtful ids at the end."""
@@ -155,13 +172,14 @@ class ExclusionFilter:
                 f"{min(both)!r} is both a patient and another patient's note; "
                 "pass the list as --exclude-patients or as --exclude-notes"
             )
-        near = {id: name for id, name in self._near_other_names.items() if id in self.unmatched}
+        near = {id: name for id, name, who in self._near_other_names if who not in self._patients}
         if near := near | self._near:
             id = min(near)
             raise ConcordanceError(
                 f"{id!r} is to be excluded, but the sources have "
                 f"{'only' if id in self.unmatched else 'also'} {near[id]!r}; "
                 "add that spelling to the list, so that neither is indexed"
+                + (f" ({len(near) - 1:,} more ids are in the same doubt)" if len(near) > 1 else "")
             )
         if rounded := {id for id in self.unmatched if is_rounded(id.upper())}:
             raise ConcordanceError(

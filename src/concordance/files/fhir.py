@@ -18,6 +18,7 @@ from numpy.typing import NDArray
 from concordance.files import fhir_resources as fhir
 from concordance.files.attachments import Attachment, NoText, text_of
 from concordance.files.diagnoses import Note
+from concordance.files.fhir_amendments import Amendments, families
 from concordance.files.fhir_copies import Copies
 from concordance.files.fhir_details import DescribedAs
 from concordance.files.fhir_patients import Patients
@@ -82,8 +83,7 @@ class FhirExport:
         }
         self._topics = array("q")  # for each note, a hash of its visit and type
         self._superseded = array("b")
-        self._replaced_ids: set[str] = set()
-        self._replaced_identifiers: list[tuple[str, int]] = []  # each with its successor's place
+        self._amendments = Amendments()
         # Four for each of a visit's diagnoses: the Encounter's copy, the two ids' hashes, the rank.
         self._listed = array("q")
 
@@ -105,9 +105,7 @@ class FhirExport:
     def notes(self) -> Iterator[Note]:
         """Yields each note that still stands, with its diagnoses. Call it after the last file."""
         people, deleted = self._patients.resolve(self._visits.take_patients(), self._known_as)
-        patients = self._visits.notes["patient"]
-        replaced = {(name, people[patients[note]]) for name, note in self._replaced_identifiers}
-        stands = self._standing_notes(people, deleted)
+        stands, replaced = self._standing_notes(people, deleted)
         binaries = self._copies["Binary"]
         newest = np.flatnonzero(binaries.newest())
         places = dict(zip(binaries.ids[newest].tolist(), newest.tolist(), strict=True))
@@ -118,11 +116,7 @@ class FhirExport:
             text, fault = note.text, note.fault
             if fault and (held := [places[id] for id in map(hash, note.binaries) if id in places]):
                 text, fault = _text([self._binaries[place] for place in held])
-            if (
-                not standing
-                or note.id in self._replaced_ids
-                or (replaced and any((n, patient) in replaced for n in note.names()))
-            ):
+            if not standing or note.id in replaced:
                 self._omissions.add(
                     "notes that another line replaces, withdraws or deletes", note.id
                 )
@@ -131,15 +125,32 @@ class FhirExport:
             else:
                 yield note.id, text, patient, diagnoses
 
-    def _standing_notes(self, people: list[str], deleted: list[bool]) -> NDArray[np.bool_]:
+    def _standing_notes(
+        self, people: list[str], deleted: list[bool]
+    ) -> tuple[NDArray[np.bool_], set[str]]:
+        """Which copies stand, unless they have one of the ids that those replace.
+
+        `known_as` hears of each note's versions.
+        """
         patients = self._visits.notes["patient"]
         stands = self._copies["DocumentReference"].newest()
         stands &= ~np.array(deleted, bool)[patients]
-        topics = paired(hashes(people)[patients], np.asarray(self._topics))
+        persons = hashes(people)[patients]
+        notes = enumerate(self._notes if self._amendments.uses_identifiers else ())
+        named = ((place, note.id, name) for place, note in notes for name in note.names())
+        replaced, pairs = self._amendments.resolve(named, persons.data, stands.data)
+
+        topics = paired(persons, np.asarray(self._topics))
         superseded = np.asarray(self._superseded).astype(bool)
-        succeeded, _ = Lookup(topics * (stands & ~superseded)).first(topics * superseded)
+        current = Lookup(topics * (stands & ~superseded))
+        succeeded, _ = current.first(topics * superseded)
         stands[succeeded] = False
-        return stands
+        versions, successors = current.first(topics * np.isin(topics, topics[succeeded]))
+        ids = {place: self._notes[place].id for place in versions.tolist()}
+        pairs += [(ids[a], ids[b]) for a, b in zip(versions.data, successors.data, strict=True)]
+        for first, *others in families(pairs):
+            self._known_as(f"DocumentReference/{first}", others)
+        return stands, replaced
 
     def _ranked_conditions(self) -> Rows:
         """A condition has a row for each visit that lists it, or else for its own."""
@@ -190,27 +201,16 @@ class FhirExport:
             if waiting.fault:
                 names = (fhir.Reference(each.url).name("Binary") for each in attachments)
                 waiting.binaries = list(map(value_of, filter(None, names)))
-            for relation in note.relates_to:
-                if "replaces" in codes(relation.code):
-                    self._replace(relation.target.name("DocumentReference"), waiting)
+        for relation in note.relates_to:
+            replaces = "replaces" in codes(relation.code) and not withdrawn
+            target = relation.target.name("DocumentReference")
+            self._amendments.add(len(self._topics), note.id, target, replaces)
         self._notes.append(waiting)
         self._visits.add_note(patient, visit, date)
         self._copies["DocumentReference"].add(note.id, note.meta, withdrawn)
         has_topic = visit and (waiting.binaries or not waiting.fault)
         self._topics.append(hash((visit, note.type)) if has_topic else 0)
         self._superseded.append(note.status == "superseded")
-
-    def _replace(self, name: str, successor: _Waiting) -> None:
-        """An identifier is no id. The successor may carry it on, and does not replace itself."""
-        if name.startswith(fhir.URN):
-            self._replace(value_of(name), successor)
-            name = f"|{value_of(name)}"
-        if "|" in name:
-            self._replaced_identifiers.append((name, len(self._topics)))
-            own = successor.identifiers
-            successor.identifiers = tuple(each for each in own if name not in each.names)
-        elif name != successor.id:
-            self._replaced_ids.add(name)
 
     def _add_condition(self, condition: fhir.Condition) -> None:
         visit = value_of((condition.encounter or condition.context).name("Encounter"))
@@ -244,7 +244,7 @@ class FhirExport:
             if entry.request.method != "DELETE":
                 self._omissions.add("resources inside bundles", path)
             elif name := target.name("Patient"):
-                self._patients.deleted.add(name)
+                self._patients.delete(name, bundle.meta)
             else:
                 for kind, copies in self._copies.items():
                     if id := target.name(kind):
@@ -261,7 +261,10 @@ def _text(attachments: list[Attachment]) -> tuple[str, str]:
 
 def _attached(binary: fhir.Binary) -> Attachment:
     """Scans may be far larger than the notes, so only the start of one is kept."""
-    data, is_text = binary.data or binary.content, re.search("(?i)text|html", binary.content_type)
+    data, is_text = (
+        binary.data or binary.content,
+        re.search("(?i)text|html|rtf", binary.content_type),
+    )
     return Attachment(binary.content_type, data if is_text else data[:4])
 
 

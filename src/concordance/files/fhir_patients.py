@@ -8,8 +8,9 @@ from typing import IO, NamedTuple
 
 import numpy as np
 
+from concordance.files.fhir_copies import Copies
 from concordance.files.fhir_details import DescribedAs, Details, details_of
-from concordance.files.fhir_resources import URN, Identifier, Patient, value_of
+from concordance.files.fhir_resources import URN, Identifier, Meta, Patient, value_of
 from concordance.files.plain import KnownAs
 from concordance.files.spool import Spool
 from concordance.files.streams import UnreadableFile
@@ -40,7 +41,9 @@ class Patients:
         self._marks = array("q")
         self._links: list[tuple[str, str]] = []  # names; the second is the one in use
         self._successors: dict[str, str] = {}
-        self.deleted: set[str] = set()
+        self._merged_into: list[tuple[str, str]] = []  # those links that end a record's use
+        self._copies = Copies()
+        self._deletions: list[tuple[str, Meta]] = []
 
     def add(self, patient: Patient) -> None:
         """Takes in one Patient resource."""
@@ -48,10 +51,17 @@ class Patients:
         record = _Record(patient.id, patient.birth_date, patient.identifier, details)
         self._records.append(record)
         self._marks.extend(record.marks())
+        self._copies.add(patient.id, patient.meta)
         for link in patient.link:
             if other := link.other.name("Patient"):
                 gives_way = link.type in ("replaced-by", "refer")
                 self._links.append((patient.id, other) if gives_way else (other, patient.id))
+                if gives_way or link.type == "replaces":
+                    self._merged_into.append(self._links[-1])
+
+    def delete(self, name: str, meta: Meta) -> None:
+        """`meta` is that of the list of deletions."""
+        self._deletions.append((name, meta))
 
     def resolve(self, names: Collection[str], known_as: KnownAs) -> tuple[list[str], list[bool]]:
         """The id of the person whom each name means, and whether that record is deleted.
@@ -73,13 +83,35 @@ class Patients:
             joined[self._person(record)] += [value_of(record), f"Patient/{value_of(record)}"]
         for person, others in joined.items():
             known_as(value_of(person), others)
-        deleted = {self._record(name, holders) for name in self.deleted}
-        gone = [a in deleted or b in deleted for a, b in zip(records, people, strict=True)]
+        for person in people:
+            if "|" not in person:  # a record's id, though the export may lack that record
+                known_as(person, [])
+        deleted = self._deleted(holders)
+        gone = [deleted.issuperset(holders.get(name) or [name]) for name in names]
         return list(map(value_of, people)), gone
+
+    def _deleted(self, holders: dict[str, set[str]]) -> set[str]:
+        """The records that are deleted, or were merged into one that is. A duplicate lives on."""
+        deleted = set()
+        for name, meta in self._deletions:
+            for id in holders.get(name) or [name]:
+                self._copies.delete(id, meta)
+                deleted.add(id)
+        restored = set(self._copies.ids[self._copies.newest()].tolist()) if deleted else set()
+        deleted = {id for id in deleted if hash(id) not in restored}
+        heirs = {self._record(a, holders): self._record(b, holders) for a, b in self._merged_into}
+        for record in heirs if deleted else ():
+            heir, seen = record, set()
+            while heir in heirs and heir not in seen:
+                seen.add(heir)
+                heir = heirs[heir]
+            if heir in deleted and heir not in heirs:
+                deleted.add(record)
+        return deleted
 
     def _holders(self, names: Collection[str]) -> dict[str, set[str]]:
         """The ids of the records that hold each identifier that anything refers to."""
-        used = chain(names, self.deleted, *self._links)
+        used = chain(names, (name for name, _ in self._deletions), *self._links)
         holders: dict[str, set[str]] = {name: set() for name in used if "|" in name}
         if not holders:
             return {}

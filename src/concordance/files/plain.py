@@ -16,7 +16,8 @@ from concordance.files.streams import UnreadableFile, error_at, open_text
 
 MAX_DOCUMENT_CHARACTERS = 1_000_000
 
-KnownAs = Callable[[str, list[str]], None]  # hears of a patient's other names
+# Hears of a patient's other names, or of the ids of a note's versions after `DocumentReference/`.
+KnownAs = Callable[[str, list[str]], None]
 Table = CsvRows | ParquetRows
 
 _PATIENT_LIKE = re.compile(r"(?i)\s*(mrn|subject.?id|patient.?(id|no|number)?)\s*")

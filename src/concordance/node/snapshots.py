@@ -24,7 +24,7 @@ from concordance.files.omissions import Omissions
 from concordance.node.search import layout
 from concordance.node.search.documents import stored_documents
 from concordance.node.search.indexing import write_snapshot
-from concordance.node.search.manifest import FILE_NAME, read_manifest
+from concordance.node.search.manifest import FILE_NAME, digest_of, read_manifest, unusable
 
 log = logging.getLogger(__name__)
 
@@ -39,7 +39,7 @@ class Collapse(ConcordanceError):
 
 def listed(data_dir: Path) -> list[Path]:
     """The finished snapshots, oldest first."""
-    return sorted((data_dir / "snapshots").glob("[0-9]*"))
+    return sorted((data_dir / "snapshots").glob("[0-9]" * 6))  # not a copy such as 000001.bak
 
 
 def retire(snapshot: Path) -> None:
@@ -77,7 +77,9 @@ def build(
             if not sizes["documents"] and omissions.counts:
                 raise Collapse("no document is left to index; --allow-shrink accepts that")
             _check_sizes(data_dir, sizes)
-        exclusions = exclusions.plus(Exclusions(patients=frozenset(excluding.records)))
+        exclusions = exclusions.plus(
+            Exclusions(patients=frozenset(excluding.records), notes=frozenset(excluding.versions))
+        )
         remember(data_dir, exclusions)
         _mark_cleared(directory, exclusions)
     if exclusions.ids:
@@ -95,7 +97,7 @@ def ensure(data_dir: Path, corpus: Path, options: ReadOptions | None = None) -> 
     """
     marker, digest = data_dir / "snapshots" / "corpus.sha256", _corpus_digest(corpus)
     older = listed(data_dir)
-    if older and marker.exists() and marker.read_text() == digest:
+    if older and _says(marker, digest.encode()):
         _drop_excluded(data_dir, older[-1])
         return
     omissions = Omissions()
@@ -122,9 +124,8 @@ def holds_excluded(snapshot: Path, exclusions: Exclusions) -> bool:
     """It reads every note, unless the snapshot is known to keep these very exclusions."""
     if not exclusions.ids:
         return False
-    with suppress(FileNotFoundError):
-        if (snapshot / _CLEARED).read_bytes() == _digest_of(exclusions):
-            return False
+    if _says(snapshot / _CLEARED, _digest_of(exclusions)):
+        return False
     omissions = Omissions()
     for _ in ExclusionFilter(exclusions).apply(stored_documents(snapshot), omissions):
         if omissions.counts:
@@ -148,6 +149,14 @@ def check_patients(snapshot: Path) -> None:
             "patients. Index again with their patients. Only if every such note is about a "
             "different person, set `each_note_is_a_patient = true` in the node's configuration"
         )
+
+
+def _says(marker: Path, digest: bytes) -> bool:
+    """A marker only saves work, so one that is damaged is as good as none."""
+    try:
+        return marker.read_bytes() == digest
+    except OSError:
+        return False
 
 
 def _digest_of(exclusions: Exclusions) -> bytes:
@@ -186,18 +195,27 @@ def _sizes(snapshot: Path) -> dict[str, int]:
         for column in (layout.ENDS, layout.SOURCES, layout.PATIENTS)
     )
     return {
-        "documents": manifest.documents,
+        "documents": int(sources.max()) + 1 if len(sources) else 0,
         "patients": int(patients[-1]) + 1 if len(patients) else 0,
         _CODED: int(np.count_nonzero(np.bincount(sources[ends[1::2] > ends[::2]]))),
     }
+
+
+def _check_intact(snapshot: Path) -> None:
+    manifest = read_manifest(snapshot)
+    files = [snapshot / column.name for column in layout.COLUMNS]
+    if manifest.documents_digest and digest_of(files, manifest.without_patient) != manifest.digest:
+        raise unusable(snapshot, "its files are damaged")
 
 
 def _check_sizes(data_dir: Path, sizes: dict[str, int]) -> None:
     """A failed export looks like a small one, and the next epoch would delete the good snapshot."""
     for snapshot in reversed(listed(data_dir)):
         try:
+            _check_intact(snapshot)
             before = _sizes(snapshot)
-        except ConcordanceError:
+        except (ConcordanceError, OSError) as error:
+            log.warning("the new snapshot's size is not compared with a damaged one's: %s", error)
             continue
         for things, count in before.items():
             if (now := sizes.get(things, count)) < _LEAST_SHARE * count:
@@ -213,6 +231,7 @@ def _adopt(data_dir: Path, snapshot: Path, needs_patients: bool) -> None:
     if needs_patients:
         check_patients(snapshot)
     with _new_snapshot(data_dir) as directory:
+        _check_intact(snapshot)
         _check_sizes(data_dir, _sizes(snapshot))
         if holds_excluded(snapshot, remembered(data_dir)):
             raise ConcordanceError(
