@@ -151,8 +151,8 @@ class _Page(HTMLParser):
             self.handle_endtag(tag)  # their end tags are optional, as those of cells are
         given, parent = dict(attrs), self._open[-1]
         style = given.get("style") or ""
-        is_unseen = tag in _UNSEEN or "hidden" in given or _UNSEEN_STYLE.search(style)
-        is_unseen = is_unseen or not self._unseen_selectors.isdisjoint(_selectors(tag, given))
+        is_unseen = tag in _UNSEEN or "hidden" in given or bool(_UNSEEN_STYLE.search(style))
+        is_unseen |= not self._unseen_selectors.isdisjoint(_selectors(tag, given))
         is_seen = parent.is_seen and not (
             is_unseen or (tag == "option" and "selected" not in given)
         )
