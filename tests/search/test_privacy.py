@@ -67,6 +67,17 @@ def test_counts_are_coarse(tmp_path):
     assert not tells_apart(tmp_path, corpora, questions)
 
 
+def test_a_made_up_name_cannot_compare_two_words_exact_counts(tmp_path):
+    """It borrows from its three rarest words, and "scurvy" is as common as the snooper needs."""
+    others = ["cramp. colic."] * 5 + ["itch. eczema."] * 5 + ["bruising. scurvy."] * 13
+    corpora = [
+        crowd() + others + ["chancre. syphilis."] * n + ["tall"] * (14 - n) for n in (12, 14)
+    ]
+    listed = ["colic eczema scurvy syphilis", "kuru"]
+    assert tells_apart(tmp_path, corpora, ["chancre", "bruising"], listed, min_patients=1)
+    assert not tells_apart(tmp_path, corpora, ["chancre", "bruising"], listed)
+
+
 @pytest.mark.parametrize("padding", ["", "* " * 20])
 def test_a_finding_of_a_whole_family_does_not_show_which_form_has_one_more(tmp_path, padding):
     forms = ["early syphilis", "late syphilis"]

@@ -14,6 +14,7 @@ from concordance.node.search.index import Features, Index
 from concordance.node.search.labelling import Scope, key_terms, scope_of, spelled
 from concordance.node.search.layout import term_of
 from concordance.node.search.patients import places_to_look
+from concordance.node.search.privacy import coarse
 from concordance.node.search.vectors import features_of
 from concordance.wire.catalogue import codes_of
 from concordance.wire.codes import Code, looks_like_code
@@ -112,9 +113,15 @@ class CandidateReader:
         return _Wording(phrase, set(phrase) - shouted, features)
 
     def _rarest(self, terms: set[int], count: int) -> tuple[bytes, ...]:
-        """Of those that reach the floor, each spelled."""
-        users = self._index.users(np.fromiter(terms, np.uint64)).tolist()
-        common = sorted(each for each in zip(users, terms, strict=True) if each[0] >= self._floor)
+        """Of those that reach the floor, each spelled.
+
+        Counts are coarse, or a made-up name could compare a word's with any other's.
+        """
+        features = np.fromiter(terms, np.uint64)
+        users = self._index.users(features)
+        kept = users >= self._floor
+        counts = coarse(users[kept], self._floor).tolist()
+        common = sorted(zip(counts, features[kept].tolist(), strict=True))
         return tuple(spelled([term]) for _, term in common[:count])
 
 
