@@ -51,7 +51,8 @@ chance is 20%. The review's script finds none of 60.
 
 ## Cost
 
-A hospital of 1,000 patients or more has a new fingerprint, and is missing from its upgrade until the next calibration.
+A hospital of 1,000 patients or more has a new fingerprint, as has [any with a floor over 1](two-snapshots.md), and
+is missing from its upgrade until the next calibration.
 
 ## What is left
 

@@ -23,3 +23,6 @@ last snapshot's state, and a node that loses its disk could then not rebuild its
 A name borrows from its three rarest words, and takes its family from the rarest. Those were ranked by exact counts. So a made-up
 name could compare a diagnosis's count with any other word's, and notice one patient at any count. I found it by reading. They are now ranked
 by rounded counts, which changes the fingerprint at any floor over 1. The test is `test_a_made_up_name_cannot_compare_two_words_exact_counts`.
+
+A trial with another string in the fingerprint redrew the fit's lots, and the test of a village's postcode then failed by 0.02. Over 100
+draws its two cases differ by 0.009 on average, and each spreads by 0.07. So that was noise, and a later change of fingerprint may meet it again.

@@ -25,7 +25,7 @@ from concordance.wire.catalogue import Condition
 
 # Part of the fingerprint. Change it with any change that could alter a score.
 _METHOD = "fitted-3"
-_FIT = "fit-4"  # the same, for a change that only a hospital with a fitted model can show
+_GUARDED = "fit-4"  # the same, for one that shows only with a privacy floor or a fitted model
 
 
 class ProfileScorer:
@@ -39,7 +39,8 @@ class ProfileScorer:
 
     def __init__(self, snapshot: Path, manifest: Manifest, min_patients: int) -> None:
         self._index = index = Index(snapshot, manifest)
-        method = f"{_METHOD} {_FIT}" if is_worth_fitting(index) else _METHOD
+        is_guarded = min_patients > 1 or is_worth_fitting(index)
+        method = f"{_METHOD} {_GUARDED}" if is_guarded else _METHOD
         identity = f"{method} {RULES} {manifest.digest} {min_patients}"
         self.fingerprint = hashlib.sha256(identity.encode()).hexdigest()[:32]
         self._reader, self._rarities = Reader(term_of), Rarities(index, min_patients)
