@@ -1,10 +1,12 @@
 """An export's conditions reach the index whole, however each is spelt and its visit is named."""
 
 import base64
+from pathlib import Path
 
 import pytest
 
 from concordance.files.documents import Document
+from concordance.files.spellings import conditions_of
 from concordance.node.search.documents import labels, stored_documents
 from concordance.wire.catalogue import Condition
 from tests.files.test_exports import ICD, coded, condition, encounter, ndjson, note, read
@@ -103,3 +105,9 @@ def test_a_source_value_is_not_put_in_the_vocabulary_of_another_code(tmp_path):
     for name, table in tables.items():
         (tmp_path / f"{name}.csv").write_text(table)
     assert read(tmp_path)[0][0].diagnoses == ("I500", "SNOMED|42343007|CCF")
+
+
+def test_the_saved_sample_keeps_its_conditions():
+    [saved] = stored_documents(Path(__file__).parents[1] / "samples" / "snapshot-3-spellings")
+    failure = "SNOMED|84114007|Heart failure", "ICD10CM|I50.9"
+    assert conditions_of(saved.diagnoses) == [failure, ("gout",)]

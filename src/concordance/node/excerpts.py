@@ -12,6 +12,8 @@ from concordance.node.reading import Reader, contexts
 _NARROWEST_PAGE = 40  # characters
 _RAGGED_SHARE = 0.85  # of the widest line, since letters differ in width
 _ITEM = re.compile(r"[-–*•#\[☐☑☒]|\(?\w{1,2}[.)] |(?-i:[A-Z])[\w /&'-]{0,30}:(?!\d)")
+_BLANK_IN_SENTENCE = re.compile(r"([\w,]) *\n *\n(?= *[a-z]+[ ,.])")  # as in double spacing
+_HYPHENATED = re.compile(r"\b(\w+)- ([a-z]+)")
 _UNFINISHED = re.compile(
     r"(?i)([,:(/&-]|\b(not?|nor|never|neither|without|den(y|ies|ied)|any|and|or|of|for|with|to|in|on"
     r"|an|the|has|had|have|is|was|were|been|his|her|their|possible|probable|suspected|rule out))$"
@@ -25,10 +27,17 @@ _SENTENCE_END = re.compile(
 
 def unwrapped(text: str, names: Sequence[set[str]] = ()) -> str:
     """Joins the lines that a margin broke. A break within one of these names is such a one."""
-    lines = [" ".join(each.split()) for each in text.splitlines()]
+    closed_up = _BLANK_IN_SENTENCE.sub(r"\1\n", re.sub(r"\r{1,2}\n|\r", "\n", text))
+    lines = [" ".join(each.split()) for each in closed_up.splitlines()]
     width = max(_NARROWEST_PAGE, _RAGGED_SHARE * max(map(len, lines), default=0))
     gaps = [" " if _runs_on(*pair, width, names) else "\n" for pair in pairwise([*lines, ""])]
-    return "".join(line + gap for line, gap in zip(lines, gaps, strict=True))
+    whole = "".join(line + gap for line, gap in zip(lines, gaps, strict=True))
+
+    def mended(parted: re.Match[str]) -> str:
+        word = parted[1] + parted[2]
+        return word if any(words_of(word) & name for name in names) else parted[0]
+
+    return _HYPHENATED.sub(mended, whole)
 
 
 def sentences_of(text: str) -> list[str]:
@@ -80,7 +89,8 @@ def _runs_on(line: str, below: str, width: float, names: Sequence[set[str]]) -> 
     is_answer = re.search(r"(?i)[:?=] ?no$", line) and not first.islower()
     if first.islower() or (_UNFINISHED.search(line) and not is_answer):
         return True
-    if len(line) + len(first) >= width and (line.isupper() or not first.istitle()):
+    is_prose = ". " in line or "." in below  # and no list of long items
+    if len(line) + len(first) >= width and (is_prose or line.isupper() or not first.istitle()):
         return True
     before, after = words_of(last), words_of(first)
     return any(before & name and after & name for name in names)

@@ -67,7 +67,8 @@ _LEAD = re.compile(
     r"|treat(?:ed|ing) (?:as|for))\b"
 )
 _BACKGROUND = re.compile(
-    r"(?i)\?|\b(?:stable|controlled|known|chronic|longstanding|unchanged|continue|at goal|baseline)"
+    r"(?i)\?|\b(?:stable|controlled|known|chronic|longstanding|unchanged|continue|at goal|baseline"
+    r"|now|history|past|family|mother|father|sister|brother)"
 )
 
 _Spellings = list[str]  # of one condition
