@@ -67,6 +67,20 @@ Four clusters shared the cores then. The limit was left as it is.
 The same tester then read the core's source, and showed two losses that no numbered promise names. A second `calibrate --extra`
 replaced the stored extra cases. And files given by `--add` displaced a third of the stored short cases, though coverage stayed at 97%.
 
+### A second run, on `4efddca`
+
+That commit has some of the fixes. The seed was 6301, and the machine's load reached 260. It gives no verdict for each promise.
+
+- **`open` and `lists` ran out of time** at 24 minutes, after their loads had ended. 21 of the checks then ran on their 143,163 questions, with no forgeries.
+  Coverage, refusal, order, the rule's sets, saving on a majority and the standing orders held in both.
+- Both failed `operators_get_the_documented_outcome`, `service_goes_on` and `p2_errors_are_explicit`. Calibrations took over 60 s, recoveries over 30 s,
+  and 1,984 calls got no explicit reply. A node had also been muted as down where the rig wanted to unmute it. Nobody has told the load's share in this from that of the fixes.
+  In `open`, one honest node was muted as down, and the hubs' own attempts to take slow nodes back failed four times under the faults.
+- `lists` also failed `p3_never_changes` and `p5_replicas_agree`. The violations that were read date from the moment at which the time limit killed its hubs.
+- `edges.py`, the refused lift, `sharing.py` and the three `chaos` runs passed. So did an upgrade from `932df4e`, which answered all 1,174 questions.
+- `keeping.py` found no free port at first. On 20 hospitals it failed one check: killed hubs whose disks survived lost 2 of 56 summaries.
+- The three finds above were gone. Nodes that differed on one call in four were never counted, and no extra or short case was lost.
+
 ### Changes to the check
 
 - `audit_files_hold_every_answer` could forge an answer whose list hid the change, or whose loss a kill excused. It now picks one with neither.
