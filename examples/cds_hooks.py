@@ -96,11 +96,9 @@ def subject_of(observation):
     return observation.get("valueCodeableConcept", {}) if is_assertion else observation["code"]
 
 
-def keys_of(observation):
-    """Two Observations are of one finding if they share a code or a name."""
-    subject = subject_of(observation)
-    codings = (each for each in subject.get("coding", []) if each.get("code"))
-    return {(name_of(subject) or "").lower(), *((c.get("system"), c["code"]) for c in codings)}
+def codes_of(observation):
+    codings = subject_of(observation).get("coding", [])
+    return {(each.get("system"), each["code"]) for each in codings if each.get("code")}
 
 
 def read_finding(observation):
@@ -140,14 +138,17 @@ def findings_in(bundle, days=DAYS):
                 raise NoFindings("The EHR reported an error when it looked for them.")
         elif kind == "Observation" and resource.get("status", "final") in WITH_RESULT:
             dated.append((time_of(resource, None) or oldest, resource))
-    findings, decided = {}, set()
+    findings, names, ended = {}, set(), set()
     # Those with no date count as just recent enough, and an open period as old as its start.
     for _, observation in sorted(dated, key=lambda each: each[0], reverse=True):
+        (name, is_present), codes = read_finding(observation), codes_of(observation)
         is_recent = (time_of(observation, now) or oldest) >= oldest
-        if is_recent and decided.isdisjoint(keys_of(observation)):
-            name, is_present = read_finding(observation)
-            findings[name] = None if not name or may_identify(name, observation) else is_present
-        decided |= keys_of(observation)
+        if is_recent and (name or "").lower() not in names:
+            # A later denial with one of its codes may be of this finding, under another name.
+            is_unclear = not name or may_identify(name, observation) or codes & ended
+            findings[name] = None if is_unclear else is_present
+        names.add((name or "").lower())
+        ended |= set() if is_present else codes
     return findings
 
 

@@ -21,3 +21,8 @@ questions in time. The review's three scripts now give 100%, 300 of 300 and 295 
 at a request's start lets a burst through before its first cost is known, so there is a second after the body is read.
 
 **Cost.** A token with costly requests, such as a fast scrape of `/metrics`, can get `rate_limited` below its rate of calls.
+
+**Second attempt.** The tester of this fix sent notes of 4,900 characters at 300 a second from a lone token, and 48-61% were
+answered, against 90-100% before. The new identifier check had made them costly, and a debtor got half the hub though nobody
+wanted the rest. The check now skips texts with no sign of a label, and a lone token gets 90%:
+`test_a_costly_caller_that_is_alone_gets_most_of_the_hub` in `tests/hub/test_turns.py`.

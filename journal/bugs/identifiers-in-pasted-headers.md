@@ -19,3 +19,12 @@ the tag left 10, since "patient name: name" matches another pattern. Leaving suc
 takes 278 ms, from 53, and counts against its token's time. False alarms stayed at 0 in 11,635 texts.
 
 **Still open.** Most names with no label or title pass. No pattern can find them all.
+
+**Second attempt.** The tester of this fix found that deleting markup and running lines together made a name of
+"Patient name: [removed]" and the next line's first word. After an upgrade, such a consortium answered 0 of 300 questions.
+It also got 16 kinds of table through. `wire/layout.py` now deletes nothing that could be a value. It cuts lines into
+cells, and pairs each label with the cell beside or under it. The figures above are of the first attempt, and privacy.md has
+the present ones.
+
+With every stored case flagged, the drift check had no question to replay, and passed drifted nodes. Such nodes are now
+missing: `test_p1_a_node_is_not_counted_unchecked_when_no_case_may_be_replayed` in `tests/hub/test_drift.py`.

@@ -172,6 +172,7 @@ def test_a_later_denial_ends_a_finding_under_any_name_and_in_an_open_period():
     denial = coded("Pyrexia") | {"effectiveDateTime": ago(24), "valueBoolean": False}
     assert cds_hooks.question_for(bundle_of(ongoing)) == "Fever"
     assert not cds_hooks.question_for(bundle_of(ongoing, denial))
+    assert cds_hooks.question_for(bundle_of(coded("Rash"), coded("Cough"))) == "Rash. Cough"
 
 
 @pytest.mark.parametrize(

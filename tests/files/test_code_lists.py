@@ -176,7 +176,13 @@ def test_the_command_writes_one_system_at_one_level(saved, tmp_path):
 
 @pytest.mark.parametrize(
     ("system", "cell"),
-    [("ICD-9", "38.9"), ("ICD-9", "42"), ("ICD-10", "E10/E11"), ("ICD-10", "TBD")],
+    [
+        ("ICD-9", "38.9"),
+        ("ICD-9", "42"),
+        ("ICD-10", "E10/E11"),
+        ("ICD-10", "TBD"),
+        ("ICD-10", "J45-901"),
+    ],
 )
 def test_a_row_with_an_unsound_code_is_refused_and_not_left_out(saved, system, cell):
     with pytest.raises(UnreadableFile, match=f"line 2.*{cell}"):

@@ -3,11 +3,13 @@
 from types import SimpleNamespace
 
 import numpy as np
+import pytest
 
 from concordance.epoch.record import Calibration
 from concordance.epoch.rule import EpochRule, Responses
 from concordance.hub.answering.candidates import choices_in, describe_kept, describe_not_excluded
 from concordance.hub.epochs.prepared import PreparedEpoch
+from concordance.hub.refusal import HubRefusal
 from concordance.merge.sparse import pack_sparse
 from concordance.wire.api import Candidate
 from tests.hub.made_up_epochs import CATALOGUE, COMMON, open_question, record_for
@@ -36,12 +38,14 @@ def test_no_filter_gives_the_answer_of_a_filter_that_lets_everything_by():
     assert precautions == backed == {True, False}
 
 
-def test_a_filter_goes_by_its_texts_and_gives_back_every_id_of_the_callers():
+def test_a_filter_gives_back_every_id_of_the_callers_and_refuses_another_conditions():
     epoch = SimpleNamespace(calibration=Calibration((), (), catalogue=CATALOGUE))
     first, second, third = CATALOGUE.texts[:3]
-    given = [Candidate(first, "C5"), Candidate(first.upper(), "mine"), second, second]
+    with pytest.raises(HubRefusal, match="the id of another condition"):
+        choices_in(epoch, [Candidate(first, "C5")])
+    given = [Candidate(first, "C0"), Candidate(first.upper(), "mine"), second, second]
     assert choices_in(epoch, [*given, Candidate("my words", "C2")]).named == {
-        0: [Candidate(first, "C5"), Candidate(first, "mine")],
+        0: [Candidate(first, "C0"), Candidate(first, "mine")],
         1: [Candidate(second, "C1")],
         2: [Candidate(third, "C2")],
     }

@@ -196,3 +196,16 @@ def test_only_a_near_tie_may_swap_the_last_place_of_a_sparse_reply():
     assert not differs(pack_sparse([*range(49), 70], weights), recorded, asked)
     assert differs(pack_sparse([70, *range(1, 50)], weights), recorded, asked)
     assert differs(pack_sparse([0, 2], [99, 1]), pack_sparse([0, 1], [99, 1]), asked)
+
+
+def test_p1_a_node_is_not_counted_unchecked_when_no_case_may_be_replayed(tmp_path):
+    async def run():
+        bench, (record, calibration) = make_bench(tmp_path), make_epoch(1, "Mrs Okafor, case")
+        node, replays = bench.connect("a", faithful), DriftCheck(bench.links, bench.fanout)
+        running = asyncio.create_task(replays.run())
+        await replays.include(record, calibration)
+        assert "can't be checked" in bench.links.absence("a", "fingerprint", replay_key(record))
+        assert not node.asked
+        running.cancel()
+
+    asyncio.run(run())

@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from types import SimpleNamespace
 
 import pytest
 
@@ -31,6 +32,26 @@ def test_a_costly_caller_is_refused_what_exceeds_half_the_hub_and_nobody_else_wa
         assert order.index("plain") <= 2
 
     asyncio.run(run())
+
+
+def test_a_costly_caller_that_is_alone_gets_most_of_the_hub(monkeypatch):
+    clock = SimpleNamespace(now_s=100.0)
+    clock.monotonic = clock.thread_time = lambda: clock.now_s
+    monkeypatch.setattr("concordance.hub.http.turns.time", clock)
+
+    async def work():
+        clock.now_s += 0.9
+
+    async def pause_after(callers):
+        turns = CostlyTurns()
+        for caller in callers:
+            clock.now_s += 10
+            await turns.wait(caller)
+        await turns.run(callers[-1], work())
+        return turns._pause_s()
+
+    assert asyncio.run(pause_after("aa")) == pytest.approx(0.1, abs=0.01)
+    assert asyncio.run(pause_after("ba")) == pytest.approx(0.9, abs=0.01)
 
 
 def test_timed_work_gets_its_results_errors_and_cancellation():

@@ -124,6 +124,8 @@ def test_a_case_belongs_to_the_nearest_entry_above_its_code():
     assert not any(map(id_of, ["H17", "712", "ICPC|H16", "H16.0 H16.2", "keratitis", "", "|"]))
     doubtful = ["?H16.2", "H16.2 ruled out", "H16.2 or H17.1", "not keratitis (H16.2)"]
     assert not any(map(id_of, [*doubtful, "H16.2 Suspected keratitis", "H16.2 - keratitis?"]))
+    assert not any(map(id_of, ["H16.2 refuted", "ICD10|H16.2|ruled out"]))
+    assert id_of("H16.2 Graft-versus-host keratitis") == "H16.2"
     assert id_of("H16.2 Keratitis or ulcer, not elsewhere classified") == "H16.2"
 
 

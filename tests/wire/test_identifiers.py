@@ -36,6 +36,11 @@ CLINICAL = [
     "Chest Pain, 54 year old. Caucasian Male, a 54-year-old. Patient: Elderly Man",
     "Charles Bonnet syndrome, Marcus Gunn pupil, Austin Flint murmur, Lou Gehrig disease",
     "PATIENT NAME:  **NAME[AAA, BBB M]  Mr. **NAME[AAA] is a **AGE[in 30s]-year-old",
+    "Patient name: [removed]\nFindings: fever",
+    "Patient name: ***\nFever. Mr. ___ Reports fever",
+    "Name: ___   Unit No: ___\nAdmission Date: ___",
+    "Patient:\n- Fever\n- Cough\nPt:\nFever, Cough",
+    "White cell: 14.2 (4.0-11.0) on day 3\nLow Respiratory Drive",
     "On Ms Contin. MR Angiography on 03/04/2021. Drug name: Aspirin. Name: Unknown Male",
     "Born at 36 weeks, born in 1961, birth weight 3.2 kg. Hep B. 12/03/2020",
     "Platelets 1200000, viral load 10000000, BP 120-80, NDC 0002-8215-01, SNOMED 84114007",
@@ -83,6 +88,11 @@ PASTED = [
     "| Name | Ada Okafor |",
     "| Ward | DOB | Sex |\n|---|---|---|\n| 7 | 03/04/1961 | F |",
     "Ward\tMRN\r\n7\t4417702",
+    "<table><tr><th>Name</th><th>Ward</th></tr><tr><td>Ada Okafor</td><td>7</td></tr></table>",
+    "MRN        Ward\n4417702    7",
+    "Ward,DOB\n7,03/04/1961",
+    "| **Name** | Ada Okafor |",
+    "MRN:&#160;4417702",
     "DOB (dd/mm/yyyy): 03/04/1961",
     "DOB: 1961/4/3",
     "DOB/Age: Apr-03-1961",
@@ -113,7 +123,9 @@ def test_clinical_text_passes_in_columns_too():
     assert identifiers_in(f"{table}Seen 03/04/2021\nWBC    12000\npH: 7.35  35  120") == []
 
 
-@pytest.mark.parametrize("piece", ["_", "a_", " ", "<a", "(a", "-", "| ", "\n ", "\tmrn"])
+@pytest.mark.parametrize(
+    "piece", ["_", "a_", " ", "<a", "(a", "-", "| ", "\n ", "\tmrn", "<b ", "**a", "id,", "&a"]
+)
 def test_the_time_is_linear_in_the_length(piece):
     began_s = time.thread_time()
     identifiers_in(f"a{piece * 200_000}a")

@@ -40,7 +40,10 @@ _LAYOUTS = [
 _SYNONYM_COLUMN = re.compile(r"synonyms?[\W_]*\d*")
 _EXPONENT = re.compile(r"(?i)\d([.,]\d+)?e\+\d+")
 _ICD_CODE = re.compile(r"([A-Z\d]\d\w|QA\d)[\w.]*")
-_CHAPTER = re.compile(r"(CHAPTER.?)?([IVX]+|\d\d?)|\w{3,4}(\.\d+)?[-–]\w{3,4}(\.\d+)?")
+_CHAPTER = re.compile(
+    r"(CHAPTER.?)?([IVX]+|\d\d?)|[A-Z]\w{2,3}(\.\d+)?[-–][A-Z]\w{2,3}(\.\d+)?"
+    r"|\d{3}(\.\d+)?[-–]\d{3}(\.\d+)?"
+)
 _TITLE = re.compile(
     r"(?i)#.*|.*:|.*\b(catalog(ue)?|export(ed)?|list of|(condition|diagnos[ie]|code)s? list)\b.*"
 )

@@ -19,8 +19,9 @@ MAX_STRATA = 8
 MAX_CATALOGUE_BYTES = 32 << 20
 
 _DOUBT = re.compile(
-    r"(?i)^\W*(?:not?|negative|or|and|h/o|history of)\b|\?|\bor [A-Z]\d\d"
-    r"|\b(?:rul(?:ed?|ing)[ -]out|r/o|excluded|unconfirmed|not confirmed|vs|versus"
+    r"(?i)^\W*(?:not?|negative|or|and|h/o|(?:family )?history of)\b|\?|\bor [A-Z]\d\d"
+    r"|\b(?:rul(?:ed?|ing)[ -]out|r/o|excluded|unconfirmed|not confirmed|vs|(?<!-)versus"
+    r"|refuted|denied|differential|absent$|suspect"
     r"|(?:un)?likely|suspected|probabl[ey]|possibl[ey]|provisional|query)\b"
 )
 _JOINER = "\u034f"
@@ -134,7 +135,7 @@ class Catalogue:
         places = self.places_of(read.codes[0]) if read.certain and len(read.codes) == 1 else []
         if len(places) != 1:
             return None
-        is_its_name = "|" in name or places[0] in self.find(read.words)
+        is_its_name = places[0] in self.find(read.words)
         return places[0] if is_its_name or not _DOUBT.search(read.words) else None
 
     def places_of(self, code: Code) -> list[int]:

@@ -6,10 +6,11 @@ of eponyms, dates and counts. RE2 reads all the patterns in one pass, in time li
 
 import re
 from collections.abc import Iterable
+from itertools import chain
 
 import re2
 
-from concordance.wire.layout import layouts
+from concordance.wire.layout import fields_in
 
 _GAP = r"[\s\x{a0}]{1,3}"
 _LABEL_END = r'[\s\x{a0}:=#."(：-]{0,6}(?:(?:is|was|of|on) )?'
@@ -23,9 +24,6 @@ _DATE = (
 )
 _NAME = r"(?:[OD]['’]|Ma?c)?[A-ZÀ-ÞĀ-ž][a-zß-ž]+(?:-[A-ZÀ-Þ][a-zß-ž]+)?"
 _PARTICLES = r"(?:(?:d[aeiou]s?|de[lnr]|della|l[ae]|v[ao]n|te[nr]|bin|ibn|[ae]l)[ -]|d['’]){0,2}"
-_COLUMN = r" *[|\t] *"
-# From a table's heading to its first row.
-_UNDER = rf"(?:{_COLUMN}[^\n\d\x00]*)?\r?\n(?:[|: \r-]*\n)?[^\n\x00]*"
 _MIDDLE = rf"{_GAP}(?:(?:[A-Z]\.?|{_NAME}|de|van|von|da|al){_GAP})?"
 _AGE = r"\d{1,3}[ -]?(?:years?[ -]old|yrs?[ -]old|y/?o\b|y\.o|months?[ -]old)"
 _GIVEN_NAMES = """
@@ -52,7 +50,6 @@ _PATTERNS = {
         r"|(?i:\b(?:patient|pt)(?:.s)? name: ?[a-z]+ [a-z])",
         rf'(?m:^|[.,;|{{(])\s{{0,3}}"?(?:Name|NAME|name)"?\s?(?:[:=]|- )[\s"]{{0,4}}'
         rf"{_PARTICLES}(?:{_NAME}|[A-Z]{{2,}}|[A-Z]\.)(?:, ?| ){_PARTICLES}[A-ZÀ-Þ]",
-        rf"(?m:^)[| ]*(?:Name|NAME){_COLUMN}(?:{_NAME}|[A-Z]{{2,}}),? {_NAME}[ |\r]*(?m:$)",
         rf"(?i:\b(?:patient|pt|man|woman|male|female|boy|girl|child),? (?:named|called)"
         rf"|\b(?:his|her|my) name is) {_NAME}{_MIDDLE}{_NAME}",
         rf"{_NAME}{_MIDDLE}{_NAME}(?: is|,) an? {_AGE}",
@@ -62,16 +59,12 @@ _PATTERNS = {
         rf"^{_COMMON_NAME}(?:[,:]| [(-]| with | is )",
         rf"(?i:\b(?:patient|pt)): (?:{_NAME},? {_PARTICLES}{_NAME}|[A-Z]{{4,}}, {_NAME})",
     ),
-    "a birth date": (
-        rf"(?i)\b(?:{_BORN}|born)(?:/(?:age|sex))?{_LABEL_END}{_DATE}",
-        rf"(?i)[|\t] *{_BORN}{_UNDER}{_DATE}",
-    ),
+    "a birth date": (rf"(?i)\b(?:{_BORN}|born)(?:/(?:age|sex))?{_LABEL_END}{_DATE}",),
     "a record number": (
         r"(?i)\b(?:mrn|mr ?#|nhs|medical record|(?:record|hospital|patient|pt|chart|unit|nhs|mrn"
         rf"|account|medicare|medicaid|insurance|member|health card){_NUMBER}|acct){_LABEL_END}"
         r"[a-z]{0,6}-?\d(?:(?:[ -]?\d){4}|[a-z\d]{5})",
         rf"(?i)\bm\.?r\.?n{_LABEL_END}[a-z]{{0,6}}-?\d{{3}}",
-        rf"(?i)[|\t] *mrn{_UNDER}\d{{5}}",
     ),
     "a national id": (
         rf"(?i)\b(?:ssn|(?:social security|national insurance|national|passport)(?:{_NUMBER})?)"
@@ -79,7 +72,7 @@ _PATTERNS = {
         r"(?:^|[^\w./-])\d{3}-\d\d-\d{4}\b",
     ),
     "a phone number": (
-        rf"(?i)\b(?:phone|tel|telephone|mobile|mob|cell ?(?:phone|[#:])|fax)"
+        rf"(?i)\b(?:phone|tel|telephone|mobile|mob|cellphone|fax)"
         rf"(?:{_NUMBER})?{_LABEL_END}"
         r"\+?\d(?:[ ().-]{0,2}\d){6}",
         r"(?:^|[^\w./-])(?:1[ .-]?)?"
@@ -110,13 +103,12 @@ _SEARCH.Compile()
 
 def identifiers_in(question: str, candidates: Iterable[str] = ()) -> list[str]:
     """The kinds of identifier that these hold, such as "a name", and never the words themselves."""
-    found = set()
-    for text in layouts("\0\n".join((question, *candidates))):
-        kinds = _kinds_in(text)
-        if "a name" in kinds and "a name" not in _kinds_in(_NO_NAMES.sub(_in_lower_case, text)):
-            kinds.remove("a name")
-        found.update(kinds)
-    return [kind for kind in _KINDS if kind in found]
+    texts = question, *candidates
+    text = "\0\n".join(dict.fromkeys(chain(texts, fields_in(texts))))
+    kinds = _kinds_in(text)
+    if "a name" in kinds and "a name" not in _kinds_in(_NO_NAMES.sub(_in_lower_case, text)):
+        kinds.remove("a name")
+    return kinds
 
 
 def objection_to_identifiers(place: str, kinds: Iterable[str]) -> str:

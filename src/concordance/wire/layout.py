@@ -1,6 +1,15 @@
-"""Takes the layout out of pasted text, so that a label and its value stand side by side."""
+"""Takes the layout out of pasted text, so that a label and its value stand side by side.
 
+Nothing that could be a value is deleted, and lines are not run together. Otherwise a label whose
+value has been blanked out would meet the next word, which would pass for a name.
+"""
+
+import html
 import re
+from collections.abc import Iterator, Sequence
+from itertools import pairwise
+
+import re2
 
 _PLAIN = str.maketrans(
     {
@@ -8,24 +17,74 @@ _PLAIN = str.maketrans(
         **dict.fromkeys("\u2010\u2011\u2012\u2013\u2014\u2015\u2212", "-"),
         **dict.fromkeys("\u00a0\u2002\u2003\u2007\u2009\u202f\u3000", " "),
         **dict.fromkeys("\u00ad\u200b\u200c\u200d\u200e\u200f\u2060\ufeff", ""),
-        **dict.fromkeys("•·▪◦‣│┃║\u2028\u2029", "\n"),
+        **dict.fromkeys("•·▪◦‣│┃║", "|"),
     }
 )
-_HAS_LAYOUT = re.compile(r"[^ -~\0\n]|(?<!\0)\n|[*`<>|(\[&#_]|  |\.\.|--|^[ -]")
-# De-identifying tools leave tags such as "**NAME[AAA]", which must not come to look like a name.
-_EMPHASIS = re.compile(r"(?<![*`])[*`]++(?![A-Z]{1,12}\[)|\b_+|(?<!_)_++\b|</?(?:b|i|u|em|strong)>")
-# As in "DOB (dd/mm/yyyy):" and "Tel (home) 020".
-_QUALIFIER = re.compile(r"[(\[][A-Za-z /.,-]{1,24}[)\]](?=\s{0,3}[:|\d+])")
-_FILLER = re.compile(
-    r"</?[A-Za-z][^<>\0]{0,80}>|&nbsp;|[.-]{3,}|[\[\]]|(?m:^) *+(?:[-#>]++ |\d\d?\) )"
+# One quick pass, since the rest is slow and few texts have anything that it could show.
+_MAY_HIDE = re2.compile(
+    rb"(?i)name|(?:^|[^a-z])(?:d\W?o\W?b|m\.?r\.?n|ssn|nhs|tel|mobile|fax|acct|mrs?|ms|born)"
+    rb"(?:$|[^a-z])|birth|phone|address|social sec|passport|number"
+    rb"|\b(?:patient|pt|no|nr|id)\W{0,3}(?:[:|\t]|  )"
+    rb"|\w ?#|<t[dh]|[\x{ff01}-\x{ff5f}]|\d[^ -~\s]\d"
 )
-_BREAK = re.compile(r"[\s|]{2,}|[^\S ]|\|")
+_END_OF_CELL = re.compile(r"(?i)</(?:t[dh]|dt)>\s*")
+_END_OF_LINE = re.compile(r"(?i)</(?:tr|p|div|li|dd)>|<br ?/?>")
+_TAG = re.compile(
+    r"(?i)</?(?:[biupa]|em|strong|t[dhr]|t(?:able|head|body)|span|div|li|d[ltd])\b[^<>]*>"
+)
+_ENTITY = re.compile(r"&#?\w{1,8};")
+_EMPHASIS = re.compile(r"(?<![\w*`])(\*{1,3}|_{1,2}|`)([^\W_](?:[^*`_\n]{0,80}?[^\s*`_])?)\1")
+# As in "DOB (dd/mm/yyyy):" and "Tel (home) 020".
+_QUALIFIER = re.compile(r"(?<=[A-Za-z.]) ?[(\[][A-Za-z /.,-]{1,24}[)\]](?= {0,3}[:|\t\d+])")
+_NUMBER_IN_BRACKETS = re.compile(r"\[(\d[\w /.-]{0,24})\]")
+_BULLET = re.compile(r"^ *+(?:[-*+#>]++|\d\d?[.)]) ")
+_BETWEEN_CELLS = re.compile(r"[|\t]| {2,}|\.{3,}:?")
+_LABEL = re.compile(
+    r"(?i)name|d\W?o\W?b|birth|born|m\.?r\.?n|ssn|nhs|phone|address|social sec|passport"
+    r"|\b(?:patient|pt|tel|mobile|fax|no|nr|number|id|acct|mrs?|ms)\b|#"
+)
+_LONGEST_LABEL = 32
 
 
-def layouts(text: str) -> set[str]:
-    """The text as it is, and without markup: with each column on a line, and all on one line."""
-    if not _HAS_LAYOUT.search(text):
-        return {text}
-    bare = _EMPHASIS.sub("", text if text.isascii() else text.translate(_PLAIN))
-    lines = _BREAK.sub("\n", _FILLER.sub("\n", _QUALIFIER.sub("", bare))).strip()
-    return {text, lines, lines.replace("\n", " ")}
+def fields_in(texts: Sequence[str]) -> Iterator[str]:
+    """Each cell of the texts without their markup, and each label with the cell beside or under it.
+
+    Texts with no sign of a label give none.
+    """
+    if _MAY_HIDE.search("\n".join(texts).encode(errors="replace")):
+        for text in texts:
+            yield from _fields(text)
+
+
+def _fields(text: str) -> Iterator[str]:
+    headings: list[str] = []
+    last = ""
+    for line in _without_markup(text).splitlines():
+        if not line.strip(" |:=+-\t"):
+            continue
+        cells = _cells(_BULLET.sub("", line))
+        yield from cells
+        pairs = [*pairwise(cells)]
+        if last.endswith(":") and cells[0][:1].isdigit():
+            pairs.append((last, cells[0]))
+        last = cells[-1]
+        row = cells if len(cells) > 1 else [each.strip(' "') for each in re.split("[,;]", line)]
+        if len(row) == len(headings):
+            pairs += zip(headings, row, strict=True)
+        elif len(row) > 1 and not re.search(r"\d\d|:", line):
+            headings = row
+        for label, value in pairs:
+            if len(label) <= _LONGEST_LABEL and _LABEL.search(label) and ":" not in value:
+                yield f"{label} {value}" if label.endswith((":", "#", ".")) else f"{label}: {value}"
+
+
+def _without_markup(text: str) -> str:
+    if "<" in text:
+        text = _TAG.sub("", _END_OF_LINE.sub("\n", _END_OF_CELL.sub("\t", text)))
+    text = _ENTITY.sub(lambda found: html.unescape(found[0]), text)
+    text = _EMPHASIS.sub(r"\2", text if text.isascii() else text.translate(_PLAIN))
+    return _NUMBER_IN_BRACKETS.sub(r"\1", _QUALIFIER.sub("", text))
+
+
+def _cells(line: str) -> list[str]:
+    return [cell for each in _BETWEEN_CELLS.split(line) if (cell := each.strip())] or [""]

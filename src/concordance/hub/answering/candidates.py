@@ -132,17 +132,23 @@ def _list(given: Given) -> Choices:
 
 
 def _filter(catalogue: Catalogue, given: Given) -> dict[int, list[Candidate]]:
-    """The text decides, since a caller's own id may happen to be some other condition's."""
     named: dict[int, dict[str | None, Candidate]] = {}
     for each in map(_as_candidate, given):
-        places = catalogue.find(each.text) or catalogue.find(each.id or "")
+        by_text, by_id = catalogue.find(each.text), catalogue.find(each.id or "")
+        places = [at for at in by_text if at in by_id] if by_text and by_id else by_text or by_id
+        if by_text and not places:
+            detail = (
+                f"the candidate {each.text[:_SHOWN_CHARACTERS]!r} has the id of another condition "
+                "in the catalogue; use its own, or ids that the catalogue lacks"
+            )
+            raise HubRefusal("invalid_request", detail)
         if not places:
             raise UnknownCondition(each.text, catalogue)
         for place in places:
             condition = catalogue.conditions[place]
             id = each.id or condition.id
             named.setdefault(place, {})[id] = Candidate(condition.text, id)
-    return {place: list(by_id.values()) for place, by_id in named.items()}
+    return {place: list(own.values()) for place, own in named.items()}
 
 
 def _as_candidate(given: str | Candidate) -> Candidate:

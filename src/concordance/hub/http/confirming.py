@@ -158,13 +158,27 @@ def _diagnosis(
 ) -> tuple[Candidate, bool]:
     """The condition so named, and whether the set held it. The set may be of an older catalogue."""
     place = catalogue.place_of(name) if catalogue else None
-    named = Candidate(name.strip(), name)
-    if catalogue and place is not None:
-        named = Candidate(catalogue.texts[place], catalogue.conditions[place].id)
-    text = fold(named.text)
     for each in summary.answers:
-        if fold(each.text) == text or (each.id and each.id == named.id):
+        if fold(each.text) == fold(name):
             return each, True
-    if not text or (catalogue and place is None):
+        if each.id == name:
+            if (
+                catalogue
+                and place is not None
+                and catalogue.place_of(each.text) not in (None, place)
+            ):
+                detail = "this id has passed to another condition since the answer; send the text"
+                raise HubRefusal("invalid_request", detail)
+            return each, True
+    if not fold(name) or (catalogue and place is None):
         raise HubRefusal("invalid_request", "the diagnosis is no id or text in the catalogue")
-    return named if catalogue else Candidate(named.text), False
+    if catalogue is None or place is None:
+        return Candidate(name.strip()), False
+    named = Candidate(catalogue.texts[place], catalogue.conditions[place].id)
+    return named, any(_place_now(each, catalogue) == place for each in summary.answers)
+
+
+def _place_now(kept: Candidate, catalogue: Catalogue) -> int | None:
+    """By its text if that still stands, since a new edition may have numbered its rows anew."""
+    place = catalogue.place_of(kept.text)
+    return catalogue.place_of(kept.id) if place is None and kept.id else place

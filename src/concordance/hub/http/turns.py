@@ -2,7 +2,8 @@
 
 A rate limit counts calls, but one call can cost a thousand times as much as another. So each
 request's computing is timed. A caller that has used more than its allowance takes turns with any
-others that have, and together they get half the hub. Everyone else never waits here.
+others that have, and together they get half the hub, or most of it while nobody else calls.
+Everyone else never waits here.
 """
 
 import asyncio
@@ -21,6 +22,8 @@ _FREE_S = 0.00025  # of each stretch of computing, which an ordinary question st
 _ALLOWED_SHARE = 0.05
 _ALLOWANCE_S = 1.0  # a caller may be this far ahead of its share
 _FORGIVEN_AFTER_S = 3.0
+_SHARE, _SHARE_ALONE = 0.5, 0.9
+_ALONE_AFTER_S = 2.0
 _SLACK_S = 0.002  # timers are no finer
 _WOKEN_AT_ONCE = 16
 _LONGEST_WAIT_S = 1.0
@@ -34,10 +37,13 @@ class CostlyTurns(Turns):
         super().__init__()
         self._repaid_s: dict[str, float] = {}  # when each caller's share will cover what it used
         self._resumes_s = 0.0
+        self._last_caller, self._changed_hands_s = "", -_ALONE_AFTER_S
         self._is_scheduled = False
 
     async def wait(self, caller: str, *, is_stranger: bool = False) -> None:
         """Returns when the caller may compute, or refuses with `rate_limited` after a second."""
+        if caller != self._last_caller:
+            self._last_caller, self._changed_hands_s = caller, time.monotonic()
         if not (is_stranger or self._is_over(caller)):
             return
         gives_up_s, has_waited = time.monotonic() + _LONGEST_WAIT_S, False
@@ -85,7 +91,9 @@ class CostlyTurns(Turns):
             )
             self._repaid_s[caller] = min(repaid_s, now_s + _FORGIVEN_AFTER_S)
         if is_stranger or self._is_over(caller):
-            self._resumes_s = max(self._resumes_s, now_s - cost_s) + 2 * cost_s
+            is_alone = not is_stranger and now_s > self._changed_hands_s + _ALONE_AFTER_S
+            share = _SHARE_ALONE if is_alone else _SHARE
+            self._resumes_s = max(self._resumes_s, now_s - cost_s) + cost_s / share
 
     def _wake(self) -> None:
         if self._waiting and not self._is_scheduled:

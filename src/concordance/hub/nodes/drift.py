@@ -29,6 +29,7 @@ log = logging.getLogger(__name__)
 
 DRIFTED = "it no longer repeats its calibration scores"
 SILENT = "it gave no scores when calibration questions were replayed"
+UNCHECKABLE = "it can't be checked, as the stored cases hold identifiers; calibrate with others"
 
 _PROBES = 4
 _DRAWS = 64
@@ -37,7 +38,7 @@ _MOST_ROUNDS = 16  # of probes in one check, while a node's replies are near but
 _FEWEST_OWED, _MOST_OWED = 64, 1_024
 _SHORTEST_DEADLINE_MS = 1_500
 _TICK_S = 0.1  # checks fall due with time, and heartbeats come back without notice
-_AGAIN_AFTER_S = {None: 30.0, DRIFTED: 1.0, SILENT: 0.25}
+_AGAIN_AFTER_S = {None: 30.0, DRIFTED: 1.0, SILENT: 0.25, UNCHECKABLE: 1.0}
 
 
 def replay_key(record: EpochRecord) -> bytes:
@@ -143,8 +144,8 @@ class DriftCheck:
     async def _check(self, subject: _Subject, seat: int, link: Link) -> None:
         key = replay_key(subject.record)
         verdict = await self._judge(subject, seat, link.verdicts.get(key, SILENT) is None)
-        if verdict == SILENT:  # says nothing new about drift
-            verdict = link.verdicts.get(key, SILENT)
+        if verdict in (SILENT, UNCHECKABLE):  # says nothing new about drift
+            verdict = link.verdicts.get(key, verdict)
         name = link.channel.peer.name
         if verdict != link.verdicts.get(key) and self._log_limits[name].take(time.monotonic()):
             log.warning("%s: %s", name, verdict or "it passes the replay check")
@@ -158,6 +159,8 @@ class DriftCheck:
         standing = subject.standings[seat]
         for _ in range(_MOST_ROUNDS):
             probes = self._probes(subject, seat)
+            if not probes and any(each.replies[seat] is not None for each in subject.questions):
+                return UNCHECKABLE
             replies = await self._replay(subject, seat, probes)
             is_in_doubt = False
             for probe, reply in zip(probes, replies, strict=True):
