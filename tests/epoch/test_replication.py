@@ -308,10 +308,10 @@ def test_racing_changes_all_take_effect(tmp_path, seed):
 async def test_no_calibration_starts_until_an_older_replica_is_upgraded(world):
     a, _, c = world.hubs
     older = a.peers.channels[c.name]
-    older.version = "0.2.0"
-    a.peers.opened(older)
-    with pytest.raises(HubRefusal, match="upgrade hub-2 first"):
-        a.epochs.require_majority()
+    for older.version in ("0.2.0", "0.3.0"):
+        a.peers.opened(older)
+        with pytest.raises(HubRefusal, match="upgrade hub-2 first"):
+            a.epochs.require_majority()
     await c.restart()
     a.epochs.require_majority()
     assert (await a.calibrate()).acknowledged

@@ -75,8 +75,9 @@ def test_a_wider_edition_is_refused_where_the_cases_for_it_were_never_stored():
 def test_an_edition_that_splits_a_condition_or_widens_a_stratum_needs_new_cases():
     heart, left = Condition("heart failure", "I50"), Condition("left failure", "I50.1")
     stored = after(None, questions=labelled("I50.1", "gout"), catalogue=[heart, *OLD])
-    with pytest.raises(HubRefusal, match="'heart failure' have 'left failure'"):
-        after(stored, catalogue=[heart, left, *OLD])
+    for edition in ([heart, left], [left]):
+        with pytest.raises(HubRefusal, match="'heart failure' have 'left failure'"):
+            after(stored, catalogue=[*edition, *OLD])
     sampled, request = [drawn("puffy", heart.text, heart.id)], {"questions": labelled("gout")}
     with pytest.raises(HubRefusal, match="splits 'heart failure'"):
         with_confirmed(stored, sampled, catalogue=[heart, left, *OLD], **request)

@@ -10,12 +10,13 @@ from pathlib import Path
 
 import pytest
 
+from concordance import Client
 from concordance.client.asynchronous import AsyncClient
 from concordance.files.catalogue import read_catalogue
 from concordance.node.config import ScorerConfig
 from concordance.node.search.scorer import open_scorer
 from concordance.wire.api import CalibrationRequest
-from tests.clusters import PATIENT_DEADLINE_MS, calibrate, eventually, labelled
+from tests.clusters import PATIENT_DEADLINE_MS, calibrate, eventually, labelled, node_status
 from tests.faults.scorers import FACTORY, script
 
 
@@ -72,6 +73,23 @@ def test_a_slow_node_holds_up_no_operator_and_is_taken_back_at_its_own_pace(make
     script(cluster, cluster.nodes[0], delay_s=1 / 35)
     assert "too slow" in calibrate(cluster, 2_000).nodes[0].muted
     eventually(lambda: muted(cluster) == [], limit_s=200)
+
+
+def test_a_node_is_taken_back_while_one_that_an_operator_muted_is_off(make_cluster):
+    cluster = make_cluster(hubs=1, scorer=FACTORY)
+    late, off = cluster.nodes[:2]
+    calibrate(cluster, 500)
+    with Client.from_profile(cluster.profile) as client:
+        client.mute(off)
+    cluster.stop(off)
+    most = [each.question for at, each in enumerate(labelled(cluster, "calibration")) if at % 5]
+    script(cluster, late, raises=True, only=most)
+    cluster.configure(late, support_step=2)  # so that its scorer is new
+    cluster.restart(late, wait=False)
+    eventually(lambda: node_status(cluster, late).new_snapshot)
+    assert calibrate(cluster, 500, force=True).nodes[0].muted
+    script(cluster, late)
+    eventually(lambda: muted(cluster) == [off], limit_s=120)
 
 
 def test_a_new_scorer_that_misses_most_of_the_calibration_is_taken_back(make_cluster):

@@ -110,8 +110,9 @@ class Hub:
 
 
 def node_with(scorer):
+    held = {FINGERPRINT: opened(scorer)}
     versions = SimpleNamespace(
-        find={FINGERPRINT: opened(scorer)}.get,
+        find=lambda fingerprint, to_calibrate=False: held.get(fingerprint),
         fingerprints=(FINGERPRINT,),
         snapshots=(),
         mark_in_use=str,

@@ -229,7 +229,8 @@ class Calibrator:
             late = {name: _FITTING if name in fitting else _TOO_SLOW for name in slow}
             if awaited and previous:
                 was_down = {each.name for each in previous.muted if each.cause == "down"}
-                if not {panel.names[seat] for seat in down} < was_down:
+                by_hand = {each.name for each in previous.muted if each.cause == "operator"}
+                if not {panel.names[seat] for seat in down} - by_hand < was_down:
                     raise HubRefusal("calibration_failed", "no fewer nodes were down than before")
             report = await self._conclude(plan, scored, down, late, abandoned)
         if report.epoch is not None:

@@ -60,14 +60,19 @@ class Edition:
     @property
     def split(self) -> dict[int, Condition]:
         """By its place now, each stored condition that an added one was filed under."""
+        now = ((self._places[was], each) for was, each in self._subdivided().items())
+        return {place: each for place, each in now if place is not None}
+
+    def _subdivided(self) -> dict[int, Condition]:
+        """As `split`, by the stored place, and also where the broader condition itself is gone."""
         if (old := self._old) is None:
             return {}
-        split = {}
-        for each in self.added:
-            was = old.place_of(each.id) if each.id else None
-            if was is not None and old.conditions[was].id != each.id:
-                split[self._places[was]] = each
-        return {place: each for place, each in split.items() if place is not None}
+        above = ((old.place_of(each.id), each) for each in self.added if each.id)
+        return {
+            was: each
+            for was, each in above
+            if was is not None and old.conditions[was].id != each.id
+        }
 
     def require_cases(self, stored: Calibration) -> None:
         """Refuses unless the stored cases show every patient of this edition as they are."""
@@ -82,6 +87,11 @@ class Edition:
             added = [each for at, each in enumerate(self._catalogue.conditions) if at not in listed]
         if added and not stored.unasked.is_whole:
             raise _needs_the_file(f"patients with {added[0].text!r}, as the catalogue adds it")
+        subdivided = self._subdivided()
+        for each in cases:
+            if self._old and each.answer in subdivided:
+                broad, narrow = self._old.texts[each.answer], subdivided[each.answer].text
+                raise _needs_the_file(f"which patients with {broad!r} have {narrow!r}")
         for each in map(self.carried, cases if split else ()):
             if not each.candidates and each.answer in split:
                 broad, narrow = self._catalogue.texts[each.answer], split[each.answer].text

@@ -26,6 +26,7 @@ log = logging.getLogger(__name__)
 
 MAJORITY_S = 10.0  # the wait for a majority that is out of reach, or does not vote
 _BEFORE_CONFIRMATIONS = ("0.2.0",)  # it would close a link that carried one
+_BEFORE_UNASKED_CASES = (*_BEFORE_CONFIRMATIONS, "0.3.0")
 _HAND_IN_S = 2.0
 
 
@@ -47,6 +48,7 @@ class Peers:
         self.order_messages: dict[type[Orders], asyncio.Queue[tuple[Channel, Orders | None]]]
         self.order_messages = {Orders: asyncio.Queue(), Confirmations: asyncio.Queue()}
         self.without_confirmations: set[str] = set()  # replicas whose last link was too old
+        self.too_old_to_calibrate: set[str] = set()  # likewise
         # Each sender with its message, or with None when it turns out to keep an audit record.
         self.audit_messages: asyncio.Queue[tuple[str, AuditHeld | AuditBlocks | None]]
         self.audit_messages = asyncio.Queue()
@@ -108,6 +110,9 @@ class Peers:
         self.channels[name] = channel
         self.keeping_audit.discard(name)
         self.without_confirmations.discard(name)
+        self.too_old_to_calibrate.discard(name)
+        if channel.version in _BEFORE_UNASKED_CASES:
+            self.too_old_to_calibrate.add(name)
         self.order_messages[Orders].put_nowait((channel, None))
         if channel.version in _BEFORE_CONFIRMATIONS:
             self.without_confirmations.add(name)

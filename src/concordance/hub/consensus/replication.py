@@ -162,8 +162,8 @@ class Replication:
         if not self._peers.reach_majority:
             away = ", ".join(self._peers.away())
             raise HubRefusal("not_saved", f"no majority of hub replicas: cannot reach {away}")
-        if old := ", ".join(sorted(self._peers.without_confirmations)):  # which is version 0.2.0
-            detail = f"upgrade {old} first, or it could not read the new epoch and would not answer"
+        if old := ", ".join(sorted(self._peers.too_old_to_calibrate)):
+            detail = f"upgrade {old} first, since it could not read all of a new calibration"
             raise HubRefusal("conflict", detail)
 
     async def reserve(self) -> int:
