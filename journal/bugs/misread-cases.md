@@ -4,7 +4,10 @@ The review that opened the round found these. The tests are in `tests/node/test_
 
 **Answers.** Any undenied mention in the assessment's first sentence could replace the first diagnosis, so a history or a
 "rule out" did. Asking the reader for "present" is not enough, since "a man with gout presents with overload" passes. The other
-diagnosis must now be the sentence's subject. "Probable gout" no longer moves the answer, which errs towards the codes.
+diagnosis must now be the sentence's subject.
+My first rule also refused "Probable gout" and any name with "chronic", which I took for the safe side. It left shuffled codes as answers, and
+`benchmarks/first_cases.py`, on 8 coded hospitals of about 50,000 notes, gave sets of all 500 conditions where 932df4e gave 4.3.
+With those allowed, one draw gave 5.1, and 2,500 notes got the same answers as on 932df4e with a catalogue.
 Only a condition's first spelling was looked up in the catalogue, and now all are.
 
 **Lines.** Each line was a sentence, so dropping one could cut "no" from "chest pain". Joining lines with a space also let "No fever"

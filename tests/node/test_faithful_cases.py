@@ -24,6 +24,8 @@ TEXT = "Breathless.\nAssessment: overload."
         ("Overload, rule out gout.", "Heart failure"),
         ("Possible gout.", "Heart failure"),
         ("Gout?", "Heart failure"),
+        ("Probable gout.", "Gout"),
+        ("Treating as gout.", "Gout"),
         ("Gout, now with overload.", "Heart failure"),
         ("Gout, unlikely.", "Heart failure"),
         ("Gout - stable.", "Heart failure"),
@@ -57,6 +59,11 @@ def test_only_an_assessments_subject_takes_the_first_diagnosis_place(assessment,
 )
 def test_a_notes_lines_neither_hide_a_name_nor_change_a_denial(text, question):
     assert case_of(f"{text}\n\nPlan: rest")[0] == question
+
+
+def test_a_word_of_a_name_does_not_make_it_background():
+    text = "Tired. Assessment: chronic pancreatitis."
+    assert case_of(text, "I50", "chronic pancreatitis")[1] == "chronic pancreatitis"
 
 
 def test_a_case_is_not_cut_between_a_finding_and_its_denial():

@@ -66,6 +66,7 @@ _LEAD = re.compile(
     r"|this|is|are|it|findings|picture|presentation|consistent with|in keeping with|diagnosis|fits?"
     r"|treat(?:ed|ing) (?:as|for))\b"
 )
+_FAVOURED = re.compile(r"(?i)\b(?:probabl[ey]|presumed|presumptive) ")  # as sure as "likely"
 _BACKGROUND = re.compile(
     r"(?i)\?|\b(?:stable|controlled|known|chronic|longstanding|unchanged|continue|at goal|baseline"
     r"|now|history|past|family|mother|father|sister|brother)"
@@ -203,7 +204,8 @@ class CaseCutter:
             if document.diagnoses:
                 openings = self._openings[_conditions(document.diagnoses)[0][0]]
                 if len(openings) < _NOTES_TO_LEARN_FROM:
-                    openings.append(frozenset(words_of(_parts(document.text)[1] or "")))
+                    opening = _FAVOURED.sub("", _parts(document.text)[1] or "")
+                    openings.append(frozenset(words_of(opening)))
             yield document
 
     def case_of(self, visit: Document) -> LabelledQuestion:
@@ -250,20 +252,21 @@ class CaseCutter:
         """The first, unless the assessment opens by affirming another and not the first."""
         first, *others = [e for e in _conditions(diagnoses) if read_diagnosis(e[0]).certain]
         undenied = self._reader.split_denied(opening)[0]
-        if _is_named(self._names(first), undenied) or _BACKGROUND.search(opening):
+        if _is_named(self._names(first), undenied):
             return first
         return next((each for each in others if self._opens_with(each, opening)), first)
 
     def _opens_with(self, condition: _Spellings, opening: str) -> bool:
         """Whether it is the subject, and no background, history, doubt or denial."""
-        names = self._names(condition)
+        names, opening = self._names(condition), _FAVOURED.sub("", opening)
         for end in [*(found.start() for found in _CLAUSE_END.finditer(opening)), len(opening)]:
             clause = opening[:end]
             said, needed = words_of(clause), words_of(_LEAD.sub(" ", clause))
             if any(needed <= name <= said for name in names):
                 reading = self._reader.read([clause, opening])
                 length = reading.ends[0]
-                return not contexts(reading.marks[length : 2 * length]).any()
+                is_affirmed = not contexts(reading.marks[length : 2 * length]).any()
+                return is_affirmed and "?" not in clause and not _BACKGROUND.search(opening, end)
         return False
 
     def _place(self, condition: _Spellings) -> int | None:
