@@ -1,0 +1,25 @@
+# Two fault tests fail now and then
+
+**Found by** the review that opened the round. **Not fixed.** No limit, load or seed was changed.
+
+**The overrun test** (`test_p1_p2_questions_that_half_the_scorers_overrun_on_are_refused`) runs out of processor time. The client takes
+each refused question to the other hubs, so 150 questions a second become about 210, on 40 plug-in nodes with hundreds of threads.
+Starved nodes miss their receipt timers, and are rightly passed over, which the test counts as a surprise.
+
+These are single runs on 6 cores of a busy machine. All but the last row use a shortened copy of the scenario, with no liars.
+
+| Code | Questions a second | Idle | Answers with a surprise |
+|---|---|---|---|
+| The last release | 150 | 3% | 50% |
+| This round's, before its last changes | 150 | 2% | 40% |
+| This round's | 50 | 5% | 0 |
+| This round's, the test itself | 150 | Not measured | 47.5% |
+
+Slower nodes that fall behind were suspected, but the test fails as before with that fixed. I had no larger share of quiet cores to run it on.
+
+**A wrong guess.** When three tests of that file failed together, I blamed the new limit on plug-ins' threads. On 7 nodes, old and new
+code gave the same outcomes side by side. The limit did cost nodes 10 to 20% more processor time, so I made its timing cheaper, and did
+not measure that again. The other two tests then passed, on cores that were a little quieter.
+
+**`test_stalling_hub.py`** passed all three cases in one run, side by side on 6 cores. I did not reproduce its failure, and so have no cause.
+`test_costly_candidates.py` also passed its one run.
