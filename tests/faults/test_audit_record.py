@@ -73,6 +73,20 @@ def test_the_record_outlives_killed_cut_off_rolled_back_and_wiped_hubs(make_rig)
     assert listed(cluster) == given
 
 
+def test_a_hub_that_is_killed_as_it_answers_loses_no_summary(make_cluster):
+    cluster = make_cluster()
+    calibrate(cluster, 300, catalogue=read_catalogue(cluster.workload / "catalogue.jsonl"))
+    given = {}
+    for hub in cluster.hubs:
+        with client_of(cluster, hub) as client:
+            for each in labelled(cluster)[:20]:
+                answer = client.ask(each.question)
+                given[answer.answer_id] = [kept.text for kept in answer.answers]
+            cluster.kill(hub)
+        cluster.restart(hub)
+    assert listed(cluster) == given
+
+
 def test_the_record_outlives_a_prune_and_the_loss_of_every_disk(make_cluster, tmp_path):
     cluster = make_cluster()
     calibrate(cluster, 300, catalogue=read_catalogue(cluster.workload / "catalogue.jsonl"))

@@ -5,7 +5,9 @@ import random
 import re
 import shutil
 import sqlite3
+import threading
 from contextlib import closing
+from pathlib import Path
 from types import SimpleNamespace
 from unittest import mock
 
@@ -15,7 +17,7 @@ from concordance.epoch.store import DiskError
 from concordance.hub.answering.audit import Audit
 from concordance.hub.config import AuditConfig
 from concordance.hub.consensus.peers import Peers
-from concordance.hub.consensus.summary_blocks import DAY_S, Packer, summary_of
+from concordance.hub.consensus.summary_blocks import DAY_S, Packer, summaries_in, summary_of
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import LAST_MS, MAX_CANDIDATES, AuditEntry, Candidate
 from concordance.wire.catalogue import Catalogue, Condition
@@ -212,6 +214,80 @@ async def test_a_hub_that_is_killed_and_wiped_loses_only_its_last_moment(a, b, c
     await a.restart(wipe=True)
     await asyncio.sleep(1)
     assert await a.held() == await b.held() == await c.held() == kept
+
+
+@story(1)
+async def test_a_killed_hub_keeps_every_answer_that_left_with_its_names_and_once(hub):
+    given = hub.answer(5)
+    await hub.audit.written()
+    await asyncio.sleep(1)
+    given |= hub.answer(2) | hub.answer(2, candidates=["a", "b"], kept=[1]) | hub.answer(2)
+    await hub.audit.written()
+    with next(hub.folder.glob("audit/*.pending")).open("ab") as file:
+        file.write(b"\x20\0\0\0 a torn write")
+    await hub.restart()
+    await asyncio.sleep(0.01)
+    assert await hub.held() == given
+    sets = {tuple(c.text for c in e.answers) for e in (await hub.audit.search(0, LAST_MS)).answers}
+    assert sets == {("condition 0007", "condition 0002"), ("b",)}
+    assert sum(len(summaries_in(b)) for b in hub.audit.summaries.every_block()) == len(given)
+    assert not list(hub.folder.glob("audit/*.pending"))
+
+
+@story(1)
+async def test_the_journal_is_deleted_only_once_the_store_has_taken_it(hub):
+    hub.fill_disk()
+    given = hub.answer(5)
+    await hub.audit.written()
+    await asyncio.sleep(100)
+    await hub.restart()
+    given |= hub.answer(5)
+    await hub.audit.written()
+    await asyncio.sleep(40)
+    assert (await hub.held(), list(hub.folder.glob("audit/*.pending"))) == (given, [])
+
+
+@story(1)
+async def test_answers_go_on_with_an_alert_while_the_journal_cannot_be_written(hub):
+    with mock.patch("os.pwrite", side_effect=OSError(5, "Input/output error")):
+        hub.answer(1)
+        await hub.audit.written()
+    assert "Input/output error" in hub.audit.alert
+    await asyncio.sleep(1)
+    given = await hub.held() | hub.answer(1)
+    await hub.audit.written()
+    await hub.restart()
+    await asyncio.sleep(0.01)
+    assert (len(given), await hub.held()) == (2, given)
+
+
+def test_answers_go_on_with_an_alert_while_the_disk_hangs(tmp_path):
+    async def main():
+        peers, is_back = Peers("hub-0", make_consortium(1)[0]), threading.Event()
+        audit = Audit(AuditConfig(tmp_path), b"secret", tmp_path, peers)
+        with mock.patch("os.pwrite", lambda _, data, at: is_back.wait(60) and len(data)):
+            try:
+                async with asyncio.timeout(10):
+                    for number in range(100):
+                        audit.add(entry_at(number), [], CATALOGUE)
+                        await audit.written()
+                assert audit.alert == "the disk is too slow"
+            finally:
+                is_back.set()
+            while audit.alert:
+                await asyncio.sleep(0.01)
+
+    asyncio.run(main())
+
+
+@story(1)
+async def test_the_sample_of_the_journals_format_opens(hub):
+    await hub.kill()
+    shutil.copy(Path(__file__).parents[1] / "samples/summaries-1.pending", hub.folder / "audit")
+    hub.start()
+    await asyncio.sleep(0.01)
+    found = (await hub.audit.search(0, LAST_MS)).answers
+    assert [each.answers for each in found] == [[Candidate("gout", "M10")], [Candidate("b")]]
 
 
 @story()

@@ -143,9 +143,11 @@ class Hub:
         """Serves and runs every part's duty until `stopping`, then saves the audit record."""
         async with asyncio.TaskGroup() as group:
             tasks = [group.create_task(duty()) for duty in self._duties]
-            await self.server.serve_until(stopping)
-            if self._audit is not None:
-                await self._audit.close()
+            try:
+                await self.server.serve_until(stopping)
+            finally:  # also when a duty has crashed
+                if self._audit is not None:
+                    await self._audit.close()
             for task in tasks:
                 task.cancel()
 

@@ -4,24 +4,28 @@ An answer's *summary* says who asked, when, and which conditions came back. Ever
 for a number of days. Its *entry* adds the nodes' replies, from which the set can be computed again.
 That is far larger, so it stays on this hub, and ages out by size.
 
-An answer never waits for a disk. Both parts wait in memory and are written with the next block.
-While the disk takes nothing, they go on waiting, up to a limit. Every summary that is lost, past
-that limit or at a stop, is counted in the log.
+Both parts wait in memory and are written with the next block. An answer waits only for its summary
+to reach the journal, from which the next start takes whatever a kill kept out of the store.
+While the disk takes nothing, answers go on and both parts wait, up to a limit. Every summary that
+is lost, past that limit or at a stop, is counted in the log.
 """
 
 import asyncio
 import hmac
 import logging
 from collections.abc import Sequence
+from contextlib import suppress
+from functools import partial
 from itertools import groupby
 from operator import itemgetter
 from pathlib import Path
 
 from concordance.epoch.store import DiskError
 from concordance.hub.answering.audit_files import FLUSH_S, MAX_WAITING, Entries
+from concordance.hub.answering.audit_journal import Journal, Pending
 from concordance.hub.config import AuditConfig
 from concordance.hub.consensus.peers import Peers
-from concordance.hub.consensus.summary_blocks import Packer, StoredSummary, summaries_in, summary_of
+from concordance.hub.consensus.summary_blocks import Packer, summaries_in, summary_of
 from concordance.hub.consensus.summary_exchange import SummaryExchange
 from concordance.hub.consensus.summary_store import SummaryStore
 from concordance.hub.refusal import HubRefusal
@@ -34,6 +38,7 @@ log = logging.getLogger(__name__)
 _MAX_UNSAVED_BLOCKS = 2_000  # a few minutes' worth, on a busy hub
 _LOG_LOSSES_EVERY_S = 10.0
 _COPY_AT_STOP_S = 1.0
+_JOURNAL_FILE_S = 30.0
 
 
 class Audit:
@@ -44,11 +49,12 @@ class Audit:
         self.entries = Entries(config, data_dir)
         self.summaries = SummaryStore(config.folder, data_dir)
         self.exchange = SummaryExchange(self.summaries, peers, config.keep_days)
+        self._journal = Journal(config.folder, data_dir)
         self._key = hmac.digest(secret, b"audit", "sha256")
         self.lost = 0  # answers that will never be on record
         self._peers = peers
         self._packer = Packer()
-        self._new: list[tuple[Catalogue | None, StoredSummary]] = []
+        self._new: list[Pending] = []
         self._added = asyncio.Event()
         self._saving = asyncio.Lock()
         self._error: DiskError | None = None
@@ -60,7 +66,7 @@ class Audit:
         """Why the record is behind, for as long as it is. `lost` goes on counting afterwards."""
         error = self._error or ("the disk is too slow" if len(self._new) >= MAX_WAITING else None)
         lost = error and self.lost and f"{self.lost:,} answers went unrecorded"
-        problems = error, lost, self.exchange.problem, self.entries.problem
+        problems = error, lost, self.exchange.problem, self.entries.problem, self._journal.problem
         return "; ".join(dict.fromkeys(map(str, filter(None, problems)))) or None
 
     def hash_question(self, question: str) -> str:
@@ -76,7 +82,12 @@ class Audit:
             self._lose(entry.answer_id)
         else:
             self._new.append((catalogue, summary_of(entry, not_excluded)))
+            self._journal.add(self._new[-1])
             self._added.set()
+
+    async def written(self) -> None:
+        """Returns once a kill would lose no summary added so far, unless the disk fails."""
+        await self._journal.write()
 
     async def search(self, since_ms: int, until_ms: int, caller: str | None = None) -> AuditPage:
         """The first summaries in that time, of any hub's answers."""
@@ -88,18 +99,21 @@ class Audit:
 
     async def run(self) -> None:
         """Writes and copies what waits, and retries after a failure, until cancelled."""
-        await self._save()  # which opens the file
+        async with self._saving:  # so that no search comes before it
+            await asyncio.to_thread(self._recover)
+        await self._save()  # which reports a file that can't be opened
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.entries.run())
             tasks.create_task(self.exchange.run())
             tasks.create_task(self._keep_saving())
+            tasks.create_task(self._keep_journal_short())
             while True:
                 await asyncio.sleep(_LOG_LOSSES_EVERY_S)
                 self._log_losses()
 
     async def close(self) -> None:
         """Call once no more answers are given, while the links to the replicas are still up."""
-        await self._save()
+        await self._save_journal()
         exchange, counts = self.exchange, self.summaries.counts
         await exchange.changes.until(
             lambda: not self._peers.linked() or exchange.are_copied(counts), _COPY_AT_STOP_S
@@ -119,6 +133,29 @@ class Audit:
             await asyncio.sleep(FLUSH_S)
             self._added.clear()
             await asyncio.shield(self._save())
+
+    async def _keep_journal_short(self) -> None:
+        while True:
+            await asyncio.sleep(_JOURNAL_FILE_S)
+            await self._journal.write()  # no caller waits for a spot check's
+            await asyncio.shield(self._save_journal())
+            await asyncio.to_thread(self._recover)
+
+    def _recover(self) -> None:
+        with suppress(DiskError):
+            self.summaries.add()
+            self._journal.recover(self.summaries)
+
+    async def _save_journal(self) -> None:
+        """Saves what waits, and deletes the journal's files if all that they hold is then safe."""
+        self._journal.end_file()
+        oldest = self._new[:1]
+        await self._save()
+        if oldest and self._new[:1] == oldest:  # too many blocks wait for it to be packed
+            return
+        is_copied = partial(self.exchange.are_copied, self.summaries.counts)
+        if not self._error or await self.exchange.changes.until(is_copied, _COPY_AT_STOP_S):
+            await self._journal.delete_ended()
 
     async def _save(self, until_ms: int | None = None) -> None:
         """Packs the new summaries, unless too many blocks wait, and writes the blocks.
@@ -143,9 +180,7 @@ class Audit:
             else:
                 store.unsaved, self._error = (), None
 
-    def _pack(
-        self, day: int, new: list[tuple[Catalogue | None, StoredSummary]]
-    ) -> tuple[AuditBlock, ...]:
+    def _pack(self, day: int, new: list[Pending]) -> tuple[AuditBlock, ...]:
         return tuple(
             block
             for catalogue, same in groupby(new, itemgetter(0))

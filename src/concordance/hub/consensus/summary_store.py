@@ -32,7 +32,7 @@ from concordance.wire.messages import AuditBlock
 
 FORMAT_VERSION = 1
 FILE = "summaries.sqlite"
-_SHARE_OF_ROOM = 0.25  # replies stop first, since they matter less
+SHARE_OF_ROOM = 0.25  # replies stop first, since they matter less
 _DELETED_AT_ONCE = 2_000  # blocks: a minute of a busy day's, and new ones never wait long
 _PAGE_ITEMS = 100_000  # summaries looked at, and conditions named
 _SETTINGS = """
@@ -112,7 +112,7 @@ class SummaryStore:
                     rows.append(astuple(block))
             if rows:
                 size_bytes = sum(len(data) for *_, data in rows)
-                leave_room_for_epochs(self.path.parent, self._data_dir, _SHARE_OF_ROOM, size_bytes)
+                leave_room_for_epochs(self.path.parent, self._data_dir, SHARE_OF_ROOM, size_bytes)
                 with database:
                     database.executemany("INSERT INTO blocks VALUES (?, ?, ?, ?)", rows)
             self.on_disk = counts
@@ -185,6 +185,18 @@ class SummaryStore:
             if hashed in zlib.decompress(block.data)  # far quicker than decoding it
             for each in summaries_in(block)
         )
+
+    def lacking(self, summaries: list[StoredSummary]) -> list[StoredSummary]:
+        """Those of the summaries that are not on record here, oldest first."""
+        ordered = sorted(summaries, key=attrgetter("time_ms"))
+        held = {
+            each.answer_id
+            for second in {each.time_ms // 1000 for each in ordered}
+            for block in self._between(second * 1000, second * 1000 + 1)
+            for each in summaries_in(block)
+            if each.not_excluded is not None
+        }
+        return [each for each in ordered if each.answer_id not in held]
 
     def _between(self, since_ms: int, until_ms: int) -> Iterator[AuditBlock]:
         first, last = since_ms // 1000, (until_ms - 1) // 1000

@@ -44,6 +44,8 @@ class Asking:
         # A trace is an operator's measurement, for which no diagnosis will come.
         if not asked.trace and (epoch := self._hub.epochs.active):
             answer.sampled = self._hub.live_watch.observe(epoch, asked.question, answer)
+        if self._hub.audit:
+            await self._hub.audit.written()
         self._metrics.wait.observe(time.monotonic() - started_s)
         self._metrics.set_size.observe(len(answer.answers))
         return as_json(answer)
