@@ -27,7 +27,7 @@ from concordance.client.hubs import Hubs, successes
 from concordance.client.liveness import WatchedHub
 from concordance.client.profile import Profile, ProfileError, check_token, read_profile
 from concordance.client.racing import Failure, most_telling
-from concordance.client.transport import Request
+from concordance.client.transport import Request, decode
 from concordance.errors import ConcordanceError
 from concordance.wire import api
 from concordance.wire.catalogue import Condition
@@ -102,7 +102,8 @@ class AsyncClient:
             body = {"question": question, "candidates": listed, "min_epoch": wanted, "trace": trace}
             body |= {} if on_behalf_of is None else {"on_behalf_of": on_behalf_of}
             try:
-                answer = await self._answer(Request("POST", "/v1/answers", token, _encode(body)))
+                request = Request("POST", "/v1/answers", token, _encode(body), reply=api.Answer)
+                answer = await self._answer(request)
             except EpochNotReady as refusal:
                 await self._epoch_queue.wait(wanted, give_up_s, refusal.problem)
                 continue
@@ -126,7 +127,7 @@ class AsyncClient:
         started_s = time.monotonic()
         body = await self._hubs.any(request, 1 + 2 * self._slowest_answer_s, _MOST_UNREADY_HUBS)
         self._slowest_answer_s = max(time.monotonic() - started_s, 0.98 * self._slowest_answer_s)
-        return _decode(body, api.Answer)
+        return decode(body, api.Answer)
 
     async def confirm(self, answer_id: str, question: str, answer: str) -> api.Confirmed:
         """Says what the diagnosis turned out to be, or corrects that. It needs the exact question.
@@ -135,7 +136,7 @@ class AsyncClient:
         """
         body = _encode(api.ConfirmationRequest(answer_id, question, answer))
         request = Request("POST", "/v1/confirmations", self._any_token, body)
-        reserving = Request("POST", "/v1/confirmation-ballots", self._any_token)
+        reserving = Request("POST", "/v1/confirmation-ballots", self._any_token, reply=api.Ballot)
         request = await _with_ballot(request, self._hubs.any(reserving))
         return await self._as_asker(request, api.Confirmed)
 
@@ -146,12 +147,13 @@ class AsyncClient:
 
     async def _as_asker(self, request: Request, kind: type[Body]) -> Body:
         """If the profile's token is not the one that asked, its admin token stands in."""
+        request = replace(request, reply=kind)
         try:
-            return _decode(await self._hubs.any(request), kind)
+            return decode(await self._hubs.any(request), kind)
         except Forbidden:
             if self.profile.admin_token in (None, request.token):
                 raise
-        return _decode(await self._hubs.any(replace(request, token=self._admin_token)), kind)
+        return decode(await self._hubs.any(replace(request, token=self._admin_token)), kind)
 
     async def status(self) -> api.Status:
         """One hub's view."""
@@ -199,7 +201,7 @@ class AsyncClient:
                 if follower:
                     follower.cancel()
 
-        report = _decode(await self._saved(run_on), api.CalibrationReport)
+        report = decode(await self._saved(run_on), api.CalibrationReport)
         if report.outcome == "acknowledged" and report.epoch:
             self.highest_epoch = max(self.highest_epoch, report.epoch)
         return report
@@ -209,7 +211,7 @@ class AsyncClient:
         while True:
             await asyncio.sleep(_PROGRESS_EVERY_S)
             with suppress(Refusal, Unreachable):
-                if progress := _decode(await self._hubs.once(hub, request), api.Status).calibrating:
+                if progress := decode(await self._hubs.once(hub, request), api.Status).calibrating:
                     on_progress(progress)
 
     async def quarantine(
@@ -261,7 +263,7 @@ class AsyncClient:
     async def issue_token(self, request: api.TokenRequest) -> api.TokenInfo:
         """Makes a token. The reply is the only place where its text is ever shown."""
         call = Request("POST", "/v1/tokens", self._admin_token, _encode(request))
-        return _decode(await self._order(call), api.TokenInfo)
+        return decode(await self._order(call), api.TokenInfo)
 
     async def revoke_token(self, name: str) -> api.Done:
         """Ends the named token. Raises `NotSaved` if no majority of hubs holds that yet."""
@@ -335,9 +337,10 @@ class AsyncClient:
 
     async def recompute(self, entry: api.AuditEntry) -> api.Explanation:
         """Has any replica work out the entry's set again."""
-        request = Request("POST", "/v1/explanations", self._admin_token, _encode(entry))
+        body, token = _encode(entry), self._admin_token
+        request = Request("POST", "/v1/explanations", token, body, reply=api.Explanation)
         # Building an old epoch's table takes seconds, which is no reason to ask a second replica.
-        return _decode(await self._hubs.any(request, hedge_after_s=60), api.Explanation)
+        return decode(await self._hubs.any(request, hedge_after_s=60), api.Explanation)
 
     async def explain(self, answer_id: str) -> api.Explanation:
         """Finds a past answer in the audit record, and has a hub compute it again."""
@@ -355,21 +358,21 @@ class AsyncClient:
 
     @property
     def _reserving(self) -> Request:
-        return Request("POST", "/v1/order-ballots", self._admin_token)
+        return Request("POST", "/v1/order-ballots", self._admin_token, reply=api.Ballot)
 
     async def _read(self, path: str, token: str | None, kind: type[Body]) -> Body:
-        return _decode(await self._hubs.any(Request("GET", path, token)), kind)
+        return decode(await self._hubs.any(Request("GET", path, token, reply=kind)), kind)
 
     async def _choose(self) -> WatchedHub:
         """The hub for an action that goes to only one."""
-        request = Request("GET", "/v1/status", self._admin_token)
-        return await self._hubs.choose(request, lambda body: _is_sound(_decode(body, api.Status)))
+        request = Request("GET", "/v1/status", self._admin_token, reply=api.Status)
+        return await self._hubs.choose(request, lambda body: _is_sound(decode(body, api.Status)))
 
     async def _act(
         self, method: str, path: str, body: bytes | None = None, *, is_urgent: bool = False
     ) -> api.Done:
         request = Request(method, path, self._admin_token, body)
-        return _decode(await self._order(request, is_urgent=is_urgent), api.Done)
+        return decode(await self._order(request, is_urgent=is_urgent), api.Done)
 
     async def _order(self, request: Request, *, is_urgent: bool = False) -> bytes:
         """An urgent order only takes trust away, and so it acts even with no majority."""
@@ -397,7 +400,7 @@ class AsyncClient:
                 tried.append(hub)
                 refusals.append(unsaved)
             with suppress(Refusal, Unreachable):
-                if not _decode(await self._hubs.once(hub, status), api.Status).voting:
+                if not decode(await self._hubs.once(hub, status), api.Status).voting:
                     hub = await self._choose()
         raise most_telling(refusals)
 
@@ -405,7 +408,7 @@ class AsyncClient:
         outcomes: dict[str, Body | Failure] = {}
         for url, each in (await self._hubs.every(request)).items():
             try:
-                outcomes[url] = _decode(each, kind) if isinstance(each, bytes) else each
+                outcomes[url] = decode(each, kind) if isinstance(each, bytes) else each
             except Unreachable as failure:
                 outcomes[url] = failure
         return outcomes
@@ -414,7 +417,7 @@ class AsyncClient:
 async def _with_ballot(request: Request, reserving: Awaitable[bytes]) -> Request:
     """The write with its place in order, so that no late copy of it can undo a later write."""
     try:
-        ballot = _decode(await reserving, api.Ballot).ballot
+        ballot = decode(await reserving, api.Ballot).ballot
     except NotFound:  # the hubs have yet to be upgraded
         return request
     joint = "&" if "?" in request.path else "?"
@@ -439,10 +442,5 @@ def _encode(body: object) -> bytes:
         return msgspec.json.encode(body)
     except UnicodeEncodeError:
         raise ConcordanceError("the request holds text that is not valid Unicode") from None
-
-
-def _decode(body: bytes, kind: type[Body]) -> Body:
-    try:
-        return msgspec.json.decode(body, type=kind)
-    except msgspec.DecodeError as error:
-        raise Unreachable(f"the reply is not a Concordance hub's: {error}") from None
+    except RecursionError:
+        raise ConcordanceError("the request is nested too deeply") from None

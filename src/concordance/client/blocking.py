@@ -6,12 +6,12 @@ import os
 import threading
 import weakref
 from collections.abc import Callable, Coroutine
-from concurrent.futures import Future
+from concurrent.futures import CancelledError, Future
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
-import uvloop
-
 from concordance.client.asynchronous import AsyncClient, Candidates
+from concordance.client.errors import Unreachable
+from concordance.client.loop import ForkSafeLoop
 from concordance.client.profile import Profile, read_profile
 from concordance.errors import ConcordanceError
 from concordance.wire.api import Answer
@@ -30,10 +30,14 @@ class _LoopThread:
         self._stopping = asyncio.Event()
         started: Future[asyncio.AbstractEventLoop] = Future()
         self._thread = threading.Thread(
-            target=lambda: uvloop.run(self._serve(started)), name="concordance", daemon=True
+            target=self._run, args=[started], name="concordance", daemon=True
         )
         self._thread.start()
         self._loop = started.result()
+
+    def _run(self, started: Future[asyncio.AbstractEventLoop]) -> None:
+        with asyncio.Runner(loop_factory=ForkSafeLoop) as runner:
+            runner.run(self._serve(started))
 
     async def _serve(self, started: Future[asyncio.AbstractEventLoop]) -> None:
         started.set_result(asyncio.get_running_loop())
@@ -83,7 +87,7 @@ class Client:
         return self._client.highest_epoch
 
     def close(self) -> None:
-        """Cancels calls in progress and closes the connections. A later call opens new ones."""
+        """Closes the connections, so calls in progress raise `Unreachable`. Later ones work."""
         with self._lock:
             if self._running:
                 (_, stop), self._running = self._running, None
@@ -103,6 +107,8 @@ class Client:
             future = self._running[0].submit(work)
         try:
             return future.result()
+        except CancelledError:
+            raise Unreachable("the client has closed; a hub may still have acted") from None
         finally:
             future.cancel()  # after Ctrl-C
 

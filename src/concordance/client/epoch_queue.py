@@ -22,6 +22,7 @@ class EpochQueue:
         self._waiting: dict[asyncio.Event, int] = {}
         self._timer: asyncio.TimerHandle | None = None
         self._refusal: Problem | None = None  # the latest
+        self._loop: asyncio.AbstractEventLoop | None = None
 
     async def wait(self, epoch: int, give_up_s: float, refusal: Problem) -> None:
         """Returns when the question may be asked again. At `give_up_s` it raises the refusal."""
@@ -41,6 +42,8 @@ class EpochQueue:
 
     async def wait_behind_others(self, epoch: int, give_up_s: float) -> None:
         """For a new question. It would be refused too, if one that asks no more is waiting."""
+        if self._loop is not (loop := asyncio.get_running_loop()):  # the last may never run again
+            self._loop, self._waiting, self._timer = loop, {}, None
         if self._refusal and any(wanted <= epoch for wanted in self._waiting.values()):
             await self.wait(epoch, give_up_s, self._refusal)
 

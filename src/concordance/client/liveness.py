@@ -64,8 +64,8 @@ class WatchedHub:
 
     async def exchange(self, request: Request, wake: asyncio.Event) -> Reply:
         """Sends one request. Until it ends, `wake` is set if the hub falls silent."""
-        self._callers.add(wake)
         self._keep_watch()
+        self._callers.add(wake)
         try:
             if self._unblocked:
                 await self._unblocked.wait()
@@ -78,6 +78,7 @@ class WatchedHub:
 
     async def close(self) -> None:
         """Cancels the watch, and waits for it to end."""
+        self._leave_other_loop()
         if self._watching and self._watching.cancel():
             await asyncio.wait([self._watching])
 
@@ -98,7 +99,15 @@ class WatchedHub:
             self._unblocked.set()
             self._unblocked = None
 
+    def _leave_other_loop(self) -> None:
+        """Forgets the watch and the callers of a loop that may never run again."""
+        if self._watching and (loop := self._watching.get_loop()) is not asyncio.get_running_loop():
+            with suppress(RuntimeError):  # it is closed
+                loop.call_soon_threadsafe(self._watching.cancel)
+            self._watching, self._unblocked, self._callers = None, None, set()
+
     def _keep_watch(self) -> None:
+        self._leave_other_loop()
         if not self._watching or self._watching.done():
             self._watching = asyncio.create_task(self._watch())
 

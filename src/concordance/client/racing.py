@@ -88,7 +88,8 @@ class Race:
 
     async def _attempt(self, hub: WatchedHub) -> bytes | Exception:
         try:
-            return body_of(hub.url, *await hub.exchange(self._request, self._wake))
+            status, body = await hub.exchange(self._request, self._wake)
+            return body_of(hub.url, status, body, self._request.reply)
         except Exception as failure:  # returned, since a race that is over would not collect it
             return failure
         finally:

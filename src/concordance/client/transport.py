@@ -7,7 +7,7 @@ import ssl
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 from urllib.parse import unquote, urlsplit
 from urllib.request import getproxies, proxy_bypass
 
@@ -22,6 +22,7 @@ from concordance.client.profile import ProfileError
 from concordance.wire.api import PREFER_PROCESSING, Problem
 from concordance.wire.keepalive import keep_alive
 
+Body = TypeVar("Body")
 Reply = tuple[int, bytes]  # the status and the body
 
 # The event loop holds its tasks only weakly.
@@ -37,6 +38,7 @@ class Request:
     token: str | None = None
     body: bytes | None = None
     is_long: bool = False  # the hub is asked to keep the connection busy until it replies
+    reply: type | None = None  # a success of any other kind is not a hub's, and another is asked
 
 
 class Transport:
@@ -85,6 +87,7 @@ class Transport:
 
     async def close(self) -> None:
         """Closes the connections. A later call opens new ones."""
+        self._leave_other_loop()
         if self._keeper and self._keeper.cancel():
             await asyncio.wait([self._keeper])
 
@@ -94,7 +97,15 @@ class Transport:
             with suppress(RuntimeError):
                 self._keeper.get_loop().call_soon_threadsafe(self._keeper.cancel)
 
+    def _leave_other_loop(self) -> None:
+        """Connections serve only the loop that made them, which may never run again."""
+        if self._keeper and self._keeper.get_loop() is not asyncio.get_running_loop():
+            self.close_soon()
+            _keepers.discard(self._keeper)
+            self._keeper = None
+
     def _session(self) -> aiohttp.ClientSession:
+        self._leave_other_loop()
         if self._keeper is None or self._keeper.cancelling():
             self._routes: dict[str, tuple[dict[str, Any], Pacer]] = {}
             self._open = aiohttp.ClientSession(
@@ -123,13 +134,26 @@ class _Connector(aiohttp.TCPConnector):
             connection.close()
 
 
-def body_of(url: str, status: int, body: bytes) -> bytes:
+def decode(body: bytes, kind: type[Body]) -> Body:
+    """Raises `Unreachable` if the body is of any other kind."""
+    try:
+        return msgspec.json.decode(body, type=kind)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise Unreachable(f"the reply is not a Concordance hub's: {error}") from None
+
+
+def body_of(url: str, status: int, body: bytes, kind: type | None = None) -> bytes:
     """The body of a successful reply. Any other raises its refusal."""
     if 200 <= status < 300:
+        try:
+            if kind:
+                decode(body, kind)
+        except Unreachable as error:
+            raise Unreachable(f"{url}: {error}") from None
         return body
     try:
-        problem = msgspec.json.decode(body, type=Problem)
-    except (msgspec.DecodeError, UnicodeDecodeError):
+        problem = decode(body, Problem)
+    except Unreachable:
         raise Unreachable(f"{url}: HTTP status {status}, with no problem document") from None
     raise refusal_for(problem)
 
@@ -167,8 +191,11 @@ def _socket(address: aiohttp.AddrInfoType) -> socket.socket:
 
 async def _keep(session: aiohttp.ClientSession) -> None:
     """`asyncio.run` cancels every task as it ends, which closes a session that a user forgot."""
-    async with session:
+    try:
         await asyncio.Event().wait()
+    except asyncio.CancelledError:  # and not when it is collected, with no loop left to wait on
+        await session.close()
+        raise
 
 
 def _cause(error: BaseException) -> str:
