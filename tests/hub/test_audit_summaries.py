@@ -429,6 +429,19 @@ def test_one_wrong_clock_deletes_nothing(tmp_path, caplog, years):
 
 
 @story()
+async def test_two_slow_clocks_cost_no_summary_once_they_are_corrected(a, b, c):
+    for hub in a, b:
+        hub.audit.exchange._own_day = lambda: NOW_S // DAY_S - 365
+    await asyncio.sleep(3)
+    given = a.answer(3)
+    await asyncio.sleep(3)
+    for hub in a, b:
+        del hub.audit.exchange._own_day
+    await asyncio.sleep(5)
+    assert await a.held() == await b.held() == await c.held() == given
+
+
+@story()
 async def test_a_damaged_block_is_neither_hidden_nor_copied(a, b, c):
     given = a.answer(3)
     await asyncio.sleep(1)

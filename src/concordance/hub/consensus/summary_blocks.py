@@ -138,6 +138,15 @@ def summaries_in(block: AuditBlock) -> list[StoredSummary]:
     return msgspec.msgpack.decode(zlib.decompress(block.data), type=list[StoredSummary])
 
 
+def check(block: AuditBlock) -> None:
+    """Raises `zlib.error` or `ValueError` unless its content is whole, and of its second."""
+    first = msgspec.msgpack.decode(zlib.decompress(block.data), type=list[msgspec.Raw])[0]
+    if block.second == NAMES:
+        msgspec.msgpack.decode(first, type=Candidate)
+    elif msgspec.msgpack.decode(first, type=StoredSummary).time_ms // 1000 != block.second:
+        raise ValueError("a block is filed under the wrong time")
+
+
 def names_in(block: AuditBlock) -> list[Candidate]:
     """Part of a catalogue."""
     return msgspec.msgpack.decode(zlib.decompress(block.data), type=list[Candidate])

@@ -49,8 +49,13 @@ class SummaryExchange:
 
     @property
     def today(self) -> int:
-        """This replica's date, unless every other one has told of a later."""
-        return max(self._own_day(), min((each.today for each in self._held.values()), default=0))
+        """The latest date of any replica in reach, since too early a one would lose summaries.
+
+        Replicas out of reach count only if all have told of a later date.
+        """
+        linked = [self._held[peer].today for peer in self._peers.linked() if peer in self._held]
+        told = min((each.today for each in self._held.values()), default=0)
+        return max(self._own_day(), told, *linked)
 
     @property
     def unrecovered(self) -> list[str]:

@@ -7,22 +7,26 @@ import heapq
 import sqlite3
 import threading
 import zlib
+from bisect import bisect_left
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import closing, contextmanager
-from functools import cache
-from itertools import groupby, takewhile
+from functools import cache, partial
+from itertools import groupby
 from operator import attrgetter
 from pathlib import Path
 
+import msgspec
 from msgspec.structs import astuple
 
 from concordance.durable import make_folder
 from concordance.epoch.store import DiskError, leave_room_for_epochs
 from concordance.hub.consensus.summary_blocks import (
+    DAY_S,
     NAMES,
     UNNAMED,
     StoredSummary,
+    check,
     day_of,
     names_in,
     summaries_in,
@@ -54,6 +58,10 @@ _SCHEMA = f"""
 _LAST_BEFORE = """
     SELECT volume, number FROM blocks WHERE volume < ? ORDER BY volume DESC, number DESC LIMIT 1
 """
+
+_SECOND_OF = "SELECT second FROM blocks WHERE volume = ? AND number = ?"
+# What a damaged file makes SQLite raise, or makes its values raise where they are used.
+_DAMAGE = sqlite3.DatabaseError, zlib.error, msgspec.DecodeError, TypeError, ValueError, MemoryError
 
 Counts = Mapping[int, int]  # of blocks, by volume
 
@@ -159,9 +167,21 @@ class SummaryStore:
 
     def search(self, since_ms: int, until_ms: int, caller: str | None = None) -> AuditPage:
         """The first summaries from `since_ms` up to, but not at, `until_ms`."""
+        counts, seen = self.on_disk, set[tuple[int, int]]()
+        page = self._page(since_ms, until_ms, caller, seen)
+        last_ms = (page.next_ms or until_ms) - 1
+        self._check_none_missed(counts, since_ms // 1000, last_ms // 1000, seen)
+        return page
+
+    def _page(
+        self, since_ms: int, until_ms: int, caller: str | None, seen: set[tuple[int, int]]
+    ) -> AuditPage:
+        """Adds to `seen` the volume and number of each block that it reads."""
         found: list[AuditSummary] = []
         names, items, last_ms = cache(self._names), 0, -1
-        for _, blocks in groupby(self._between(since_ms, until_ms), _by_second):
+        for _, same in groupby(self._between(since_ms, until_ms), _by_second):
+            blocks = list(same)
+            seen.update((block.volume, block.number) for block in blocks)
             for (time_ms, _), (summary, volume) in sorted(_fullest(blocks, names).items()):
                 if not since_ms <= time_ms < until_ms:
                     continue
@@ -172,6 +192,32 @@ class SummaryStore:
                     found.append(summary.named(names(volume)))
                     items += len(summary.answers) + len(summary.not_excluded or ())
         return AuditPage(found, None)
+
+    def _check_none_missed(
+        self, counts: Counts, first: int, last: int, seen: set[tuple[int, int]]
+    ) -> None:
+        """A damaged index hides blocks in silence, so those seconds are sought by the other one.
+
+        A volume's seconds rise, unless a clock was set back. Then only some are checked.
+        """
+        days = range(first // DAY_S - 1, last // DAY_S + 2)
+        volumes = {each for each in counts if day_of(each) in days} | {each for each, _ in seen}
+        with self._reading() as database:
+            database.execute("BEGIN")
+
+            def second_of(volume: int, number: int) -> int:
+                row = database.execute(_SECOND_OF, (volume, number)).fetchone()
+                return int(row[0]) if row else last + 1  # it has just been deleted for its age
+
+            for volume in volumes:
+                numbers = range(counts.get(volume, 0))
+                start = bisect_left(numbers, first, key=partial(second_of, volume))
+                for number in numbers[start:]:
+                    if (volume, number) not in seen:
+                        if (second := second_of(volume, number)) > last:
+                            break
+                        if second >= first:
+                            raise self._damaged("a block is missing from the index")
 
     def has_earlier(self, summary: AuditSummary, within_ms: int) -> bool:
         """Whether its caller and its question are on record in that time before it."""
@@ -205,21 +251,29 @@ class SummaryStore:
         return heapq.merge(saved, unsaved, key=_by_second)
 
     def _names(self, volume: int) -> list[Candidate]:
-        first = takewhile(lambda block: block.second == NAMES, self.blocks_of(volume))
-        return [name for block in first for name in names_in(block)]
+        names: list[Candidate] = []
+        for block in self.blocks_of(volume):
+            if block.second != NAMES:
+                return names
+            names += names_in(block)
+        raise self._damaged("a block is missing")
 
     def _select(self, condition: str, *values: int) -> Iterator[AuditBlock]:
+        with self._reading() as database:
+            for row in database.execute(f"SELECT * FROM blocks WHERE {condition}", values):
+                check(block := AuditBlock(*row))  # so that damage never spreads
+                yield block
+
+    @contextmanager
+    def _reading(self) -> Iterator[sqlite3.Connection]:
         try:
             with closing(
                 sqlite3.connect(f"{self.path.resolve().as_uri()}?mode=rw", uri=True)
             ) as db:
-                for row in db.execute(f"SELECT * FROM blocks WHERE {condition}", values):
-                    block = AuditBlock(*row)
-                    zlib.decompress(block.data)  # which checks it, so that damage never spreads
-                    yield block
+                yield db
         except sqlite3.OperationalError as error:
             raise DiskError(f"cannot read {self.path}: {error}") from error
-        except (sqlite3.DatabaseError, zlib.error, TypeError) as error:
+        except _DAMAGE as error:
             raise self._damaged(error) from error
 
     @contextmanager
@@ -232,7 +286,7 @@ class SummaryStore:
                 yield self._writer
         except (sqlite3.OperationalError, OSError) as error:
             raise DiskError(f"cannot write to {self.path}: {error}") from error
-        except sqlite3.DatabaseError as error:
+        except _DAMAGE as error:
             raise self._damaged(error) from error
 
     def _open(self) -> sqlite3.Connection:
@@ -245,6 +299,8 @@ class SummaryStore:
             raise DiskError(f"{self.path} has format {version}, not {FORMAT_VERSION}")
         counts, volume = {}, 2**63 - 1
         while last := database.execute(_LAST_BEFORE, (volume,)).fetchone():
+            if not (type(last[0]) is type(last[1]) is int and 0 <= last[0] < volume):
+                raise self._damaged("its index is out of order")
             volume, counts[volume] = last[0], last[1] + 1
         self.on_disk = counts
         return database
