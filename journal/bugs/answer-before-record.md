@@ -1,0 +1,28 @@
+# A killed hub lost the summaries of its last answers
+
+**Found by** the review that opened the round. At 300 questions a second, six kills each lost 14 to 38 summaries of
+answers that callers had received, though the disk survived.
+
+**Cause.** Summaries waited in memory for the next block, every 0.1 s.
+
+**Fix.** An answer waits until its summary is written to a journal (`audit_journal.py`), in batches, on a thread of its
+own. The next start gives the store what it lacks. A write that fails or takes 0.25 s releases the answers and raises
+the alert. A hub whose background task crashes now closes its record too, which was seen only by reading and has no
+test of its own.
+
+**Measured** with `benchmarks/audit.py live`, cut to 15 s and without the wipe: 3 hubs, 7 nodes, 4 cores of a VM whose
+load average was 75 to 140. The p99s are noise.
+
+| | Median, ms | p99, ms | Lost in each kill |
+|---|---|---|---|
+| Before, two runs | 35.6, 36.2 | 106, 244 | 38, 19, 24, 29, 30, 14 |
+| Written, two runs | 38.9, 39.8 | 226, 118 | 0 in all six |
+| Written and synced, first run | 68.9 | 150 | 0 in all three |
+
+**Tried and dropped.** Syncing each batch would cover a power cut too. It nearly doubled the median here, and ties
+every answer to the device's speed. It was not measured on a quiet machine. So a power cut still loses about 0.1 s.
+Writing a block of the store for each batch was not tried: blocks of one answer compress and copy badly.
+
+**Cost.** The wait above, and a new kind of file, which older hubs ignore. No change of protocol.
+
+**Tests.** `test_a_hub_that_is_killed_as_it_answers_loses_no_summary`, and five in `tests/hub/test_audit_summaries.py`.
