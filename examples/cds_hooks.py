@@ -278,11 +278,17 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__.partition("\n")[0])
     parser.add_argument("profile")
     parser.add_argument("port", type=int)
+    # --origin lets a web page call the service; the gain was not measured. Off because that page
+    # then asks with the service's token. Give it only for an EHR that calls from the browser. No
+    # journal entry discusses it.
     parser.add_argument(
         "--origin", action="append", default=[], help="a web origin to allow; by default, none"
     )
     parser.add_argument("--wait", type=float, default=WAIT_S, help="seconds to wait for the hubs")
     parser.add_argument("--days", type=int, default=DAYS, help="how old a finding may be")
+    # With --sign-on the hubs verify who asked, and don't take this service's word; the gain was not
+    # measured. Off because a hook's token usually stands for the EHR, not the clinician. Turn it on
+    # behind a gateway that puts the clinician's token there. See journal/sign-on.md.
     parser.add_argument("--sign-on", action="store_true", help="pass on each caller's own token")
     given = parser.parse_args()
     service = make_app(

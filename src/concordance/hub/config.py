@@ -27,6 +27,9 @@ class AuditConfig(Struct, frozen=True, forbid_unknown_fields=True):
     file_bytes: Annotated[int, Meta(gt=0)] = 64 << 20
     files: Annotated[int, Meta(gt=0)] | None = None  # the oldest beyond this many are deleted
     # A file is deleted once the newer ones hold this much.
+    # This and `files` bound the disk: 10 GiB, as in new kits, is about 9 million answers. Off so
+    # that an upgraded hub deletes nothing. Set this one on any hub that runs for long; with
+    # `files`, frequent restarts push the record out. See journal/audit-disk.md.
     keep_bytes: Annotated[int, Meta(gt=0)] | None = None
 
 
@@ -58,7 +61,14 @@ class HubConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     tls: TlsFiles
     consortium: Consortium
     tokens: tuple[TokenEntry, ...] = ()
+    # Records each answer, which `explain`, `audit` and confirmations need; the gain was not
+    # measured. Off without the table, which names its folder: replies take 30 GB a day at 300
+    # questions a second. Keep it on for real use, as new kits do. See journal/audit-disk.md.
     audit: AuditConfig | None = None
+    # Asks known questions through the live path, to show that more nodes lie than the budget
+    # allows. How much sooner that shows was not measured. Off because it needs labelled questions
+    # that calibration did not use; turn it on once you have some. It can't see live questions
+    # change: see journal/confirmations.md.
     spot_checks: SpotCheckConfig | None = None
     fronts: int | None = None  # only so that it is refused with its upgrade step
 

@@ -70,6 +70,7 @@ class Merger:
         """Equal for mergers that were built from the same calibration, budget and rank."""
         return self._cutoffs.checksum
 
+    # `strict` is off by default: see CalibrationRequest in wire/api.py.
     def keep(
         self, support: ArrayLike, missing: Iterable[int] = (), *, strict: bool = False
     ) -> NDArray[np.bool_]:

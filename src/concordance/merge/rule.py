@@ -94,6 +94,7 @@ class Rule:
         cap: float = NO_CAP,
         power: int = 1,
         muted: Collection[int] = (),
+        # Off by default: see CalibrationRequest in wire/api.py.
         strict: bool = False,
         spare: int = 0,
         table: bool = True,

@@ -33,12 +33,22 @@ class NodeConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     corpus: Path | None = None  # indexed at start, unless a snapshot was built from it
     min_patients: Annotated[int, Meta(ge=1)] = DEFAULT_MIN_PATIENTS
     # The operator vouches that notes with no patient are of different people.
+    # Such notes are then indexed, not refused; the gain was not measured. Off because one person's
+    # notes could then pass the privacy floor alone. Turn it on only where it is true, as for
+    # published case reports. See journal/exports.md.
     each_note_is_a_patient: bool = False
-    folders_are_patients: bool | None = None  # of text files; unset, only names like p7 pass
+    # True reads each folder of text files as one patient's, whatever its name; the gain was not
+    # measured. Unset, only names like p7 pass, since a ward's folder would count as a patient. Set
+    # it when other names stop the run: true if each is a patient's, false if not. See
+    # journal/export-identity.md.
+    folders_are_patients: bool | None = None
     support_step: Annotated[int, Meta(ge=1, le=16)] = 8  # the largest step of rounding
     proxy: Annotated[str, Meta(pattern=r"^http://.")] | None = None
     routes: dict[Name, Address] | None = None  # by hub: where this node dials it instead
-    metrics_listen: Address | None = None  # plain HTTP, with no token
+    # Serves the node's own metrics; the gain was not measured. Off because it opens a port, with
+    # plain HTTP and no token. Set it to an address inside the hospital, if the hospital monitors
+    # its node. No journal entry discusses it.
+    metrics_listen: Address | None = None
     scorer: ScorerConfig = ScorerConfig()
     tls: TlsFiles
     consortium: Consortium

@@ -65,6 +65,9 @@ class OpenScorer:
     def for_catalogue(self, catalogue: Catalogue) -> "OpenScorer":
         """The same scorer for an open epoch. This may take seconds."""
         scorer: Any = self.scorer
+        # `for_catalogue` spares scoring every text: apart from the scorer's own time, a reply over
+        # 20,000 conditions took 0.01 ms against 0.37. It is optional so that a plug-in needs only
+        # `score`. Add it if a catalogue makes `score` slow. See journal/node-changes.md.
         ranks = _speaks_for(scorer, "for_catalogue", ("score", "score_batch"))
         ranker = scorer.for_catalogue(catalogue.conditions) if ranks else None
         return replace(self, catalogue=catalogue, ranker=ranker)
@@ -73,11 +76,18 @@ class OpenScorer:
     def inline(self) -> bool:
         """Whether it may run on the event loop. A whole catalogue is too long a list for that."""
         is_short = self.catalogue is None or self.ranker is not None
+        # `inline` spares the hand-over to a thread: 40 nodes used 6.8 cores against 15.5 at 300
+        # questions a second, under a shorter GIL switch interval than today's. Off because a call
+        # that waits stops the node's event loop. Set it on a scorer that never waits and takes
+        # about a millisecond at most. See journal/hub-speed.md.
         return is_short and getattr(self.scorer, "inline", False)
 
     @property
     def takes_batches(self) -> bool:
         """Whether questions go to `score_batch`, and not one at a time."""
+        # `score_batch` shares one call's overhead among queued questions; the gain was not
+        # measured. It is optional, and weights that depend on the batch make a node count as down.
+        # Add it for a service or model with a high cost per call. See journal/model-scorer.md.
         return self.ranker is None and _speaks_for(self.scorer, "score_batch", ("score",))
 
     def is_prepared(self, candidates: Sequence[str]) -> bool:

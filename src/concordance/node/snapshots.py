@@ -57,7 +57,13 @@ def build(
     options: ReadOptions | None = None,
     omissions: Omissions | None = None,
     tell: Callable[[str], None] = log.info,
+    # Accepts a snapshot that is empty or under half of the last; the gain was not measured. Off
+    # because that usually means a broken export: an empty file once replaced 5,877 coded notes with
+    # none. Turn it on for one run when the cut is meant. See journal/exports.md.
     allow_shrink: bool = False,
+    # Lets ids that earlier runs excluded back in; the gain was not measured. Off so that a run
+    # without the lists can't index labelled cases again. Turn it on to undo a wrong list, with the
+    # lists that still apply. See journal/export-identity.md.
     forget_exclusions: bool = False,
 ) -> Path:
     """Index the sources as the newest snapshot, less these exclusions and those of earlier runs.

@@ -30,6 +30,9 @@ def sign_request(
     path: Path,
     days: int = certificates.DEFAULT_DAYS,
     *,
+    # Lets a known hospital replace a lost or stolen key; the gain was not measured. Off because one
+    # hospital could otherwise take another's seat. Turn it on once you have checked that the
+    # hospital did send the request. See journal/provisioning.md.
     new_key: bool = False,
 ) -> x509.Certificate:
     """At the operator: write the hospital's kit. Only the name and key come from the request."""

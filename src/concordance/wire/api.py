@@ -94,8 +94,14 @@ class AskRequest(Struct, forbid_unknown_fields=True, omit_defaults=True):
         Annotated[list[CandidateText | Candidate], Meta(min_length=1, max_length=MAX_CANDIDATES)]
         | None
     ) = None
+    # The hub refuses rather than answer in an older epoch; the gain was not measured. Unset because
+    # only the caller knows what it has seen. The client library sends it, and so should a plain
+    # HTTP caller that must never go back an epoch. See journal/page-failover.md.
     min_epoch: Annotated[int, Meta(ge=0)] | None = None
-    trace: bool = False  # needs the admin role
+    # Adds each node's status, support and wait, so that a set can be checked. Off because it needs
+    # the admin role, and a traced answer is never sampled for confirmation. Turn it on to test or
+    # diagnose. The gain was not measured. See journal/load-method.md.
+    trace: bool = False
     on_behalf_of: ShortText | None = None  # the audit record then names TOKEN:PERSON
 
 
@@ -216,6 +222,9 @@ class ConfirmedRequest(Struct, forbid_unknown_fields=True, omit_defaults=True):
     newest: Annotated[int, Meta(ge=1, le=MAX_CALIBRATION_QUESTIONS)] | None = None
     # The operator's word that a diagnosis arrives, or not, whatever the set said. Without it,
     # each unconfirmed answer lowers the rank by one.
+    # In simulation, 100 unconfirmed of 2,500 left no rank. Off because nothing can check the word:
+    # leaving out the 100 lowest scores gave 92.5% coverage. Turn it on for a source that never sees
+    # the set, such as discharge codes. See journal/confirmations.md.
     arrive_regardless: bool = False
 
 
@@ -239,9 +248,16 @@ class CalibrationRequest(Struct, forbid_unknown_fields=True, omit_defaults=True)
     extra_questions: (
         Annotated[list[LabelledQuestion], Meta(max_length=MAX_CALIBRATION_QUESTIONS)] | None
     ) = None
+    # Calibrates on confirmed live questions too; the gain in set size was not measured. Off at
+    # first because each unconfirmed answer costs a rank. Turn it on once over 95% of the sample is
+    # confirmed, or with `arrive_regardless`. See journal/confirmations.md.
     confirmed: ConfirmedRequest | None = None  # None: the stored period, while its questions stay
     budget: Annotated[int, Meta(ge=0)] | None = None
     deadline_ms: DeadlineMs | None = None
+    # Keeps coverage under any silence; its gain over spare places was not measured. Off at first
+    # because it costs size: in version 0.1.0, with 3 of 40 nodes silent, sets on three workloads
+    # were 6.8, 50 and 3.1, against 3.7, 9.2 and 2.5 for the best other such rule. Turn it on if an
+    # attacker could cut off different honest nodes for each question. See journal/silence.md.
     strict: bool | None = None
     # The most of a node's unit that counts for one candidate; 1 is no cap. None: it is chosen,
     # but one that was given for the stored questions stays while they do.
@@ -249,10 +265,20 @@ class CalibrationRequest(Struct, forbid_unknown_fields=True, omit_defaults=True)
     spare: Annotated[int, Meta(ge=0)] | None = None  # at first, 3/8 of the budget
     # The most questions a second. None: from 500 to 2,500, by the number of questions.
     rate_per_s: Annotated[float, Meta(ge=0.1, le=100_000)] | None = None
-    allow_named_diagnoses: bool = False  # live questions name theirs as often as these do
-    force: bool = False  # save even if the smallest cutoff is zero
+    # Accepts cases that name their diagnosis; the gain was not measured. Off because they make
+    # calibration too easy: when all did, coverage of clean questions fell from 98.3% to 59.8%. Turn
+    # it on only if live questions name theirs as often, as referrals may. See
+    # journal/labelled-cases.md.
+    allow_named_diagnoses: bool = False
+    # Saves even if the smallest cutoff is zero; the gain was not measured. Off because every
+    # candidate may then be kept: sets were 50 of 50 in journal/provisioning.md. Turn it on for a
+    # test, or when a change, such as removing a case, matters more than useful sets.
+    force: bool = False
     trial: bool = False  # report, but save nothing
-    if_changed: bool = False  # do nothing unless a member or a fingerprint has changed
+    # Skips the calibration if the members, fingerprints, cases and settings are as before; the
+    # saving was not measured. Off so that a calibration that was asked for runs. Turn it on for
+    # scheduled runs. No journal entry weighs it, though journal/confirmations.md mentions it.
+    if_changed: bool = False
 
 
 class NodeCalibration(Struct):

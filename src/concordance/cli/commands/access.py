@@ -41,6 +41,9 @@ def remove(names: Hospitals, profile: ProfileOption = None) -> None:
 def revoke_member(
     name: str,
     consortium: Annotated[Path, typer.Option(metavar="DIR", help="The operator's folder.")],
+    # Turns away keys that a restore brought back, and spares their replacement; the gain was not
+    # measured. Off because a revocation must normally cover every key. Turn it on when `status`
+    # names such a key. See journal/bugs/restores-that-did-not-restore.md.
     again: Annotated[
         bool, typer.Option("--again", help="After a restore: only what was revoked before.")
     ] = False,

@@ -29,6 +29,7 @@ def bench(
     bursts: Annotated[
         float, typer.Option(min=1, help="Multiply the rate by this in one second of every ten.")
     ] = 1,
+    # Off by default: see Traffic in measure/load/schedule.py.
     no_repeats: Annotated[
         bool, typer.Option("--no-repeats", help="Fail unless only hot questions would repeat.")
     ] = False,
@@ -43,6 +44,7 @@ def bench(
     processes: Annotated[int | None, typer.Option(min=1, help="Default: by the rate.")] = None,
     check: Annotated[int, typer.Option(min=0, help="Sets to check against the rule.")] = 100,
     seed: int = 0,
+    # --no-lists is off by default: see evaluate.py.
     with_lists: Annotated[
         bool,
         typer.Option(

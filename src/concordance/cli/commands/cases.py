@@ -60,6 +60,7 @@ def export(
 @cases_app.command()
 def remove(
     ids: Annotated[list[str], typer.Argument(help="As `cases list` shows them.")],
+    # Off by default: see CalibrationRequest in wire/api.py.
     force: Annotated[
         bool, typer.Option("--force", help="Save even if every candidate would always be kept.")
     ] = False,

@@ -26,6 +26,7 @@ def chaos(
     seed: Annotated[int, typer.Option(min=0)] = 0,
     duration: Annotated[float, typer.Option(min=1, max=1800, help="Seconds of faults.")] = 180,
     rate: Annotated[float, typer.Option(min=10, max=1000, help="Questions a second.")] = 300,
+    # Off by default: see `slack` in lab/chaos/run.py.
     slack: Annotated[
         bool,
         typer.Option(

@@ -69,6 +69,7 @@ def sign(
     directory: Directory,
     request: Annotated[Path, typer.Argument(help="The .csr file that a hospital sent.")],
     days: Days = 365,
+    # Off by default: see `sign_request` in provision/joining.py.
     new_key: Annotated[
         bool, typer.Option("--new-key", help="Accept another key for a known hospital.")
     ] = False,

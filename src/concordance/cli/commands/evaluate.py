@@ -19,12 +19,16 @@ def evaluate(
     report: Annotated[
         Path | None, typer.Option(metavar="FILE", help="Also write an HTML page.")
     ] = None,
+    # --no-lists measures the sets that a clinician with no list sees; the gain was not measured.
+    # Off because it ignores what the file says. Turn it on in an open epoch whose callers send no
+    # lists. See journal/open-attacks.md.
     with_lists: Annotated[
         bool,
         typer.Option(
             "--lists/--no-lists", help="In an open epoch, whether rows' lists filter sets."
         ),
     ] = True,
+    # Off by default: see CalibrationRequest in wire/api.py.
     allow_named_diagnoses: NamedDiagnosesOption = False,
     as_json: JsonOption = False,
     profile: ProfileOption = None,

@@ -32,10 +32,16 @@ PatientColumn = Annotated[str | None, Option(help="That of its patient.", show_d
 DiagnosesColumn = Annotated[
     str | None, Option(help="That of its coded diagnoses.", show_default="diagnoses")
 ]
+# Either value reads a file whose quotes would otherwise stop the run, as 10 of 10,000 well-quoted
+# notes did. Unset because stray quotes can merge two patients' rows. Set it when the run stops and
+# you know how the file was written. See journal/exports.md.
 Quotes = Annotated[
     bool | None,
     Option(help="Whether double quotes in CSV and TSV enclose cells, or are ordinary text."),
 ]
+# Lets a run go on past notes with no patient, without weakening the privacy floor; the gain was not
+# measured. Off because a wrong patient column would then drop notes instead of stopping the run.
+# Turn it on when only a few lack a patient. See journal/exports.md.
 SkipWithoutPatient = Annotated[
     bool, Option("--skip-without-patient", help="Leave out notes that name no patient.")
 ]
@@ -54,6 +60,7 @@ def index(
     exclude: Annotated[
         list[Path] | None, Option(help="A file of both kinds of id. None may name one of each.")
     ] = None,
+    # Off by default: see `forget_exclusions` in node/snapshots.py.
     forget_exclusions: Annotated[
         bool, Option("--forget-exclusions", help="Drop the ids that earlier runs excluded.")
     ] = False,
@@ -63,6 +70,7 @@ def index(
     diagnoses_column: DiagnosesColumn = None,
     quotes: Quotes = None,
     skip_without_patient: SkipWithoutPatient = False,
+    # Off by default: see `allow_shrink` in node/snapshots.py.
     allow_shrink: Annotated[
         bool,
         Option(

@@ -18,9 +18,14 @@ def add(
     url: Annotated[str, typer.Argument(help="Exactly as in its tokens' `iss`.")],
     audience: Annotated[str, typer.Option(help="What its tokens' `aud` must hold.")],
     name_claim: Annotated[str, typer.Option(help="The claim that gives PERSON.")] = "sub",
+    # Admits only people with these claims; the gain was not measured. Off because each provider
+    # names its claims differently. Give it if the provider also knows patients or other staff. No
+    # journal entry weighs it; journal/sign-on.md covers issuers.
     require: Annotated[
         list[str] | None, typer.Option(metavar="CLAIM=VALUE", help="Once for each claim.")
     ] = None,
+    # Lets clinicians sign in on the page; the gain was not measured. Off because the provider must
+    # first register a public client. Give it once it has. See journal/sign-on.md.
     page_client_id: Annotated[str | None, typer.Option(help="Offer it on the page.")] = None,
     keys_url: Annotated[str | None, typer.Option(help="If its keys are on another host.")] = None,
     ca_file: Annotated[Path | None, typer.Option(help="Its own authority, as PEM.")] = None,

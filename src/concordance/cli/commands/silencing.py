@@ -23,6 +23,7 @@ class Switch(StrEnum):
 def quarantine(
     name: str,
     lift: LiftOption = False,
+    # Off by default: see `quarantine` in hub/http/operating.py.
     force: Annotated[
         bool, typer.Option("--force", help="Go ahead even if questions would then be refused.")
     ] = False,

@@ -17,6 +17,7 @@ def synth(
     documents: Annotated[int, typer.Option(help="The mean for one hospital.")] = DEFAULT_DOCUMENTS,
     seed: int = 0,
     heldout: Annotated[int, typer.Option(help="Distinct held-out questions.")] = DEFAULT_HELDOUT,
+    # This and --indexed are off by default: see `write_workload` in lab/synth/workload.py.
     plain: Annotated[
         bool, typer.Option("--plain", help="Bare notes, with no negations, histories or codes.")
     ] = False,

@@ -148,6 +148,9 @@ class Operating:
     async def quarantine(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """PUT or DELETE /v1/quarantines/NAME. Going past the budget needs `force`."""
         name, status, attempt = name_in(request), status_of(self._hub), attempt_of(request)
+        # `force` cuts a node off even past the budget; the gain was not measured. Off because every
+        # question is then refused. Turn it on when no answers are better than answers that count
+        # this node. No journal entry discusses it; journal/standing-orders.md covers quarantines.
         force = request.query_params.get("force", "false")
         if force not in ("true", "false"):
             raise HubRefusal("invalid_request", "`force` is true or false")

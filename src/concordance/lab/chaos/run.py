@@ -48,7 +48,11 @@ class Settings:
     liars: int | None = None  # None: five eighths of the budget, which leaves room for silence
     calibration_questions: int = 1_000  # drawn afresh each time, so that epochs differ
     catalogue: Catalogue | None = None  # with one, epochs are open and questions have no lists
-    slack: bool = False  # the episodes of slack_plan.py, by default with a whole budget of liars
+    # Plays the episodes of slack_plan.py, by default with a whole budget of liars. They need the
+    # spare places, which ordinary episodes never do, and caught 3 of 3 planted faults. Off because
+    # they replace the ordinary episodes. Turn it on, in a second run, after a change to waiting or
+    # silence. See journal/chaos-slack.md.
+    slack: bool = False
 
 
 def run_chaos(

@@ -31,7 +31,13 @@ def write_workload(
     seed: int = 0,
     *,
     heldout: int = DEFAULT_HELDOUT,
+    # Gives the notes on which the fault tests' limits were set. Off because they are easier: sets
+    # from lists of 50 were 3.8, against 5.1 on the default notes. Turn it on to repeat figures that
+    # were measured on them. See journal/synthetic-data.md.
     plain: bool = False,
+    # Spares writing the notes and indexing them later; the saving was not measured. Off because no
+    # notes are left to read or index again. Turn it on for a large workload.
+    # journal/synthetic-data.md says how hospitals are indexed with no corpus file.
     indexed: bool = False,
     jobs: int = 1,
     progress: Callable[[int, int], None] = lambda done, total: None,

@@ -34,7 +34,11 @@ class Traffic:
     hot_share: float = 0
     hot_questions: int = 20
     burst_factor: float = 1  # the rate is this many times higher in the last second of every ten
-    no_repeats: bool = False  # but for hot questions
+    # Fails unless only hot questions would repeat, so that warm caches can't flatter a run; the
+    # difference was not measured. Off because it needs a distinct question for each other arrival.
+    # Turn it on for figures to publish. No journal entry weighs it; journal/separate-machines.md
+    # uses it.
+    no_repeats: bool = False
     seed: int = 0
 
 
