@@ -7,7 +7,7 @@ from concordance.hub.http.status import alerts_of
 
 def test_it_is_raised_under_2_gib_and_only_then():
     hub = MagicMock(**{"epochs.active": None, "epochs.problem": None, "access.problem": None})
-    hub.config.http_certificate = hub.confirmations.problem = None
+    hub.config.http_certificate = hub.confirmations.problem = hub.epochs.tables.problem = None
 
     def alert(free_bytes):
         status = MagicMock(hub="hub-0", certificate_expires_s=1 << 40, disk_free_bytes=free_bytes)
