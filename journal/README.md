@@ -4,6 +4,8 @@ Each file records one design decision: the problem, the options that were tried,
 Its figures are from the time of that decision. [results.md](../docs/results.md) has the current ones, and
 [experiments/](experiments) has the code of the options that lost.
 
+[bugs/](bugs) has a file for each bug of the last round: how it showed, its cause, its fix, its test and its cost.
+
 ## The rule
 
 - [The rule](rule.md)

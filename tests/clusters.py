@@ -48,14 +48,17 @@ def node_status(cluster, name, hub="hub-0"):
 
 
 def whole_answer(status, ask):
-    """An answer that lacks no node. `status` is from just before, and must count them all.
+    """An answer that lacks no node. `status()` must count them all, before every answer.
 
     With a spare place, a hub rightly passes over a node that a busy machine holds up for 50 ms.
-    Only that excuses an answer, and only twice.
+    Only that excuses an answer, and only twice: a node that is away shows in the next status.
     """
-    assert {node.name: node.missing for node in status.nodes if node.member and node.missing} == {}
     for _ in range(3):
+        view = status()
+        assert {
+            each.name: each.missing for each in view.nodes if each.member and each.missing
+        } == {}
         if not (answer := ask()).missing:
             return answer
-        assert (answer.unfinished, answer.liars_tolerated) == ([], status.epoch.budget)
+        assert (answer.unfinished, answer.liars_tolerated) == ([], view.epoch.budget)
     raise AssertionError(f"{answer.missing} were passed over again and again")

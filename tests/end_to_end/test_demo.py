@@ -25,7 +25,7 @@ def test_p1_the_demo_covers_where_averaging_fails_and_can_be_kept(tmp_path):
         assert cluster.config(cluster.nodes[0]).min_patients == 5
         first = labelled(cluster)[0]
         with Client.from_profile(cluster.profile) as client:
-            whole_answer(client.status(), lambda: client.ask(first.question))
+            whole_answer(client.status, lambda: client.ask(first.question))
 
 
 @pytest.mark.parametrize(

@@ -1,6 +1,7 @@
 """Questions with no list, on 3 hubs and 7 nodes."""
 
 import json
+from functools import partial
 
 import pytest
 from msgspec.structs import replace
@@ -109,10 +110,10 @@ def test_p5_another_replica_explains_an_open_answer(cluster, client):
 
 def test_p3_restarted_hubs_and_nodes_serve_the_same_open_sets(cluster, client):
     question = common(cluster)[1].question
-    before = whole_answer(client.status(), lambda: client.ask(question))
+    before = whole_answer(client.status, lambda: client.ask(question))
     cluster.kill(*cluster.processes)
     cluster.restart(*cluster.processes)
-    for status in list(map(cluster.status, cluster.hubs)):
+    for status in (partial(cluster.status, hub) for hub in cluster.hubs):
         assert whole_answer(status, lambda: client.ask(question)).answers == before.answers
 
 

@@ -50,7 +50,7 @@ def counts(rig, name=BAD):
 def answer_when(rig, act):
     with rogue(rig.cluster.config(BAD)) as node:
         eventually(lambda: counts(rig))
-        whole_answer(rig.cluster.status("hub-0"), lambda: ask(rig))
+        whole_answer(lambda: rig.cluster.status("hub-0"), lambda: ask(rig))
         node.act = act
         answer = ask(rig, trace=True)
     eventually(lambda: not counts(rig))

@@ -30,7 +30,7 @@ def test_p1_a_changed_node_is_missing_until_the_next_epoch(make_rig, change):
     rig = make_rig(scorer=FACTORY)
     cluster, first = rig.cluster, new_epoch(rig)
     cluster.restart(NODE)
-    whole_answer(cluster.status("hub-0"), lambda: ask(rig))
+    whole_answer(lambda: cluster.status("hub-0"), lambda: ask(rig))
     assert if_changed(cluster)["outcome"] == "unchanged"
 
     changes = {
@@ -87,7 +87,7 @@ def test_p1_a_node_whose_fingerprint_hides_a_change_never_counts_after_a_restart
     assert {node_status(cluster, NODE, hub).missing for hub in cluster.hubs} == {DRIFTED}
 
     new_epoch(rig, draw=1)
-    whole_answer(cluster.status("hub-0"), lambda: ask(rig))
+    whole_answer(lambda: cluster.status("hub-0"), lambda: ask(rig))
 
 
 def test_p1_a_node_that_drifts_while_connected_is_caught_and_counts_again_once_mended(make_rig):
