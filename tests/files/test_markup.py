@@ -71,7 +71,11 @@ OWN = "<tr><td>Diagnosis<td>Gout</table>"
         f"<table><tr><td>Family history:<td>Stroke<br>Asthma{OWN}",
         f"<table><tr><td>Mother<td><ul><li>stroke<li>asthma</ul>{OWN}",
         "<p>Gout</p><h4>Denies</h4><ul><li>Headache</li><li>Asthma</li></ul>",
-        "<style>p .x,#y{text-decoration:line-through}</style><i class='a x'>Asthma</i> Gout",
+        "<style>p .x,#y{text-decoration:line-through}</style><p><i class='a x'>Asthma</i> Gout",
+        "<style>.x{display:none} p{display:block}</style><p class=x>Asthma</p>Gout",
+        "<style>p>.x{display:none}</style><p><i class=x>Asthma</i> <b><i class=x>Gout</i></b>",
+        "<p>Gout</p><h4>Ruled out</h4><ul><li>Headache</li><li>Asthma</li></ul>",
+        "Asthma: ○ Yes ● No\nGout: ● Yes ○ No",
         "<style>@media print{.x{display:none}}</style><p class=x>Gout</p>",
         "-asthma +gout",
         "+gout\n-asthma",
@@ -112,6 +116,43 @@ def test_a_note_is_read_as_its_writer_saw_it(note):
 )
 def test_plain_text_is_left_as_it_is(note):
     assert plain_text(note) == note
+
+
+@pytest.mark.parametrize(
+    "note",
+    [
+        "<style>.a{display:none} .a.b{display:block}</style><p class='a b'>Gout</p>",
+        "<style>.a{display:none} .b{display:block}</style><p class='a b'>Gout</p>",
+        "<style>.a{display:none} :checked~.a{display:block}</style><p class=a>Gout</p>",
+        "<style>.a{display:none} @media screen{.a{display:block}}</style><p class=a>Gout</p>",
+        "<style>.a{display:none}</style><p class=a>Gout</p><style>.a{display:block}</style>",
+        "<style>.a{display:none}</style><p class=a style='display:block'>Gout</p>",
+        "<style>.A{display:none}</style><p class=a>Gout</p>",
+        "<style>body{display:none}</style><body><p>Gout</p>",
+        "<style media=print>.a{display:none}</style><p class=a>Gout</p>",
+        "<style>.b .a{text-decoration:line-through}</style><p class=a>Gout</p>",
+        "<style>.b + .a{display:none}</style><p class=a>Gout</p>",
+        "<style>p{text-line-through:none}</style><p style='text-line-through:none'>Gout</p>",
+        "<style>p{visibility:hidden} b{visibility:visible}</style><p><b>Gout</b></p>",
+        "<h3>Troponin</h3><h4>Negative</h4><p>Gout</p>",
+        "<table><tr><td>No fever<td>gout<br>Pale</table>",
+        "Assessment: -gout -review in clinic",
+        "Problems -gout -anaemia",
+        "-Gout with +crystals",
+        "Assessment:\n-Gout, +crystals",
+        "Plan\n-Gout\n+allopurinol",
+        "● Joints ○ gout ○ review",
+        "Assessment: ○ gout ● Plan ○ review",
+        "✗ Gout\n☐ Asthma",
+        "✓ Seen\nGout ✗ 3 days",
+        "Smoker\n☐ Yes ☒ No Assessment: gout",
+        "Asthma\nYes ☐ No ☒ Gout Yes ☒ No ☐",
+        "Gout No fever Smoker No",
+        "Has gout Smoker No Alcohol No",
+    ],
+)
+def test_no_layout_hides_or_denies_what_a_note_affirms(note):
+    assert weights(plain_text(note), "gout") == [1]
 
 
 @pytest.mark.parametrize("header", [["id", "text"], ["note_id", "note_text"]])

@@ -77,6 +77,14 @@ def test_a_configured_corpus_loses_drawn_patients_at_the_next_start(config, tmp_
         assert served.fingerprints[:-1] == (old,)
 
 
+def test_a_wiped_node_that_is_given_its_list_keeps_them_out_of_its_corpus(config, tmp_path):
+    config = replace(config, corpus=write_notes(tmp_path))
+    draw(config)
+    shutil.rmtree(config.data_dir)
+    index(config, read_exclusions(tmp_path / "cases.jsonl.exclusions.json", "either"))
+    assert len(patients_in(ScorerVersions(config).find("").snapshot)) == 16
+
+
 @pytest.mark.parametrize("fault", ["not indexed", "damaged", "deleted"])
 def test_a_snapshot_with_drawn_patients_serves_only_its_epoch(config, fault):
     index(config)

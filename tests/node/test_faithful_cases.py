@@ -6,6 +6,8 @@ import pytest
 
 from concordance.errors import ConcordanceError
 from concordance.files.documents import Document, ReadOptions
+from concordance.files.fhir_details import Details
+from concordance.files.markup import plain_text
 from concordance.files.spellings import Spellings
 from concordance.node import snapshots
 from concordance.node.first_cases import CaseCutter, write_cases
@@ -105,3 +107,32 @@ def test_cases_are_not_written_among_the_notes(tmp_path):
     (tmp_path / "notes.jsonl").write_text(json.dumps({"id": "1", "text": TEXT}))
     with pytest.raises(ConcordanceError, match="would be read as notes"):
         write_cases(tmp_path / "d", [tmp_path], tmp_path / "c.jsonl", ReadOptions(), None, 1, print)
+
+
+@pytest.mark.parametrize("assessment", ["overload", "No infection, but overload"])
+def test_a_query_does_not_hide_the_assessments_heading(assessment):
+    text = plain_text(f"O: Crackles, effusion?\nA: {assessment}\nP: Furosemide")
+    assert case_of(text, "I50")[0] == "O: Crackles, effusion?"
+
+
+@pytest.mark.parametrize(
+    ("name", "sentence", "kept"),
+    [
+        ("No Contact", "No fever.", "No fever."),
+        ("Not on file", "Not short of breath.", "Not short of breath."),
+        ("Min No", "No fever.", ""),
+        ("Min No", "MIN NO FEVER.", ""),
+        ("Ada Low", "Low blood pressure.", ""),
+        ("Ada Short", "Is short of breath.", ""),
+        ("May Okafor", "She may have asthma.", ""),
+        ("Ada Okafor", "Seen with ada today.", ""),
+        ("Ada van Dijk", "Ada van Dijk has no fever.", "has no fever."),
+        ("Ada Okafor", "No fever, Ada says.", "No fever, says."),
+    ],
+)
+def test_taking_out_a_name_changes_no_finding(name, sentence, kept):
+    cutter = CaseCutter(CATALOGUE)
+    cutter.described_as("7", Details((name,)))
+    text = f"Tired. {sentence}\nAssessment: overload."
+    visit = Document(id="a", text=text, patient="7", diagnoses=("I50",))
+    assert cutter.case_of(visit).question == f"Tired. {kept}".strip()

@@ -2,7 +2,6 @@
 
 import re
 from collections import Counter
-from collections.abc import Iterator
 from html import unescape
 from html.parser import HTMLParser
 from typing import NamedTuple
@@ -11,6 +10,7 @@ from striprtf.striprtf import rtf_to_text
 
 from concordance.files.forms import with_plain_answers
 from concordance.files.label_cells import LabelCells
+from concordance.files.style_sheets import Names, StyleSheets, names_of
 
 _HEADINGS = {"h1", "h2", "h3", "h4", "h5", "h6", "dt", "hr"}
 _LISTS = {"ul", "ol", "dl", "table"}
@@ -21,8 +21,7 @@ _BLOCKS = _HEADINGS | _LISTS | _ITEMS | _PARAGRAPHS
 _CELLS = {"td", "th"}
 _UNSEEN = {"script", "style", "title", "template", "del", "s", "strike"}
 _EMPTY = {"br", "hr", "input", "img", "meta", "link", "col", "wbr"}
-_UNSEEN_STYLE = re.compile(r"(?i)line-through|display: *none|visibility: *hidden")
-_SELECTOR = re.compile(r"(\w*)([.#][\w-]+)?")
+_UNSEEN_STYLE = re.compile(r"(?i)(?<!-)line-through|display: *none|visibility: *hidden")
 _DENIAL = re.compile(r"(?i)\s*(denies|denied|negative|absent|ruled out|excluded)")
 _SUBHEADING = re.compile(r"(?i)[mp]aternal|side|degree|relative|child")  # of a family history
 _KEPT_LINES_STYLE = re.compile(r"(?i)white-space: *pre")
@@ -87,32 +86,17 @@ def _rtf_text(rtf: str) -> str:
 
 def html_text(html: str) -> str:
     """What a browser shows, less what is struck out, laid out as a typist would."""
-    page = _Page()
-    page.feed(html.replace("<![", "<!_["))  # a comment to browsers, but an error to the parser
-    page.handle_data(unescape(page.rawdata))  # `close` takes quadratic time on unfinished tags
+    page = _read(html, StyleSheets())
+    if page.sheets:  # a later sheet may show what an earlier one hides
+        page = _read(html, StyleSheets(page.sheets))
     return "".join(page.pieces).lstrip()
 
 
-def _hiding_selectors(sheet: str) -> Iterator[str]:
-    """The last step of each, but for those under a condition such as `@media print`."""
-    preludes, text = [], ""
-    for piece in re.split("([{}])", re.sub(r"(?s)/\*.*?(\*/|$)|<!--|-->", "", sheet)):
-        if piece == "{":
-            preludes.append(text.rpartition(";")[2])
-        elif piece == "}" and preludes:
-            selectors = preludes.pop().split(",")
-            for steps in map(str.split, selectors if not preludes else ()):
-                is_exact = len(steps) == 1 or (steps and re.search("[.#]", steps[-1]))
-                if is_exact and _SELECTOR.fullmatch(steps[-1]) and _UNSEEN_STYLE.search(text):
-                    yield steps[-1].lower()
-        text = piece
-
-
-def _selectors(tag: str, given: dict[str, str | None]) -> Iterator[str]:
-    yield tag
-    for sign, attribute in ((".", "class"), ("#", "id")):
-        for name in (given.get(attribute) or "").lower().split():
-            yield from (sign + name, tag + sign + name)
+def _read(html: str, styles: StyleSheets) -> "_Page":
+    page = _Page(styles)
+    page.feed(html.replace("<![", "<!_["))  # a comment to browsers, but an error to the parser
+    page.handle_data(unescape(page.rawdata))  # `close` takes quadratic time on unfinished tags
+    return page
 
 
 class _Element(NamedTuple):
@@ -129,7 +113,7 @@ class _Page(HTMLParser):
     Within a list it comes only after an item that has a heading of its own.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, styles: StyleSheets) -> None:
         super().__init__()
         self.pieces: list[str] = []
         self._open = [_Element("", True, False, 0)]
@@ -139,7 +123,11 @@ class _Page(HTMLParser):
         self._may_wrap = False  # whether that gap is no more than a `br`
         self._line_start = 0  # of the latest line, in the pieces
         self._heading_start = -1  # of the latest that ends with a colon
-        self._unseen_selectors: set[str] = set()  # from the style sheets
+        self._denial = -1  # the latest heading such as "Absent", in the pieces
+        self._styles = styles
+        self._path: list[Names] = []  # of the open elements
+        self._media = ""  # of the latest element
+        self.sheets: list[tuple[str, str]] = []
 
     def handle_starttag(self, tag: str, attrs: list[tuple[str, str | None]]) -> None:
         for each in reversed(self._open[-_DEEPEST_UNCLOSED:]) if tag in {"tr", *_CELLS} else ():
@@ -152,7 +140,9 @@ class _Page(HTMLParser):
         given, parent = dict(attrs), self._open[-1]
         style = given.get("style") or ""
         is_unseen = tag in _UNSEEN or "hidden" in given or bool(_UNSEEN_STYLE.search(style))
-        is_unseen |= not self._unseen_selectors.isdisjoint(_selectors(tag, given))
+        self._media = given.get("media") or ""
+        self._path.append(names_of(tag, given))
+        is_unseen |= self._styles.hide(self._path, style)
         is_seen = parent.is_seen and not (
             is_unseen or (tag == "option" and "selected" not in given)
         )
@@ -162,13 +152,18 @@ class _Page(HTMLParser):
             self.handle_data(" ☑ " if "checked" in given else " ☐ ")
         elif is_seen and tag in _BLOCKS | _CELLS:
             self._widen(_BLANK_LINE if tag in _HEADINGS else _CELL if tag in _CELLS else _LINE)
+        if is_seen and tag in ("ul", "ol") and 0 <= self._denial == len(self.pieces) - 1:
+            self.pieces[-1] += ":"  # with no list below, it may be the answer to the line above
+            self._denial = -1
         if tag == "table":
             self._tables.append(LabelCells())
         elif is_seen and tag == "tr":
             self._tables[-1].start_row()
         elif is_seen and tag in _CELLS:
             self._tables[-1].start_cell(tag == "th", given.get("rowspan"), given.get("colspan"))
-        if tag not in _EMPTY:
+        if tag in _EMPTY:
+            self._path.pop()
+        else:
             keeps_lines = (
                 parent.keeps_lines or tag == "pre" or bool(_KEPT_LINES_STYLE.search(style))
             )
@@ -178,6 +173,7 @@ class _Page(HTMLParser):
     def handle_endtag(self, tag: str) -> None:
         while self._open_tags[tag]:
             ended = self._open.pop()
+            self._path.pop()
             self._open_tags[ended.tag] -= 1
             if ended.tag == "table":
                 self._tables.pop()
@@ -190,7 +186,7 @@ class _Page(HTMLParser):
     def handle_data(self, data: str) -> None:
         element = self._open[-1]
         if element.tag == "style":
-            self._unseen_selectors.update(_hiding_selectors(data))
+            self.sheets.append((self._media, data))
         if not element.is_seen:
             return
         if data == "\xa0" and "\n" in self._gap and element.tag in _PARAGRAPHS:
@@ -216,13 +212,17 @@ class _Page(HTMLParser):
         first, is_one_piece = self.pieces[ended.start], ended.start + 1 == len(self.pieces)
         is_long_cell = ended.tag in _CELLS and self._line_start > ended.start
         if ended.tag in _HEADINGS and is_one_piece and _DENIAL.fullmatch(first):
-            self.pieces[-1] += ":"  # or it would be read as the answer to the line above
+            if first.strip().lower() == "denies":
+                self.pieces[-1] += ":"
+            else:
+                self._denial = ended.start
         elif ended.tag == "tr" and is_one_piece and self._tables[-1].is_later_heading:
             if not (first.endswith(":") or _SUBHEADING.search(first)):
                 self.pieces[-1] += ":"
         elif is_long_cell and self._tables[-1].is_second_cell and first.startswith(_CELL):
             # On a line of its own, the label covers all the cell's lines.
-            self.pieces[ended.start] = _LINE + first.removeprefix(_CELL)
+            words = first.removeprefix(_CELL)
+            self.pieces[ended.start] = _LINE + (f"- {words}" if words[0].islower() else words)
 
     def _gap_after(self, ended: _Element) -> str:
         is_long = self._line_start > ended.start

@@ -6,7 +6,6 @@ of what was changed or left out show how far the file is from a fair sample.
 
 import random
 import re
-import unicodedata
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from heapq import nsmallest
@@ -27,13 +26,14 @@ from concordance.files.exclusions import (
 )
 from concordance.files.fhir_details import Details
 from concordance.files.giveaways import names_of, words_of
+from concordance.files.headings import ASSESSMENT
 from concordance.files.ids import loosely
 from concordance.files.omissions import Omissions
 from concordance.files.plain import KnownAs
 from concordance.files.questions import check_new_file
 from concordance.files.spellings import conditions_of
 from concordance.node import excerpts, snapshots
-from concordance.node.letters import UNSPACED, decomposed, unaccented
+from concordance.node.names import Names, folded_words
 from concordance.node.reading import Reader, contexts
 from concordance.node.search.cases import EARLY
 from concordance.node.search.layout import term_of
@@ -48,16 +48,6 @@ _SHORTEST_ID = 4  # a shorter one may be an age or a dose
 _NOTES_TO_LEARN_FROM = 200  # for each code
 _LEAST_NAMING_SHARE = 0.03  # of those. Rarer openings come from wrong codes.
 
-_TITLE = (
-    r"(?:(?:final|discharge|primary|principal|main|working|clinical|admi\w{5,6}|differential) )?"
-    r"(?:assessment|impressions?|imp|a ?[/&] ?p|diagnos[ie]s|d?dx|differentials?|summary|opinion"
-    r"|conclusions?|mdm|medical decision making|(?:hospital|ed) course|disposition|management"
-    r"|plan|recommendations?|next steps)(?: ?(?:and|&|/) ?\w+)?(?: ?\(\w+\))?"
-)
-_HEADING = re.compile(
-    rf"(?im)\b{_TITLE}[* ]{{0,3}}:|^[#*=\d. ]{{0,8}}(?:{_TITLE}[*=. \r]{{0,8}}(?:$|[-–—] )|A:)"
-)
-_WORD = re.compile(rf"[^\W_{UNSPACED}]+|[{UNSPACED}]")
 _VERDICT = re.compile(r"(?i)\b(?:diagnos|impression|consistent with|treat(?:ed|ing) (?:as|for))")
 # An assessment that opens with a diagnosis has no other words before its first clause ends.
 _CLAUSE_END = re.compile(r"(?i)[,;(]|:\s|\s[-–—]\s|\b(?:with|due to|secondary to|so)\b")
@@ -221,15 +211,20 @@ class CaseCutter:
         known = _before_verdict(before, names) if opening is None else before
         unnamed = [each for each in known if not _is_named(names, each)]
         details = self._details.get(visit.patient, Details())
-        kept = [each for each in unnamed if not _identifies(each, visit, details)]
+        people = Names(details.names)
+        kept = [
+            each
+            for each in unnamed
+            if not _identifies(each, visit, details) and people.can_leave(self._reader, each)
+        ]
         faithful = excerpts.self_contained(self._reader, text, kept)
-        nameless = _without(details.names, excerpts.joined(faithful))
+        nameless = people.taken_from(excerpts.joined(faithful))
         whole = " ".join(nameless.split()[: self._words])
         question = excerpts.beginning(self._reader, nameless, self._words, MAX_QUESTION_CHARACTERS)
         if not question:
             raise _Unusable("with nothing to keep before their assessment")
         # A full stop that stands for a line's end may have parted an identifier from its label.
-        as_written = _without(details.names, " ".join(faithful)).split()[: len(question.split())]
+        as_written = people.taken_from(" ".join(faithful)).split()[: len(question.split())]
         if identifiers_in(question) or identifiers_in(" ".join(as_written)):
             raise _Unusable("that still identify a patient")
         remarks = {
@@ -293,7 +288,7 @@ class CaseCutter:
 
 def _parts(text: str) -> tuple[str, str | None]:
     """All before the assessment's heading and, if there is one, the sentence after it."""
-    if (heading := _HEADING.search(text)) is None:
+    if (heading := ASSESSMENT.search(text)) is None:
         return text, None
     after = excerpts.sentences_of(excerpts.unwrapped(text[heading.end() :]))
     return text[: heading.start()], next(filter(re.compile(r"[^\W\d]").search, after), "")
@@ -324,22 +319,8 @@ def _before_verdict(sentences: list[str], names: list[set[str]]) -> list[str]:
 
 
 def _identifies(sentence: str, visit: Document, details: Details) -> bool:
-    words = f" {' '.join(_folded_words(sentence))} "
-    phrases = (" ".join(_folded_words(each)) for each in details.phrases)
+    words = f" {' '.join(folded_words(sentence))} "
+    phrases = (" ".join(folded_words(each)) for each in details.phrases)
     has_detail = any(len(each) >= _SHORTEST_ID and f" {each} " in words for each in phrases)
     has_id = len(visit.patient) >= _SHORTEST_ID and visit.patient in sentence
     return has_id or has_detail or bool(identifiers_in(sentence))
-
-
-def _without(names: Sequence[str], text: str) -> str:
-    """The sentences stay, since the one with the patient's name often has the complaint too."""
-    words = {word for name in names for word in _folded_words(name) if word[1:] or word > "z"}
-    if not words:
-        return text
-    composed = unicodedata.normalize("NFC", text)
-    rest = _WORD.sub(lambda word: word[0] * words.isdisjoint(_folded_words(word[0])), composed)
-    return text if rest == composed else rest
-
-
-def _folded_words(text: str) -> list[str]:
-    return _WORD.findall(unaccented(decomposed(text)).casefold())

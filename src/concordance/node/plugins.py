@@ -10,8 +10,7 @@ from collections.abc import Callable, Hashable, Iterable
 
 from concordance.files.documents import Document
 from concordance.files.ids import loosely
-from concordance.node.reading import RULES as READING_RULES
-from concordance.node.reading import Reader
+from concordance.node.reading import RULES, Reader
 from concordance.node.scorer import best_places
 from concordance.node.search.documents import labels, stored_documents
 from concordance.wire.catalogue import Condition
@@ -27,6 +26,9 @@ __all__ = [
     "stored_documents",
     "words",
 ]
+
+# For fingerprints. Change it with any change that could alter a result of this module.
+READING_RULES = f"{RULES} floor-2"
 
 # A feature that reaches the floor only by chance would point to each patient who has it.
 _LEAST_SHARE = 0.3

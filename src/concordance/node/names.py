@@ -1,0 +1,75 @@
+"""Takes the names that a patient's record gives out of a sentence, where they can be nothing else.
+
+A name may also be a word that matters, as No, Low, Short and May are.
+"""
+
+import re
+import unicodedata
+from collections.abc import Sequence
+
+import numpy as np
+
+from concordance.node.letters import UNSPACED, decomposed, unaccented
+from concordance.node.reading import Reader, contexts
+
+_WORD = re.compile(rf"[^\W_{UNSPACED}]+|[{UNSPACED}]")
+_PLACEHOLDER = re.compile(
+    r"no (contacts?|one|name|next of kin)|not (on file|known|given|stated|recorded)|none|unknown"
+)
+_BEFORE_PERSON = re.compile(
+    r"(?i)\b(by|name|patient|wife|husband|partner|son|daughter|mother|father|sister|brother)\W+$"
+)
+_AFTER_PERSON = re.compile(
+    r"(?i)['’]s\b|, (an?|aged?|\d+)\b| (is|was|has|had|says|said|came|comes|feels|felt|denie[sd]"
+    r"|(present|report|complain|describe?|attend|return|state?)(s|ed))\b"
+)
+
+
+def folded_words(text: str) -> list[str]:
+    """Without accents or letter case."""
+    return _WORD.findall(unaccented(decomposed(text)).casefold())
+
+
+class Names:
+    """Of a patient and their contacts."""
+
+    def __init__(self, names: Sequence[str]) -> None:
+        real = [e for e in map(folded_words, names) if not _PLACEHOLDER.fullmatch(" ".join(e))]
+        self._words = {word for name in real for word in name if word[1:] or word > "z"}
+
+    def taken_from(self, text: str) -> str:
+        """The sentences stay, since the one with the patient's name often has the complaint too."""
+        pieces = self._pieces(text)
+        return "".join(pieces[::2]) if pieces[1:] else text
+
+    def can_leave(self, reader: Reader, sentence: str) -> bool:
+        """Whether each stands as a person's name does, and the rest reads the same without."""
+        pieces = self._pieces(sentence)
+        if not pieces[1:]:
+            return True
+        if not all(map(_is_person, pieces[::2], pieces[1::2], pieces[2::2])):
+            return False
+        # Spaces part the words alike in all three readings.
+        read = np.split(contexts(reader.read([" ".join(pieces)]).marks), reader.read(pieces).ends)
+        rest = contexts(reader.read([" ".join(pieces[::2])]).marks)
+        return np.array_equal(np.concatenate(read[::2]), rest)
+
+    def _pieces(self, text: str) -> list[str]:
+        """Other text and runs of names, by turns."""
+        text, pieces, end = unicodedata.normalize("NFC", text), [""], 0
+        for word in _WORD.finditer(text) if self._words else ():
+            if self._words.isdisjoint(folded_words(word[0])):
+                continue
+            gap, end = text[end : word.start()], word.end()
+            if pieces[1:] and gap in ("", " ", "-"):
+                pieces[-2] += gap + word[0]
+            else:
+                pieces[-1:] = gap, word[0], ""
+        return [*pieces[:-1], text[end:]]
+
+
+def _is_person(before: str, name: str, after: str) -> bool:
+    words = _WORD.findall(name)
+    if words[0].islower() or words[-1].islower():
+        return False
+    return bool(words[1:] or _BEFORE_PERSON.search(before) or _AFTER_PERSON.match(after))
