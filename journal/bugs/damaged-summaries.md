@@ -12,6 +12,8 @@
 - Two replicas with slow clocks filed new summaries under their own date, and deleted them once corrected. They are
   now filed under the latest date of any replica in reach. So one fast clock makes the others keep that time's
   summaries for longer.
+- 2,000 draws from a clock that ran ahead, five days' worth, filled the window of live coverage until their time came.
+  Draws from over an hour ahead now have a window of their own (`test_draws_from_a_clock_that_ran_ahead_hide_no_miss`).
 
 **Cost.** A few look-ups for each search, not measured. No change of format.
 

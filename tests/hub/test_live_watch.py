@@ -3,11 +3,19 @@
 import random
 import shutil
 from pathlib import Path
+from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 
-from concordance.hub.answering.confirmations import Confirmation, Sample
-from concordance.hub.answering.live_watch import UnusualShare, coverage_of, misses_too_often
+from concordance.hub.answering.confirmations import Confirmation, Sample, Sampled
+from concordance.hub.answering.live_watch import (
+    NEWEST_SAMPLED,
+    LiveWatch,
+    UnusualShare,
+    coverage_of,
+    misses_too_often,
+)
 from concordance.hub.orders.standing import StandingOrders
 from concordance.wire.api import Candidate
 
@@ -94,3 +102,16 @@ def test_confirmations_of_format_1_open(tmp_path):
     sample = Sample(StandingOrders(tmp_path))
     stored = [sample.confirmation(each.answer_id) for each in sample.answers()]
     assert stored == [confirmed(True), None, None]
+
+
+def test_draws_from_a_clock_that_ran_ahead_hide_no_miss():
+    today = [Sampled(number, f"today-{number}", "") for number in range(100)]
+    ahead = [Sampled(10 * START_MS + n, f"ahead-{n}", "") for n in range(NEWEST_SAMPLED)]
+    sample = SimpleNamespace(
+        revision=0,
+        answers=lambda: today + ahead,
+        confirmation=lambda id: confirmed(False) if id.startswith("today") else None,
+    )
+    epoch = mock.Mock(record=mock.Mock(calibration_digest=b"", alpha=0.05))
+    coverage, is_low = LiveWatch(sample).coverage(epoch)
+    assert (coverage.confirmed, is_low) == (100, True)

@@ -10,21 +10,33 @@ diagnosis takes days to arrive, and a nightly calibration would leave none to co
 """
 
 import hashlib
+import time
+from bisect import bisect_left
 from collections.abc import Sequence
 
 from concordance.files.copies import originals
-from concordance.hub.answering.confirmations import REFUSED, Confirmation, Sample
+from concordance.hub.answering.confirmations import REFUSED, Confirmation, Sample, Sampled
 from concordance.hub.answering.coverage_alarm import RateAlarm
 from concordance.hub.epochs.prepared import PreparedEpoch
 from concordance.merge.binomial import wilson_interval
 from concordance.wire.api import Answer, LiveCoverage, time_of_answer
 
 NEWEST_SAMPLED = 2_000
+_CLOCKS_DIFFER_MS = 3_600_000
 _SAMPLED_PER_RISK = 10_000
 _QUESTIONS_PER_RISK = 10_000_000
 _MOST_UNUSUAL = 0.05  # the share is 1% among questions that are like the calibration's
 _WORDINGS_REMEMBERED = 10_000
 _CHARACTERS_COMPARED = 120  # enough to tell cases apart, and little work for the event loop
+
+
+def newest(drawn: Sequence[Sampled], now_ms: int) -> list[Sampled]:
+    """The newest draws, oldest first. Those from a clock that ran ahead push out no others.
+
+    They still count, since it may be this hub's clock that is behind.
+    """
+    end = bisect_left(drawn, now_ms + _CLOCKS_DIFFER_MS, key=lambda each: each.time_ms)
+    return [*drawn[:end][-NEWEST_SAMPLED:], *drawn[end:][-NEWEST_SAMPLED:]]
 
 
 def coverage_of(sampled: Sequence[Confirmation | None]) -> LiveCoverage | None:
@@ -111,8 +123,9 @@ class LiveWatch:
         """The figure from every hub's sampled answers, and whether they miss too often."""
         self._follow(epoch)
         if (sample := self._sample) and self._revision != sample.revision:
-            ids = [each.answer_id for each in sample.answers() if each.cases == self._cases]
-            sampled = list(map(sample.confirmation, ids[-NEWEST_SAMPLED:]))
+            drawn = [each for each in sample.answers() if each.cases == self._cases]
+            window = newest(drawn, time.time_ns() // 1_000_000)
+            sampled = [sample.confirmation(each.answer_id) for each in window]
             self._verdict = coverage_of(sampled), misses_too_often(sampled, epoch.record.alpha)
             self._revision = sample.revision
         return self._verdict
