@@ -11,16 +11,16 @@ the alert. A hub whose background task crashes now closes its record too, which 
 test of its own.
 
 **Measured** with `benchmarks/audit.py live`, cut to 15 s and without the wipe: 3 hubs, 7 nodes, 4 cores of a VM whose
-load average was 75 to 140. The p99s are noise.
+load average was 75 to 140. Other work moved the figures far more than the change did.
 
 | | Median, ms | p99, ms | Lost in each kill |
 |---|---|---|---|
 | Before, two runs | 35.6, 36.2 | 106, 244 | 38, 19, 24, 29, 30, 14 |
 | Written, two runs | 38.9, 39.8 | 226, 118 | 0 in all six |
-| Written and synced, first run | 68.9 | 150 | 0 in all three |
+| Written and synced, two runs | 68.9, 16.5 | 150, 51 | 0 in all six |
 
-**Tried and dropped.** Syncing each batch would cover a power cut too. It nearly doubled the median here, and ties
-every answer to the device's speed. It was not measured on a quiet machine. So a power cut still loses about 0.1 s.
+**Tried and dropped.** Syncing each batch would cover a power cut too. Its two runs settle nothing about its cost.
+It was dropped because it ties every answer to the device's speed, and there was no quiet machine to test that on. So a power cut still loses about 0.1 s.
 Writing a block of the store for each batch was not tried: blocks of one answer compress and copy badly.
 
 **Cost.** The wait above, and a new kind of file, which older hubs ignore. No change of protocol.

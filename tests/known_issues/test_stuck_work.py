@@ -1,0 +1,114 @@
+"""Work that still waits for too long: behind a starved hub's queue, and behind a hung fit."""
+
+import asyncio
+import json
+import os
+import signal
+import sys
+import threading
+import time
+from contextlib import contextmanager
+from pathlib import Path
+from types import SimpleNamespace
+from unittest import mock
+
+import aiohttp
+import pytest
+
+from concordance.node.catalogues import Catalogues
+from concordance.node.search import stored_models
+from concordance.wire.catalogue import Catalogue, Condition
+from concordance.wire.messages import Preparation
+from concordance.wire.service import raise_descriptor_limit
+from tests.clusters import calibrate, eventually, labelled
+
+RATE, SECONDS, PATIENCE_S = 500, 10, 5
+
+
+@contextmanager
+def starved(pid):
+    """The process gets a twentieth of a core, which takes no core from other tests."""
+    done = threading.Event()
+
+    def excess_s():
+        used_s = int(Path(f"/proc/{pid}/schedstat").read_text().split()[0]) / 1e9
+        return 20 * used_s - time.monotonic()
+
+    def ration():
+        start_s = excess_s()
+        while not done.wait(0.002):
+            if (owed_s := excess_s() - start_s) > 0:
+                os.kill(pid, signal.SIGSTOP)
+                time.sleep(owed_s)
+                os.kill(pid, signal.SIGCONT)
+
+    (thread := threading.Thread(target=ration)).start()
+    try:
+        yield
+    finally:
+        done.set()
+        thread.join()
+
+
+async def replies_in_time(cluster, cases):
+    """Open loop: a caller that finds no idle connection opens one."""
+    url, start_s = f"{cluster.urls['hub-0']}/v1/answers", time.monotonic()
+
+    async def ask(number):
+        await asyncio.sleep(start_s + number / RATE - time.monotonic())
+        case = cases[number % len(cases)]
+        body = json.dumps({"question": case.question, "candidates": case.candidates})
+        try:
+            async with session.post(url, data=body) as reply:
+                return bool(await reply.read())
+        except (aiohttp.ClientError, TimeoutError):
+            return False
+
+    async with aiohttp.ClientSession(
+        connector=aiohttp.TCPConnector(limit=0),
+        headers={"Authorization": f"Bearer {cluster.token}"},
+        timeout=aiohttp.ClientTimeout(PATIENCE_S),
+    ) as session:
+        return await asyncio.gather(*map(ask, range(RATE * SECONDS)))
+
+
+@pytest.mark.long
+@pytest.mark.xfail(reason="admission never sees the queue of new connections")
+def test_a_hub_that_is_short_of_cpu_answers_or_refuses_promptly(make_cluster):
+    raise_descriptor_limit()
+    cluster = make_cluster(hubs=1, deadline_ms=400)
+    calibrate(cluster, 300)
+    with starved(cluster.processes["hub-0"].pid):
+        in_time = asyncio.run(replies_in_time(cluster, labelled(cluster)))
+    assert in_time.count(False) <= 0.005 * len(in_time)
+
+
+@pytest.mark.xfail(strict=True, reason="a fit is never stopped, and only one runs at a time")
+def test_a_hung_fit_that_no_hub_wants_makes_way_for_the_next(tmp_path, monkeypatch):
+    child, starts, release = tmp_path / "child", tmp_path / "starts", tmp_path / "release"
+    starts.touch()
+    hang = f"while [ -e '{starts}' ] && [ ! -e '{release}' ]; do sleep 0.1; done"
+    child.write_text(f"#!/bin/sh\necho >> '{starts}'\n{hang}\nexit 1\n")
+    child.chmod(0o700)
+    monkeypatch.setattr(stored_models, "sys", SimpleNamespace(**{**vars(sys), "executable": child}))
+    monkeypatch.setattr(stored_models, "is_worth_fitting", lambda _: True)
+    monkeypatch.setattr(stored_models, "_TERMS_WORTH_A_CHILD", 0)
+
+    def fit(catalogue):
+        stored_models.model_of(tmp_path, None, mock.MagicMock(), "f", 5, catalogue.conditions)
+
+    async def run():
+        known = {each.digest: each for each in (Catalogue([Condition(n)]) for n in ("a", "b"))}
+        scorer = SimpleNamespace(fingerprint="f", for_catalogue=fit)
+        catalogues, hub = Catalogues(lambda _: scorer, lambda: None), mock.Mock()
+        catalogues._downloads.get = mock.AsyncMock(side_effect=known.get)
+        for count, digest in enumerate(known, 1):
+            catalogues.want(hub, (Preparation("f", digest),))
+            await asyncio.to_thread(eventually, lambda n=count: starts.stat().st_size >= n, 5)
+
+    try:
+        asyncio.run(run())
+    finally:
+        release.touch()
+        with stored_models._ONE_FIT:
+            pass
