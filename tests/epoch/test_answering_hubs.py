@@ -96,6 +96,43 @@ async def test_it_keeps_an_unsaved_order_until_every_replica_is_known_to_lack_it
 
 
 @story(answering=1)
+async def test_it_gives_up_an_unsaved_order_while_its_other_links_last(world):
+    (a, b, c), [extra] = world.hubs, world.answering
+    await a.calibrate()
+    await world.agreed()
+    world.cut(a, [b, c])
+    a.access.ballots.act_at_once(a.orders.quarantining("node-0", "admin"))
+    await world.until(lambda: extra.orders.quarantined)
+    await a.kill()
+    world.cuts.clear()  # `heal` would make every link anew
+    await a.restart(wipe=True)
+    await asyncio.sleep(5)
+    assert not extra.orders.quarantined
+
+
+@story(answering=1)
+async def test_it_tells_of_a_revocation_that_the_replicas_and_the_nodes_have_lost(world):
+    a, *_ = world.hubs
+    await a.calibrate()
+    await world.agreed()
+    a.back_up(backup := a.folder.parent / "backup.zip")
+    assert await a.revoke("leaked")
+    await asyncio.sleep(1)
+    for node in world.nodes:
+        world.cut(node)
+        node.restart()
+    await lose_every_disk(world, backup)
+    world.heal()
+    await asyncio.sleep(5)
+    assert [await hub.ask_as("leaked") for hub in world.every_hub] == [None] * 4
+    assert all("no replica holds" in hub.access.problem for hub in world.every_hub)
+    number = (await a.calibrate("next")).record.number
+    await a.access.after_calibration(accepts_loss=True)
+    await asyncio.sleep(1)
+    assert [await hub.ask_as("admin") for hub in world.every_hub] == [number] * 4
+
+
+@story(answering=1)
 async def test_replicas_take_no_order_and_no_mark_from_it(world):
     (a, *_), [extra] = world.hubs, world.answering
     await a.calibrate()

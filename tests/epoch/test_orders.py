@@ -326,6 +326,53 @@ def test_no_new_order_or_restart_hides_a_loss(tmp_path, nodes_are_late):
     simulate(main, tmp_path)
 
 
+@pytest.mark.parametrize("giver", [0, 2])
+@pytest.mark.parametrize("at_once", [False, True])
+def test_an_order_given_before_the_nodes_are_back_hides_no_loss(tmp_path, giver, at_once):
+    async def main(world):
+        a, *_ = await calibrated(world)
+        a.back_up(backup := tmp_path / "backup.zip")
+        await a.revoke("leaked")
+        for node in world.nodes:
+            world.cut(node)
+        await lose_every_disk(world, backup)
+        world.clock_us += 5_000_000
+        await world.hubs[giver].give({"issuer/north": None}, at_once=at_once)
+        world.heal()
+        await asyncio.sleep(5)
+        assert [await hub.ask_as("leaked") for hub in world.hubs] == [None] * 3
+        assert all("before the nodes" in hub.access.problem for hub in world.hubs)
+        number = (await a.calibrate("next")).record.number
+        await a.access.after_calibration(accepts_loss=True)
+        assert [await hub.ask_as("admin") for hub in world.hubs] == [number] * 3
+
+    simulate(main, tmp_path)
+
+
+@pytest.mark.parametrize("past", ["no restore", "heard since", "calibrated since"])
+def test_other_orders_given_with_the_nodes_away_stop_no_question(tmp_path, past):
+    async def main(world):
+        a, *_ = await calibrated(world)
+        if past != "no restore":
+            a.back_up(backup := tmp_path / "backup.zip")
+            await lose_every_disk(world, backup)
+        if past == "calibrated since":
+            await a.calibrate("next")
+        for node in world.nodes:
+            world.cut(node)
+        if past != "heard since":
+            await a.restart()
+        for node in world.nodes:
+            a.order_pins.forget(node.name)
+        await asyncio.sleep(2)
+        await a.give({"issuer/north": None})
+        world.heal()
+        await asyncio.sleep(5)
+        assert all([await hub.ask_as("admin") for hub in world.hubs])
+
+    simulate(main, tmp_path)
+
+
 @story()
 async def test_a_backup_of_lost_orders_undoes_none_that_was_given_after_the_loss(world):
     a, *_ = await calibrated(world)

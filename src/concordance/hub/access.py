@@ -33,6 +33,7 @@ that is up. Without a majority it is not saved, and the operator is told so.
 
 If nodes show a mark that a majority of voters lack, disks were lost. A replica saves that as an
 order in a new era, whose mark stops every hub that lacks it. No hub answers until a calibration.
+It does the same before an order that follows a restore, if it has yet to hear the members.
 """
 
 import asyncio
@@ -67,7 +68,12 @@ _LOST = (
     "nodes have seen standing orders that no replica holds, so a revocation or a quarantine may "
     "be lost; check `token list` and `status`, give such orders again, and then calibrate"
 )
+_MAY_BE_LOST = (
+    "an order was given after a restore, before the nodes could show whether any were lost; "
+    "check `token list` and `status`, give any missing order again, and then calibrate"
+)
 _LOSS_ACCEPTED = "some standing orders were lost: check `token list` and `status`"
+_DOUBT_ACCEPTED = "some standing orders may have been lost: check `token list` and `status`"
 _MEMBERS_LACK_ORDERS = "the members have not pinned the standing orders"
 _NOT_PINNED = "too few nodes have heard of it, so a hub that is cut off may not know"
 _NOT_ON_DISK = "in force, but not on this hub's disk"
@@ -114,7 +120,7 @@ class Access:
     def problem(self) -> str | None:
         """What is amiss with this replica's orders, in plain words."""
         if self._orders.has_loss:
-            return _LOST
+            return self._loss
         if self._exchange.disk_error:
             return str(self._exchange.disk_error)
         if self._pins.is_behind:
@@ -228,7 +234,8 @@ class Access:
         """Have any new members pin the orders. Returns notes for the calibration's report."""
         notes = []
         if self._orders.has_loss:
-            notes.append(_LOSS_ACCEPTED if accepts_loss else _LOST)
+            accepted = _DOUBT_ACCEPTED if self._orders.is_loss_unproven else _LOSS_ACCEPTED
+            notes.append(accepted if accepts_loss else self._loss)
             if accepts_loss:
                 self._orders.accept_loss()
         try:
@@ -237,6 +244,10 @@ class Access:
         except HubRefusal as refusal:
             notes.append(str(refusal))
         return notes
+
+    @property
+    def _loss(self) -> str:
+        return _MAY_BE_LOST if self._orders.is_loss_unproven else _LOST
 
     def _is_current(self) -> bool:
         """Whether this hub has confirmed its orders, and has seen no sign of newer ones since."""
@@ -297,10 +308,14 @@ class Access:
     async def _look_for_loss(self, outcome: str) -> None:
         """After a restore, a new order could outweigh a lost mark that nodes have yet to show."""
         if not self._has_heard_members:
-            heard = partial(self._is_pinned, 0)
-            self._has_heard_members = await self._changes.until(heard, _SHORT_WAIT_S)
+            await self._changes.until(partial(self._is_pinned, 0), _SHORT_WAIT_S)
+            if record := self._epochs.settled_record or await self._epochs.record_before_loss():
+                self._has_heard_members |= self._members_echo(record, 0)
         if not await self._wait(self._is_current):
             raise NoMajority(self._peers, outcome)
+        if self._epochs.is_restored and not (self._has_heard_members or self._orders.has_loss):
+            log.error(_MAY_BE_LOST)
+            self._orders.suspect_loss()
 
     async def _wait_for_majority(self, revision: int, outcome: str = UNCHANGED) -> None:
         await self._wait_for_disk(revision, f"{outcome}, but this hub cannot write to its disk")
@@ -353,6 +368,8 @@ class Access:
         while True:
             if self.voting and not self._pins.may_vouch:
                 self._pins.allow_vouching()
+            if not self._has_heard_members and (record := self._epochs.settled_record):
+                self._has_heard_members = self._members_echo(record, 0)
             self._changes.notify()
             await changes.next()
 

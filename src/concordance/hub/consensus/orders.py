@@ -53,8 +53,10 @@ class _ReplicaLink:
     stored: int = 0  # a place in the other's log, before which everything is on this disk
     # Later such places, each with the revision that this disk must reach first.
     unstored: deque[tuple[int, int]] = field(default_factory=deque)
-    # At an answering-only hub: the other's order for each key that it has not matched on this link.
-    lacks: dict[str, Order] | None = None
+    # At an answering-only hub: all that the other has sent, and a place in this hub's log before
+    # which every order has been compared with that.
+    held: dict[str, Order] = field(default_factory=dict)
+    compared: int = 0
 
 
 class OrderExchange:
@@ -167,26 +169,25 @@ class OrderExchange:
         """An answering-only hub gives up what every replica lacks, or no order could end it.
 
         Those are orders that were lost with their disks. It can't remove a key, so it withdraws it.
+        While its mark is above theirs it keeps them all, so that nodes tell them of the loss.
         """
-        orders = self._orders
-        if link.lacks is None:
-            link.lacks = dict.fromkeys(orders.entries, _NO_ORDER)
-        for key in entries.keys() & link.lacks.keys():
-            link.lacks[key] = entries[key]
-            if entries[key] == orders.entries[key]:
-                del link.lacks[key]
-        reports = self._reports().values()
+        orders, reports = self._orders, self._reports().values()
+        link.held |= entries
         if sum(each.complete and each.voting for each in reports) < len(self._peers.names):
             return
-        lacks = [self._links[name].lacks or {} for name in self._peers.names]
-        theirs = {
-            key: max((each[key] for each in lacks), key=lambda order: order.version)
-            for key in set(link.lacks).intersection(*lacks)
-        }
-        if lost := {key: order for key, order in theirs.items() if order != orders.entries[key]}:
+        if orders.mark > max(each.mark for each in reports):
+            return
+        links = [self._links[name] for name in self._peers.names]
+        lost = {}
+        for key in orders.log[min(each.compared for each in links) :]:
+            theirs = [each.held.get(key, _NO_ORDER) for each in links]
+            if orders.entries[key] not in theirs:
+                lost[key] = max(theirs, key=lambda order: order.version)
+        if lost:
             log.warning("gave up %d standing orders that no replica holds", len(lost))
             orders.merge(lost, overrule=True)
-            orders.mark = min(orders.mark, max(each.mark for each in reports))
+        for each in links:
+            each.compared = len(orders.log)
 
     def _send(self, link: _ReplicaLink) -> None:
         """Send the next page once the last was taken, and a report whenever it changes."""

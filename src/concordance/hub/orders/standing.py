@@ -35,6 +35,7 @@ Values = Mapping[str, str | None]  # by key. None withdraws the order.
 
 _ERA = "switch/era"
 _UNACCEPTED = "orders were lost, and no calibration has accepted that"
+_SUSPECTED = "orders may have been lost, and no calibration has accepted that"
 _ERA_BYTES = 8
 _WEIGHT_BYTES = 16
 _CHECKSUM_BYTES = 16
@@ -144,8 +145,17 @@ class StandingOrders:
 
     @property
     def has_loss(self) -> bool:
-        """Whether orders were lost, and the operator has yet to accept that."""
-        return _ERA in self.entries and self.entries[_ERA].value == _UNACCEPTED
+        """Whether orders were or may be lost, and the operator has yet to accept that."""
+        return _ERA in self.entries and self.entries[_ERA].value in (_UNACCEPTED, _SUSPECTED)
+
+    @property
+    def is_loss_unproven(self) -> bool:
+        """Whether `has_loss` holds only because no node could be asked."""
+        return _ERA in self.entries and self.entries[_ERA].value == _SUSPECTED
+
+    def suspect_loss(self) -> None:
+        """As `note_loss`, for whatever marks of this era the nodes may hold."""
+        self.merge({_ERA: Order(int.from_bytes(self.summary[:_ERA_BYTES]) + 1, _SUSPECTED)})
 
     def note_loss(self, mark: bytes) -> None:
         """Starts a new era, in which every summary is higher than the lost one that `mark` is."""
