@@ -63,6 +63,16 @@ async def test_orders_carry_a_ballot_and_only_urgent_ones_go_without(client, hub
 
 
 @story
+async def test_a_quarantine_goes_without_a_ballot_and_its_lift_does_not(client, hubs):
+    for hub in hubs:
+        hub.reply, hub.ballot = api.Done("done"), problem("not_saved")
+    outcomes = await client.quarantine("north", lift=True)
+    assert [type(each) for each in outcomes.values()] == [NotSaved] * 3
+    assert queries(hubs) == []
+    assert list((await client.quarantine("north")).values()) == [api.Done("done")] * 3
+
+
+@story
 async def test_a_write_that_may_have_acted_is_never_said_to_have_changed_nothing(client, hubs):
     async def reply(body):
         return replies.pop(0)

@@ -223,9 +223,15 @@ class AsyncClient:
         """
         path = f"/v1/quarantines/{_segment(name)}" + ("?force=true" if force and not lift else "")
         request = Request("DELETE" if lift else "PUT", path, self._admin_token)
-        with suppress(Refusal, Unreachable, TimeoutError):  # each hub will say what is amiss
-            async with asyncio.timeout(None if lift else _URGENT_BALLOT_S):
+        if lift:  # it gives trust, so no copy of it may go without a ballot
+            try:
                 request = await _with_ballot(request, self._hubs.any(self._reserving))
+            except (Refusal, Unreachable) as failure:
+                return dict.fromkeys(self.profile.hubs, failure)
+        else:
+            with suppress(Refusal, Unreachable, TimeoutError):  # each hub will say what is amiss
+                async with asyncio.timeout(_URGENT_BALLOT_S):
+                    request = await _with_ballot(request, self._hubs.any(self._reserving))
         return await self._every(request, api.Done)
 
     async def mute(self, name: str, *, lift: bool = False) -> api.Done:
