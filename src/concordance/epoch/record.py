@@ -50,6 +50,10 @@ class Unasked(msgspec.Struct, frozen=True, omit_defaults=True):
     is_whole: bool = False  # no other case was left out for its answer
     withheld: int = 0  # the cases that were removed since their file came. Each costs a rank.
     successors: tuple[tuple[str, str], ...] = ()  # from every map so far, by folded id or text
+    # Each folded id or text that an edition gave up, with the text that its condition has now.
+    former: tuple[tuple[str, str], ...] = ()
+    widened_ms: int = 0  # Unix time of the last edition that added conditions
+    split_ms: tuple[tuple[str, int], ...] = ()  # by its text, when a condition was last split
 
 
 class Calibration(msgspec.Struct, frozen=True):

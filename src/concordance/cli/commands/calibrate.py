@@ -70,7 +70,7 @@ def calibrate(
     successors: Annotated[
         Path | None,
         typer.Option(
-            "--map", metavar="FILE", help="With --catalogue: stored cases' old and new answers."
+            "--map", metavar="FILE", help="With --catalogue: the cases' old and new answers."
         ),
     ] = None,
     own_lists: Annotated[
@@ -118,8 +118,6 @@ def calibrate(
 
     if file and add:
         raise ConcordanceError("FILE replaces the stored questions and --add keeps them; give one")
-    if file and successors and not confirmed:
-        raise ConcordanceError("--map is for the stored cases, which FILE would replace")
     if not confirmed and (since or until or newest or arrive_regardless):
         raise ConcordanceError("that option is for confirmed cases, so it needs --confirmed")
     period = ConfirmedRequest(

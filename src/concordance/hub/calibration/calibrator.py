@@ -217,7 +217,8 @@ class Calibrator:
             new = with_new_scorers(panel, parent)
             for asked in questions.everything[:1]:
                 await scoring.warm_up(asked, new)
-            calibration = questions.with_replies(await scoring.run(questions.everything))
+            replies = await scoring.run(questions.everything)
+            calibration = questions.dated(int(time.time() * 1000)).with_replies(replies)
             log.info("scored the questions; choosing the cap and building the table")
             digest = await self._tables.digest(calibration)
             scored = Epoch(replace(outline, calibration_digest=digest), calibration)

@@ -38,6 +38,7 @@ class Choices:
         self, labelled: Sequence[LabelledQuestion], noun: str
     ) -> list[CalibrationQuestion]:
         """Given cases, without their copies."""
+        self._refuse_earlier_ids(labelled, noun)
         asked = self._as_asked(labelled, noun)
         return without_copies(asked, self._catalogue, [each.occurrence for each in labelled])
 
@@ -91,16 +92,42 @@ class Choices:
     def _as_asked(
         self, labelled: Sequence[LabelledQuestion], noun: str
     ) -> list[CalibrationQuestion]:
-        if (catalogue := self._catalogue) is None:
+        if (catalogue := self._catalogue) is None or self.edition is None:
             return all_as_asked(list(map(self._on_default, labelled)), self._default, None, noun)
-        self._refuse_most_lacking(labelled, noun)
+        read = {answer: self.edition.read(answer) for answer in {e.answer for e in labelled}}
+        self._refuse_most_lacking([replace(e, answer=read[e.answer][-1]) for e in labelled], noun)
         asked = []
         for number, each in enumerate(labelled, 1):
-            place = catalogue.place_of(each.answer)
-            names = (each.answer,) if place is None else ()
+            place = catalogue.place_of(read[each.answer][0])
+            names = read[each.answer] if place is None else ()
             refuse_identifiers(f"{noun} {number}", each.question, names or each.candidates or ())
             asked.append(CalibrationQuestion(each.question, names, place or 0))
         return asked
+
+    def _refuse_earlier_ids(self, labelled: Sequence[LabelledQuestion], noun: str) -> None:
+        """An id may have gone to another condition. The stored cases show which a file means."""
+        catalogue, edition, stored = self._catalogue, self.edition, self._stored
+        if not (catalogue and edition and stored.catalogue and labelled):
+            return
+        now = {e.id: e.text for e in catalogue.conditions if e.id and fold(e.id) != fold(e.text)}
+        reused = {
+            id: was for id in now if (was := edition.former.get(fold(id), now[id])) != now[id]
+        }
+        if not (doubtful := [each for each in labelled if each.answer in reused]):
+            return
+        old = [each.asked for each in stored.cutoff + stored.set_aside + stored.extra]
+        known = set(cases_of(map(edition.carried, [*old, *stored.unasked.lacking]), catalogue))
+        earlier = [
+            each.answer for each in doubtful if (each.question, reused[each.answer]) in known
+        ]
+        if len(earlier) > sum((each.question, now[each.answer]) in known for each in doubtful):
+            id = earlier[0]
+            raise HubRefusal(
+                "invalid_request",
+                f"{len(earlier):,} {noun}s have an earlier edition's ids: {id[:80]!r} was "
+                f"{reused[id][:80]!r}, and is now {now[id][:80]!r}. Give the answers as texts, or "
+                "export the cases once the edition is saved",
+            )
 
     def _on_default(self, case: LabelledQuestion) -> LabelledQuestion:
         """A case that has the stored default list, here or in an export, follows the default."""

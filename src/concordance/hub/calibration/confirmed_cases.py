@@ -7,6 +7,7 @@ A sampled question that gives no case lowers the rank by one, since it may have 
 
 import math
 import random
+from datetime import UTC, datetime
 
 from msgspec.structs import replace
 
@@ -71,11 +72,18 @@ def joined(
     if split := [catalogue.texts[each.answer] for each in known if each.answer in plan.split]:
         detail = f"the catalogue splits {split[0]!r}, which {len(split):,} confirmed cases have; "
         raise HubRefusal("invalid_request", detail + "give a file of cases, without --confirmed")
+    _refuse_earlier_splits(plan, edition, sampled)
     cases = without_copies(known, catalogue)
     refused = sum(each.was_refused for each in sampled)
     unconfirmed = len(sampled) - len(confirmed) - refused
+    excused = sum(
+        not (was_refused or (each and each.question))
+        for time_ms, each, was_refused in sampled
+        if period.arrive_regardless and time_ms >= plan.unasked.widened_ms
+    )
+    early = " from before an edition added conditions" if period.arrive_regardless else ""
     charges = {
-        "were never confirmed": 0 if period.arrive_regardless else unconfirmed,
+        f"{early} were never confirmed".lstrip(): unconfirmed - excused,
         "were refused": refused,
         "identify patients": len(confirmed) - len(clean),
         "have a diagnosis that the catalogue lacks": len(clean) - len(known),
@@ -83,7 +91,7 @@ def joined(
     fewer = _with_at_most(plan, newest - len(sampled)) if newest else plan
     counts = {
         **{f"{what}, and each lower the rank by one": count for what, count in charges.items()},
-        "that nobody confirmed are left out": unconfirmed if period.arrive_regardless else 0,
+        "that nobody confirmed are left out": excused,
         "were copies": len(known) - len(cases),
         "cases from files were dropped": len(plan.cutoff) - len(fewer.cutoff),
     }
@@ -101,10 +109,10 @@ def paid_for(
     outline: EpochRecord, plan: CalibrationPlan, period: ConfirmedCases | None
 ) -> EpochRecord:
     """The outline with the period and all that costs rank. Refuses unless a rank is left."""
-    if not (period or plan.unasked.withheld):
+    if not (period or plan.unasked.withheld or plan.too_broad):
         return outline
     period, questions = period or ConfirmedCases(0, 0, False), len(plan.cutoff)
-    paid = replace(period, unconfirmed=period.unconfirmed + plan.unasked.withheld)
+    paid = replace(period, unconfirmed=period.unconfirmed + plan.unasked.withheld + plan.too_broad)
     outline = replace(outline, format_version=FORMAT_WITH_CONFIRMED, confirmed=paid)
     questions = questions_for_rank(plan.bands) if plan.bands else questions
     draft = outline if outline.cap_is_fixed else costliest(outline, questions)
@@ -117,11 +125,32 @@ def paid_for(
             "cases were removed (give a file of the others, if they are still a fair sample)": (
                 plan.unasked.withheld
             ),
+            "cases have broader codes than the catalogue's (give them narrower ones, or add "
+            "theirs to it)": plan.too_broad,
         }
         named = " and ".join(f"{count:,} {what}" for what, count in causes.items() if count)
         detail = f"{named}; {questions:,} cases leave no room for that many misses"
         raise HubRefusal("calibration_failed", detail)
     return outline
+
+
+def _refuse_earlier_splits(plan: CalibrationPlan, edition: Edition, sampled: Draws) -> None:
+    """Hubs filed a diagnosis under the broader condition until the edition that split it."""
+    split_ms = {edition.place_of(None, text): (ms, text) for text, ms in plan.unasked.split_ms}
+    split_ms.pop(None, None)
+    found = (
+        (time_ms, split_ms.get(edition.place_of(each.diagnosis.id, each.diagnosis.text)))
+        for time_ms, each, _ in sampled
+        if split_ms and each and each.question
+    )
+    if early := [split for time_ms, split in found if split and time_ms < split[0]]:
+        time_ms, text = max(early)
+        day = datetime.fromtimestamp(time_ms / 1000, UTC).date()
+        raise HubRefusal(
+            "invalid_request",
+            f"an edition split {text!r} on {day} (UTC), and {len(early):,} confirmed cases from "
+            "before a split have the broader answer; give --since a later day",
+        )
 
 
 def _with_at_most(plan: CalibrationPlan, count: int) -> CalibrationPlan:
@@ -132,4 +161,5 @@ def _with_at_most(plan: CalibrationPlan, count: int) -> CalibrationPlan:
     cutoff = dice.sample(plan.cutoff, count)
     lacking = dice.sample(unasked.lacking, math.ceil(share * len(unasked.lacking)))
     unasked = replace(unasked, lacking=tuple(lacking), withheld=unasked.withheld if count else 0)
-    return plan._replace(cutoff=cutoff, unasked=unasked)
+    too_broad = math.ceil(share * plan.too_broad)
+    return plan._replace(cutoff=cutoff, unasked=unasked, too_broad=too_broad)

@@ -6,8 +6,10 @@ operator has to give the file again.
 """
 
 from collections.abc import Collection, Mapping, Sequence
+from functools import cached_property
 
-from concordance.epoch.record import Calibration, CalibrationQuestion
+from concordance.epoch.record import Calibration, CalibrationQuestion, Unasked
+from concordance.hub.calibration import lineage
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.catalogue import Catalogue, Condition, fold
 
@@ -21,18 +23,64 @@ class Edition:
         """`given` is the operator's map from the stored catalogue to this one."""
         self._catalogue = catalogue
         self._old = old = stored.catalogue if stored else None
-        if unknown := [each for each in given.values() if catalogue.place_of(each) is None]:
+        places = {each: catalogue.place_of(each) for each in given.values()}
+        if unknown := [each for each, place in places.items() if place is None]:
             detail = f"the successor {unknown[0][:80]!r} is no id or text in the new catalogue"
             raise HubRefusal("invalid_request", detail)
-        given = {fold(name): successor for name, successor in given.items()}
+        texts = {each: catalogue.texts[at] for each, at in places.items() if at is not None}
+        given = {fold(name): texts[successor] for name, successor in given.items()}
         self._is_new = old != catalogue
         moves = given if self._is_new else {}  # so that a command can be run twice
         reused = _with_reused_ids(old, catalogue, given) if old else {}
         moves = reused | moves
         # For each place in the stored catalogue, the place in this one.
         self._places = [self._find(e.id, e.text, moves) for e in (old.conditions if old else ())]
-        earlier = stored.unasked.successors if stored else ()
-        self.successors = {name: self._followed(each) for name, each in earlier} | reused | given
+        self._past = past = stored.unasked if stored else Unasked()
+        earlier = {name: self._followed(each) for name, each in past.successors}
+        self.successors = earlier | reused | given
+
+    @cached_property
+    def former(self) -> dict[str, str]:
+        """Each folded id or text that an edition gave up, with its condition's text now."""
+        former = {name: self._followed(each) for name, each in self._past.former}
+        for back in [each for each in self.added if fold(each.text) in former]:
+            for name in _names(back):
+                former.pop(fold(name), None)
+        now = {name: each for each in self._catalogue.conditions for name in _names(each)}
+        for was, place in zip(self._old.conditions if self._old else (), self._places, strict=True):
+            text = was.text if place is None else self._catalogue.texts[place]
+            for name in _names(was):
+                if name not in now or now[name].text not in (text, was.text):
+                    former[fold(name)] = text
+        return former
+
+    @property
+    def split_ms(self) -> dict[str, int]:
+        """When earlier editions split conditions, by the texts that those have now."""
+        by_time = sorted(self._past.split_ms, key=lambda each: each[1])
+        return {self._followed(text): time_ms for text, time_ms in by_time}
+
+    def read(self, answer: str) -> tuple[str, ...]:
+        """The text of a file's answer, which any edition may have named. This one goes first.
+
+        An answer that this edition lacks comes back with all its names.
+        """
+        place = self._catalogue.place_of(answer)
+        found = None if place is None else self._catalogue.conditions[place]
+        if found and fold(answer) in map(fold, _names(found)):
+            return (found.text,)
+        was = self.former.get(fold(answer))
+        text = was or self.successors.get(fold(answer))
+        if text := text or lineage.nearest(answer, self._former_by_key, found):
+            place = self._catalogue.place_of(text)
+            place = self._find(answer, text, self.successors) if place is None else place
+        if place is not None:
+            return (self._catalogue.texts[place],)
+        return (was, answer) if was and fold(was) != fold(answer) else (answer,)
+
+    @cached_property
+    def _former_by_key(self) -> dict[str, str]:
+        return lineage.by_key(self.former)
 
     def place_of(self, id: str | None, text: str) -> int | None:
         """Of a diagnosis as any edition named it."""
@@ -51,27 +99,43 @@ class Edition:
             return CalibrationQuestion(asked.question, names, 0)
         return CalibrationQuestion(asked.question, (), place)
 
-    @property
+    @cached_property
     def added(self) -> list[Condition]:
         """The conditions that are no stored condition's successor."""
         reached = set(self._places)
         return [each for at, each in enumerate(self._catalogue.conditions) if at not in reached]
 
-    @property
+    @cached_property
     def split(self) -> dict[int, Condition]:
-        """By its place now, each stored condition that an added one was filed under."""
+        """By its place now, each earlier condition that an added one was filed under."""
         now = ((self._places[was], each) for was, each in self._subdivided().items())
-        return {place: each for place, each in now if place is not None}
+        return {place: each for place, each in now if place is not None} | self._back_in_parts()
+
+    def _back_in_parts(self) -> dict[int, Condition]:
+        """Retired conditions that return to find narrower ones, which came after them."""
+        former = dict(self._past.former)
+        back = [each for each in self.added if fold(each.text) in former]
+        newer = (e for e in self._catalogue.conditions if back and fold(e.text) not in former)
+        below = {key: each for each in newer for key in lineage.keys_above(each)}
+        return {
+            self._catalogue.texts.index(each.text): below[key]
+            for each in back
+            for key in sorted(lineage.keys_of(each) & below.keys())
+        }
 
     def _subdivided(self) -> dict[int, Condition]:
         """As `split`, by the stored place, and also where the broader condition itself is gone."""
         if (old := self._old) is None:
             return {}
-        above = ((old.place_of(each.id), each) for each in self.added if each.id)
+        above = [(old.place_of(each.id), each) for each in self.added if each.id]
+        merged = dict(self._past.successors) | dict(self._past.former)
+        for each in self.added:  # one that comes back leaves the condition that took it in
+            names = (fold(name) for name in _names(each) if not old.find(name) or name == each.text)
+            above += [(old.place_of(merged[name]), each) for name in names if name in merged]
         return {
             was: each
             for was, each in above
-            if was is not None and old.conditions[was].id != each.id
+            if was is not None and (not each.id or old.conditions[was].id != each.id)
         }
 
     def require_cases(self, stored: Calibration) -> None:
@@ -92,10 +156,15 @@ class Edition:
             if self._old and each.answer in subdivided:
                 broad, narrow = self._old.texts[each.answer], subdivided[each.answer].text
                 raise _needs_the_file(f"which patients with {broad!r} have {narrow!r}")
-        for each in map(self.carried, cases if split else ()):
+        for each in map(self.carried, [*cases, *self._waiting()] if split else ()):
             if not each.candidates and each.answer in split:
                 broad, narrow = self._catalogue.texts[each.answer], split[each.answer].text
                 raise _needs_the_file(f"which patients with {broad!r} have {narrow!r}")
+
+    def _waiting(self) -> list[CalibrationQuestion]:
+        """The unscored cases that bear a retired condition's name, and not their file's answer."""
+        former = dict(self._past.former)
+        return [each for each in self._past.lacking if fold(each.candidates[0]) in former]
 
     @property
     def grown_strata(self) -> set[str]:

@@ -16,7 +16,7 @@ from concordance.epoch.record import (
 )
 from concordance.files.copies import also_in
 from concordance.files.giveaways import objection_to_giveaways
-from concordance.hub.calibration import stored_cases
+from concordance.hub.calibration import lineage, stored_cases
 from concordance.hub.calibration.choices import Choices, cases_of, checked_list, not_in, was_scored
 from concordance.hub.muting.caps import fewest_to_choose
 from concordance.hub.refusal import HubRefusal, refuse_identifiers
@@ -40,11 +40,20 @@ class CalibrationPlan(NamedTuple):
     unasked: Unasked = Unasked()
     adds_conditions: bool = False  # to the stored catalogue
     split: frozenset[int] = frozenset()  # the conditions that it takes narrower ones out of
+    too_broad: int = 0  # lacking cases whose patients may have an answer in it. Each costs a rank.
 
     @property
     def everything(self) -> list[CalibrationQuestion]:
         """Every question that the nodes are to be asked, extra ones included."""
         return [*self.cutoff, *self.extra]
+
+    def dated(self, now_ms: int) -> "CalibrationPlan":
+        """With the time of its edition, so that later calibrations know which draws came before."""
+        unasked, texts = self.unasked, self.catalogue.texts if self.catalogue else []
+        split_ms = dict(unasked.split_ms) | {texts[place]: now_ms for place in self.split}
+        widened_ms = now_ms if self.adds_conditions else unasked.widened_ms
+        unasked = replace(unasked, widened_ms=widened_ms, split_ms=tuple(sorted(split_ms.items())))
+        return self._replace(unasked=unasked)
 
     def with_replies(self, scored: Sequence[ScoredQuestion]) -> Calibration:
         """`scored` is in the order of `everything`."""
@@ -149,12 +158,24 @@ def questions_for(
         bool(catalogue) and (stored.unasked.is_whole or not adds),
         withheld,
         tuple(sorted(edition.successors.items())) if edition else (),
+        tuple(sorted(edition.former.items())) if edition else (),
+        stored.unasked.widened_ms,
+        tuple(sorted(edition.split_ms.items())) if edition else stored.unasked.split_ms,
     )
+    if broad := lineage.too_broad(unasked.lacking, catalogue):
+        notes.append(
+            f"{len(broad):,} of those each lower the rank by one, as the catalogue has narrower "
+            f"codes for answers such as {broad[0][:80]!r}"
+        )
     plan = CalibrationPlan(questions, extras, default, catalogue, bands, repeats, notes)
     split = frozenset(edition.split if edition else ())
     is_wider = bool(edition and stored.catalogue and edition.added)
     return plan._replace(
-        lacking=len(lacking), unasked=unasked, adds_conditions=is_wider, split=split
+        lacking=len(lacking),
+        unasked=unasked,
+        adds_conditions=is_wider,
+        split=split,
+        too_broad=len(broad),
     )
 
 

@@ -1,0 +1,48 @@
+"""Relates answers to broader and narrower conditions, by their codes."""
+
+from collections.abc import Iterable, Mapping, Sequence
+
+from concordance.epoch.record import CalibrationQuestion
+from concordance.wire.catalogue import Catalogue, Condition, codes_of
+from concordance.wire.codes import read_diagnosis
+
+
+def keys_of(condition: Condition) -> set[str]:
+    """What the condition's own codes, and narrower ones, are filed under."""
+    codes = codes_of(condition.id, (condition.text, *condition.synonyms))
+    return {key for code in codes for key in code.sought()}
+
+
+def keys_above(condition: Condition) -> set[str]:
+    """The keys of the broader codes."""
+    codes = codes_of(condition.id, (condition.text, *condition.synonyms))
+    return {key for code in codes for key in code.filed_under()} - keys_of(condition)
+
+
+def by_key(texts_by_name: Mapping[str, str]) -> dict[str, str]:
+    """The entries whose names are codes, under the keys of those."""
+    return {key: text for name, text in texts_by_name.items() for key in _keys_in([name])}
+
+
+def nearest(answer: str, texts_by_key: Mapping[str, str], rival: Condition | None) -> str | None:
+    """The text that the answer's code is filed under, unless the rival is at least as near."""
+    read, taken = read_diagnosis(answer), keys_of(rival) if rival else ()
+    if read.certain and len(read.codes) == 1 and (rival or not read.words):
+        for key in read.codes[0].filed_under():
+            if key in taken:
+                break
+            if key in texts_by_key:
+                return texts_by_key[key]
+    return None
+
+
+def too_broad(lacking: Sequence[CalibrationQuestion], catalogue: Catalogue | None) -> list[str]:
+    """The answers that the catalogue has only narrower codes for, which the patients may have."""
+    if not (lacking and catalogue):
+        return []
+    above = {key for each in catalogue.conditions for key in keys_above(each)}
+    return [each.candidates[-1] for each in lacking if above & _keys_in(each.candidates)]
+
+
+def _keys_in(names: Iterable[str]) -> set[str]:
+    return {key for name in names for code in read_diagnosis(name).codes for key in code.sought()}

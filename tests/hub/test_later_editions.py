@@ -1,0 +1,132 @@
+"""What an edition changed still counts in the commands that follow it."""
+
+import hashlib
+from pathlib import Path
+
+import pytest
+
+from concordance.epoch.codec import decode_calibration, encode_calibration
+from concordance.epoch.rule import rank_in
+from concordance.hub.answering.confirmations import Drawn
+from concordance.hub.calibration.confirmed_cases import paid_for
+from concordance.hub.calibration.questions import questions_for
+from concordance.hub.refusal import HubRefusal
+from concordance.wire.api import CalibrationRequest
+from concordance.wire.catalogue import Condition
+from tests.hub.made_up_epochs import record_for
+from tests.hub.test_calibration_questions import as_stored
+from tests.hub.test_editions import ALL, POX, answers, drawn, reopened, with_confirmed
+from tests.hub.test_stored_cases import OLD, after, cases_in, labelled
+
+HEART, LEFT = Condition("heart failure", "I50"), Condition("left failure", "I50.1")
+
+
+def plan_for(stored, **request):
+    return questions_for(CalibrationRequest(**request), stored, 0.05)
+
+
+def saved_at(time_ms, stored, **request):
+    return reopened(as_stored(plan_for(stored, **request).dated(time_ms)))
+
+
+@pytest.mark.parametrize("name", ["heart failure", "I50"])
+@pytest.mark.parametrize("answer", ["Heart failure", "I50", "I50.1"])
+def test_a_file_follows_a_map_given_before_it_or_with_it(name, answer):
+    file = labelled("gout", answer)
+    first = after(None, questions=file, catalogue=[HEART, *OLD])
+    edition = {"catalogue": [Condition("weak heart", "W"), *OLD], "successors": {name: "W"}}
+    second = reopened(after(first, **edition))
+    for stored in (
+        after(first, questions=file, **edition),
+        after(second, questions=file),
+        after(after(second, questions=file[:1]), questions=file, add=True),
+    ):
+        assert answers(stored) == ["gout", "weak heart"]
+        assert plan_for(stored).are_those_of(stored)
+    third = after(second, catalogue=[Condition("tired heart", "W"), *OLD])
+    assert answers(after(third, questions=file)) == ["gout", "tired heart"]
+
+
+def test_a_map_of_texts_that_comes_late_mends_a_file_of_ids():
+    file, new = labelled("gout", "I50"), [Condition("weak heart", "W"), *OLD]
+    stored = after(
+        after(None, questions=file, catalogue=[HEART, *OLD]), questions=file, catalogue=new
+    )
+    stored = after(stored, catalogue=new, successors={"heart failure": "weak heart"})
+    assert answers(stored) == answers(after(stored, questions=file)) == ["gout", "weak heart"]
+
+
+def test_an_export_is_refused_where_its_ids_have_gone_to_other_conditions():
+    def numbered(*texts):
+        return [Condition(text, str(row)) for row, text in enumerate(texts)]
+
+    first = after(None, questions=labelled(*ALL[:4]), catalogue=numbered(*ALL[:4]))
+    new = numbered("ague", "gout", "flu", "dropsy")
+    second = reopened(after(first, catalogue=new))
+    old_ids, new_ids = ([each.case for each in cases_in(stored)] for stored in (first, second))
+    for stored in first, second:
+        with pytest.raises(HubRefusal, match="'0' was 'gout', and is now 'ague'"):
+            after(stored, questions=old_ids, catalogue=new)
+        for file in new_ids, labelled(*ALL[:4]):
+            assert after(stored, questions=file, catalogue=new).cutoff == second.cutoff
+
+
+def test_confirmed_cases_from_before_a_split_are_refused_ever_after():
+    file = labelled("gout", "I50.1")
+    stored = after(None, questions=file, catalogue=[HEART, *OLD])
+    stored = saved_at(100, stored, questions=file, catalogue=[HEART, LEFT, *OLD])
+    case = drawn("puffy", HEART.text, HEART.id)
+    for request in {}, {"catalogue": [Condition("weak heart", "I50"), LEFT, *OLD]}:
+        stored = saved_at(200, stored, **request)
+        with pytest.raises(HubRefusal, match="give --since a later day"):
+            with_confirmed(stored, [case._replace(time_ms=99)])
+        assert (
+            with_confirmed(stored, [drawn("toe", "gout"), case._replace(time_ms=100)])[1].cases == 2
+        )
+
+
+def test_the_operators_word_never_excuses_draws_from_before_a_wider_edition():
+    stored = after(None, questions=labelled("gout"), catalogue=OLD)
+    stored = saved_at(200, saved_at(100, stored, catalogue=[*OLD, POX]), questions=labelled("flu"))
+    sampled = [Drawn(98, None), Drawn(99, None), Drawn(100, None)]
+    assert with_confirmed(stored, sampled, True)[1].unconfirmed == 2
+
+
+@pytest.mark.parametrize("name", ["dropsy", "DROPSY"])
+def test_a_merged_condition_that_comes_back_is_a_split(name):
+    file = labelled(*ALL[:4])
+    stored = after(None, questions=file, catalogue=OLD)
+    stored = after(stored, catalogue=[*OLD[:2], OLD[3]], successors={name: "flu"})
+    with pytest.raises(HubRefusal, match="'flu' have 'dropsy'"):
+        after(stored, catalogue=OLD)
+    stored = saved_at(100, stored, questions=file, catalogue=OLD)
+    assert answers(stored) == sorted(ALL[:4])
+    with pytest.raises(HubRefusal, match="split 'flu'"):
+        with_confirmed(stored, [drawn("puffy", "flu", "FLU")])
+
+
+def test_cases_with_a_parent_of_the_catalogues_codes_cost_a_rank_each():
+    file = labelled(*["gout"] * 997, *["I50"] * 3, "I51", "pox")
+    retired = after(after(None, questions=file, catalogue=[HEART, *OLD]), catalogue=OLD)
+    whole = record_for(after(None, questions=labelled(*["gout"] * 1_000), catalogue=OLD))
+    for plan in (
+        plan_for(retired, catalogue=[LEFT, *OLD]),
+        plan_for(None, questions=file, catalogue=[LEFT, *OLD]),
+    ):
+        assert rank_in(paid_for(whole, plan, None), 997) == rank_in(whole, 1_000) - 3
+    many = plan_for(
+        None, questions=labelled(*["gout"] * 900, *["I50"] * 100), catalogue=[LEFT, *OLD]
+    )
+    with pytest.raises(HubRefusal, match="100 cases have broader codes"):
+        paid_for(whole, many, None)
+    assert answers(after(retired, catalogue=[HEART, *OLD])).count(HEART.text) == 3
+    with pytest.raises(HubRefusal, match="'heart failure' have 'left failure'"):
+        after(retired, catalogue=[HEART, LEFT, *OLD])
+
+
+def test_a_calibration_that_remembers_editions_opens_and_keeps_its_bytes():
+    (path,) = (Path(__file__).parents[1] / "samples/calibration-2-editions").iterdir()
+    stored = decode_calibration(path.read_bytes())
+    assert path.name.endswith(hashlib.sha256(b"".join(encode_calibration(stored))).hexdigest())
+    assert (stored.unasked.widened_ms, stored.unasked.split_ms) == (100, (("heart failure", 100),))
+    assert answers(after(stored, questions=labelled("ague"))) == ["flu"]
