@@ -179,7 +179,9 @@ def liars(bench):
 
 def open_epoch(bench):
     bench.set_liars(0)
-    bench.calibrate(catalogue=read_catalogue(bench.options.workload / "catalogue.jsonl"))
+    workload = bench.options.workload
+    cases = read_questions(workload / "calibration.jsonl").questions
+    bench.calibrate(questions=cases, catalogue=read_catalogue(workload / "catalogue.jsonl"))
     bench.heldout = [replace(each, candidates=None) for each in bench.heldout]
 
 

@@ -1,5 +1,6 @@
 """What a hub keeps only in memory, or shows when it is out of date."""
 
+import json
 from itertools import count
 
 import pytest
@@ -9,7 +10,7 @@ from concordance.client.errors import Refusal
 from concordance.files.catalogue import read_catalogue
 from concordance.hub.nodes.drift import DRIFTED
 from concordance.measure.asked_questions import read_for_epoch
-from concordance.wire.api import TokenRequest
+from concordance.wire.api import CalibrationRequest, TokenRequest
 from concordance.wire.catalogue import Condition
 from tests.clusters import calibrate
 from tests.hub.test_drift import verdicts_after
@@ -49,3 +50,18 @@ def test_evaluate_labels_no_case_by_a_cut_off_hubs_catalogue(make_cluster, monke
     with Client.from_profile(cluster.profile) as client:
         [case] = read_for_epoch(client, file, with_lists=True).questions
     assert case.answer == "left dropsy"
+
+
+@pytest.mark.long
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="callers can't read the maps")
+def test_evaluate_follows_a_map(make_cluster, tmp_path):
+    cluster = make_cluster(hubs=1)
+    common = read_catalogue(cluster.workload / "catalogue.jsonl")
+    calibrate(cluster, 200, catalogue=[*common, Condition("dropsy")])
+    renamed = {"catalogue": [*common, Condition("oedema")], "successors": {"dropsy": "oedema"}}
+    rows = [{"question": "puffy", "answer": "dropsy"}]
+    rows += [{"question": f"case {at}", "answer": each.text} for at, each in enumerate(common)]
+    (file := tmp_path / "cases.jsonl").write_text("\n".join(map(json.dumps, rows)))
+    with Client.from_profile(cluster.profile) as client:
+        client.calibrate(CalibrationRequest(force=True, **renamed))
+        assert read_for_epoch(client, file, with_lists=True, skips_lacking=True).lacking == 0

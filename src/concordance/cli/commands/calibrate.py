@@ -33,6 +33,8 @@ def calibrate(
         Path | None,
         typer.Option(metavar="FILE", help="More labelled questions, to join the stored ones."),
     ] = None,
+    # For the switches that are off by default, here and below, see CalibrationRequest and
+    # ConfirmedRequest in wire/api.py.
     force: Annotated[
         bool, typer.Option("--force", help="Save even if every candidate would always be kept.")
     ] = False,
