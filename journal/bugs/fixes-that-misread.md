@@ -21,3 +21,21 @@ sheet is parsed twice. A case loses more sentences that have a name. Neither was
 
 **Two leads.** `PrivacyFloor` began to count spellings of an id as one patient under the same fingerprints, so `READING_RULES` now
 covers it. A wiped node with a `corpus` does index its excluded patients again. That is open, in `tests/known_issues/test_reading.py`.
+
+## The narrowing misread too
+
+**Found by** the tester of the summaries and last fixes. Under the title "Discharge Summary", `Asthma No Gout Yes` was reversed, as in
+932df4e: 0 of 20 right, and now 20. So were signs after `Summary:`, and "Ruled out" over a paragraph.
+
+**Cause.** The pattern that cuts cases at the assessment also switched forms off for the rest of a note. It was made to match too much.
+**Fix.** Yes and No are read everywhere. Bullets are assumed only from a list's heading to a form's. Ending that at a blank line
+was considered, but assessments have blank lines.
+
+**Comparison with 932df4e.** 9,340 texts were read by both, word by word: synthetic notes, NegEx's sentences and the FHIR sample's
+notes under 3 headings, and 116 model-written layouts under 11. No sign differed in the 8,064 of the first three sources, which
+so say little about forms. The layouts showed six more reversals, and each rule was narrowed: a clause after a minus or a cross,
+two fields as one label, "Gout resolved? A: No", nested bullets, a new subject in a relative's cell, and any `th` taken for a heading.
+Leaving a doubtful "No" without its colon failed, since it is still read as an answer. The label is split before its last word.
+
+**Tests.** `test_a_form_is_read_under_any_title` and new rows in `tests/files/test_markup.py`.
+**Cost.** `Asthma Attacks No` as a line's first field leaves asthma present, and a minus before a long name denies nothing, as in 932df4e.

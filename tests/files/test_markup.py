@@ -75,6 +75,16 @@ OWN = "<tr><td>Diagnosis<td>Gout</table>"
         "<style>.x{display:none} p{display:block}</style><p class=x>Asthma</p>Gout",
         "<style>p>.x{display:none}</style><p><i class=x>Asthma</i> <b><i class=x>Gout</i></b>",
         "<p>Gout</p><h4>Ruled out</h4><ul><li>Headache</li><li>Asthma</li></ul>",
+        "<h3>Ruled out</h3><p>flu, asthma</p><p>Treated for gout.</p>",
+        "<h3>Denies</h3><p>Asthma</p><p>Gout</p>",
+        "<h3>Excluded</h3><table><tr><td>Flu<tr><td>Asthma</table>Gout",
+        "<table><tr><th>Family history:<tr><td>Flu<tr><th>Lungs<tr><td>Asthma</table>Gout",
+        "ROS: +gout -fever. +nausea -asthma.",
+        "+gout, -blood in stool, -asthma",
+        "Discharge Summary\n-asthma +gout",
+        "Discharge Summary\n○ Asthma ● Gout",
+        "Summary: cough.\n-flu +gout -asthma",
+        "Admitting diagnosis: pain\nROS: -asthma +gout",
         "Asthma: ○ Yes ● No\nGout: ● Yes ○ No",
         "<style>@media print{.x{display:none}}</style><p class=x>Gout</p>",
         "-asthma +gout",
@@ -149,10 +159,43 @@ def test_plain_text_is_left_as_it_is(note):
         "Asthma\nYes ☐ No ☒ Gout Yes ☒ No ☐",
         "Gout No fever Smoker No",
         "Has gout Smoker No Alcohol No",
+        "Gout Smoker No Alcohol No",
+        "Smoker Yes Gout controlled No",
+        "-Gout, +crystals",
+        "-Gout\n+allopurinol",
+        "Problem list:\n-gout +crystals",
+        "Summary: unwell.\n-gout +crystals",
+        "Assessment:\n\nJoints:\n-gout +crystals -review",
+        "Aspirate -gout +crystals",
+        "+cough -fever has gout",
+        "✓ alcohol ✗ smoker, has gout",
+        "○ gout ● Lungs ○ clear",
+        "<h3>Embolism</h3><h4>Ruled out</h4><p>Gout</p>",
+        "<h3>Ruled out</h3><p>Asthma. Has gout.</p>",
+        "<table><tr><td>Mother<td>Asthma<br>Patient has gout</table>",
+        "<table><tr><th>Problems:<tr><td>Flu<tr><th>Seen with mother<tr><td>Gout</table>",
     ],
 )
 def test_no_layout_hides_or_denies_what_a_note_affirms(note):
     assert weights(plain_text(note), "gout") == [1]
+
+
+@pytest.mark.parametrize(
+    "title", ["Discharge Summary", "Admitting diagnosis: pain", "Care plan:", "A: Cough"]
+)
+@pytest.mark.parametrize("form", ["Asthma No Gout Yes", "Gout Yes Asthma No", "+gout -asthma"])
+def test_a_form_is_read_under_any_title(title, form):
+    assert weights(plain_text(f"{title}\n{form}"), "asthma", "gout") == [0, 1]
+
+
+@pytest.mark.parametrize("note", ["Q: Gout resolved? A: No", "Yes ☐ No ☒ Gout resolved"])
+def test_an_answer_about_a_conditions_course_does_not_deny_it(note):
+    assert weights(plain_text(note), "gout")[0] > 0
+
+
+def test_a_first_label_of_two_words_is_not_affirmed_by_no():
+    note = plain_text("Heart Failure No Gout Yes")
+    assert weights(note, "heart failure", "gout") == [0, 1]
 
 
 @pytest.mark.parametrize("header", [["id", "text"], ["note_id", "note_text"]])

@@ -44,6 +44,7 @@ def test_a_form_in_a_question_is_read_as_in_a_note(question):
     [
         "Gout. ROS: -fever -asthma",
         "● Gout ○ Asthma",
+        "Asthma Attacks No Gout Yes",
         "Gout.\n✗ Asthma",
         "<p>Gout</p><h4>Absent</h4><ul><li>Headache</li><li>Asthma</li></ul>",
         "<style>.a{visibility:hidden}</style><p class=a>Asthma</p>Gout",

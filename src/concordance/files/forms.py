@@ -4,6 +4,8 @@ The reader of notes sees a few words at a time. It knows `label: answer`, boxes,
 """
 
 import re
+from collections.abc import Iterator
+from enum import Enum, auto
 
 from concordance.files.headings import ASSESSMENT
 
@@ -16,13 +18,32 @@ _ANSWER_LABEL = re.compile(
     rf"(?im)\?\s*(?:a|ans|answer|response):(?=\s*(?:{_WORD}|none|never|denie[sd]|negative)"
     r"[ \t\r]*(?:[.,;]|$|q\w*:))"
 )
-_CROSS = re.compile(r"(?<![\[(])[✗✘❌](?![\])]| ?\d)")
+# A box would cover the rest of its line, so no clause may follow the cross's label.
+_CROSS = re.compile(
+    r"(?m)(?<![\[(])[✗✘❌](?![\])]| ?\d"
+    r"| *\w[^✓✔✅✗✘❌\n]{0,80}(?:[,;] *\w|\bhas\b)[^✓✔✅✗✘❌\n]{0,200}$)"
+)
+# "No" to such a question leaves the condition present.
+_ABOUT_A_CONDITION = re.compile(
+    r"(?i)\b(?:resolv|controll|improv|wors|treat|better|stable|cured|healed|settled)"
+)
+_ONE_NAME = re.compile(r"[\w/'-]+(?: (?:(?:in|of|on|at) )?[a-z][\w/'-]*)?\s*(?:[.,;(]|$)")
 _TICK = re.compile("[✓✔✅]")
 _PARAGRAPH_END = re.compile(r"(\n[ \t\r]*\n)")
 _RADIO = re.compile(rf"[◉⦿]|● *{_WORD} *(?:○|\r?$)|○ *{_WORD} *(?:●|\r?$)")
 _PROSE = re.compile(r"(?i)[.:(]|\b(?:with|and|due|for|on|in|to|from)\b")
 _SIGNED = re.compile(r"(?<![^\s,;])([-+])(?!ve\b)(?=[^\W\d_]{2})")
 _BARE_ANSWER = re.compile(r"(?<=\w)[ \t]+(Yes|No|YES|NO)\b(?![:/])")
+_LIST_HEADING = re.compile(
+    r"(?i)\b(?:problems?|issues|conditions|co-?morbidities|history|pmhx?|background|medications?)"
+    r"(?: list)?[* \r]{0,3}(?::|$)"
+)
+_FORM_HEADING = re.compile(
+    r"(?i)(?:^|\. )[#* ]{0,8}(?:\w+ )?(?:ros|review of systems|systems? review|symptoms|hpi"
+    r"|complaints?|exam|examination|checklist)[* \r]{0,3}(?::|$)"
+)
+_TITLE = re.compile(r"(?i)\W*(?:discharge|clinical) summary[*=. \r]*(?:$|[-–—] )")
+_SUMMARY = re.compile(r"(?i)\W*(?:\w+ )?summary[* ]*:[* ]*\w")
 # Each starts with a fixed character, so a search is far quicker than one for any of them.
 _HINTS = [
     re.compile(each, re.MULTILINE)
@@ -35,30 +56,69 @@ _SIGNS = "☐□☑☒✓✔○✗✘❌"
 _LONGEST_LINE = 1000
 
 
+class _Section(Enum):
+    FORM = auto()
+    SUMMARY = auto()  # prose, which a form or bullets may follow
+    LIST = auto()  # of the patient's conditions, where what could be a bullet is one
+
+
 def with_plain_answers(note: str) -> str:
     """A cross, an empty circle or a minus is a denial only beside its opposite."""
     if not (any(each in note for each in _SIGNS) or any(each.search(note) for each in _HINTS)):
         return note
     note = "".join(
         _CROSS.sub("☐", each) if _TICK.search(each) else each
-        for each in _PARAGRAPH_END.split(_ANSWER_LABEL.sub("?", note))
+        for each in _PARAGRAPH_END.split(_ANSWER_LABEL.sub(_without_label, note))
     )
-    lines, heading = note.split("\n"), ASSESSMENT.search(note)
-    assessment = note.count("\n", 0, heading.start()) if heading else len(lines)
-    rows = enumerate(zip(["", *lines], lines, [*lines[1:], ""], strict=False))
-    return "\n".join(
-        _plain(*row, may_be_form=at < assessment) if len(row[1]) <= _LONGEST_LINE else row[1]
-        for at, row in rows
-    )
+    lines = note.split("\n")
+    rows = zip(["", *lines], lines, [*lines[1:], ""], _sections(lines), strict=False)
+    return "\n".join(_plain(*row) if len(row[1]) <= _LONGEST_LINE else row[1] for row in rows)
+
+
+def _sections(lines: list[str]) -> Iterator[_Section]:
+    """One for each line. A list may have blank lines and subheadings, so those don't end it."""
+    section = _Section.FORM
+    for line in lines:
+        headings = 0 if _TITLE.match(line) else len(ASSESSMENT.findall(line))
+        if headings == 1 and _SUMMARY.match(line) and section is not _Section.LIST:
+            section = _Section.SUMMARY
+        elif headings or _LIST_HEADING.search(line):
+            section = _Section.LIST
+        elif _FORM_HEADING.search(line):
+            section = _Section.FORM
+        yield section
+
+
+def _without_label(found: re.Match[str]) -> str:
+    question = found.string[max(0, found.start() - 40) : found.start()]
+    return found[0] if _ABOUT_A_CONDITION.search(re.split("[\n:]", question)[-1]) else "?"
+
+
+def _in_brackets(found: re.Match[str]) -> str:
+    """A minus stays where more than one name may follow it, since it would deny them all."""
+    item = _SIGNED.split(found.string[found.end() :], maxsplit=1)[0]
+    return f"({found[1]}) " if found[1] == "+" or _ONE_NAME.match(item) else found[1]
+
+
+def _with_colons(line: str) -> str:
+    """Only its last word is denied, if a label may be two fields or ask how a condition is."""
+    pieces = _BARE_ANSWER.split(line)
+    fields: list[str] = []
+    for label, answer in zip(pieces[::2], pieces[1::2], strict=False):
+        start, _, last = label.rpartition(" ")
+        is_doubtful = (not fields and last.istitle()) or _ABOUT_A_CONDITION.match(last)
+        is_split = is_doubtful and start.strip() and answer.lower() == "no"
+        fields.append(f"{start.rstrip()}; {last}: {answer};" if is_split else f"{label}: {answer};")
+    return "".join(fields) + pieces[-1]
 
 
 def _label_first(found: re.Match[str]) -> str:
     return f"{found[2].strip().rstrip('?:')}: {found[1]}; "
 
 
-def _plain(above: str, line: str, below: str, *, may_be_form: bool) -> str:
-    """From the assessment on, what could be a bullet is one."""
-    is_not_nested = may_be_form and 0 <= line.find("○") < line.find("●")
+def _plain(above: str, line: str, below: str, section: _Section) -> str:
+    is_not_nested = section is not _Section.LIST and 0 <= line.find("○") < line.find("●")
+    is_not_nested &= not (re.search("○ *[a-z]", line) and re.search("● *[A-Z]", line))
     if "○" in line and (is_not_nested or (re.search("[●◉⦿]", line) and _RADIO.search(line))):
         return re.sub("[●◉⦿]", "☑", line).replace("○", "☐")
     if _CHOICES_FIRST.match(line.lstrip()):
@@ -69,24 +129,39 @@ def _plain(above: str, line: str, below: str, *, may_be_form: bool) -> str:
         is_unlabelled = len(labels) < len(re.findall(_CHOICES, line))
         if answers_above or is_unlabelled or any(re.search(r"[:.] +\w", each) for each in labels):
             return line
+        if _ABOUT_A_CONDITION.search(line):
+            return line
         return _CHOICES_FIRST.sub(_label_first, line).rstrip("; \r")
-    if may_be_form and _has_signs(above, line, below):
-        return _SIGNED.sub(r"(\1) ", line)
-    if may_be_form and _has_bare_answers(line):
-        return _BARE_ANSWER.sub(r": \1;", line)
-    return line
+    if _has_signs(above, line, below, section):
+        return _SIGNED.sub(_in_brackets, line)
+    return _with_colons(line) if _has_bare_answers(line) else line
 
 
-def _has_signs(above: str, line: str, below: str) -> bool:
-    """A minus is a bullet with no plus beside it, or before a phrase that has a plus in it."""
+def _has_signs(above: str, line: str, below: str, section: _Section) -> bool:
+    """A minus that comes before any plus may be a bullet or a dash, so it needs more proof."""
     before, *pieces = _SIGNED.split(line)
     signs, items = pieces[::2], pieces[1::2]
-    if any(
+    if not signs:
+        return False
+    if signs[0] == "+":
+        return section is not _Section.LIST or not before
+    if section is _Section.LIST or any(
         sign == "-" and _PROSE.search(item) for sign, item in zip(signs, items[:-1], strict=False)
     ):
         return False
-    by_a_plus = any(_SIGNED.match(each) and each[0] == "+" for each in (above, line, below))
-    return bool((signs[1:] and "+" in signs) or (signs and not before and by_a_plus))
+    pluses = [item for sign, item in zip(signs, items, strict=True) if sign == "+"]
+    if not before and not pluses:
+        pluses = [
+            each[1:]
+            for each in (above, below)
+            if each[:1] == "+" and _SIGNED.findall(each) == ["+"]
+        ]
+    if not any(each[0].isupper() == items[0][0].isupper() for each in pluses):
+        return False
+    if signs.count("-") > 1:
+        return True
+    is_first = before.rstrip()[-1:] in ("", ":", ".")
+    return section is _Section.FORM and is_first and "," not in items[0]
 
 
 def _has_bare_answers(line: str) -> bool:

@@ -23,7 +23,14 @@ _UNSEEN = {"script", "style", "title", "template", "del", "s", "strike"}
 _EMPTY = {"br", "hr", "input", "img", "meta", "link", "col", "wbr"}
 _UNSEEN_STYLE = re.compile(r"(?i)(?<!-)line-through|display: *none|visibility: *hidden")
 _DENIAL = re.compile(r"(?i)\s*(denies|denied|negative|absent|ruled out|excluded)")
-_SUBHEADING = re.compile(r"(?i)[mp]aternal|side|degree|relative|child")  # of a family history
+_SURE_HEADING = re.compile(r"(?i)\s*(denies|ruled out|excluded)")  # unlike a test's "Negative"
+_NAMES_ONLY = re.compile(r"(?i)(?!\W*(no|none|nil)\b)[^.:;]*\.?")
+# Any other heading, such as "Maternal" or "Cardiac", may be part of a family history.
+_OWN_HEADING = re.compile(
+    r"(?i)\s*(?:(?:own|personal|past|medical|current|active|final|discharge|history|diagnos[ie]s"
+    r"|assessment|impression|problems?|list|conditions?|and|plan)\b ?)+"
+)
+_NEW_SUBJECT = re.compile(r"(?i)\n.*\b(?:patient|pt|presents)\b|\n\W*has\b")
 _KEPT_LINES_STYLE = re.compile(r"(?i)white-space: *pre")
 _DEEPEST_UNCLOSED = 12  # how far in a table's row is looked for
 _GAPS = _NOTHING, _SPACE, _CELL, _LINE, _BLANK_LINE = "", " ", " - ", "\n", "\n\n"
@@ -124,6 +131,8 @@ class _Page(HTMLParser):
         self._line_start = 0  # of the latest line, in the pieces
         self._heading_start = -1  # of the latest that ends with a colon
         self._denial = -1  # the latest heading such as "Absent", in the pieces
+        self._heading_end = -1  # of the latest heading, in the pieces
+        self._may_answer = False  # whether that denial is right below another heading
         self._styles = styles
         self._path: list[Names] = []  # of the open elements
         self._media = ""  # of the latest element
@@ -212,17 +221,33 @@ class _Page(HTMLParser):
         first, is_one_piece = self.pieces[ended.start], ended.start + 1 == len(self.pieces)
         is_long_cell = ended.tag in _CELLS and self._line_start > ended.start
         if ended.tag in _HEADINGS and is_one_piece and _DENIAL.fullmatch(first):
-            if first.strip().lower() == "denies":
-                self.pieces[-1] += ":"
-            else:
-                self._denial = ended.start
+            self._denial = ended.start
+            self._may_answer = self._heading_end == ended.start and "denies" not in first.lower()
+        elif self._lists_denials(ended):
+            self.pieces[self._denial] += ":"
+            self._denial = -1
+            self._widen(_BLANK_LINE)  # the next paragraph may be about something else
         elif ended.tag == "tr" and is_one_piece and self._tables[-1].is_later_heading:
-            if not (first.endswith(":") or _SUBHEADING.search(first)):
+            if _OWN_HEADING.fullmatch(first):
                 self.pieces[-1] += ":"
         elif is_long_cell and self._tables[-1].is_second_cell and first.startswith(_CELL):
+            if _NEW_SUBJECT.search("".join(self.pieces[ended.start :])):
+                return
             # On a line of its own, the label covers all the cell's lines.
             words = first.removeprefix(_CELL)
             self.pieces[ended.start] = _LINE + (f"- {words}" if words[0].islower() else words)
+        if ended.tag in _HEADINGS:
+            self._heading_end = len(self.pieces)
+
+    def _lists_denials(self, ended: _Element) -> bool:
+        """Whether it is a table or a single sentence, right below a heading such as "Ruled out"."""
+        if self._may_answer or not 0 <= self._denial == ended.start - 1:
+            return False
+        if ended.tag not in {"p", "div", "dd", "table"}:
+            return False
+        text = "".join(self.pieces[ended.start :])
+        is_bare = _NAMES_ONLY.fullmatch(text) and (ended.tag == "table" or text.count("\n") == 1)
+        return bool(is_bare and _SURE_HEADING.fullmatch(self.pieces[self._denial]))
 
     def _gap_after(self, ended: _Element) -> str:
         is_long = self._line_start > ended.start
