@@ -168,6 +168,8 @@ def test_plain_text_is_left_as_it_is(note):
         "Assessment:\n\nJoints:\n-gout +crystals -review",
         "Aspirate -gout +crystals",
         "+cough -fever has gout",
+        "+cough -fever -known to have gout",
+        "<h3>Denies</h3><p>Fever but has gout</p>",
         "✓ alcohol ✗ smoker, has gout",
         "○ gout ● Lungs ○ clear",
         "<h3>Embolism</h3><h4>Ruled out</h4><p>Gout</p>",

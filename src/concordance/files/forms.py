@@ -97,7 +97,9 @@ def _without_label(found: re.Match[str]) -> str:
 def _in_brackets(found: re.Match[str]) -> str:
     """A minus stays where more than one name may follow it, since it would deny them all."""
     item = _SIGNED.split(found.string[found.end() :], maxsplit=1)[0]
-    return f"({found[1]}) " if found[1] == "+" or _ONE_NAME.match(item) else found[1]
+    if found[1] == "+" or _ONE_NAME.match(item):
+        return f"({found[1]}) "
+    return "; -" if found.start() else "-"  # out of the reach of the sign before it
 
 
 def _with_colons(line: str) -> str:

@@ -24,7 +24,9 @@ _EMPTY = {"br", "hr", "input", "img", "meta", "link", "col", "wbr"}
 _UNSEEN_STYLE = re.compile(r"(?i)(?<!-)line-through|display: *none|visibility: *hidden")
 _DENIAL = re.compile(r"(?i)\s*(denies|denied|negative|absent|ruled out|excluded)")
 _SURE_HEADING = re.compile(r"(?i)\s*(denies|ruled out|excluded)")  # unlike a test's "Negative"
-_NAMES_ONLY = re.compile(r"(?i)(?!\W*(no|none|nil)\b)[^.:;]*\.?")
+_NAMES_ONLY = re.compile(
+    r"(?is)(?!.*\b(no|none|nil|but|so|has|had|is|was|treated|likely|confirmed)\b)[^.:;]*\.?"
+)
 # Any other heading, such as "Maternal" or "Cardiac", may be part of a family history.
 _OWN_HEADING = re.compile(
     r"(?i)\s*(?:(?:own|personal|past|medical|current|active|final|discharge|history|diagnos[ie]s"
