@@ -26,3 +26,8 @@ signed still names every hub.
 
 **Also here.** `hub remove` under load lost 3 and 6 draws, because the replicas took only summaries from a removed hub in
 its last 2 s. They now take its draws too. `tests/hub/test_peers.py` checks that; the loss under load was not measured again.
+
+**Two changes at once.** The tester of restores ran `hub remove` and `hub add` together. In 2 of 6 tries both exited 0 and
+one was undone, since each signed the whole list as it had read it at its start. A change now locks `authority/` and reads
+the list again, and a second is refused. In 8 tries after that none was undone, and 5 had one command fail. Two copies of
+the folder can still undo each other. The tests are the last two in `tests/provision/test_changing_hubs.py`.

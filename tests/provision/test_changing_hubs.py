@@ -106,3 +106,22 @@ def test_a_founding_that_fails_does_not_block_the_next(tmp_path, monkeypatch):
         founding.found(tmp_path, plans)
     assert [path.name for path in tmp_path.iterdir()] == ["notes.txt"]
     founding.found(tmp_path, plans)
+
+
+def test_a_change_of_hubs_is_refused_while_another_is_under_way(authority):
+    add_hub(authority, parse_hub("extra=b.test"), 1)
+    folder, before = authority.directory, contents(authority.directory)
+    with authority.changing_hubs():
+        for verb, what in ("move", "hub-0=c.test"), ("add", "other=c.test"), ("remove", "extra"):
+            done = concordance("hub", verb, folder, what, check=False)
+            assert (done.returncode, "another command is changing" in done.stderr) == (1, True)
+    assert contents(folder) == before
+
+
+def test_a_change_of_hubs_builds_on_one_that_ended_after_it_started(authority):
+    add_hub(authority, parse_hub("old=a.test"), 1)
+    second = Authority(authority.directory)
+    with authority.changing_hubs():
+        remove_hub(authority, "old")
+    with second.changing_hubs():
+        assert [place.name for place in add_hub(second, parse_hub("new=b.test"), 1).hubs] == ["new"]

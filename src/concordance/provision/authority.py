@@ -9,9 +9,11 @@ authority/revoked/NAME/SERIAL.crt    its key is never signed again
 kits/NAME/                           what is sent to a hub's or a hospital's host
 """
 
+import fcntl
 import os
 import time
-from collections.abc import Callable, Container, Iterable
+from collections.abc import Callable, Container, Iterable, Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Literal
 from urllib.parse import urlsplit
@@ -52,8 +54,11 @@ class Authority:
         self._folder = directory / "authority"
         if not self.is_in(directory):
             raise ConcordanceError(f"{directory} is not a folder that `consortium init` made")
-        self.consortium = read_settings(self._folder / "consortium.toml", _Facts).consortium
         self.certificate_path = self._folder / "authority.crt"
+        self._read_hubs()
+
+    def _read_hubs(self) -> None:
+        self.consortium = read_settings(self._folder / "consortium.toml", _Facts).consortium
         self.book = AddressBook(self.consortium, self.certificate_path, self._folder)
 
     @staticmethod
@@ -119,6 +124,23 @@ class Authority:
         if not issued:
             raise ConcordanceError(f"{name} has no certificate to renew, or it was revoked")
         return self.issue(name, issued[-1].public_key(), days)
+
+    @contextmanager
+    def changing_hubs(self) -> Iterator[None]:
+        """Refuses a second change meanwhile: each signs the whole list, undoing the other."""
+        descriptor = os.open(self._folder, os.O_RDONLY)
+        try:
+            try:
+                fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            except BlockingIOError:
+                raise ConcordanceError(
+                    f"another command is changing the hubs in {self.directory}, so nothing was "
+                    "changed; run this again when it has ended"
+                ) from None
+            self._read_hubs()
+            yield
+        finally:
+            os.close(descriptor)
 
     def readdress(self, places: Iterable[Place], tell: Tell | None = None) -> Addresses:
         """Sign a new statement of the hubs' addresses, and record it once `tell` has returned.

@@ -191,8 +191,9 @@ def _change(
     for path in paths:
         read_profile(path)  # a wrong one must stop this before anything is signed
     replies: list[Done] = []
-    with Client.from_profile(profile or next(iter(own), None)) as client:
-        change(client, lambda addresses: replies.append(client.move_hubs(addresses)))
-    for path in paths:
-        update_profile(authority, path)
+    with authority.changing_hubs():
+        with Client.from_profile(profile or next(iter(own), None)) as client:
+            change(client, lambda addresses: replies.append(client.move_hubs(addresses)))
+        for path in paths:
+            update_profile(authority, path)
     return replies[0]
