@@ -171,6 +171,29 @@ def test_p4_after_an_older_backup_calibrating_serves_a_client_that_saw_a_lost_ep
         assert client.ask(question.question, question.candidates).epoch == report.epoch
 
 
+def test_p4_a_muting_that_was_lost_with_the_disks_is_told_of_until_a_calibration(
+    make_cluster, tmp_path
+):
+    cluster = make_cluster()
+    config, backup, question = cluster.config_path("hub-0"), tmp_path / "zip", labelled(cluster)[0]
+    calibrate(cluster, 300)
+    concordance("hub", "backup", config, backup)
+    with Client.from_profile(cluster.profile) as client:
+        client.mute(cluster.nodes[0])
+        assert client.ask(question.question, question.candidates).epoch == 2
+        cluster.kill(*cluster.hubs)
+        for hub in cluster.hubs:
+            shutil.rmtree(cluster.processes[hub].data_dir)
+        concordance("hub", "restore", config, backup)
+        cluster.restart(*cluster.hubs, wait=False)
+        for hub in cluster.hubs:
+            eventually(lambda hub=hub: counts_every_node(cluster, hub))
+        eventually(lambda: "no replica holds" in str(cluster.status("hub-0").alerts))
+        report = client.calibrate(CalibrationRequest())
+        assert (report.outcome, report.epoch > 2) == ("acknowledged", True)
+        assert client.ask(question.question, question.candidates).epoch == report.epoch
+
+
 def counts_every_node(cluster, hub):
     with suppress(OSError):
         status = cluster.status(hub)
