@@ -24,3 +24,10 @@ copies a running hub's folder.
 **Cost.** A backup waits 1.5 s, so that a hub which was just cut off has noticed, and up to 10 s more if the hub can't
 reply. It needs to write in `data_dir`. A hub of the last release never replies, so its backup by the new command warns.
 The last release refuses a backup with split maps, as it refused any that large.
+
+**A replica that woke during its backup.** The tester of restores resumed a paused replica while `hub backup` waited for it.
+The backup held a revoked token as valid, with no warning, in 2 of 2 tries: the hub still counted its dead links as up, and
+cleared the note at once. It now clears it only after a majority has answered a new round and the orders are on its disk.
+The backup also asks twice, so that the 1.5 s for noticing dead links pass while the hub is awake. All of 8 tries then held
+the revocation. A test with real processes passed without the fix, so it was dropped for
+`test_a_hub_that_sees_no_lag_clears_a_backups_note_only_after_catching_up`. It costs two rounds of orders for each backup.

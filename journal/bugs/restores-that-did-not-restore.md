@@ -20,3 +20,11 @@ backup's epoch may also replay a removed case to nodes until step 3.
 
 **Cost.** A status has two new fields, `revocations` and `stored_epoch`. While the newest epoch is lost, an order takes
 1.5 s. After any restore, even on one replica of a sound consortium, the next `calibrate --if-changed` runs.
+
+**A refused restore left epochs behind.** The tester of restores found a damaged backup's sound records on the disk after
+the refusal. A restore now checks every file before it writes any, so it unpacks the backup twice. The test is
+`test_a_damaged_backup_leaves_none_of_its_epochs_on_the_disk`.
+
+**Still open.** The same tester restored on a replica that had missed a fresh calibration on empty disks. The backup's
+higher epoch then won at the other hubs, in 2 of 2 runs. A restore sees only its own disk, so the fix belongs in the replicas'
+protocol, and was not tried so near the release. `tests/known_issues/test_restores.py` shows it.

@@ -12,9 +12,11 @@ import pytest
 from concordance.epoch.store import Store
 from concordance.errors import ConcordanceError
 from concordance.hub.consensus import backup as backup_module
+from concordance.hub.consensus import lag_note
 from concordance.hub.consensus.backup import back_up, restore
 from concordance.hub.consensus.summary_store import SummaryStore
 from concordance.hub.orders.standing import StandingOrders
+from concordance.hub.refusal import HubRefusal
 from concordance.lab.chaos.sightings import client_of
 from concordance.wire.messages import Order
 from tests.clusters import calibrate, concordance, eventually
@@ -62,6 +64,37 @@ def test_a_replica_that_can_leave_no_word_of_its_lag_is_warned_of(make_cluster, 
     warned = concordance(*command).stderr
     cluster.kill("hub-2")
     assert "may have been behind" in warned
+
+
+def test_a_hub_that_sees_no_lag_clears_a_backups_note_only_after_catching_up(tmp_path):
+    (note := tmp_path / lag_note.NOTE_FILE).write_text(lag_note._NO_REPLY)
+    seen = []
+
+    async def catch_up():
+        seen.append(note.read_text())
+        if len(seen) == 1:
+            raise HubRefusal("not_saved", "no majority")
+
+    async def main():
+        orders = StandingOrders(tmp_path)
+        keeping = asyncio.create_task(lag_note.keep_note(tmp_path, orders, lambda: None, catch_up))
+        await asyncio.to_thread(eventually, lambda: not note.read_text())
+        keeping.cancel()
+
+    asyncio.run(main())
+    assert seen == [lag_note._NO_REPLY] * 2
+
+
+def test_a_damaged_backup_leaves_none_of_its_epochs_on_the_disk(tmp_path):
+    data = bytearray((SAMPLES / "backup-1.zip").read_bytes())
+    with zipfile.ZipFile(SAMPLES / "backup-1.zip") as archive:
+        last = archive.infolist()[-1]
+    assert last.filename.startswith("record-")
+    data[last.header_offset + 30 + len(last.filename) + last.compress_size // 2] ^= 1
+    (damaged := tmp_path / "damaged.zip").write_bytes(data)
+    with pytest.raises(ConcordanceError):
+        restore(store := Store(tmp_path / "data", "test"), damaged)
+    assert not store.names()
 
 
 @story()

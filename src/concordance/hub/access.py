@@ -224,6 +224,11 @@ class Access:
         if not await self._wait(lambda: self._exchange.is_answered(number)):
             raise NoMajority(self._peers, outcome)
 
+    async def read_majority_to_disk(self) -> None:
+        """Waits until this hub's disk holds every saved order."""
+        await self.read_majority()
+        await self._wait_for_disk(len(self._orders.log))
+
     async def silent_among(self, hubs: list[str], wait_s: float) -> list[str]:
         """Waits for these hubs to echo a new round. Returns those that did not."""
         silent = partial(self._exchange.unheard, hubs, self._exchange.start_round())

@@ -200,6 +200,8 @@ def restore(
             gaps = [_FORMAT_1_GAP]
             if _GAPS_FILE in archive.namelist():
                 gaps = msgspec.json.decode(_read(archive, _GAPS_FILE), type=list[str])
+            if damaged := archive.testzip():  # before anything is written
+                raise zipfile.BadZipFile(f"{damaged[:100]!r} has a bad header or CRC")
             answers = _unpack_summaries(archive, summaries)
             names = list(filter(BLOB_NAME.fullmatch, archive.namelist()))
             if _has_other_history(store, names, theirs):

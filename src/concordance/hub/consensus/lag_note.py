@@ -1,18 +1,20 @@
 """The note by which a running hub tells `hub backup` whether it may be behind the others.
 
 A hub that can't write, or is paused, can leave no word of that. So a backup first writes the worst
-into the note, and trusts the disk only once the hub has corrected it.
+into the note, and trusts the disk only once the hub has corrected it. A hub that has just woken
+still counts its dead links as up, so it hears from a majority before it clears that note.
 """
 
 import asyncio
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from pathlib import Path
 
 from concordance.durable import write_durably
 from concordance.epoch.store import DiskError, Store
 from concordance.hub.orders.standing import FILE, StandingOrders
+from concordance.hub.refusal import HubRefusal
 from concordance.wire.channel import QUIET_TICKS, TICK_S
 
 NOTE_FILE = "behind"  # in `data_dir`
@@ -22,12 +24,19 @@ _REPLY_S = 10.0
 _NO_REPLY = "it did not confirm that it was current: it may be paused, or unable to write"
 
 
-async def keep_note(data_dir: Path, orders: StandingOrders, lag: Callable[[], str | None]) -> None:
+async def keep_note(
+    data_dir: Path,
+    orders: StandingOrders,
+    lag: Callable[[], str | None],
+    catch_up: Callable[[], Awaitable[None]],
+) -> None:
     """Keeps in the note why the hub may be behind, or nothing, until cancelled."""
     path = data_dir / NOTE_FILE
     while True:
         noted = await asyncio.to_thread(_read, path)
-        with suppress(OSError, DiskError):  # the hub's alerts report a failing disk
+        with suppress(OSError, DiskError, HubRefusal):  # the hub's alerts report these
+            if noted == _NO_REPLY and not lag():
+                await catch_up()
             if (cause := lag() or "") != noted:
                 if not (cause or orders.entries or has_orders_file(data_dir)):
                     orders.write(*orders.unwritten())  # so that having none is not like a lost file
@@ -42,7 +51,13 @@ def why_behind(store: Store, *, is_only_replica: bool) -> str | None:
         return _read(path)
     if not store.is_locked():
         return "it was stopped, and knew nothing of what had happened since"
-    time.sleep(_NOTICE_S)
+    if _ask(path) == _NO_REPLY:
+        return _NO_REPLY
+    time.sleep(_NOTICE_S)  # only now is the hub known to be awake, and so able to notice
+    return _ask(path)
+
+
+def _ask(path: Path) -> str:
     try:
         if path.exists():
             write_durably(path, _NO_REPLY.encode())
