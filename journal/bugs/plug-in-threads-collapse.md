@@ -1,4 +1,4 @@
-# A plug-in that computes collapsed under load
+# A plug-in that computes collapses under load (open)
 
 **Found by** the review that opened the round.
 
@@ -8,13 +8,23 @@
 **Causes.** The node reported its threads as capacity, though they share the GIL, and ran them all at once, so every call was late.
 And the hub divided every plug-in's estimated work by 32, even if it scored one question at a time.
 
-**Fix.** `node/parallelism.py` compares each call's processor time with its length. A scorer that computes gets one thread more than
-the cores that it has been seen to use, and reports those cores. If its calls then sit idle for 20 ms while questions wait, it gets
-every thread back. The hub's discount is what all but the tolerated nodes say that they score at once, up to 32.
+**Fixed: the hub's part.** Its discount is what all but the tolerated nodes say that they score at once, up to 32. The last plug-in
+test in `tests/hub/test_admission.py` checks it. The cost is that a plug-in that scores one question at a time is admitted as few
+costly questions at once as the built-in scorer, even if they cost it nothing.
 
-**Tests.** `tests/node/test_parallelism.py`, and the last plug-in test in `tests/hub/test_admission.py`. On 6 cores the review's
-scripts gave the other token 288 of 300 answers with 32 threads, 441 of 450 under new candidates, and 449 of 450 under long
-questions. Each is one run.
+**Tried and undone: limiting the threads.** The node compared each call's processor time with its length. A scorer that computed got
+one thread more than the cores that it had been seen to use, and reported those cores. The other token then got 288 of 300 answers.
+But the load tester found two regressions, and neither needed an overload:
 
-**Cost.** A plug-in that scores one question at a time is admitted as few costly questions at once as the built-in scorer, even if
-they cost it nothing. One that turns from computing to waiting holds its queue up for 20 to 40 ms. No message changed.
+| Case | Release | With the limit | Cause |
+|---|---|---|---|
+| A native plug-in needs 2 cores after a restart | 62 to 64 of 64 answers | 18 to 23 | Hubs sent one core's worth, so calls never showed a second core |
+| Two calls compute for 3 s, beside 120 ordinary questions | 120 | 23 and 41, and 0 if they never end | They held both threads |
+
+**Tried and dropped: repairing the limit.** Stalled calls stopped counting against it, which gave 120 of 120. Spare threads, two for
+each core, counted as capacity until calls slowed each other. The native case could not be judged, since the cores were shared with a
+test run and the release failed it too. In the first case the other token got 23, 159 and 279 of 300, against 281 and 296 with the plain
+limit, on the same busy cores. That looked worse, and there was no time to learn why.
+
+**State.** The node runs and reports `concurrency` calls, as the release does. The default of 1 is not affected.
+`tests/known_issues/test_plug_in_threads.py` shows the bug, and `tests/node/test_computing_scorers.py` guards against both regressions.

@@ -8,6 +8,7 @@ scorer can't bear does not fail the others.
 import asyncio
 import logging
 import math
+import statistics
 import threading
 import time
 import traceback
@@ -21,7 +22,6 @@ from typing import NamedTuple, TypeVar
 from concordance.merge.errors import RuleError
 from concordance.node.config import ScorerConfig
 from concordance.node.job import Job
-from concordance.node.parallelism import Parallelism, Timing
 from concordance.node.preparing import Preparer
 from concordance.node.scorer import BadWeights, OpenScorer
 from concordance.wire.bucket import Bucket
@@ -31,7 +31,7 @@ log = logging.getLogger(__name__)
 
 _MAX_QUEUED = 4_096
 _INLINE_TURN_S = 0.003  # the longest that receipts wait behind an inline scorer
-_WATCH_S = 0.02  # how long calls that seem to compute may sit idle while questions wait
+_CALLS_TIMED = 15
 # Of the time that a call leaves. Hubs admit less, so only the slowest nodes get this far.
 _QUEUEING_SHARE = 0.7
 _LAST_REPLIES_S = 0.02  # lets them leave before the links are cut
@@ -53,7 +53,7 @@ class _Call(NamedTuple):
 
 class _Outcome(NamedTuple):
     replies: list[bytes] | None  # None if the scorer failed
-    timing: Timing
+    took_s: float
 
 
 _Inbox = SimpleQueue[_Call]
@@ -69,9 +69,7 @@ class Workers:
         self._backlog: deque[Job] = deque()  # and these last
         self._running: dict[_Inbox, tuple[_Call, float]] = {}  # with when each call began
         self._idle: list[_Inbox] = []
-        self._parallelism = Parallelism(config.concurrency)
-        self._is_watching = False
-        self._waiting: set[_Inbox] = set()  # running calls that were seen to sit idle
+        self._call_times_s: deque[float] = deque(maxlen=_CALLS_TIMED)
         self._preparer = Preparer(self._enqueue)
         self._dispatch_is_due = False
         self._all_done = asyncio.Event()
@@ -89,13 +87,13 @@ class Workers:
         """Whether a batch could be scored in time, and how busy the scorer is, unless it hangs."""
         if self._is_stuck(deadline_s):
             return False, None
-        if scorer.inline or (call_s := self._parallelism.call_s) is None:
+        if scorer.inline or not self._call_times_s:
             return True, None
-        batch_size = min(self._config.batch_size if scorer.takes_batches else 1, _MAX_QUEUED)
+        config = self._config
         capacity = Capacity(
             len(self._queue) + sum(len(call.jobs) for call, _ in self._running.values()),
-            self._parallelism.at_once * batch_size,
-            math.ceil(call_s * 1e6) or 1,
+            config.concurrency * min(config.batch_size if scorer.takes_batches else 1, _MAX_QUEUED),
+            math.ceil(statistics.median_high(self._call_times_s) * 1e6) or 1,
         )
         fits = capacity.held + 1 <= min(capacity.finishes_by(left_s, _QUEUEING_SHARE), _MAX_QUEUED)
         return fits, capacity
@@ -138,7 +136,7 @@ class Workers:
     def _dispatch(self) -> None:
         self._dispatch_is_due = False
         until_s = time.monotonic() + _INLINE_TURN_S
-        while self._may_start_call() and (call := self._next_call()):
+        while len(self._running) < self._config.concurrency and (call := self._next_call()):
             # A scorer that some thread is in may not be safe to call from the loop as well.
             if call.jobs[0].scorer.inline and not self._running:
                 self._repeats += self._conclude(call, self._score(call.jobs))
@@ -152,28 +150,6 @@ class Workers:
                 inbox.put(call)
         if not self._running:
             self._all_done.set()
-        elif self._holds_back() and not self._is_watching:
-            self._is_watching = True
-            began = time.monotonic(), _others_cpu_s()
-            asyncio.get_running_loop().call_later(_WATCH_S, self._end_watch, *began)
-
-    def _may_start_call(self) -> bool:
-        running = len(self._running)
-        is_useful = running < self._parallelism.threads + len(self._waiting)
-        return is_useful and running < self._config.concurrency
-
-    def _holds_back(self) -> bool:
-        """Whether questions wait for a thread that the configuration would allow."""
-        has_work = bool(self._queue or self._repeats or self._backlog)
-        return has_work and len(self._running) < self._config.concurrency
-
-    def _end_watch(self, began_s: float, cpu_s: float) -> None:
-        self._is_watching = False
-        is_unchanged = all(since_s <= began_s for _, since_s in self._running.values())
-        used = time.monotonic() - began_s, _others_cpu_s() - cpu_s
-        if is_unchanged and self._holds_back() and self._parallelism.note_held_back(*used):
-            self._waiting.update(self._running)
-        self._dispatch()
 
     def _next_call(self) -> _Call | None:
         """The next unexpired jobs that one call can score."""
@@ -208,15 +184,14 @@ class Workers:
     def _finish(self, inbox: _Inbox, call: _Call, outcome: _Outcome) -> None:
         self._repeats += self._conclude(call, outcome)
         if outcome.replies is not None:
-            self._parallelism.note_call(outcome.timing)
+            self._call_times_s.append(outcome.took_s)
         del self._running[inbox]
-        self._waiting.discard(inbox)
         self._idle.append(inbox)
         self._dispatch()
 
     def _conclude(self, call: _Call, outcome: _Outcome) -> list[_Call]:
         """Send what can be sent, and return the calls to make again."""
-        self.scoring_s += outcome.timing.took_s
+        self.scoring_s += outcome.took_s
         if outcome.replies is not None:
             self.scored += len(call.jobs)
             for job, reply in zip(call.jobs, outcome.replies, strict=True):
@@ -226,7 +201,7 @@ class Workers:
         self.failures += 1
         failed = []
         for job in call.jobs:
-            if call.retries and job.time_left_s() > outcome.timing.took_s:
+            if call.retries and job.time_left_s() > outcome.took_s:
                 failed.append(job)
             else:
                 job.fail()
@@ -241,15 +216,12 @@ class Workers:
         return []
 
     def _score(self, jobs: list[Job]) -> _Outcome:
-        has_few_threads = self._parallelism.is_limited
-        began, replies = _clocks(has_few_threads), None
+        started_s, replies = time.monotonic(), None
         try:
             replies = jobs[0].scorer.replies([(job.question, job.candidates) for job in jobs])
         except BaseException as error:  # SystemExit and CancelledError too, or a thread is lost
             self._complain(error)
-        ended = _clocks(has_few_threads)
-        timing = Timing(ended[0] - began[0], ended[1] - began[1], ended[2] - began[2])
-        return _Outcome(replies, timing)
+        return _Outcome(replies, time.monotonic() - started_s)
 
     def _complain(self, error: BaseException) -> None:
         if not self._complaints.take(time.monotonic()):
@@ -260,16 +232,6 @@ class Workers:
             place = traceback.extract_tb(error.__traceback__)[-1]
             kind = type(error).__name__
             log.error("the scorer raised %s at %s:%s", kind, place.filename, place.lineno)
-
-
-def _clocks(with_process: bool) -> tuple[float, float, float]:
-    """The process's clock adds up every thread's, so it is read only when it can matter."""
-    thread_s = time.thread_time()
-    return time.monotonic(), thread_s, time.process_time() if with_process else thread_s
-
-
-def _others_cpu_s() -> float:
-    return time.process_time() - time.thread_time()
 
 
 def _may_share_call(first: OpenScorer, other: OpenScorer) -> bool:
