@@ -5,6 +5,7 @@ import hashlib
 import threading
 import time
 from types import SimpleNamespace
+from unittest import mock
 
 from concordance.node.config import ScorerConfig
 from concordance.node.job import Job
@@ -37,6 +38,12 @@ class Node:
             for _ in range(count):
                 await self.sent.get()
 
+    async def warm_up(self):
+        """One call at a time. By the clocks each has a core to itself, even on a busy machine."""
+        with mock.patch("time.thread_time", time.monotonic):
+            for _ in range(20):
+                await self.ask("why")
+
     def capacity(self):
         return self.workers.consider(self.scorer, 60, 60)[1]
 
@@ -46,8 +53,7 @@ def test_a_native_scorer_whose_calls_have_not_yet_overlapped_offers_all_its_thre
 
     async def run():
         node = Node(lambda *_: compute(0.002, lambda: hashlib.sha256(block)), concurrency=3)
-        for _ in range(20):
-            await node.ask("why")
+        await node.warm_up()
         assert node.capacity().at_once == 3
 
     asyncio.run(run())
@@ -63,8 +69,7 @@ def test_two_calls_that_compute_without_end_do_not_hold_up_the_rest():
 
     async def run():
         node = Node(score, concurrency=32)
-        for _ in range(20):
-            await node.ask("why")
+        await node.warm_up()
         node.submit("endless", 2)
         await node.ask("why", 3)
         assert node.capacity().held == 2
