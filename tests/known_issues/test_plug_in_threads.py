@@ -17,12 +17,16 @@ def test_a_plug_in_that_computes_finishes_the_first_of_a_burst_in_time(concurren
     ended_s = []
 
     def score(question, candidates):
+        if question == "wait":
+            time.sleep(CALL_S)
+            return [1]
         weights = compute(CALL_S)
         ended_s.append(time.process_time())
         return weights
 
     async def run():
         node = Node(score, concurrency)
+        await node.ask("wait", concurrency)  # so that the threads have started
         await node.ask("why")
         await node.ask("why", BURST)
 

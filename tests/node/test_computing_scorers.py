@@ -59,7 +59,8 @@ def test_a_native_scorer_whose_calls_have_not_yet_overlapped_offers_all_its_thre
     asyncio.run(run())
 
 
-def test_two_calls_that_compute_without_end_do_not_hold_up_the_rest():
+def test_two_calls_that_compute_without_end_do_not_hold_up_the_rest(monkeypatch):
+    monkeypatch.setattr(time, "process_time", time.monotonic)  # never idle for want of a core
     ended = threading.Event()
 
     def score(question, candidates):
