@@ -26,3 +26,21 @@ Writing a block of the store for each batch was not tried: blocks of one answer 
 **Cost.** The wait above, and a new kind of file, which older hubs ignore. No change of protocol.
 
 **Tests.** `test_a_hub_that_is_killed_as_it_answers_loses_no_summary`, and five in `tests/hub/test_audit_summaries.py`.
+
+## What its tester found
+
+A hub whose clock was 100 days slow lost 15 of 363 summaries after a kill, since recovery filed them under their own date, and they
+expired. They are now filed under today's at the earliest. After a start on a full disk, recovery waited for a 30 s timer, and now follows
+the first write that succeeds. The last two tests of `tests/hub/test_audit_summaries.py` show both. While that disk stays full, the other
+replicas still say 404 for those answers.
+
+## The cost on a quiet machine
+
+`benchmarks/cluster.py WORKLOAD open honest --slow --seconds 20`, on 40 general hospitals of 50,000 notes at 300 questions a second, on 32
+idle cores. 932df4e and 1c122a7 ran alternately, three times each. That compares all of this round's fixes. This one is the likeliest cause of
+the longer waits, but it was not timed alone.
+
+| | p50, ms | p99, ms | Cores | Coverage | Mean set |
+|---|---|---|---|---|---|
+| 932df4e | 9.6, 10.0, 7.7 | 32.5, 35.4, 27.3 | 7.1 to 8.1 | 98.4% | 1.80 |
+| 1c122a7 | 19.8, 19.0, 18.3 | 68.6, 62.4, 60.1 | 7.7 to 7.9 | 98.4% | 1.64 |

@@ -8,3 +8,8 @@
 
 **Cost.** An upgraded hub refuses to calibrate until every replica is upgraded. It knows only of replicas that have linked
 since it started, so the changelog also says not to calibrate until then.
+
+The tester of the second fixes found two more, where ids are row numbers. An export gave a retired condition's cases their old id, so
+41 of 41 came back as another condition: it now gives the text. And a new row that took a freed number was refused as a split: only a
+text, or an id that a map named, now counts as coming back. Both are in
+`test_row_numbers_that_shift_relabel_no_exported_case_and_refuse_no_new_row`.

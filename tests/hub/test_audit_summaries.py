@@ -467,3 +467,26 @@ async def test_a_hub_starts_on_a_ruined_file_and_the_others_keep_its_answers(a, 
     await asyncio.sleep(1)
     assert "move the file away" in a.audit.alert
     assert await b.held() == given
+
+
+@story(1)
+async def test_a_killed_hubs_last_summaries_are_not_filed_by_its_slow_clock(hub):
+    given = hub.answer(3)
+    await hub.audit.written()
+    await hub.kill()
+    with mock.patch("time.time", return_value=NOW_S + 100 * DAY_S):
+        hub.start()
+        await asyncio.sleep(4_000)
+        assert await hub.held() == given
+
+
+@story(1)
+async def test_a_killed_hubs_last_summaries_are_on_record_as_soon_as_there_is_room(hub):
+    given = hub.answer(3)
+    await hub.audit.written()
+    await hub.kill()
+    hub.start()
+    with mock.patch.object(hub.audit.summaries, "add", side_effect=DiskError("it is full")):
+        await asyncio.sleep(1)
+    await asyncio.sleep(1)
+    assert await hub.held() == given

@@ -130,3 +130,14 @@ def test_a_calibration_that_remembers_editions_opens_and_keeps_its_bytes():
     assert path.name.endswith(hashlib.sha256(b"".join(encode_calibration(stored))).hexdigest())
     assert (stored.unasked.widened_ms, stored.unasked.split_ms) == (100, (("heart failure", 100),))
     assert answers(after(stored, questions=labelled("ague"))) == ["flu"]
+
+
+def test_row_numbers_that_shift_relabel_no_exported_case_and_refuse_no_new_row():
+    def numbered(*texts):
+        return [Condition(text, str(row)) for row, text in enumerate(texts, 1)]
+
+    first = after(None, questions=labelled(*"abcc"), catalogue=numbered(*"abc"))
+    second = reopened(after(first, catalogue=numbered(*"bc")))
+    export = [each.case for each in cases_in(second)]
+    assert answers(after(second, questions=export)) == [*"bcc"]
+    assert answers(after(second, catalogue=numbered(*"bcd"))) == [*"bcc"]

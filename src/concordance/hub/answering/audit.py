@@ -139,12 +139,13 @@ class Audit:
             await asyncio.sleep(_JOURNAL_FILE_S)
             await self._journal.write()  # no caller waits for a spot check's
             await asyncio.shield(self._save_journal())
-            await asyncio.to_thread(self._recover)
+            async with self._saving:
+                await asyncio.to_thread(self._recover)
 
     def _recover(self) -> None:
         with suppress(DiskError):
             self.summaries.add()
-            self._journal.recover(self.summaries)
+            self._journal.recover(self.summaries, self.exchange.today)
 
     async def _save_journal(self) -> None:
         """Saves what waits, and deletes the journal's files if all that they hold is then safe."""
@@ -178,7 +179,10 @@ class Audit:
                     log.error("%s", error)
                 self._error = error
             else:
-                store.unsaved, self._error = (), None
+                store.unsaved = ()
+                if self._error:
+                    await asyncio.to_thread(self._recover)
+                self._error = None
 
     def _pack(self, day: int, new: list[Pending]) -> tuple[AuditBlock, ...]:
         return tuple(

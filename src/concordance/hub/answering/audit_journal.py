@@ -88,14 +88,17 @@ class Journal:
             with suppress(OSError):  # the next start finds it
                 await asyncio.get_running_loop().run_in_executor(self._thread, path.unlink)
 
-    def recover(self, store: SummaryStore) -> None:
-        """Gives the store what it lacks of earlier runs' files. It blocks, and may be repeated."""
+    def recover(self, store: SummaryStore, today: int) -> None:
+        """Gives the store what it lacks of earlier runs' files. It blocks, and may be repeated.
+
+        None is filed before `today`, since the clock that dated it may have been slow.
+        """
         for path in list(self._left):
             try:
                 for catalogue, same in groupby(_read(path), itemgetter(0)):
                     packer, lacking = Packer(), store.lacking([each for _, each in same])
                     for day, some in groupby(lacking, lambda each: each.time_ms // 1000 // DAY_S):
-                        store.add(packer.pack(day, catalogue, some))
+                        store.add(packer.pack(max(day, today), catalogue, some))
                 path.unlink()
             except FileNotFoundError:
                 pass

@@ -128,9 +128,13 @@ class Edition:
         if (old := self._old) is None:
             return {}
         above = [(old.place_of(each.id), each) for each in self.added if each.id]
-        merged = dict(self._past.successors) | dict(self._past.former)
+        mapped = dict(self._past.successors)
+        merged = mapped | dict(self._past.former)
         for each in self.added:  # one that comes back leaves the condition that took it in
-            names = (fold(name) for name in _names(each) if not old.find(name) or name == each.text)
+            names = [fold(each.text)]  # an id that no map named may only be a row's number
+            names += [
+                fold(id) for id in _names(each)[1:] if fold(id) in mapped and not old.find(id)
+            ]
             above += [(old.place_of(merged[name]), each) for name in names if name in merged]
         return {
             was: each

@@ -58,7 +58,8 @@ def _name_of_answer(asked: CalibrationQuestion, stored: Calibration) -> str:
     if stored.catalogue is None:
         return stored.answer_text(asked)
     if asked.candidates:  # the catalogue lacks it
-        return asked.candidates[-1]
+        is_reused = stored.catalogue.place_of(asked.candidates[-1]) is not None
+        return asked.candidates[0 if is_reused else -1]
     return stored.catalogue.conditions[asked.answer].id or stored.answer_text(asked)
 
 
