@@ -55,3 +55,20 @@ async def test_an_order_hides_no_loss_that_only_a_cut_off_answering_hub_knows_of
     world.clock_us += 5_000_000
     assert await a.give({"member/north": "admin"})
     await require_refusal(world)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="hearing the members is not saved")
+@story()
+async def test_a_restore_that_lost_nothing_lets_no_later_order_stop_the_hubs(world):
+    a, *_ = await calibrated(world)
+    a.back_up(backup := a.folder.parent / "backup.zip")
+    await lose_every_disk(world, backup)
+    await asyncio.sleep(5)
+    for node in world.nodes:
+        world.cut(node)
+    await a.restart()
+    await asyncio.sleep(5)
+    await a.give({"member/north": "admin"})
+    world.heal()
+    await asyncio.sleep(5)
+    assert all([await hub.ask_as("admin") for hub in world.hubs])

@@ -52,3 +52,7 @@ def test_a_form_in_a_question_is_read_as_in_a_note(question):
 )
 def test_a_denial_that_only_a_doubtful_layout_shows_is_read(note):
     assert weights(plain_text(note), "asthma", "gout") == [0, 1]
+
+
+def test_a_dash_before_a_finding_beside_a_plus_is_not_always_a_denial():
+    assert weights(plain_text("-gout +crystals"), "gout") == [1]
