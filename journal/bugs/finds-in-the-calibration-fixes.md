@@ -13,3 +13,7 @@ The tester of the second fixes found two more, where ids are row numbers. An exp
 41 of 41 came back as another condition: it now gives the text. And a new row that took a freed number was refused as a split: only a
 text, or an id that a map named, now counts as coming back. Both are in
 `test_row_numbers_that_shift_relabel_no_exported_case_and_refuse_no_new_row`.
+
+That last change went too far, as its own tester found. A condition that a map of texts had merged could come back reworded under its id, and
+229 of 2,500 cases kept the wrong label. An id now counts if a map merged its condition into another:
+`test_a_merged_condition_that_returns_reworded_under_its_id_needs_the_file`.

@@ -141,3 +141,11 @@ def test_row_numbers_that_shift_relabel_no_exported_case_and_refuse_no_new_row()
     export = [each.case for each in cases_in(second)]
     assert answers(after(second, questions=export)) == [*"bcc"]
     assert answers(after(second, catalogue=numbered(*"bcd"))) == [*"bcc"]
+
+
+def test_a_merged_condition_that_returns_reworded_under_its_id_needs_the_file():
+    weak = Condition("weak heart", "W")
+    first = after(None, questions=labelled("gout", "W", "I50"), catalogue=[HEART, weak, *OLD])
+    merged = reopened(after(first, catalogue=[HEART, *OLD], successors={weak.text: HEART.text}))
+    with pytest.raises(HubRefusal, match="give a file"):
+        after(merged, catalogue=[HEART, Condition("weak heart (disorder)", "W"), *OLD])

@@ -128,13 +128,13 @@ class Edition:
         if (old := self._old) is None:
             return {}
         above = [(old.place_of(each.id), each) for each in self.added if each.id]
-        mapped = dict(self._past.successors)
-        merged = mapped | dict(self._past.former)
+        merged = dict(self._past.successors) | dict(self._past.former)
+        takers = {text for name, text in self._past.successors if fold(text) != name}
         for each in self.added:  # one that comes back leaves the condition that took it in
-            names = [fold(each.text)]  # an id that no map named may only be a row's number
-            names += [
-                fold(id) for id in _names(each)[1:] if fold(id) in mapped and not old.find(id)
-            ]
+            names = [fold(each.text)]
+            # An id that no map gave to another condition may only be a row's number.
+            if each.id and merged.get(fold(each.id)) in takers and not old.find(each.id):
+                names.append(fold(each.id))
             above += [(old.place_of(merged[name]), each) for name in names if name in merged]
         return {
             was: each
