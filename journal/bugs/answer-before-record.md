@@ -34,6 +34,10 @@ expired. They are now filed under today's at the earliest. After a start on a fu
 the first write that succeeds. The last two tests of `tests/hub/test_audit_summaries.py` show both. While that disk stays full, the other
 replicas still say 404 for those answers.
 
+The next tester showed that both are half fixes. A clock that is still slow at the restart loses them all the same, since recovery comes before
+the links. And a disk that is only nearly full sets no error, so recovery waits for the timer, with no alert. Both are open, in
+`tests/known_issues/test_power_cut.py`.
+
 ## The cost on a quiet machine
 
 `benchmarks/cluster.py WORKLOAD open honest --slow --seconds 20`, on 40 general hospitals of 50,000 notes at 300 questions a second, on 32

@@ -39,3 +39,9 @@ Leaving a doubtful "No" without its colon failed, since it is still read as an a
 
 **Tests.** `test_a_form_is_read_under_any_title` and new rows in `tests/files/test_markup.py`.
 **Cost.** `Asthma Attacks No` as a line's first field leaves asthma present, and a minus before a long name denies nothing, as in 932df4e.
+
+## A fourth pass
+
+The tester of the third pass found two more. "Smoking, reports gout" under the heading "Denies" denied gout, so more words now show that
+such a paragraph is not a bare list. And `Father +stroke -early heart disease +asthma` gave the patient asthma, since the inserted clause ended
+the father's reach. Such a line is now left as it is. Both are in `tests/files/test_markup.py`. That list of words can't be whole.

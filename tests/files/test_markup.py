@@ -170,6 +170,8 @@ def test_plain_text_is_left_as_it_is(note):
         "+cough -fever has gout",
         "+cough -fever -known to have gout",
         "<h3>Denies</h3><p>Fever but has gout</p>",
+        "<h3>Denies</h3><p>Smoking, reports gout</p>",
+        "<h3>Ruled out</h3><p>Sepsis, diagnosed with gout</p>",
         "✓ alcohol ✗ smoker, has gout",
         "○ gout ● Lungs ○ clear",
         "<h3>Embolism</h3><h4>Ruled out</h4><p>Gout</p>",
@@ -230,3 +232,7 @@ def test_rtf_that_would_be_misread_is_left_out_with_its_cause(tmp_path, rest, ca
     omissions = Omissions()
     assert [each.text for each in read_documents([tmp_path], omissions=omissions)] == ["Flu"]
     assert [cause in reason for reason in omissions.counts] == [True]
+
+
+def test_a_sign_never_gives_a_relatives_condition_to_the_patient():
+    assert weights(plain_text("Father +stroke -early heart disease +asthma"), "asthma") == [0]

@@ -1,10 +1,12 @@
-"""What a hub loses when its unsynced writes never reach the disk."""
+"""What a hub loses of its last summaries, in a power cut or when a kill meets a second fault."""
 
 import asyncio
 
 import pytest
 
-from tests.hub.test_audit_summaries import story
+from concordance.epoch.store import DiskError
+from concordance.hub.consensus.summary_blocks import DAY_S
+from tests.hub.test_audit_summaries import NOW_S, story
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the journal is not synced")
@@ -30,3 +32,37 @@ async def test_a_killed_hub_with_a_full_disk_leaves_no_silent_gap_at_the_others(
     a.fill_disk()
     await asyncio.sleep(5)
     assert await b.held() == given or b.audit.exchange.lag
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="recovery comes before the links")
+@story()
+async def test_a_killed_hub_whose_clock_is_still_slow_loses_no_summary(a, b, _):
+    slow_s = NOW_S - 100 * DAY_S
+    given = a.answer(3, at_s=slow_s)
+    await a.audit.written()
+    await a.kill()
+    a.start()
+    a.audit.exchange._own_day = lambda: slow_s // DAY_S
+    await asyncio.sleep(5)
+    del a.audit.exchange._own_day
+    await asyncio.sleep(4_000)
+    assert await b.held() == given
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a failed save is retried soon")
+@story(1)
+async def test_summaries_that_wait_for_room_after_a_kill_raise_an_alert(hub):
+    given = hub.answer(3)
+    await hub.audit.written()
+    await hub.kill()
+    hub.start()
+    add = hub.audit.summaries.add
+
+    def add_nothing(blocks=()):
+        if blocks:
+            raise DiskError("the disk is nearly full")
+        add()
+
+    hub.audit.summaries.add = add_nothing
+    await asyncio.sleep(5)
+    assert await hub.held() == given or hub.audit.alert

@@ -135,7 +135,10 @@ def _plain(above: str, line: str, below: str, section: _Section) -> str:
             return line
         return _CHOICES_FIRST.sub(_label_first, line).rstrip("; \r")
     if _has_signs(above, line, below, section):
-        return _SIGNED.sub(_in_brackets, line)
+        plain = _SIGNED.sub(_in_brackets, line)
+        # A new clause would also end the reach of a relative who is named before the first sign.
+        is_cut = plain.count(";") > line.count(";")
+        return line if is_cut and _SIGNED.split(line)[0].strip()[-1:].isalpha() else plain
     return _with_colons(line) if _has_bare_answers(line) else line
 
 

@@ -25,7 +25,8 @@ _UNSEEN_STYLE = re.compile(r"(?i)(?<!-)line-through|display: *none|visibility: *
 _DENIAL = re.compile(r"(?i)\s*(denies|denied|negative|absent|ruled out|excluded)")
 _SURE_HEADING = re.compile(r"(?i)\s*(denies|ruled out|excluded)")  # unlike a test's "Negative"
 _NAMES_ONLY = re.compile(
-    r"(?is)(?!.*\b(no|none|nil|but|so|has|had|is|was|treated|likely|confirmed)\b)[^.:;]*\.?"
+    r"(?is)(?!.*\b(no|none|nil|but|so|has|had|is|was|treated|likely|confirmed|with|known|now"
+    r"|reports?|admits|endorses|complains|diagnosed|probabl[ey]|possibl[ey]|suspected)\b)[^.:;]*\.?"
 )
 # Any other heading, such as "Maternal" or "Cardiac", may be part of a family history.
 _OWN_HEADING = re.compile(
