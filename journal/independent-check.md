@@ -81,6 +81,21 @@ That commit has some of the fixes. The seed was 6301, and the machine's load rea
 - `keeping.py` found no free port at first. On 20 hospitals it failed one check: killed hubs whose disks survived lost 2 of 56 summaries.
 - The three finds above were gone. Nodes that differed on one call in four were never counted, and no extra or short case was lost.
 
+### A third run, on `cb83d55`
+
+That commit has all but a few small fixes of its session. The seed was 7301. Four clusters shared 16 cores, at **80 questions a second each, and not 300**,
+while tests ran on the other 16. The fixers' lead ran it, with the checkers unchanged. It gives no new verdict for each promise.
+
+- `keeping.py` on 40 hospitals, `edges.py`, the refused lift, `sharing.py`, the three `chaos` runs and the upgrade from `932df4e` passed.
+- `open` and `lists` recorded 85,317 and 87,766 questions. Their checking ran past the time limit, and was run again on the saved records.
+  35 of 38 and 33 of 36 checks passed, among them coverage, refusal, order, the rule's sets, saving on a majority and `kills_lose_no_summary`.
+- **Both failed the same three as in the second run.**
+  - `operators_get_the_documented_outcome`: 2 and 3 calibrations took over 60 s. On `932df4e`, under a lighter load, one did in each.
+    Whether the fixes made calibrations slower under such load is not known.
+  - `p2_errors_are_explicit`: 486 and 467 calls timed out. In `lists`, the first of them went to a hub that the rig had paused for one of those
+    calibrations. The rest were not read.
+  - `service_goes_on`: 3 questions of about 2,200 went unanswered in each, and one recovery took over 30 s.
+
 ### Changes to the check
 
 - `audit_files_hold_every_answer` could forge an answer whose list hid the change, or whose loss a kill excused. It now picks one with neither.
