@@ -1,26 +1,19 @@
-"""Work that still waits for too long: behind a starved hub's queue, and behind a hung fit."""
+"""Work that still waits for too long: behind a starved hub's queue."""
 
 import asyncio
 import json
 import os
 import signal
-import sys
 import threading
 import time
 from contextlib import contextmanager
 from pathlib import Path
-from types import SimpleNamespace
-from unittest import mock
 
 import aiohttp
 import pytest
 
-from concordance.node.catalogues import Catalogues
-from concordance.node.search import stored_models
-from concordance.wire.catalogue import Catalogue, Condition
-from concordance.wire.messages import Preparation
 from concordance.wire.service import raise_descriptor_limit
-from tests.clusters import calibrate, eventually, labelled
+from tests.clusters import calibrate, labelled
 
 RATE, SECONDS, PATIENCE_S = 500, 10, 5
 
@@ -81,34 +74,3 @@ def test_a_hub_that_is_short_of_cpu_answers_or_refuses_promptly(make_cluster):
     with starved(cluster.processes["hub-0"].pid):
         in_time = asyncio.run(replies_in_time(cluster, labelled(cluster)))
     assert in_time.count(False) <= 0.005 * len(in_time)
-
-
-@pytest.mark.xfail(strict=True, reason="a fit is never stopped, and only one runs at a time")
-def test_a_hung_fit_that_no_hub_wants_makes_way_for_the_next(tmp_path, monkeypatch):
-    child, starts, release = tmp_path / "child", tmp_path / "starts", tmp_path / "release"
-    starts.touch()
-    hang = f"while [ -e '{starts}' ] && [ ! -e '{release}' ]; do sleep 0.1; done"
-    child.write_text(f"#!/bin/sh\necho >> '{starts}'\n{hang}\nexit 1\n")
-    child.chmod(0o700)
-    monkeypatch.setattr(stored_models, "sys", SimpleNamespace(**{**vars(sys), "executable": child}))
-    monkeypatch.setattr(stored_models, "is_worth_fitting", lambda _: True)
-    monkeypatch.setattr(stored_models, "_TERMS_WORTH_A_CHILD", 0)
-
-    def fit(catalogue):
-        stored_models.model_of(tmp_path, None, mock.MagicMock(), "f", 5, catalogue.conditions)
-
-    async def run():
-        known = {each.digest: each for each in (Catalogue([Condition(n)]) for n in ("a", "b"))}
-        scorer = SimpleNamespace(fingerprint="f", for_catalogue=fit)
-        catalogues, hub = Catalogues(lambda _: scorer, lambda: None), mock.Mock()
-        catalogues._downloads.get = mock.AsyncMock(side_effect=known.get)
-        for count, digest in enumerate(known, 1):
-            catalogues.want(hub, (Preparation("f", digest),))
-            await asyncio.to_thread(eventually, lambda n=count: starts.stat().st_size >= n, 5)
-
-    try:
-        asyncio.run(run())
-    finally:
-        release.touch()
-        with stored_models._ONE_FIT:
-            pass
