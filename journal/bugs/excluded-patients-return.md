@@ -19,4 +19,15 @@ node's first start, if the node excludes anyone. That time was not measured.
 
 `tests/node/test_excluded_patients.py` has each route, and both of the review's scripts pass.
 
-A node that loses its whole disk and is indexed without its lists can't know. Its fingerprint then differs, so it serves only after a calibration.
+## A lost disk, second attempt
+
+A node that lost `data_dir` lost both copies, so a configured `corpus` or the nightly index took the patients back with no operator at
+hand. There is now a spare outside `data_dir`: beside the key, or where `exclusions` says. A node's start, `node index` and `node cases` take
+it up. `tests/node/test_spare_exclusions.py` has the routes. The known-issue test built a node with no key and no command, so it was
+replaced by one that runs `node cases` and starts the node. The chaos run's reindexing now writes the spare, as `node index` does.
+
+Two other designs were weighed and not built. A mark in the fingerprint, which hubs announce back, would miss a disk that is lost between
+the draw and the first calibration. Refusing every exclusion until `exclusions` is set would stop released nightly jobs.
+
+What remains: with `exclusions` unset, one disk that holds both the key and `data_dir`, and a key restored from a backup older than the
+draw. Nothing that such a node has can tell it.

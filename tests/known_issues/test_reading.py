@@ -1,28 +1,13 @@
-"""Notes, questions and lists that are still misread, and exclusions that are lost with a disk."""
-
-import shutil
+"""Notes, questions and lists that are still misread."""
 
 import pytest
 
 from concordance.files.catalogue import read_catalogue
 from concordance.files.markup import plain_text
 from concordance.files.streams import UnreadableFile
-from concordance.node.config import NodeConfig
-from concordance.node.versions import ScorerVersions
-from tests.node.test_excluded_patients import draw, patients_in
-from tests.node.test_first_cases import write_notes
 from tests.reading.notes import weights
 
 pytestmark = pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue")
-
-
-def test_a_wiped_node_with_a_corpus_calibrates_on_no_drawn_patient(tmp_path):
-    corpus, data = write_notes(tmp_path), tmp_path / "data"
-    config = NodeConfig(name="north", data_dir=data, corpus=corpus, tls=None, consortium=None)
-    draw(config)
-    shutil.rmtree(data)
-    offered = ScorerVersions(config).find("", to_calibrate=True)
-    assert offered is None or len(patients_in(offered.snapshot)) == 16
 
 
 def test_an_unusual_title_is_not_a_condition(tmp_path):

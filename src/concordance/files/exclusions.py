@@ -61,13 +61,18 @@ def memory_files(data_dir: Path) -> tuple[Path, Path]:
     return data_dir / _FILE_NAME, data_dir / "snapshots" / _FILE_NAME
 
 
+def read_copy(path: Path) -> Exclusions:
+    """A file that a node wrote. One that is damaged is never taken for a list of ids."""
+    return _decoded(path, read_text(path))
+
+
 def remembered(data_dir: Path) -> Exclusions:
     """What this node keeps out of every index: all that either copy has."""
     found = Exclusions()
     copies = [path for path in memory_files(data_dir) if path.exists()]
     for path in copies:
         try:
-            found = found.plus(_decoded(path, read_text(path)))
+            found = found.plus(read_copy(path))
         except UnreadableFile as error:
             spare = "delete it, as the node has a second copy, or " if copies[1:] else ""
             raise UnreadableFile(

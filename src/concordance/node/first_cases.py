@@ -78,10 +78,12 @@ def write_cases(
     count: int | None,
     tell: Callable[[str], None],
     words: int | None = None,
+    keep: Callable[[Exclusions], None] = lambda exclusions: None,
 ) -> None:
     """The node remembers the cases' patients as excluded, and only then writes the file.
 
     Beside it goes all that the node then excludes, for the day when the node's disk is lost.
+    `keep` is given the same before the node remembers it.
     """
     check_new_file(out)
     if any(each.is_dir() and out.resolve().is_relative_to(each.resolve()) for each in sources):
@@ -108,6 +110,7 @@ def write_cases(
         if not cases:
             raise ConcordanceError("no visit gave a case, so nothing was written or excluded")
         excluded = earlier.plus(people.of(list(cases)))
+        keep(excluded)
         remember(data_dir, excluded)
         write_exclusions(listing, excluded)
         file.write(msgspec.json.Encoder().encode_lines(cases.values()))

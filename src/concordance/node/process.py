@@ -4,7 +4,7 @@ import asyncio
 import sys
 from contextlib import AbstractContextManager, nullcontext
 
-from concordance.node import running
+from concordance.node import running, spare_exclusions
 from concordance.node.config import NodeConfig
 from concordance.node.job import Job
 from concordance.node.links import HubLinks
@@ -29,6 +29,7 @@ class Node:
         self._config = config
         self._credentials = Credentials(config.tls)
         running.lock(config.data_dir)
+        spare_exclusions.recall(config)
         self._versions = ScorerVersions(config)
         # Former settings keep their own limits: that scorer may not be safe in more threads.
         self._workers: dict[tuple[str, int, int], Workers] = {}

@@ -57,6 +57,7 @@ def build(
     options: ReadOptions | None = None,
     omissions: Omissions | None = None,
     tell: Callable[[str], None] = log.info,
+    keep: Callable[[Exclusions], None] = lambda exclusions: None,
     # Accepts a snapshot that is empty or under half of the last; the gain was not measured. Off
     # because that usually means a broken export: an empty file once replaced 5,877 coded notes with
     # none. Turn it on for one run when the cut is meant. See journal/exports.md.
@@ -69,6 +70,7 @@ def build(
     """Index the sources as the newest snapshot, less these exclusions and those of earlier runs.
 
     `omissions` hears of all that is left out, and `tell` of what else the operator should know.
+    `keep` is given the exclusions before the node remembers them.
     """
     omissions = omissions or Omissions()
     with _new_snapshot(data_dir) as directory:
@@ -86,6 +88,7 @@ def build(
         exclusions = exclusions.plus(
             Exclusions(patients=frozenset(excluding.records), notes=frozenset(excluding.versions))
         )
+        keep(exclusions)
         remember(data_dir, exclusions)
         _mark_cleared(directory, exclusions)
     if exclusions.ids:

@@ -1,7 +1,7 @@
 """`concordance node index` and `node cases`, which read the same sources."""
 
 from dataclasses import replace
-from functools import reduce
+from functools import partial, reduce
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Literal
 
@@ -86,7 +86,7 @@ def index(
     from concordance.files.omissions import Omissions
     from concordance.files.plain import Columns
     from concordance.files.settings import read_settings
-    from concordance.node import running, snapshots
+    from concordance.node import running, snapshots, spare_exclusions
     from concordance.node.config import NodeConfig
     from concordance.node.search.manifest import read_manifest
 
@@ -102,6 +102,8 @@ def index(
     lists += [listed(path, "notes") for path in exclude_notes or ()]
     lists += [listed(path, "either") for path in exclude or ()]
     exclusions = reduce(Exclusions.plus, lists, Exclusions())
+    if not forget_exclusions:
+        spare_exclusions.recall(settings)
     omissions = Omissions()
     try:
         with Console(stderr=True).status("Reading") as status:
@@ -113,6 +115,7 @@ def index(
                 options=options,
                 omissions=omissions,
                 tell=say,
+                keep=partial(spare_exclusions.keep, settings),
                 forget_exclusions=forget_exclusions,
                 allow_shrink=allow_shrink,
             )
@@ -155,6 +158,7 @@ def cases(
     from concordance.files.catalogue import read_catalogue
     from concordance.files.plain import Columns
     from concordance.files.settings import read_settings
+    from concordance.node import spare_exclusions
     from concordance.node.config import NodeConfig
     from concordance.node.first_cases import write_cases
     from concordance.wire.catalogue import Catalogue
@@ -163,7 +167,9 @@ def cases(
     columns = Columns(id_column, text_column, patient_column, diagnoses_column)
     options = _reading(settings, columns, quotes, skip_without_patient)
     conditions = Catalogue(read_catalogue(catalogue)) if catalogue else None
-    write_cases(settings.data_dir, _paths(sources), out, options, conditions, count, say, words)
+    spare_exclusions.recall(settings)
+    keep, paths = partial(spare_exclusions.keep, settings), _paths(sources)
+    write_cases(settings.data_dir, paths, out, options, conditions, count, say, words, keep)
     say(
         "The node remembers these patients as excluded. Its index still holds them until "
         "`concordance node index` runs again, and until then it takes no part in a calibration."

@@ -6,6 +6,7 @@ import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor, wait
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -14,6 +15,7 @@ from concordance.errors import ConcordanceError
 from concordance.files.documents import read_documents
 from concordance.files.exclusions import Exclusions
 from concordance.files.questions import read_questions
+from concordance.files.settings import read_settings
 from concordance.lab.chaos import slack
 from concordance.lab.chaos.callers import calling
 from concordance.lab.chaos.history import Fault, History, Injection, save
@@ -26,7 +28,8 @@ from concordance.lab.cluster.layout import Recipe
 from concordance.lab.liars.lies import parse
 from concordance.lab.workload import PARTS
 from concordance.merge.limits import default_budget, default_spare
-from concordance.node import snapshots
+from concordance.node import snapshots, spare_exclusions
+from concordance.node.config import NodeConfig
 from concordance.wire.api import CalibrationRequest, LabelledQuestion
 from concordance.wire.catalogue import Catalogue
 
@@ -191,9 +194,12 @@ class _Run:
             corpus = self._cluster.workload / f"{name}.jsonl"
             if corpus.exists():
                 left_out = {each.id for each in read_documents([corpus]) if draw.random() < 0.1}
-                data_dir = self._cluster.processes[name].data_dir
+                config = read_settings(self._cluster.config_path(name), NodeConfig)
                 exclusions = Exclusions(notes=frozenset(left_out))
-                snapshots.build(data_dir, [corpus], exclusions, forget_exclusions=True)
+                keep = partial(spare_exclusions.keep, config)
+                snapshots.build(
+                    config.data_dir, [corpus], exclusions, keep=keep, forget_exclusions=True
+                )
                 self._reindexed.add(name)
 
     def _repair(self, episode: Episode) -> bool:

@@ -1,0 +1,99 @@
+"""A node that loses `data_dir` still knows whom it excludes, or refuses."""
+
+import shutil
+
+import pytest
+
+from concordance.node import snapshots
+from tests.clusters import concordance
+from tests.node.test_excluded_patients import NODE, patients_in
+from tests.node.test_first_cases import write_notes
+
+
+class Hospital:
+    def __init__(self, cluster, folder):
+        self.cluster, self.folder, self.notes = cluster, folder, write_notes(folder)
+        self.data_dir = cluster.config(NODE).data_dir
+        self.spare = cluster.config(NODE).tls.key.with_name("exclusions.json")
+        cluster.configure(NODE, corpus=self.notes)
+
+    def run(self, command, *options, check=True):
+        path = self.cluster.config_path(NODE)
+        return concordance("node", command, path, self.notes, *options, check=check)
+
+    def draw(self, check=True):
+        return self.run("cases", "--out", self.folder / "cases.jsonl", check=check)
+
+    def patients(self):
+        return len(patients_in(snapshots.listed(self.data_dir)[-1]))
+
+    def patients_after_a_start(self):
+        self.cluster.up()
+        self.cluster.down()
+        return self.patients()
+
+
+@pytest.fixture
+def hospital(make_cluster, tmp_path):
+    return Hospital(make_cluster(hubs=1, start=False), tmp_path)
+
+
+def test_a_wiped_node_keeps_drawn_patients_out_of_its_corpus(hospital):
+    hospital.draw()
+    shutil.rmtree(hospital.data_dir)
+    assert hospital.patients_after_a_start() == 16
+    assert hospital.spare.stat().st_mode & 0o077 == 0
+
+
+@pytest.mark.parametrize("disk", ["empty", "old"])
+def test_the_nightly_index_keeps_them_out_too(hospital, tmp_path, disk):
+    hospital.cluster.configure(NODE, corpus=None)
+    hospital.run("index")
+    shutil.copytree(hospital.data_dir, tmp_path / "old")
+    (tmp_path / "ids.txt").write_text("p1\np2\n")
+    hospital.run("index", "--exclude-patients", tmp_path / "ids.txt")
+    shutil.rmtree(hospital.data_dir)
+    if disk == "old":
+        shutil.copytree(tmp_path / "old", hospital.data_dir)
+    hospital.run("index")
+    assert hospital.patients() == 18
+    hospital.run("index", "--forget-exclusions")
+    hospital.run("index")
+    assert hospital.patients() == 20
+
+
+def test_a_node_from_before_the_spare_makes_one_when_it_starts(hospital):
+    hospital.draw()
+    hospital.spare.unlink()
+    hospital.patients_after_a_start()
+    shutil.rmtree(hospital.data_dir)
+    hospital.run("index")
+    assert hospital.patients() == 16
+
+
+def test_a_node_that_finds_neither_its_memory_nor_the_named_spare_refuses(hospital, tmp_path):
+    (spare := tmp_path / "spare.json").write_text("{}")
+    hospital.cluster.configure(NODE, exclusions=spare)
+    hospital.draw()
+    shutil.rmtree(hospital.data_dir)
+    spare.rename(tmp_path / "away")
+    started = concordance("node", "run", hospital.cluster.config_path(NODE), check=False)
+    for done in (started, hospital.run("index", check=False)):
+        assert "cannot tell whom this node excludes" in done.stderr
+    (tmp_path / "away").rename(spare)
+    hospital.run("index")
+    assert hospital.patients() == 16
+
+
+def test_no_case_is_drawn_if_the_spare_cannot_be_kept(hospital, tmp_path):
+    hospital.draw()
+    (tmp_path / "cases.jsonl").unlink()
+    hospital.cluster.configure(NODE, exclusions=tmp_path / "unmounted" / "spare.json")
+    assert "can't be kept" in hospital.draw(check=False).stderr
+    assert not (tmp_path / "cases.jsonl").exists()
+
+
+def test_a_file_that_no_node_wrote_is_not_written_over(hospital):
+    hospital.spare.write_text("p1\n")
+    assert hospital.run("index", "--forget-exclusions", check=False).returncode == 1
+    assert hospital.spare.read_text() == "p1\n"
