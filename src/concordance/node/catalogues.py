@@ -8,6 +8,7 @@ is dialled again is therefore ready at once.
 import asyncio
 import hashlib
 import logging
+import threading
 import zlib
 from collections.abc import Callable
 from contextlib import suppress
@@ -22,6 +23,7 @@ from concordance.node.config import DEFAULT_MIN_PATIENTS
 from concordance.node.matching import describe_matches
 from concordance.node.scorer import OpenScorer
 from concordance.node.search.documents import first_documents
+from concordance.node.search.fit_turns import unless
 from concordance.node.workers import in_thread
 from concordance.wire.catalogue import MAX_CATALOGUE_BYTES, Catalogue
 from concordance.wire.channel import Channel
@@ -120,7 +122,7 @@ class Catalogues:
         wait_s = _FIRST_RETRY_S
         while True:
             try:
-                self._ready[preparation] = await in_thread(lambda: scorer.for_catalogue(catalogue))
+                self._ready[preparation] = await _prepared(scorer, catalogue)
             except Exception as error:  # a plug-in may raise anything
                 log.error("the scorer could not prepare for a catalogue: %r", error)
                 await asyncio.sleep(wait_s)
@@ -129,6 +131,15 @@ class Catalogues:
                 log.info("ready for a catalogue of %d conditions", len(catalogue))
                 self._changed()
                 return await in_thread(partial(_log_matches, scorer, catalogue))
+
+
+async def _prepared(scorer: OpenScorer, catalogue: Catalogue) -> OpenScorer:
+    """Cancelling it lets the fit, if there is one, make way for others."""
+    unwanted = threading.Event()
+    try:
+        return await in_thread(lambda: unless(unwanted, partial(scorer.for_catalogue, catalogue)))
+    finally:
+        unwanted.set()
 
 
 def _log_matches(scorer: OpenScorer, catalogue: Catalogue) -> None:

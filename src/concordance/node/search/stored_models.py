@@ -9,13 +9,12 @@ import fcntl
 import hashlib
 import logging
 import os
-import subprocess
 import sys
 import threading
 import time
 import weakref
 import zlib
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from pathlib import Path
 
@@ -23,6 +22,7 @@ import msgspec
 
 from concordance.durable import write_durably
 from concordance.errors import ConcordanceError
+from concordance.node.search.fit_turns import run_watched, turn_for
 from concordance.node.search.fitting import Fitter, is_worth_fitting
 from concordance.node.search.index import Index
 from concordance.node.search.manifest import Manifest, read_manifest
@@ -35,7 +35,6 @@ _TERMS_WORTH_A_CHILD = 2_000_000
 _MOST_STORED = 4
 _NICENESS = 10
 _DIGEST_BYTES = 32
-_ONE_FIT = threading.Lock()  # hubs may want several catalogues, and each fit can take gigabytes
 
 
 class _Order(msgspec.Struct):
@@ -74,8 +73,9 @@ def model_of(
         return order.fit(index)
     path = order.path_in(snapshot)
     if (content := _stored(path)) is None:
-        with _ONE_FIT:
-            content = _stored(path) or _store(path, _fitted(snapshot, manifest, index, order))
+        with turn_for(path) as must_make_way:
+            if (content := _stored(path)) is None:
+                content = _store(path, _fitted(snapshot, manifest, index, order, must_make_way))
     model = msgspec.msgpack.decode(content, type=Model)
     if not model.weights.features:
         log.warning(
@@ -95,9 +95,17 @@ def keep_stored(
         fcntl.flock(file, fcntl.LOCK_SH)
 
 
-def _fitted(snapshot: Path, manifest: Manifest, index: Index, order: _Order) -> bytes:
-    is_large = len(index.terms) >= _TERMS_WORTH_A_CHILD
-    content = _in_child(snapshot, order) if is_large else msgspec.msgpack.encode(order.fit(index))
+def _fitted(
+    snapshot: Path,
+    manifest: Manifest,
+    index: Index,
+    order: _Order,
+    must_make_way: Callable[[], bool],
+) -> bytes:
+    if len(index.terms) >= _TERMS_WORTH_A_CHILD:
+        content = _in_child(snapshot, order, must_make_way)
+    else:
+        content = msgspec.msgpack.encode(order.fit(index))
     if read_manifest(snapshot) != manifest:  # a deleted snapshot's name can be given out again
         raise ConcordanceError(f"{snapshot} was replaced during the fit")
     return content
@@ -139,11 +147,11 @@ def _is_in_use(path: Path) -> bool:
     return False
 
 
-def _in_child(snapshot: Path, order: _Order) -> bytes:
+def _in_child(snapshot: Path, order: _Order, must_make_way: Callable[[], bool]) -> bytes:
     """Its memory goes back to the system afterwards, and it never holds up an answer."""
     log.info("fitting a model of %d conditions", len(order.conditions))
     command = [sys.executable, "-P", "-m", __name__, str(snapshot), str(os.getpid())]
-    child = subprocess.run(command, input=msgspec.msgpack.encode(order), capture_output=True)
+    child = run_watched(command, msgspec.msgpack.encode(order), must_make_way)
     if child.returncode:
         cause = child.stderr.decode(errors="replace").strip().rpartition("\n")[2]
         raise ConcordanceError(f"fitting ended with status {child.returncode}: {cause}")
