@@ -1,11 +1,16 @@
 """Who asked and what came back stays readable, on real processes, whatever happens to the hubs."""
 
 import json
+import resource
 import shutil
 from datetime import UTC, datetime, timedelta
+from urllib.error import HTTPError
+from urllib.request import urlopen
 
 import pytest
 
+from concordance import Client
+from concordance.client.errors import NotSaved
 from concordance.files.catalogue import read_catalogue
 from concordance.lab.chaos.history import Fault
 from concordance.lab.chaos.rig import two_way
@@ -85,6 +90,29 @@ def test_a_hub_that_is_killed_as_it_answers_loses_no_summary(make_cluster):
             cluster.kill(hub)
         cluster.restart(hub)
     assert listed(cluster) == given
+
+
+def test_a_hub_that_can_record_nothing_refuses_and_clients_move_on(make_rig):
+    rig = make_rig()
+    cluster = rig.cluster
+    calibrate(cluster, 300)
+    case, pid = labelled(cluster)[0], cluster.processes["hub-0"].pid
+    limits = resource.prlimit(pid, resource.RLIMIT_FSIZE)
+    resource.prlimit(pid, resource.RLIMIT_FSIZE, (0, limits[1]))
+    given = ask(cluster, "hub-0")
+    assert set(given) <= held_by(cluster, "hub-1") | held_by(cluster, "hub-2")
+    with client_of(cluster, "hub-0") as alone, Client.from_profile(cluster.profile) as client:
+        eventually(lambda: alone.audit().unread_hubs)
+        with rig.during(Fault("partition", cuts=two_way(["hub-0"], ["hub-1", "hub-2"]))):
+            with pytest.raises(NotSaved):
+                alone.ask(case.question, case.candidates)
+            with pytest.raises(HTTPError, match="503"):
+                urlopen(f"{cluster.urls['hub-0']}/health/ready")
+            for _ in range(6):
+                assert not client.ask(case.question, case.candidates).answer_id.startswith("hub-0")
+            resource.prlimit(pid, resource.RLIMIT_FSIZE, limits)
+            eventually(lambda: "questions are refused" not in str(alone.status().alerts))
+            assert set(given | ask(cluster, "hub-0")) <= held_by(cluster, "hub-0")
 
 
 def test_the_record_outlives_a_prune_and_the_loss_of_every_disk(make_cluster, tmp_path):

@@ -2,10 +2,8 @@
 
 import asyncio
 import random
-import re
 import shutil
 import sqlite3
-import threading
 from contextlib import closing
 from pathlib import Path
 from types import SimpleNamespace
@@ -261,25 +259,6 @@ async def test_answers_go_on_with_an_alert_while_the_journal_cannot_be_written(h
     assert (len(given), await hub.held()) == (2, given)
 
 
-def test_answers_go_on_with_an_alert_while_the_disk_hangs(tmp_path):
-    async def main():
-        peers, is_back = Peers("hub-0", make_consortium(1)[0]), threading.Event()
-        audit = Audit(AuditConfig(tmp_path), b"secret", tmp_path, peers)
-        with mock.patch("os.pwrite", lambda _, data, at: is_back.wait(60) and len(data)):
-            try:
-                async with asyncio.timeout(10):
-                    for number in range(100):
-                        audit.add(entry_at(number), [], CATALOGUE)
-                        await audit.written()
-                assert audit.alert == "the disk is too slow"
-            finally:
-                is_back.set()
-            while audit.alert:
-                await asyncio.sleep(0.01)
-
-    asyncio.run(main())
-
-
 @story(1)
 async def test_the_sample_of_the_journals_format_opens(hub):
     await hub.kill()
@@ -358,27 +337,10 @@ async def test_a_hub_with_a_full_disk_loses_nothing_while_it_reaches_another(a, 
             given |= a.answer(2)
             await asyncio.sleep(0.3)
     assert len(a.audit.summaries.unsaved) <= 4
-    assert (await b.held(), a.audit.lost, a.audit.alert) == (given, 0, "the disk is full")
+    assert (await b.held(), a.audit.alert) == (given, "the disk is full")
     a.fill_disk(False)
     await asyncio.sleep(3)
     assert (await a.held(), a.audit.alert) == (given, None)
-
-
-@story(1)
-async def test_alone_on_a_full_disk_every_answer_is_recorded_or_counted_in_the_log(hub, caplog):
-    kept = hub.answer(3)
-    await asyncio.sleep(1)
-    hub.fill_disk()
-    with mock.patch("concordance.hub.answering.audit._MAX_UNSAVED_BLOCKS", 1):
-        waiting = hub.answer(10)
-        await asyncio.sleep(1)
-        assert await hub.held() == kept | waiting
-        hub.answer(20_005)
-        assert hub.audit.alert.startswith("the disk is full; 5 answers went unrecorded")
-        await hub.audit.close()
-    assert re.findall(r"(\d+) answers went unrecorded, from", caplog.text) == ["5", "20010"]
-    await hub.restart()
-    assert await hub.held() == kept
 
 
 @story()

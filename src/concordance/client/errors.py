@@ -82,7 +82,7 @@ class CalibrationFailed(Refusal):
 
 
 class NotSaved(Refusal):
-    """No majority of hubs could be reached to save the epoch."""
+    """No majority of hubs could save the change, or no hub could put the answer on record."""
 
 
 _KINDS: dict[str, type[Refusal]] = {

@@ -199,7 +199,7 @@ def _lag(hub: Services) -> str | None:
         return "it only answers, and holds no other hub's summaries"
     if not hub.peers.reach_majority:
         return f"it could not reach {', '.join(hub.peers.away())}"
-    audit_lag = hub.audit.exchange.lag if hub.audit else None
+    audit_lag = hub.audit.lag if hub.audit else None
     return hub.epochs.problem or hub.access.problem or hub.confirmations.problem or audit_lag
 
 

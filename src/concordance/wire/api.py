@@ -416,7 +416,7 @@ class Status(Struct, kw_only=True):
     alerts: list[str]
     disk_free_bytes: int | None = None  # under `data_dir`
     live_coverage: LiveCoverage | None = None  # None: no sampled answer is confirmed
-    unrecorded_answers: int = 0  # that the audit record lost since this hub began
+    unrecorded_answers: int = 0  # only a hub up to 0.3.0 gives answers that it can't record
     to_do: list[str] = []  # the steps that are left after an upgrade
     answering_only: bool = False  # such a hub never votes
     answering_hubs: list[ReplicaStatus] = []  # at a replica: the answering-only hubs

@@ -72,6 +72,11 @@ class SummaryExchange:
         return [peer for peer in linked if peer in self._peers.keeping_audit and is_owed(peer)]
 
     @property
+    def cannot_copy(self) -> bool:
+        """Whether this disk has refused the last blocks that another hub sent."""
+        return "copy" in self._errors
+
+    @property
     def lag(self) -> str | None:
         """Why this replica may lack summaries that others hold, in plain words."""
         if self._errors:

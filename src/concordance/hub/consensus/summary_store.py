@@ -31,6 +31,7 @@ from concordance.hub.consensus.summary_blocks import (
     names_in,
     summaries_in,
 )
+from concordance.hub.consensus.summary_journal import blocks_from, journal_files
 from concordance.wire.api import AuditPage, AuditSummary, Candidate, account_of
 from concordance.wire.messages import AuditBlock
 
@@ -39,8 +40,9 @@ FILE = "summaries.sqlite"
 SHARE_OF_ROOM = 0.25  # replies stop first, since they matter less
 _DELETED_AT_ONCE = 2_000  # blocks: a minute of a busy day's, and new ones never wait long
 _PAGE_ITEMS = 100_000  # summaries looked at, and conditions named
+# Or a record that had filled its disk could never go on. Setting it is a write.
+_SHRINKING = "PRAGMA auto_vacuum = FULL"
 _SETTINGS = """
-    PRAGMA auto_vacuum = FULL;  -- or a record that had filled its disk could never go on
     PRAGMA journal_mode = WAL;
     PRAGMA journal_size_limit = 16777216;  -- which a long backup may pass for a time
     PRAGMA synchronous = FULL;
@@ -157,7 +159,15 @@ class SummaryStore:
         yield from (block for block in unsaved if block.number >= first)
 
     def every_block(self) -> Iterator[AuditBlock]:
-        """All that the file holds at one moment, though another process may be writing to it."""
+        """All that the file holds at one moment, though another process may be writing to it.
+
+        What only the journal holds comes first, since its files are deleted once this one has that.
+        """
+        for path in journal_files(self.path.parent):
+            try:
+                yield from blocks_from(path, self.lacking)
+            except OSError as error:
+                raise DiskError(f"cannot read {path}: {error.strerror}") from error
         counts: Counter[int] = Counter()
         for block in self._select("true ORDER BY volume, number"):
             if block.number != counts[block.volume]:
@@ -292,8 +302,10 @@ class SummaryStore:
     def _open(self) -> sqlite3.Connection:
         make_folder(self.path.parent, 0o700)
         database = sqlite3.connect(self.path, check_same_thread=False)
-        database.executescript(_SETTINGS)
         if (version := database.execute("PRAGMA user_version").fetchone()[0]) == 0:
+            database.execute(_SHRINKING)
+        database.executescript(_SETTINGS)
+        if version == 0:
             database.executescript(_SCHEMA)
         elif version != FORMAT_VERSION:
             raise DiskError(f"{self.path} has format {version}, not {FORMAT_VERSION}")

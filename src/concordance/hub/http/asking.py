@@ -80,6 +80,8 @@ class Asking:
 
     async def ready(self, request: ReceivedRequest) -> Response:
         """Whether a question would be answered now. No token is needed, so it names no node."""
+        if self._hub.audit:
+            self._hub.audit.check()
         epoch = await self._hub.epochs.wait_for()
         await self._hub.links.wait_for_orders()
         panel = epoch.panel

@@ -127,9 +127,9 @@ class Operating:
         hub, audit = self._hub, self._hub.required_audit()
         peers = hub.peers
         apart = [name for name in peers.answering if not peers.is_connected(name)]
-        ahead = (
-            peers.away() + audit.exchange.unrecovered + apart if peers.is_replica else peers.names
-        )
+        ahead = peers.away() + audit.exchange.unrecovered + apart
+        if not peers.is_replica or audit.exchange.cannot_copy:
+            ahead = peers.names + peers.answering
         urls = [hub.addresses.hubs[name].url for name in ahead]
         page = await audit.search(query.since_ms, query.until_ms, query.caller)
         page.unread_hubs = dict.fromkeys(urls, f"{hub.config.name} is behind it")

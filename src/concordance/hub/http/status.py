@@ -42,7 +42,6 @@ def status_of(hub: Services) -> Status:
         alerts=[],
         disk_free_bytes=_free_bytes(hub),
         live_coverage=hub.live_watch.coverage(epoch)[0] if epoch else None,
-        unrecorded_answers=hub.audit.lost if hub.audit else 0,
         answering_only=not hub.peers.is_replica,
         answering_hubs=[_replica(hub, name) for name in hub.peers.answering],
         revocations=sorted(hub.orders.of("revocation")),

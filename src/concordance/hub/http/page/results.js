@@ -16,6 +16,7 @@ const REFUSALS = {
   not_calibrated: "The consortium is not set up to answer yet. Tell its operator.",
   epoch_not_ready: `The service is not ready to answer just now. ${TRY_AGAIN}`,
   overloaded: `The service is too busy. ${TRY_AGAIN}`,
+  not_saved: `The service can't keep its record of answers, so it gives none. ${TRY_AGAIN}`,
   provider_unavailable: `The service can't reach your hospital's sign-on. ${TRY_AGAIN}`,
   sign_on_failed: "Your hospital's sign-on did not finish. Try again.",
   idle: "You were signed out after 15 minutes without use.",
