@@ -35,8 +35,32 @@ the first write that succeeds. The last two tests of `tests/hub/test_audit_summa
 replicas still say 404 for those answers.
 
 The next tester showed that both are half fixes. A clock that is still slow at the restart loses them all the same, since recovery comes before
-the links. And a disk that is only nearly full sets no error, so recovery waits for the timer, with no alert. Both are open, in
-`tests/known_issues/test_power_cut.py`.
+the links. And a disk that is only nearly full sets no error, so recovery waits for the timer, with no alert. The next section closes both.
+
+## Waiting for a disk
+
+**Fix.** The journal is now synced, in the same batches. Its files are filled with zeros ahead, so that most syncs change no metadata. If the
+journal fails or stalls, an answer waits for the store or for a second replica. Packing had shared a lock with the store's write, so a stalled
+disk had stopped the copying too, and they are now apart. With no disk in 2 s the answer is refused with `not_saved`, and so is every question
+until that summary is safe, which needs no probe. The 2 s are counted in steps, or a paused hub would refuse all that it had in hand.
+
+Both half fixes came from a recovery that wrote straight to the store. It now packs what the store lacks and offers it like any new block, so it
+is searched from memory, copied, retried and alerted on by the ordinary path. A file's name holds the replicas' date, for a clock that is still
+slow. Backups read the journal. A replica that can't copy now says so in `GET /v1/audit`. Opening the store no longer writes to it.
+
+**The false log line** was real. At a stop on a full store, `close` counted as unrecorded the summaries that the journal held, and the next start
+found them. No answer can go unrecorded now, so the counting is gone. Closing the record after a crash has a test.
+
+**Considered and dropped.** Committing each batch to the store, with no journal, needs no recovery. But it makes about ten times as many blocks,
+and a sampled confirmation reads ten minutes of them. Answering on with an alert when no disk takes anything is what 932df4e did, and it loses
+what can't be replaced.
+
+**Cost.** A hub that reaches no working disk refuses, and so do all hubs if all their disks are full. No change of protocol. The journal's
+format is the same, and 0.3.0 ignores it. A backup taken under load may count a few summaries twice. A running hub that loses its *disk* still
+loses its last 0.1 s: waiting for a second replica each time would stop answers with two hubs down.
+
+**Tests.** `tests/hub/test_audit_journal.py`, and `test_a_hub_that_can_record_nothing_refuses_and_clients_move_on`. They replace two tests
+that asserted the old choice, that answers go on unrecorded.
 
 ## The cost on a quiet machine
 
