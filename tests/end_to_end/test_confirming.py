@@ -4,6 +4,8 @@ import json
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime
+from functools import partial
+from itertools import islice, repeat
 
 import pytest
 
@@ -117,7 +119,7 @@ def test_a_confirmation_outlives_its_hubs_and_an_erased_one_never_returns(
         erased, erased_text = sampled_answer(first, f"{case.question} {'quokka ' * 2_000}")
     with at(cluster, "hub-2") as third:
         third.confirm(erased.answer_id, erased_text, case.answer)
-    assert holders(cluster, "quokka") == set(cluster.hubs)
+    eventually(lambda: holders(cluster, "quokka") == set(cluster.hubs))  # a majority at first
     config = cluster.config_path("hub-0")
     concordance("hub", "backup", config, tmp_path / "before.zip")
 
@@ -155,8 +157,17 @@ def confirm_all(client, confirmations):
         return list(threads.map(lambda each: client.confirm(*each), confirmations))
 
 
-def alerts(client):
-    return {alert.partition(":")[0] for alert in client.status().alerts}
+def watched(cluster, confirmed):
+    """Which of the two alerts each hub has, once it counts that many confirmations."""
+
+    def counting(hub):
+        with at(cluster, hub) as client:
+            status = client.status()
+        return getattr(status.live_coverage, "confirmed", 0) == confirmed and status
+
+    statuses = [eventually(partial(counting, hub)) for hub in cluster.hubs]
+    kinds = {"coverage_low", "questions_unusual"}
+    return [kinds & {alert.partition(":")[0] for alert in each.alerts} for each in statuses]
 
 
 def test_live_coverage_counts_the_sample_and_changed_questions_raise_both_alerts(cluster, client):
@@ -173,19 +184,36 @@ def test_live_coverage_counts_the_sample_and_changed_questions_raise_both_alerts
     assert live["low"] < live["share"] == sum(counted) / len(counted) <= live["high"]
     on_record = {each.answer_id: each.sampled for each in client.audit().answers}
     assert all(on_record[answer.answer_id] == answer.sampled for answer, _ in asked)
-    assert not alerts(client) & {"coverage_low", "questions_unusual"}
+    assert watched(cluster, len(counted)) == [set()] * 3
 
-    def missed(questions):
-        names = [each.text for each in client.catalogue()]
-        for question in questions:
-            if (answer := client.ask(question)).sampled:
-                yield answer.answer_id, question, next(n for n in names if not answer.holds(n))
+    names = [each.text for each in client.catalogue()]
 
-    confirm_all(client, list(missed(["my tummy feels funny"] * 100)))
-    assert client.status().live_coverage.repeats > 5
-    assert "questions_unusual" not in alerts(client)
-    confirm_all(client, list(missed(f"my tummy feels funny{'!' * n}" for n in range(1, 150))))
-    assert alerts(client) >= {"coverage_low", "questions_unusual"}
+    def confirm_misses(question, count):
+        """The same wrong diagnosis, for that many sampled answers to the very same text."""
+        sampled = list(islice((a for a in map(client.ask, repeat(question)) if a.sampled), count))
+        missed = next(name for name in names if not any(a.holds(name) for a in sampled))
+        confirm_all(client, [(answer.answer_id, question, missed) for answer in sampled])
+
+    # Seven misses in a row raise the alert, but these nine are copies of three patients.
+    for day in "Monday", "Tuesday", "Friday":
+        confirm_misses(f"my tummy has felt funny ever since {day}", 3)
+    assert watched(cluster, len(counted) + 9) == [set()] * 3
+    assert client.status().live_coverage.repeats >= 6
+    confirm_misses("my tummy feels funny", 15)  # so few words may be fifteen patients'
+    assert watched(cluster, len(counted) + 24) == [{"coverage_low"}] * 3
+
+    calibrate(cluster, 498)
+    assert watched(cluster, 0) == [set()] * 3
+    reworded = [(client.ask(text := f"my tummy feels funny{'!' * n}"), text) for n in range(150)]
+    misses = [
+        (answer.answer_id, text, next(name for name in names if not answer.holds(name)))
+        for answer, text in reworded
+        if answer.sampled
+    ]
+    confirm_all(client, misses)
+    raised = watched(cluster, len(misses))
+    assert all("coverage_low" in each for each in raised)
+    assert any("questions_unusual" in each for each in raised)  # each hub watches its own
     assert "Live coverage is from" in run(cluster, "status").stdout
 
 
@@ -249,6 +277,6 @@ def test_an_answering_only_hub_samples_and_a_replica_takes_the_confirmation(make
         answer, question = sampled_answer(answering, f"{case.question} quokka")
         assert answering.confirm(answer.answer_id, question, case.answer).sampled
         assert answering.status().live_coverage.confirmed == 1
-        assert not alerts(answering) & {"replication"}
+        assert not any(each.startswith("replication") for each in answering.status().alerts)
         assert client.erase_confirmation(answer.answer_id).remark is None
     assert not holders(cluster, "quokka")
