@@ -130,3 +130,26 @@ def test_back_undoes_no_sign_out(caching_page, cluster, ending):
     form = "asking" if ending == "stays" else "sign-in"
     eventually(lambda: value_of(f"!document.getElementById('{form}').hidden"))
     assert "fever" not in value_of("document.body.textContent + question.value")
+
+
+@pytest.mark.parametrize("ending", ["signs out", "is idle"])
+def test_undo_and_redo_bring_back_nothing_after_a_sign_out(page, cluster, ending):
+    page.context.grant_permissions(["clipboard-read", "clipboard-write"])
+    page.clock.install()
+    page.goto(cluster.urls["hub-0"])
+
+    def paste(field, text):
+        page.click(field)
+        page.evaluate("text => navigator.clipboard.writeText(text)", text)
+        page.keyboard.press("Control+v")
+        expect(page.locator(field)).to_have_value(text)
+        page.keyboard.press("Enter")
+
+    paste("#token", cluster.token)
+    paste("#question", "fever")
+    expect(page.locator("#asked")).to_have_text("fever")
+    page.clock.fast_forward("16:00") if ending == "is idle" else page.click("#sign-out")
+    page.click("#token")
+    for key in ["Control+z"] * 5 + ["Control+y"] * 5:
+        page.keyboard.press(key)
+        assert page.evaluate("token.value + question.value") == ""

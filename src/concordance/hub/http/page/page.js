@@ -80,7 +80,15 @@ function forgetUser() {
   clear();
   forgetSavedText();
   byId("token").value = "";
+  forgetEdits();
   showSignedIn(false);
+}
+
+// Undo and redo would bring back what was pasted. A field loses that history as it leaves the page.
+function forgetEdits() {
+  for (const field of document.querySelectorAll("input, textarea")) {
+    field.parentNode.insertBefore(field, field.nextSibling);
+  }
 }
 
 // A token lasts as long as the tab, and leaves the address bar at once.
