@@ -50,15 +50,18 @@ def node_status(cluster, name, hub="hub-0"):
 def whole_answer(status, ask):
     """An answer that lacks no node. `status()` must count them all, before every answer.
 
-    With a spare place, a hub rightly passes over a node that a busy machine holds up for 50 ms.
-    Only that excuses an answer, and only twice: a node that is away shows in the next status.
+    The first answer must be whole, unless the hub waited out a receipt timer for it: with a spare
+    place, it rightly passes over a node that a busy machine holds up for so long.
     """
-    for _ in range(3):
+    for tries in range(3):
         view = status()
         assert {
             each.name: each.missing for each in view.nodes if each.member and each.missing
         } == {}
+        began_s = time.monotonic()
         if not (answer := ask()).missing:
             return answer
+        timer_s = view.epoch.deadline_ms / 1000 / 40
+        assert tries or time.monotonic() - began_s >= timer_s, f"{answer.missing} got no time"
         assert (answer.unfinished, answer.liars_tolerated) == ([], view.epoch.budget)
     raise AssertionError(f"{answer.missing} were passed over again and again")

@@ -13,7 +13,7 @@ ADAPTIVE = ["back", "creep", "turns", "frame", "split", "lurk:cliff", "nudge:haz
 
 def play(lie, duration_s):
     band = Band(lie, LIARS, labelled())
-    consortium = SimulatedConsortium(band.calibrate(labelled()), BUDGET, cap=1)
+    consortium = SimulatedConsortium(band.calibrate(labelled()), BUDGET)
     simulation = Simulation(consortium, heldout(), band, SimulatedTraffic(duration_s, 60), seed=0)
     return simulation.run(), consortium
 

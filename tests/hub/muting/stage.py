@@ -1,4 +1,7 @@
-"""A small made-up consortium, and ways to put traffic before its muting policy."""
+"""A made-up consortium with default settings, and ways to put traffic before its muting policy.
+
+Its hospitals are small, so the cap that a hub chooses does not stop liars, and muting must.
+"""
 
 import math
 from functools import cache
@@ -10,6 +13,7 @@ from concordance.hub.muting.policy import REVIEW_EVERY_S, Policy
 from concordance.hub.muting.terms import Mutes
 from concordance.lab.liars.band import Band, Replies
 from concordance.lab.simulation import SimulatedConsortium, observations
+from concordance.measure.support_table import SupportTable
 from tests.lab.made_up_scores import BUDGET, LIARS, NODES, made_up
 
 NOT_ASKED = math.nan
@@ -20,34 +24,48 @@ STALLING = dict.fromkeys(LIARS, math.inf)
 
 
 @cache
-def labelled():
+def large_labelled():
     return made_up(2000)
 
 
 @cache
-def heldout():
+def large_heldout():
     return made_up(1000, seed=1)
 
 
+def of_small_hospitals(table, seed):
+    """Each hospital knows nothing of about a third of the questions."""
+    knows = np.random.default_rng(seed).random(table.support.shape[:2]) < 0.65
+    return SupportTable(table.questions, table.support * knows[:, :, None])
+
+
 @cache
-def honest_consortium():
-    return SimulatedConsortium(labelled(), BUDGET, cap=1)
+def labelled():
+    return of_small_hospitals(large_labelled(), seed=0)
+
+
+@cache
+def heldout():
+    return of_small_hospitals(large_heldout(), seed=1)
+
+
+@cache
+def honest_consortium(large=False):
+    return SimulatedConsortium(large_labelled() if large else labelled(), BUDGET)
 
 
 def names(mutes):
     return sorted(mute.name for mute in mutes)
 
 
-def mute_for_small_gains(monkeypatch):
-    """For tests of how suspects are found, with floods too small to be worth an epoch."""
-    monkeypatch.setattr("concordance.hub.muting.policy.CLEAR_SAVING", 0.04)
-
-
 class Stage:
     """One hub's policy. A proposal is saved at once, unless the test says otherwise."""
 
-    def __init__(self, consortium=None):
-        self.consortium = consortium or honest_consortium()
+    def __init__(self, consortium=None, large=False):
+        """With `large`, every hospital knows every question."""
+        self.labelled = large_labelled() if large else labelled()
+        self.heldout = large_heldout() if large else heldout()
+        self.consortium = consortium or honest_consortium(large)
         self.record = self.consortium.first
         self.policy = Policy(self.record, self.consortium.basis)
         self.now_s = 0.0
@@ -70,13 +88,13 @@ class Stage:
         return self.consortium.rule(self.consortium.muted_in(record), with_spare=True)
 
     def band(self, lie, liars=LIARS):
-        band = Band(lie, liars, labelled())
+        band = Band(lie, liars, self.labelled)
         band.see(self.record, self.consortium.calibration)
         return band
 
     def fresh(self, count):
         self._asked += count
-        return heldout().take(np.arange(self._asked - count, self._asked) % len(heldout()))
+        return self.heldout.take(np.arange(self._asked - count, self._asked) % len(self.heldout))
 
     def review(self, asked=None, band=None, slow=None, caller="ward"):
         return self.review_all(self.observe(asked, band, slow, caller))

@@ -13,6 +13,7 @@ from concordance.epoch.rule import EpochRule, Responses
 from concordance.hub.consensus.archive import Epoch
 from concordance.hub.epochs.lifecycle import ProposalOutcome
 from concordance.hub.muting import driver
+from concordance.hub.muting.caps import CAPS
 from concordance.hub.muting.terms import Mutes
 from concordance.hub.nodes.outcome import Asked, Outcome, Panel
 from concordance.hub.orders.standing import StandingOrders
@@ -94,7 +95,9 @@ def run_until(muting, condition):
 @pytest.mark.parametrize("format_version", [1, 2, 3])
 @pytest.mark.parametrize("by_hand", [False, True])
 def test_p1_every_muting_is_saved_with_the_rank_that_pays_for_it(tmp_path, format_version, by_hand):
-    stage = Stage()
+    is_capped = format_version == 3  # the earlier formats have no cap
+    stage = Stage(None if is_capped else SimulatedConsortium(labelled(), 3, cap=1))
+    parts = 2 * len(CAPS) if is_capped else 1
     epochs = Epochs(stage, format_version=format_version, spare=0, cap_is_fixed=False)
     muting = driver.Muting(epochs, StandingOrders(tmp_path), on_by_default=True)
     if by_hand:
@@ -105,19 +108,19 @@ def test_p1_every_muting_is_saved_with_the_rank_that_pays_for_it(tmp_path, forma
         run_until(muting, lambda: epochs.epoch.record.muted or muting.problem)
     record = epochs.epoch.record
     assert (names(record.muted), record.format_version) == (LIAR_NAMES, format_version)
-    assert record.rank == paid_rank(2000, 0.05, nodes=13, budget=3, muted=3, power=1) < 71
+    assert record.rank == paid_rank(2000, 0.05, nodes=13, budget=3, muted=3, parts=parts) < 71
     assert msgspec.msgpack.decode(encode_record(record), type=EpochRecord) == record
 
 
 def test_p1_an_operator_cannot_mute_more_than_the_questions_pay_for(tmp_path):
-    epochs = Epochs(Stage(SimulatedConsortium(labelled().take(range(150)), 3, cap=1)))
+    epochs = Epochs(Stage(SimulatedConsortium(labelled().take(range(150)), 3)))
     muting = driver.Muting(epochs, StandingOrders(tmp_path), on_by_default=True)
     with pytest.raises(HubRefusal, match="too few calibration questions"):
         asyncio.run(muting.mute(LIAR_NAMES[0], "admin", never_overtaken))
 
 
 def test_an_operator_is_told_if_absences_would_fill_the_sets_after_a_muting(tmp_path):
-    stage = Stage()
+    stage = Stage(large=True)
     epochs, scored = Epochs(stage, spare=1), stage.consortium.calibration
     # Five hospitals know these answers: with one muted and three left out, one absence is too many.
     few = (replace(e, replies=(*e.replies[:5], *[None] * 8)) for e in scored.cutoff)

@@ -46,10 +46,15 @@ def test_p2_p5_operators_mute_and_unmute_through_the_majority(make_cluster):
 
 
 @pytest.mark.long
-def test_p4_hubs_mute_a_flood_by_themselves_unless_they_are_told_not_to(make_cluster):
+@pytest.mark.parametrize("cap", [None, 1])
+def test_p4_hubs_mute_a_flood_by_themselves_unless_they_are_told_not_to(make_cluster, cap):
+    """A cap that the hub chooses stops this flood, unless the liars also spoil the calibration."""
     cluster = make_cluster()
-    first = calibrate(cluster, 2000, cap=1).epoch
-    cluster.restart(*LIARS, lie="flood")
+    if cap is None:
+        cluster.restart(*LIARS, lie="flood:zero")
+    first = calibrate(cluster, 2000, cap=cap).epoch
+    if cap:
+        cluster.restart(*LIARS, lie="flood")
     questions, answers = itertools.cycle(labelled(cluster)), []
     with Client.from_profile(cluster.profile) as client:
 

@@ -24,7 +24,6 @@ from tests.hub.muting.stage import (
     Stage,
     heldout,
     labelled,
-    mute_for_small_gains,
     names,
 )
 from tests.lab.made_up_scores import BUDGET, LIARS, NODES
@@ -46,8 +45,7 @@ def test_a_flood_gets_exactly_the_liars_muted_in_a_derived_epoch(stage):
     assert proposal.draft.rank < parent.rank
 
 
-def test_decoys_hide_no_liar_of_a_small_flood(stage, monkeypatch):
-    mute_for_small_gains(monkeypatch)
+def test_decoys_hide_no_liar_of_a_small_flood(stage):
     band = stage.band("feint")
     band.switch_to(Flood(0.4, backs_answer=True, decoys=0.6))
     stage.review(stage.fresh(700), band)
@@ -56,9 +54,7 @@ def test_decoys_hide_no_liar_of_a_small_flood(stage, monkeypatch):
 
 def test_liars_that_back_the_answer_are_found_by_how_they_aim_the_rest():
     stage = Stage(
-        SimulatedConsortium(
-            Band("flood:zero", LIARS, labelled()).calibrate(labelled()), BUDGET, cap=1
-        )
+        SimulatedConsortium(Band("flood:zero", LIARS, labelled()).calibrate(labelled()), BUDGET)
     )
     band = stage.band("flood")
     band.switch_to(Flood(0.2, backs_answer=True))
@@ -82,8 +78,7 @@ def test_a_handful_of_flooded_questions_mutes_nobody_however_often_they_are_aske
     assert stage.epochs_s == []
 
 
-def test_a_flood_of_the_hot_questions_alone_is_seen(stage, monkeypatch):
-    mute_for_small_gains(monkeypatch)
+def test_a_flood_of_the_hot_questions_alone_is_seen(stage):
     band, hot = stage.band("flood"), heldout().take(np.arange(40) % 20)
     for _ in range(10):
         stage.review_all(stage.observe(stage.fresh(60)) + stage.observe(hot, band))
@@ -115,9 +110,7 @@ def test_callers_who_have_gone_quiet_hide_a_flood_only_for_a_while(stage):
 
 @pytest.mark.parametrize("lie", ["flood:zero", "flood:sly", "back:veil", "solo:cliff"])
 def test_liars_that_prepared_the_calibration_are_muted(lie):
-    stage = Stage(
-        SimulatedConsortium(Band(lie, LIARS, labelled()).calibrate(labelled()), BUDGET, cap=1)
-    )
+    stage = Stage(SimulatedConsortium(Band(lie, LIARS, labelled()).calibrate(labelled()), BUDGET))
     stage.review(stage.fresh(200), stage.band(lie))
     assert stage.muted == LIAR_NAMES
 
@@ -169,7 +162,7 @@ def test_an_operators_muting_is_neither_replaced_nor_released(stage):
 
 def test_muted_liars_that_behave_perfectly_do_not_win_their_places_back():
     stage = Stage(
-        SimulatedConsortium(Band("hide", LIARS, labelled()).calibrate(labelled()), BUDGET, cap=1)
+        SimulatedConsortium(Band("hide", LIARS, labelled()).calibrate(labelled()), BUDGET)
     )
     stage.mute(LIAR_NAMES, "swelling", promised_size=100)
     stage.review(stage.fresh(500))

@@ -1,5 +1,7 @@
 """The choices made at calibration."""
 
+from functools import cache
+
 import numpy as np
 import pytest
 from msgspec.structs import astuple, replace
@@ -11,16 +13,23 @@ from concordance.hub.muting.caps import expected_sizes
 from concordance.hub.muting.terms import LONGEST_TERM_S, Mutes, has_served
 from concordance.hub.muting.tuning import tuned
 from concordance.hub.refusal import HubRefusal
+from concordance.lab.simulation import SimulatedConsortium
 from concordance.measure.support_table import SupportTable
 from concordance.merge.rank import rank
-from tests.hub.muting.stage import heldout, honest_consortium, labelled, names
+from tests.hub.muting.stage import large_heldout, large_labelled, names
 from tests.lab.made_up_scores import BUDGET, LIARS
 
-MEMBERS = honest_consortium().names
+
+@cache
+def uncapped():
+    return SimulatedConsortium(large_labelled(), BUDGET, cap=1)
+
+
+MEMBERS = uncapped().names
 
 
 def chosen(scored, budget=BUDGET, down=(), mutes=None, members=MEMBERS, is_fixed=True):
-    first = honest_consortium().first
+    first = uncapped().first
     outline = replace(first, budget=budget, members=tuple(Member(name, "") for name in members))
     outline = replace(outline, cap_is_fixed=is_fixed)
     previous = mutes and replace(first, muted=mutes.muted)
@@ -28,34 +37,37 @@ def chosen(scored, budget=BUDGET, down=(), mutes=None, members=MEMBERS, is_fixed
 
 
 def test_with_no_cap_and_no_attack_the_rule_is_the_bare_one_on_all_the_questions():
-    first = honest_consortium().first
-    assert (first.muted, first.power, first.rank) == ((), 1, rank(len(labelled())))
+    first = uncapped().first
+    assert (first.muted, first.power, first.rank) == ((), 1, rank(len(large_labelled())))
 
 
 def test_nodes_that_were_down_take_no_place_and_cost_no_rank():
-    draft, _ = chosen(labelled(), down=range(BUDGET))
-    assert (Mutes.of(draft).free_places(BUDGET), draft.rank) == (BUDGET, rank(len(labelled())))
+    draft, _ = chosen(large_labelled(), down=range(BUDGET))
+    assert (Mutes.of(draft).free_places(BUDGET), draft.rank) == (
+        BUDGET,
+        rank(len(large_labelled())),
+    )
     assert [mute.cause for mute in draft.muted] == ["down"] * BUDGET
 
 
 def test_questions_that_are_too_few_to_pay_for_muting_get_a_note():
-    draft, notes = chosen(labelled().take(range(150)), down=[4])
+    draft, notes = chosen(large_labelled().take(range(150)), down=[4])
     assert (draft.power, draft.rank, names(draft.muted)) == (1, 1, [MEMBERS[4]])
     assert "only 0 of 3" in notes[0]
 
 
 def test_the_outlook_for_twice_the_questions_is_near_what_they_give():
-    whole = honest_consortium()
-    half = labelled().take(range(1000))
+    whole = uncapped()
+    half = large_labelled().take(range(1000))
     known = chosen(half)[0], Calibration(half.as_records(), ()), BUDGET
     (_, now), (usual, attacked) = expected_sizes(*known), expected_sizes(*known, times=2)
     assert attacked < now
-    assert usual == pytest.approx(whole.mean_size(heldout(), frozenset()), rel=0.15)
-    assert attacked == pytest.approx(whole.mean_size(heldout(), frozenset(LIARS)), rel=0.15)
+    assert usual == pytest.approx(whole.mean_size(large_heldout(), frozenset()), rel=0.15)
+    assert attacked == pytest.approx(whole.mean_size(large_heldout(), frozenset(LIARS)), rel=0.15)
 
 
 def test_no_outlook_has_more_candidates_than_a_question():
-    scored = labelled().take(range(1000))
+    scored = large_labelled().take(range(1000))
     candidates = np.mean([len(each.candidates) for each in scored.questions])
     outlook = outlook_of(chosen(scored)[0], Calibration(scored.as_records(), ()), candidates - 1)
     assert max(max(astuple(each)[1:]) for each in outlook) == pytest.approx(candidates, abs=0.01)
@@ -63,7 +75,7 @@ def test_no_outlook_has_more_candidates_than_a_question():
 
 @pytest.mark.parametrize(("nodes", "budget"), [(1, 0), (4, 0), (4, 1), (221, 44)])
 def test_any_size_of_consortium_gets_a_choice(nodes, budget):
-    scored = labelled().take(range(600))
+    scored = large_labelled().take(range(600))
     support = np.tile(scored.support, (1, 17, 1))[:, :nodes]
     members = [f"site-{node}" for node in range(nodes)]
     draft, _ = chosen(SupportTable(scored.questions, support), budget, (), None, members, False)
@@ -74,23 +86,23 @@ def test_any_size_of_consortium_gets_a_choice(nodes, budget):
 def test_a_calibration_keeps_operators_mutings_and_strikes_but_ends_terms():
     mutes = Mutes().muting([MEMBERS[0], "departed"], "operator", "by hand", 0)
     mutes = mutes.muting([MEMBERS[1]], "swelling", "", 0).muting([MEMBERS[2]], "down", "", 0)
-    choice, _ = chosen(labelled(), mutes=mutes, down=[0])
+    choice, _ = chosen(large_labelled(), mutes=mutes, down=[0])
     assert [(mute.name, mute.cause) for mute in choice.muted] == [(MEMBERS[0], "operator")]
     assert [(mute.name, mute.strikes) for mute in choice.released] == [(MEMBERS[1], 1)]
 
 
 def test_a_calibration_that_cannot_keep_the_operators_mutings_is_refused():
     mutes = Mutes().muting(MEMBERS[:3], "operator", "by hand", 0)
-    for scored, budget in (labelled(), 2), (labelled().take(range(150)), BUDGET):
+    for scored, budget in (large_labelled(), 2), (large_labelled().take(range(150)), BUDGET):
         with pytest.raises(HubRefusal, match="mute --lift"):
             chosen(scored, budget, mutes=mutes)
 
 
 def test_an_operators_muting_comes_before_the_choice_of_a_cap():
-    first = replace(honest_consortium().first, risk_parts=2)
+    first = replace(uncapped().first, risk_parts=2)
     fewest = next(n for n in range(135, 1_000) if rank_in(first, n, 1))
     mutes = Mutes().muting(MEMBERS[:1], "operator", "by hand", 0)
-    choice, notes = chosen(labelled().take(range(fewest)), mutes=mutes, is_fixed=False)
+    choice, notes = chosen(large_labelled().take(range(fewest)), mutes=mutes, is_fixed=False)
     assert (names(choice.muted), choice.cap, choice.rank) == (MEMBERS[:1], 1, 1)
     assert "there is no cap" in notes[0]
 
