@@ -7,8 +7,12 @@ import pytest
 from concordance import Client
 from concordance.cli.commands.calibrate import calibrate as calibrate_command
 from concordance.cli.commands.cases import export
+from concordance.cli.commands.evaluate import evaluate
+from concordance.client.errors import EpochNotReady
 from concordance.errors import ConcordanceError
 from concordance.files.catalogue import read_catalogue
+from concordance.measure.asked_questions import read_for_epoch
+from concordance.wire.api import CalibrationRequest
 from concordance.wire.catalogue import Condition
 from tests.clusters import calibrate, eventually
 
@@ -27,8 +31,33 @@ def test_an_old_view_changes_no_label_and_no_export(make_cluster, monkeypatch, t
     export(tmp_path / "out.jsonl", profile=cluster.profile)
     rows = list(map(json.loads, (tmp_path / "out.jsonl").read_text().splitlines()))
     assert (len(rows), rows[0]["answer"]) == (201, "I50.1")
+    with Client.from_profile(cluster.profile) as client:
+        [case] = read_for_epoch(client, added, with_lists=True).questions
+    assert case.answer == "left dropsy"
 
     cluster.kill("hub-1", "hub-2")
     eventually(lambda: sum(each.connected for each in cluster.status("hub-0").replicas) == 1)
     with pytest.raises(ConcordanceError, match="may be outdated"):
         export(tmp_path / "later.jsonl", profile=cluster.profile)
+
+
+def test_evaluate_reads_answers_as_a_calibration_does(make_cluster, monkeypatch, tmp_path):
+    cluster, file = make_cluster(hubs=1), tmp_path / "cases.jsonl"
+    common = read_catalogue(cluster.workload / "catalogue.jsonl")
+    calibrate(cluster, 200, catalogue=[*common, Condition("dropsy", "1"), Condition("pox", "2")])
+    edition = [*common, Condition("oedema", "2"), Condition("pox", "1")]
+    with Client.from_profile(cluster.profile) as client:
+        old = client.edition()
+        request = CalibrationRequest(catalogue=edition, successors={"dropsy": "oedema"}, force=True)
+        epoch = client.calibrate(request).epoch
+        with pytest.raises(EpochNotReady):
+            client.edition(epoch + 1)
+        file.write_text('{"question": "puffy", "answer": "1"}')
+        with pytest.raises(ConcordanceError, match="line 1: the id '1' was 'oedema'"):
+            read_for_epoch(client, file, with_lists=True)
+        file.write_text('{"question": "puffy", "answer": "dropsy"}')
+        assert read_for_epoch(client, file, with_lists=True).questions[0].answer == "oedema"
+        editions = iter([old, client.edition()])  # as if only a cut-off hub replied at first
+    monkeypatch.setattr(Client, "edition", lambda *_: next(editions))
+    with pytest.raises(ConcordanceError, match="run the command again"):
+        evaluate(file, profile=cluster.profile)

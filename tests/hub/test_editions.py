@@ -176,7 +176,7 @@ def test_removed_cases_cost_a_rank_each_until_a_file_replaces_the_rest():
         plan = questions_for(request, stored, 0.05)
         record, stored = paid_for(outline, plan, None), reopened(as_stored(plan))
         assert rank_in(record, 997) == rank_in(outline, 1_000) - 3
-        assert period_for(request, record) is None
+        assert period_for(request, record, record) is None
     with pytest.raises(HubRefusal, match="100 cases were removed"):
         paid_for(outline, questions_for(CalibrationRequest(remove=ids[3:100]), stored, 0.05), None)
     assert after(stored, **file).unasked.withheld == 0

@@ -4,14 +4,17 @@ import hashlib
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from concordance.epoch.codec import decode_calibration, encode_calibration
+from concordance.epoch.record import ConfirmedCases
 from concordance.epoch.rule import rank_in
+from concordance.hub.answering import spot_checks
 from concordance.hub.answering.confirmations import Drawn
-from concordance.hub.calibration.confirmed_cases import paid_for
+from concordance.hub.calibration.confirmed_cases import paid_for, period_for
 from concordance.hub.calibration.questions import questions_for
 from concordance.hub.refusal import HubRefusal
-from concordance.wire.api import CalibrationRequest
+from concordance.wire.api import CalibrationRequest, LabelledQuestion
 from concordance.wire.catalogue import Condition
 from tests.hub.made_up_epochs import record_for
 from tests.hub.test_calibration_questions import as_stored
@@ -56,19 +59,68 @@ def test_a_map_of_texts_that_comes_late_mends_a_file_of_ids():
     assert answers(stored) == answers(after(stored, questions=file)) == ["gout", "weak heart"]
 
 
-def test_an_export_is_refused_where_its_ids_have_gone_to_other_conditions():
+def test_no_file_is_read_by_ids_that_have_gone_to_other_conditions():
     def numbered(*texts):
         return [Condition(text, str(row)) for row, text in enumerate(texts)]
 
     first = after(None, questions=labelled(*ALL[:4]), catalogue=numbered(*ALL[:4]))
     new = numbered("ague", "gout", "flu", "dropsy")
     second = reopened(after(first, catalogue=new))
-    old_ids, new_ids = ([each.case for each in cases_in(stored)] for stored in (first, second))
+    old_export, new_export = ([e.case for e in cases_in(stored)] for stored in (first, second))
+    unseen = [LabelledQuestion("a red toe", "0")]
     for stored in first, second:
-        with pytest.raises(HubRefusal, match="'0' was 'gout', and is now 'ague'"):
-            after(stored, questions=old_ids, catalogue=new)
-        for file in new_ids, labelled(*ALL[:4]):
+        for request in (
+            {"questions": old_export},
+            {"questions": unseen},
+            {"questions": [*new_export, *unseen], "add": True},
+        ):
+            with pytest.raises(HubRefusal, match="'0' was 'gout', and is now 'ague'"):
+                after(stored, catalogue=new, **request)
+        for file in new_export, labelled(*ALL[:4]):
             assert after(stored, questions=file, catalogue=new).cutoff == second.cutoff
+    checks = [*unseen, LabelledQuestion("shivers", "flu")]
+    assert spot_checks.unseen(None, second, checks) == checks[1:]
+
+
+def test_spot_checks_follow_a_map():
+    stored = after(None, questions=labelled("gout"), catalogue=[HEART, *OLD])
+    stored = after(
+        stored, catalogue=[Condition("weak heart"), *OLD], successors={"I50": "weak heart"}
+    )
+    [check] = spot_checks.unseen(None, stored, [LabelledQuestion("puffy", "I50")])
+    assert check.answer == "weak heart"
+
+
+@pytest.mark.parametrize("name", ["heart failure", "I50"])
+def test_a_map_that_comes_after_a_split_puts_no_broad_case_under_one_part(name):
+    parts = [LEFT, Condition("other failure", "I50.9"), *OLD]
+    late = {"catalogue": parts, "successors": {name: "I50.9"}}
+    first = after(None, questions=labelled("gout", "I50.1"), catalogue=[HEART, *OLD])
+    stored = saved_at(100, first, questions=labelled("gout", "I50.1"), catalogue=parts)
+    with pytest.raises(HubRefusal, match="give --since a later day"):
+        with_confirmed(stored, [drawn("puffy", HEART.text, HEART.id)], **late)
+    stored = saved_at(100, first, questions=labelled("gout", "flu", "I50"), catalogue=parts)
+    with pytest.raises(HubRefusal, match="'heart failure' have 'other failure'"):
+        after(stored, **late)
+
+
+def test_a_confirmed_case_follows_a_new_text_and_a_new_id_in_either_order():
+    for between in Condition("weak heart", "I50"), Condition("heart failure", "W"):
+        stored = after(None, questions=labelled("gout"), catalogue=[HEART, *OLD])
+        for now in between, Condition("weak heart", "W"):
+            stored = reopened(after(stored, catalogue=[now, *OLD]))
+        plan, period = with_confirmed(stored, [drawn("puffy", HEART.text, HEART.id)])
+        assert (period.cases, period.unconfirmed) == (1, 0)
+        assert plan.catalogue.texts[plan.cutoff[0].answer] == "weak heart"
+
+
+def test_a_file_replaces_no_confirmed_period_that_was_given_while_it_ran():
+    plain = record_for(after(None, questions=labelled(*["gout"] * 200), catalogue=OLD))
+    early, late = (replace(plain, confirmed=ConfirmedCases(0, ms, False)) for ms in (100, 200))
+    file = CalibrationRequest(questions=labelled("gout"))
+    assert period_for(file, late, late) is None
+    for first in None, plain, early:
+        assert period_for(file, late, first) == late.confirmed
 
 
 def test_confirmed_cases_from_before_a_split_are_refused_ever_after():
@@ -147,5 +199,14 @@ def test_a_merged_condition_that_returns_reworded_under_its_id_needs_the_file():
     weak = Condition("weak heart", "W")
     first = after(None, questions=labelled("gout", "W", "I50"), catalogue=[HEART, weak, *OLD])
     merged = reopened(after(first, catalogue=[HEART, *OLD], successors={weak.text: HEART.text}))
+    back = [HEART, Condition("weak heart (disorder)", "W"), *OLD]
     with pytest.raises(HubRefusal, match="give a file"):
-        after(merged, catalogue=[HEART, Condition("weak heart (disorder)", "W"), *OLD])
+        after(merged, catalogue=back)
+    file = labelled("gout", "weak heart", "I50")
+    later = saved_at(100, merged, questions=file[:1], catalogue=back)
+    for stored in merged, later:
+        with pytest.raises(HubRefusal, match="'weak heart' is an earlier name"):
+            after(stored, questions=file, catalogue=back)
+        mended = after(stored, questions=file, catalogue=back, successors={weak.text: "W"})
+        assert answers(mended) == ["gout", HEART.text, "weak heart (disorder)"]
+        assert answers(after(mended, questions=file)) == answers(mended)

@@ -51,6 +51,18 @@ def test_a_quiet_hub_draws_with_the_chance_of_a_busy_one(tmp_path):
     assert quiet.chance(at_ms) == pytest.approx(400 / 20_000, rel=0.3)
 
 
+def test_a_busy_days_first_hour_has_little_more_than_its_share_of_a_calibration(tmp_path):
+    sample, hour_ms = Sample(StandingOrders(tmp_path)), 3_600_000
+    for at_ms in range(START_MS, START_MS + 96 * hour_ms, 1_000):
+        sample.draw(f"hub-{at_ms:x}-0", "", at_ms)
+    day = sample.between(START_MS, START_MS + 24 * hour_ms)
+    assert len(day) > 400
+    assert sum(each.time_ms < START_MS + hour_ms for each in day) < 0.1 * len(day)
+    assert day == sample.between(START_MS, START_MS + 24 * hour_ms)
+    steady = [each for each in sample.answers() if each.time_ms >= START_MS + 48 * hour_ms]
+    assert len(sample.between(START_MS + 48 * hour_ms, START_MS + 96 * hour_ms)) == len(steady)
+
+
 @pytest.mark.parametrize("chances", [(1, 1), (0.1, 1), (1, 0), (0.3, 0.3)])
 def test_no_way_of_confirming_misleads_the_interval_or_raises_a_false_alarm(chances):
     dice = random.Random(0)

@@ -30,7 +30,7 @@ from concordance.client.racing import Failure, most_telling
 from concordance.client.transport import Request, decode
 from concordance.errors import ConcordanceError
 from concordance.wire import api
-from concordance.wire.catalogue import Condition
+from concordance.wire.catalogue import CatalogueEdition, Condition
 
 if TYPE_CHECKING:  # it loads the certificate library
     from concordance.wire.addresses import Addresses
@@ -171,6 +171,11 @@ class AsyncClient:
     async def catalogue(self) -> list[Condition]:
         """The current epoch's conditions, in the order of their texts. Empty unless it is open."""
         return await self._read("/v1/catalogue", self._any_token, list[Condition])
+
+    async def edition(self, min_epoch: int = 0) -> CatalogueEdition:
+        """The catalogue of this epoch or a later one, with what earlier names mean in it."""
+        path = f"/v1/edition?min_epoch={min_epoch}"
+        return await self._read(path, self._any_token, CatalogueEdition)
 
     async def epoch(self, number: int) -> api.EpochDetail:
         """A past or present epoch's settings, and the support that set its cutoffs."""

@@ -145,6 +145,7 @@ class Client:
     statuses = _blocking(AsyncClient.statuses)
     default_candidates = _blocking(AsyncClient.default_candidates)
     catalogue = _blocking(AsyncClient.catalogue)
+    edition = _blocking(AsyncClient.edition)
     epoch = _blocking(AsyncClient.epoch)
     calibration_questions = _blocking(AsyncClient.calibration_questions)
     cases = _blocking(AsyncClient.cases)

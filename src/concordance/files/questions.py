@@ -2,7 +2,7 @@
 
 import io
 import re
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from functools import lru_cache
 from pathlib import Path
@@ -42,6 +42,7 @@ class QuestionFile:
     repeats: int  # the copies that were left out
     rows: list[int]  # for each row of the file, copies too: its index in `questions`
     lacking: int = 0  # the cases that were left out, since the catalogue lacks their answers
+    catalogue: Catalogue | None = None  # a hub's, if the answers were read in it
 
 
 class _Row(msgspec.Struct):
@@ -60,6 +61,7 @@ def read_questions(
     skips_identifying: bool = False,
     keeps_lacking: bool = False,
     as_written: bool = False,
+    renamed: Callable[[str], str] = str,
 ) -> QuestionFile:
     """Reads JSON Lines or CSV. Each row is a patient, unless it is a copy of another.
 
@@ -68,6 +70,7 @@ def read_questions(
     default list or a catalogue that only the hub knows. A case that identifies a patient is an
     error, unless it is to be skipped. So is an answer that the catalogue lacks, unless it is kept.
     With `as_written`, a catalogue changes no answer, and is left to the hub that has the newest.
+    `renamed` gives an answer's name of today, or raises `ValueError`.
     """
     text = read_text(path)
     defaults = (
@@ -80,6 +83,7 @@ def read_questions(
         json_objects(path, text, _Row) if is_json(path, text) else _csv_rows(path, text)
     ):
         try:
+            row.answer = renamed(str(row.answer).strip())
             question = _checked(row, defaults, catalogue, keeps_lacking, as_written)
         except ValueError as error:
             raise error_at(path, line, error) from None

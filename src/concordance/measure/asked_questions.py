@@ -1,16 +1,19 @@
 """Reads the labelled questions that `evaluate` and `bench` will ask a running consortium."""
 
 from dataclasses import replace
+from functools import cache
 from pathlib import Path
 
 from msgspec import structs
 
 from concordance.client.blocking import Client
+from concordance.client.errors import NotFound
 from concordance.errors import ConcordanceError
 from concordance.files.giveaways import objection_to_giveaways
 from concordance.files.questions import QuestionFile, in_catalogue, read_questions
-from concordance.wire.api import LabelledQuestion
-from concordance.wire.catalogue import Catalogue
+from concordance.hub.epochs.editions import Edition
+from concordance.wire.api import EpochSummary, LabelledQuestion, Status
+from concordance.wire.catalogue import Catalogue, CatalogueEdition
 
 
 def read_for_epoch(
@@ -25,12 +28,23 @@ def read_for_epoch(
     A row's own list then filters its set, unless `with_lists` is false. With `skips_lacking`,
     cases whose answers the catalogue lacks are left out, and `rows` no longer fits.
     """
-    epoch = client.status().epoch
-    catalogue = Catalogue(client.catalogue()) if epoch and epoch.conditions else None
+    epoch = _newest_epoch(client)
+    served = _edition(client, epoch.number) if epoch and epoch.conditions else CatalogueEdition([])
+    catalogue = Catalogue(served.conditions) if served.conditions else None
     if epoch and not (catalogue or with_lists):
         raise ConcordanceError("--no-lists needs an open epoch; use `calibrate --catalogue`")
     default = epoch.default_candidates if epoch else ()
-    labelled = read_questions(path, default, catalogue, keeps_lacking=skips_lacking)
+    edition = Edition.as_served(served, catalogue) if catalogue else None
+
+    @cache
+    def in_this_edition(answer: str) -> str:
+        if edition and (doubts := edition.doubts([answer])):
+            raise ValueError(doubts[answer])
+        return edition.read(answer)[0] if edition else answer
+
+    labelled = read_questions(
+        path, default, catalogue, keeps_lacking=skips_lacking, renamed=in_this_edition
+    )
     known, lacking = in_catalogue(labelled.questions, catalogue)
     labelled = replace(labelled, questions=known, lacking=len(lacking))
     cases = [(each.question, each.answer) for each in labelled.questions]
@@ -43,7 +57,32 @@ def read_for_epoch(
         names = question.candidates if with_lists else None
         return structs.replace(question, candidates=names and _texts(names, catalogue))
 
-    return replace(labelled, questions=list(map(as_asked, labelled.questions)))
+    questions = list(map(as_asked, labelled.questions))
+    return replace(labelled, questions=questions, catalogue=catalogue)
+
+
+def require_same_catalogue(client: Client, labelled: QuestionFile, epoch: int) -> None:
+    """Refuses if the answers came in an epoch that the cases were not labelled for."""
+    conditions = labelled.catalogue.conditions if labelled.catalogue else ()
+    if conditions and _edition(client, epoch).conditions != list(conditions):
+        raise ConcordanceError(
+            f"by epoch {epoch}, the catalogue is not the one that the cases were read in; "
+            "run the command again"
+        )
+
+
+def _newest_epoch(client: Client) -> EpochSummary | None:
+    """A hub that is cut off still shows its old epoch, so every hub is asked."""
+    views = [each for each in client.statuses().values() if isinstance(each, Status)]
+    epochs = [each.epoch for each in views or [client.status()] if each.epoch]
+    return max(epochs, key=lambda each: each.number, default=None)
+
+
+def _edition(client: Client, min_epoch: int) -> CatalogueEdition:
+    try:
+        return client.edition(min_epoch)
+    except NotFound:  # a hub that is not yet upgraded, and so remembers no editions
+        return CatalogueEdition(client.catalogue())
 
 
 def _texts(names: list[str], catalogue: Catalogue) -> list[str]:

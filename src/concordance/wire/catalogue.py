@@ -43,6 +43,15 @@ class Condition(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=T
     stratum: ConditionName | None = None
 
 
+class CatalogueEdition(Struct):
+    """GET /v1/edition: the catalogue, and the texts that earlier names stand for in it."""
+
+    conditions: list[Condition]
+    successors: dict[str, str] = {}  # from every map so far, by folded id or text
+    former: dict[str, str] = {}  # by each folded id or text that an edition gave up
+    split: list[str] = []  # the conditions that editions have taken narrower ones out of
+
+
 def codes_of(id: str | None, names: Iterable[str]) -> list[Code]:
     """A condition's id, and those of its names that are codes.
 

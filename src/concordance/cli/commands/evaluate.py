@@ -35,7 +35,7 @@ def evaluate(
 ) -> None:
     """Ask labelled questions, and measure coverage and set size."""
     from concordance.client.blocking import Client
-    from concordance.measure.asked_questions import read_for_epoch
+    from concordance.measure.asked_questions import read_for_epoch, require_same_catalogue
     from concordance.measure.evaluation import asking
     from concordance.measure.evaluation.report import may_replace, render
 
@@ -49,8 +49,11 @@ def evaluate(
         labelled = read_for_epoch(
             client, file, with_lists, allow_named_diagnoses, skips_lacking=True
         )
-    with progress("Asking") as show:
-        found = asking.evaluate(client.profile, labelled.questions, show, repeats=labelled.repeats)
+        with progress("Asking") as show:
+            questions, repeats = labelled.questions, labelled.repeats
+            found = asking.evaluate(client.profile, questions, show, repeats=repeats)
+        if found.epochs:
+            require_same_catalogue(client, labelled, max(found.epochs))
     found.lacking = labelled.lacking
     if report and found.answered:  # first, since a closed pipe ends the command
         report.write_text(render(found, file.name), encoding="utf-8")

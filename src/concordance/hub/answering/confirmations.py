@@ -14,9 +14,10 @@ consortium took in the last day, which the draws themselves tell: one that had a
 stands for 50 questions.
 """
 
+import hashlib
 import random
 from bisect import insort
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from functools import partial
@@ -39,6 +40,7 @@ SAMPLED_A_DAY = 400
 HIGHEST_CHANCE = 0.25
 REFUSED = "refused"  # in place of a draw's `cases`
 _MOST_ENTRIES = 500_000  # all are in memory, so beyond this only sampled answers can be confirmed
+_MOST_WEIGHT = 2  # of one question against another, so that an ordinary week loses no draws
 _HOUR_MS = 3_600_000
 _SHORT_WAIT_S = 1.5  # a little longer than it takes to notice that a link has gone quiet
 _SAMPLED = key_of("sampled", "")
@@ -67,6 +69,7 @@ class Sampled(NamedTuple):
     time_ms: int
     answer_id: str
     cases: str
+    chance: float = HIGHEST_CHANCE
 
 
 class Drawn(NamedTuple):
@@ -122,10 +125,11 @@ class Sample:
         return self._sampled
 
     def between(self, since_ms: int, until_ms: int) -> Draws:
-        """Each sampled question of that period, oldest first."""
-        period = (each for each in self.answers() if since_ms <= each.time_ms < until_ms)
+        """The period's sampled questions, oldest first, thinned where they crowd out others."""
+        period = [each for each in self.answers() if since_ms <= each.time_ms < until_ms]
         return [
-            Drawn(e.time_ms, self.confirmation(e.answer_id), e.cases == REFUSED) for e in period
+            Drawn(each.time_ms, self.confirmation(each.answer_id), each.cases == REFUSED)
+            for each in _evened(period)
         ]
 
     def confirmation(self, answer_id: str) -> Confirmation | None:
@@ -138,9 +142,27 @@ class Sample:
             if key.startswith(_SAMPLED) and (value := self._entries.entries[key].value):
                 draw, answer_id = msgspec.json.decode(value, type=Draw), key.removeprefix(_SAMPLED)
                 time_ms = time_of_answer(answer_id)
-                insort(self._sampled, Sampled(time_ms, answer_id, draw.cases))
+                insort(self._sampled, Sampled(time_ms, answer_id, draw.cases, draw.chance))
                 self._answers_by_hour[time_ms // _HOUR_MS] += 1 / draw.chance
         self._read = self.revision
+
+
+def _evened(period: Sequence[Sampled]) -> list[Sampled]:
+    """Leaves no draw much likelier than one within the next day. Lots come from the ids alone.
+
+    The chance falls only once traffic has risen, so a busy day's first minutes get most draws.
+    """
+    kept, ahead = [], deque[Sampled]()  # each is older and likelier than those to its left
+    for each in reversed(period):
+        while ahead and ahead[-1].chance >= each.chance:
+            ahead.pop()
+        ahead.append(each)
+        while ahead[0].time_ms > each.time_ms + 24 * _HOUR_MS:
+            ahead.popleft()
+        lot = int.from_bytes(hashlib.sha256(each.answer_id.encode()).digest()[:6]) / (1 << 48)
+        if lot * each.chance < _MOST_WEIGHT * ahead[0].chance:
+            kept.append(each)
+    return kept[::-1]
 
 
 class ConfirmationStore:

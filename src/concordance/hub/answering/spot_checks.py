@@ -11,6 +11,7 @@ from concordance.files.questions import read_questions
 from concordance.hub.answering.answerer import Answerer
 from concordance.hub.answering.coverage_alarm import CoverageAlarm
 from concordance.hub.config import SpotCheckConfig
+from concordance.hub.epochs.editions import Edition
 from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.epochs.prepared import PreparedEpoch
 from concordance.hub.refusal import HubRefusal
@@ -104,7 +105,7 @@ def unseen(
 ) -> list[LabelledQuestion]:
     """Those of the questions that this calibration's epochs can take, and that it has not used."""
     scored = calibration.cutoff + calibration.set_aside + calibration.extra
-    askable = list(filter(None, (_askable(each, calibration) for each in questions)))
+    askable = _askable(questions, calibration)
     seen = also_in(
         [(each.question, each.answer) for each in askable],
         [(each.asked.question, calibration.answer_text(each.asked)) for each in scored],
@@ -112,11 +113,17 @@ def unseen(
     return [each for each, is_seen in zip(askable, seen, strict=True) if not is_seen]
 
 
-def _askable(known: LabelledQuestion, calibration: Calibration) -> LabelledQuestion | None:
-    """The question as this calibration's epochs take it, if its answer is among their choices."""
+def _askable(known: list[LabelledQuestion], calibration: Calibration) -> list[LabelledQuestion]:
+    """As this calibration's epochs take them, those whose answers are surely among the choices."""
     if (catalogue := calibration.catalogue) is None:
-        return (
-            known if known.answer in (known.candidates or calibration.default_candidates) else None
-        )
-    place = catalogue.place_of(known.answer)
-    return None if place is None else LabelledQuestion(known.question, catalogue.texts[place])
+        default = calibration.default_candidates
+        return [each for each in known if each.answer in (each.candidates or default)]
+    edition = Edition(catalogue, calibration, {})
+    answers = {each.answer for each in known}
+    clear = answers - edition.doubts(answers).keys()
+    places = {each: catalogue.place_of(edition.read(each)[0]) for each in clear}
+    return [
+        LabelledQuestion(each.question, catalogue.texts[place])
+        for each in known
+        if (place := places.get(each.answer)) is not None
+    ]

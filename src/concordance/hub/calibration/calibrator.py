@@ -162,7 +162,7 @@ class Calibrator:
         questions = await self._tables.compute(
             _questions_in, read, asked, self._config.alpha, asked_at_first, checked
         )
-        if period := confirmed_cases.period_for(request, previous):
+        if period := confirmed_cases.period_for(request, previous, first.record if first else None):
             await self._confirmations.read_majority()
             sampled = self._confirmations.sample.between(period.since_ms, period.until_ms)
             newest_cases = request.confirmed.newest if request.confirmed else None

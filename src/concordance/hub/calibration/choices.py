@@ -11,7 +11,7 @@ from concordance.epoch.record import (
 )
 from concordance.files.copies import also_in, originals
 from concordance.files.questions import WrongCatalogue, in_catalogue
-from concordance.hub.calibration.editions import Edition, require_cases_for_list
+from concordance.hub.epochs.editions import Edition, require_cases_for_list
 from concordance.hub.refusal import HubRefusal, refuse_identifiers
 from concordance.wire.api import LabelledQuestion
 from concordance.wire.catalogue import Catalogue, fold, without_respellings
@@ -38,7 +38,8 @@ class Choices:
         self, labelled: Sequence[LabelledQuestion], noun: str
     ) -> list[CalibrationQuestion]:
         """Given cases, without their copies."""
-        self._refuse_earlier_ids(labelled, noun)
+        if self.edition:
+            self.edition.require_clear(each.answer for each in labelled)
         asked = self._as_asked(labelled, noun)
         return without_copies(asked, self._catalogue, [each.occurrence for each in labelled])
 
@@ -103,31 +104,6 @@ class Choices:
             refuse_identifiers(f"{noun} {number}", each.question, names or each.candidates or ())
             asked.append(CalibrationQuestion(each.question, names, place or 0))
         return asked
-
-    def _refuse_earlier_ids(self, labelled: Sequence[LabelledQuestion], noun: str) -> None:
-        """An id may have gone to another condition. The stored cases show which a file means."""
-        catalogue, edition, stored = self._catalogue, self.edition, self._stored
-        if not (catalogue and edition and stored.catalogue and labelled):
-            return
-        now = {e.id: e.text for e in catalogue.conditions if e.id and fold(e.id) != fold(e.text)}
-        reused = {
-            id: was for id in now if (was := edition.former.get(fold(id), now[id])) != now[id]
-        }
-        if not (doubtful := [each for each in labelled if each.answer in reused]):
-            return
-        old = [each.asked for each in stored.cutoff + stored.set_aside + stored.extra]
-        known = set(cases_of(map(edition.carried, [*old, *stored.unasked.lacking]), catalogue))
-        earlier = [
-            each.answer for each in doubtful if (each.question, reused[each.answer]) in known
-        ]
-        if len(earlier) > sum((each.question, now[each.answer]) in known for each in doubtful):
-            id = earlier[0]
-            raise HubRefusal(
-                "invalid_request",
-                f"{len(earlier):,} {noun}s have an earlier edition's ids: {id[:80]!r} was "
-                f"{reused[id][:80]!r}, and is now {now[id][:80]!r}. Give the answers as texts, or "
-                "export the cases once the edition is saved",
-            )
 
     def _on_default(self, case: LabelledQuestion) -> LabelledQuestion:
         """A case that has the stored default list, here or in an export, follows the default."""

@@ -22,9 +22,9 @@ from concordance.epoch.record import (
 from concordance.epoch.rule import rank_in
 from concordance.hub.answering.confirmations import Draws
 from concordance.hub.calibration.choices import not_in, without_copies
-from concordance.hub.calibration.editions import Edition
 from concordance.hub.calibration.questions import CalibrationPlan
 from concordance.hub.consensus.archive import Epoch
+from concordance.hub.epochs.editions import Edition
 from concordance.hub.muting.caps import costliest, fewest_to_choose
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import MAX_CALIBRATION_QUESTIONS, CalibrationRequest
@@ -37,10 +37,17 @@ def from_files(epoch: Epoch) -> Calibration:
     return replace(epoch.calibration, cutoff=epoch.calibration.cutoff[cases:])
 
 
-def period_for(request: CalibrationRequest, previous: EpochRecord | None) -> ConfirmedCases | None:
-    """The stored period stays until a file replaces the questions."""
-    is_replaced = request.questions is not None and not request.add
-    stored = previous.confirmed if previous and not is_replaced else None
+def period_for(
+    request: CalibrationRequest, previous: EpochRecord | None, first: EpochRecord | None
+) -> ConfirmedCases | None:
+    """The stored period stays until a file replaces the questions.
+
+    `first` was the newest when the request came. A file replaces no period that was given since.
+    """
+    stored, at_first = (each.confirmed if each else None for each in (previous, first))
+    has_file = request.questions is not None and not request.add
+    if has_file and stored and at_first and _days_of(stored) == _days_of(at_first):
+        stored = None
     if (wanted := request.confirmed) is None:
         return stored if stored and stored.until_ms else None
     stored_since_ms = stored.since_ms if stored else 0
@@ -69,7 +76,8 @@ def joined(
     clean = [(text, each) for text, each in confirmed if not identifiers_in(text, ())]
     places = [(text, edition.place_of(each.id, each.text)) for text, each in clean]
     known = [CalibrationQuestion(text, (), place) for text, place in places if place is not None]
-    if split := [catalogue.texts[each.answer] for each in known if each.answer in plan.split]:
+    answers = (catalogue.texts[each.answer] for each in known)
+    if split := [each for each in answers if each in plan.split]:
         detail = f"the catalogue splits {split[0]!r}, which {len(split):,} confirmed cases have; "
         raise HubRefusal("invalid_request", detail + "give a file of cases, without --confirmed")
     _refuse_earlier_splits(plan, edition, sampled)
@@ -132,6 +140,10 @@ def paid_for(
         detail = f"{named}; {questions:,} cases leave no room for that many misses"
         raise HubRefusal("calibration_failed", detail)
     return outline
+
+
+def _days_of(period: ConfirmedCases) -> tuple[int, int]:
+    return period.since_ms, period.until_ms
 
 
 def _refuse_earlier_splits(plan: CalibrationPlan, edition: Edition, sampled: Draws) -> None:

@@ -16,8 +16,9 @@ from concordance.epoch.record import (
 )
 from concordance.files.copies import also_in
 from concordance.files.giveaways import objection_to_giveaways
-from concordance.hub.calibration import lineage, stored_cases
+from concordance.hub.calibration import stored_cases
 from concordance.hub.calibration.choices import Choices, cases_of, checked_list, not_in, was_scored
+from concordance.hub.epochs import lineage
 from concordance.hub.muting.caps import fewest_to_choose
 from concordance.hub.refusal import HubRefusal, refuse_identifiers
 from concordance.merge.rank import fewest_questions
@@ -39,7 +40,7 @@ class CalibrationPlan(NamedTuple):
     lacking: int = 0  # the cases that were left out, since the catalogue lacks their answers
     unasked: Unasked = Unasked()
     adds_conditions: bool = False  # to the stored catalogue
-    split: frozenset[int] = frozenset()  # the conditions that it takes narrower ones out of
+    split: frozenset[str] = frozenset()  # the conditions that it takes narrower ones out of
     too_broad: int = 0  # lacking cases whose patients may have an answer in it. Each costs a rank.
 
     @property
@@ -49,8 +50,8 @@ class CalibrationPlan(NamedTuple):
 
     def dated(self, now_ms: int) -> "CalibrationPlan":
         """With the time of its edition, so that later calibrations know which draws came before."""
-        unasked, texts = self.unasked, self.catalogue.texts if self.catalogue else []
-        split_ms = dict(unasked.split_ms) | {texts[place]: now_ms for place in self.split}
+        unasked = self.unasked
+        split_ms = dict(unasked.split_ms) | dict.fromkeys(self.split, now_ms)
         widened_ms = now_ms if self.adds_conditions else unasked.widened_ms
         unasked = replace(unasked, widened_ms=widened_ms, split_ms=tuple(sorted(split_ms.items())))
         return self._replace(unasked=unasked)
@@ -168,7 +169,7 @@ def questions_for(
             f"codes for answers such as {broad[0][:80]!r}"
         )
     plan = CalibrationPlan(questions, extras, default, catalogue, bands, repeats, notes)
-    split = frozenset(edition.split if edition else ())
+    split = edition.split_names if edition else frozenset()
     is_wider = bool(edition and stored.catalogue and edition.added)
     return plan._replace(
         lacking=len(lacking),

@@ -14,19 +14,21 @@ from concordance.wire.catalogue import fold
 
 
 def listed(record: EpochRecord, stored: Calibration) -> list[StoredCase]:
-    """Each answer is given by its id, if it has one."""
+    """Each answer is given by its id, if it has one that no edition gave to another."""
     confirmed = record.confirmed.cases if record.confirmed else 0
     parts: dict[Literal["confirmed", "file", "extra"], Sequence[ScoredQuestion]] = {
         "confirmed": stored.cutoff[:confirmed],
         "file": stored.cutoff[confirmed:] + stored.set_aside + lacking_in(stored),
         "extra": stored.extra,
     }
-    cases, seen = [], Counter[str]()
+    cases, seen, former = [], Counter[str](), dict(stored.unasked.former)
     for kind, part in parts.items():
         for asked in (each.asked for each in part):
             seen[id := _id_of(asked, stored)] += 1
             candidates = None if stored.catalogue else [*asked.candidates]
             answer = _name_of_answer(asked, stored)
+            if not asked.candidates and fold(answer) in former:
+                answer = stored.answer_text(asked)
             case = LabelledQuestion(asked.question, answer, candidates, occurrence=seen[id])
             cases.append(StoredCase(id, kind, case))
     return cases

@@ -10,7 +10,7 @@ import msgspec
 from concordance.version import __version__
 from concordance.wire import api
 from concordance.wire.addresses import Addresses
-from concordance.wire.catalogue import Condition
+from concordance.wire.catalogue import CatalogueEdition, Condition
 
 _JSON = "application/json"
 _PROBLEM = "application/problem+json"
@@ -22,6 +22,7 @@ _PARAMETERS = {
 }
 _FORCE = {"name": "force", "in": "query", "schema": {"type": "boolean"}}
 _MEMBER = {"name": "member", "in": "query", "schema": {"type": "string"}}
+_MIN_EPOCH = {"name": "min_epoch", "in": "query", "schema": {"type": "integer"}}
 _BALLOT = {"name": "ballot", "in": "query", "schema": {"type": "integer", "minimum": 1}}
 _WITHOUT_BALLOTS = ("calibrate", "recompute", "erase_confirmation", "ask")
 _PERSON = {"name": "person", "in": "query", "required": True, "schema": {"type": "string"}}
@@ -56,6 +57,10 @@ _OPERATIONS = {
     "catalogue": _Operation(
         "get", "/v1/catalogue", "The conditions of an open epoch, or none", list[Condition],
         codes=("epoch_not_ready", "not_calibrated"), role="ask"),
+    "edition": _Operation(
+        "get", "/v1/edition", "The catalogue, and what earlier editions' names mean in it",
+        CatalogueEdition, codes=("invalid_request", "not_calibrated"), role="ask",
+        query=(_MIN_EPOCH,)),
     "confirm": _Operation(
         "post", "/v1/confirmations", "Confirm or correct an answer's diagnosis", api.Confirmed,
         api.ConfirmationRequest, ("not_found", "conflict", "not_saved", "not_calibrated"), "ask"),

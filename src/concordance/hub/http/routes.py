@@ -15,6 +15,7 @@ from concordance.hub.http.actions import Endpoint, RepeatedActions
 from concordance.hub.http.asking import Asking
 from concordance.hub.http.bodies import Caller, ReceivedRequest, Response, as_json, as_problem
 from concordance.hub.http.confirming import Confirming
+from concordance.hub.http.editions import Editions
 from concordance.hub.http.issuers import Issuers
 from concordance.hub.http.metrics import Metrics
 from concordance.hub.http.openapi import document
@@ -66,6 +67,7 @@ class Routes:
             _route("GET", "/health/ready", asking.ready),
             route("GET", "/v1/status", "ask", asking.status),
             route("GET", "/v1/catalogue", "ask", asking.catalogue),
+            route("GET", "/v1/edition", "ask", Editions(hub.epochs).current),
             route("POST", "/v1/confirmations", "ask", confirming.confirm),
             route("DELETE", "/v1/confirmations/{id}", "ask", confirming.erase),
             route("POST", "/v1/confirmation-ballots", "ask", confirming.ballot),

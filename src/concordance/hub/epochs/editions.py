@@ -5,13 +5,13 @@ patients those are, so the cases must change with it. If the hubs don't hold wha
 operator has to give the file again.
 """
 
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from functools import cached_property
 
 from concordance.epoch.record import Calibration, CalibrationQuestion, Unasked
-from concordance.hub.calibration import lineage
+from concordance.hub.epochs import lineage
 from concordance.hub.refusal import HubRefusal
-from concordance.wire.catalogue import Catalogue, Condition, fold
+from concordance.wire.catalogue import Catalogue, CatalogueEdition, Condition, fold
 
 
 class Edition:
@@ -38,14 +38,30 @@ class Edition:
         self._past = past = stored.unasked if stored else Unasked()
         earlier = {name: self._followed(each) for name, each in past.successors}
         self.successors = earlier | reused | given
+        self._given = given
+
+    @staticmethod
+    def as_served(served: CatalogueEdition, catalogue: Catalogue) -> "Edition":
+        """For a caller, who then reads a file's answers as a calibration would."""
+        past = Unasked(
+            successors=tuple(served.successors.items()),
+            former=tuple(served.former.items()),
+            split_ms=tuple((text, 0) for text in served.split),
+        )
+        return Edition(catalogue, Calibration((), (), catalogue=catalogue, unasked=past), {})
 
     @cached_property
     def former(self) -> dict[str, str]:
         """Each folded id or text that an edition gave up, with its condition's text now."""
         former = {name: self._followed(each) for name, each in self._past.former}
         for back in [each for each in self.added if fold(each.text) in former]:
-            for name in _names(back):
-                former.pop(fold(name), None)
+            went_to = former[fold(back.text)]
+            for name in map(fold, _names(back)):
+                if former.get(name) == went_to:  # or the id was another condition's
+                    del former[name]
+        # A later map corrects an earlier one.
+        corrected = (name for name in self._given.keys() & former if not self._is_current(name))
+        former |= {name: self._given[name] for name in corrected}
         now = {name: each for each in self._catalogue.conditions for name in _names(each)}
         for was, place in zip(self._old.conditions if self._old else (), self._places, strict=True):
             text = was.text if place is None else self._catalogue.texts[place]
@@ -59,6 +75,39 @@ class Edition:
         """When earlier editions split conditions, by the texts that those have now."""
         by_time = sorted(self._past.split_ms, key=lambda each: each[1])
         return {self._followed(text): time_ms for text, time_ms in by_time}
+
+    def doubts(self, answers: Iterable[str]) -> dict[str, str]:
+        """Why each of a file's answers that may mean two conditions can't be read."""
+        split = {self.place_of(None, text) for text in self.split_ms}.union(self.split) - {None}
+        doubts, texts = {}, self._catalogue.texts
+        for answer in dict.fromkeys(answers):
+            if (was := self.former.get(name := fold(answer))) is None:
+                continue
+            if (place := self._catalogue.place_of(self.read(answer)[0])) is None:
+                continue
+            now = texts[place]
+            if self._is_current(answer):
+                if was != now and name != fold(now):
+                    doubts[answer] = (
+                        f"the id {answer[:80]!r} was {was[:80]!r}, and is now {now[:80]!r}. A file "
+                        "doesn't say which edition its ids are from, so give the answers as texts"
+                    )
+            elif place in split and name not in self._given:
+                doubts[answer] = (
+                    f"{answer[:80]!r} is an earlier name that went to {now[:80]!r}, which an "
+                    "edition has split. Give each such case its answer in this edition"
+                )
+        return doubts
+
+    def require_clear(self, answers: Iterable[str]) -> None:
+        """Refuses a file with an answer that may mean two conditions."""
+        if doubts := self.doubts(answers):
+            raise HubRefusal("invalid_request", next(iter(doubts.values())))
+
+    def _is_current(self, name: str) -> bool:
+        """Whether it is the very id or text of one of this edition's conditions."""
+        conditions = (self._catalogue.conditions[at] for at in self._catalogue.find(name))
+        return any(fold(name) in map(fold, _names(each)) for each in conditions)
 
     def read(self, answer: str) -> tuple[str, ...]:
         """The text of a file's answer, which any edition may have named. This one goes first.
@@ -85,8 +134,13 @@ class Edition:
     def place_of(self, id: str | None, text: str) -> int | None:
         """Of a diagnosis as any edition named it."""
         place = self._catalogue.place_of(text)
-        is_current = place is not None and self._catalogue.conditions[place].id == id
-        return place if is_current else self._find(id, text, self.successors)
+        if place is not None and self._catalogue.conditions[place].id == id:
+            return place
+        # Its text and its id may each have changed, in different editions.
+        later = self.former.get(fold(text)) if place is None else None
+        if later and (place := self._catalogue.place_of(later)) is not None:
+            return place
+        return self._find(id, text, self.successors)
 
     def carried(self, asked: CalibrationQuestion) -> CalibrationQuestion:
         """A stored case in this edition. One that it lacks keeps the names of its answer."""
@@ -110,6 +164,14 @@ class Edition:
         """By its place now, each earlier condition that an added one was filed under."""
         now = ((self._places[was], each) for was, each in self._subdivided().items())
         return {place: each for place, each in now if place is not None} | self._back_in_parts()
+
+    @property
+    def split_names(self) -> frozenset[str]:
+        """The texts of those. One that is gone has all its names, which a later map may use."""
+        old = self._old.conditions if self._old else ()
+        gone = (old[was] for was in self._subdivided() if self._places[was] is None)
+        texts = (self._catalogue.texts[place] for place in self.split)
+        return frozenset(texts).union(*map(_names, gone))
 
     def _back_in_parts(self) -> dict[int, Condition]:
         """Retired conditions that return to find narrower ones, which came after them."""
@@ -145,6 +207,12 @@ class Edition:
     def require_cases(self, stored: Calibration) -> None:
         """Refuses unless the stored cases show every patient of this edition as they are."""
         cases = [each.asked for each in stored.cutoff + stored.set_aside]
+        for was in stored.unasked.lacking:
+            if not (now := self.carried(was)).candidates:
+                condition = self._catalogue.conditions[now.answer]
+                if lineage.is_narrower(condition, was.candidates):
+                    broad = was.candidates[0]
+                    raise _needs_the_file(f"which patients with {broad!r} have {condition.text!r}")
         if not (self._is_new and cases):
             return
         added, split = self.added, self.split

@@ -44,5 +44,10 @@ def too_broad(lacking: Sequence[CalibrationQuestion], catalogue: Catalogue | Non
     return [each.candidates[-1] for each in lacking if above & _keys_in(each.candidates)]
 
 
+def is_narrower(condition: Condition, names: Iterable[str]) -> bool:
+    """Whether its code is filed under one of these."""
+    return bool(keys_above(condition) & _keys_in(names))
+
+
 def _keys_in(names: Iterable[str]) -> set[str]:
     return {key for name in names for code in read_diagnosis(name).codes for key in code.sought()}
