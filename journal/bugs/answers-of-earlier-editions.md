@@ -1,0 +1,17 @@
+# Answers of earlier editions were misread, or not read
+
+Found by the testers of the calibration fixes, the last three as leads.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| New cases with an earlier edition's row numbers took other conditions | Only a file that repeated stored cases was noticed | Any id that has meant another condition is refused. Exports give texts for those. |
+| `evaluate` and spot checks dropped cases that a map had renamed | They knew only the catalogue | They read answers as `calibrate` does. `evaluate` gets the names from `GET /v1/edition`. |
+| `evaluate` labelled cases by a cut-off hub's catalogue | It took any hub's | It asks for the newest epoch that any hub shows, and checks again by its answers' epochs |
+| A map that came after a split put all of I50 under I50.9 | A split was remembered only if the broad condition stayed, and waiting cases were not checked | Both are refused |
+| A merged condition came back reworded, and a file's cases with its old text stayed merged | The old text still led to the condition that took it in, and no map could change that | Such a name is refused, and a later map corrects an earlier one |
+| A confirmed case cost a rank after its text and id changed in separate editions | Neither name was in the catalogue | It follows the names that editions gave up |
+
+The tests are in `tests/hub/test_later_editions.py` and `tests/end_to_end/test_cases_at_a_stale_hub.py`.
+
+**Cost.** Where an edition has reused an id, a file with the new edition's ids is refused too.
+Nothing in a file tells the two apart. `evaluate` and `bench` wait for a hub that hangs. There is one new endpoint, and no new format.
