@@ -14,3 +14,12 @@ a case now keeps its diagnosis as recorded, and its patient is excluded like any
 backups and epochs were 600 already, and snapshots, orders and the audit record lie in folders of mode 700. An `evaluate` report holds no question.
 
 The tests are in `tests/node/test_first_cases.py` and `tests/measure/test_score_files.py`.
+
+## A past or differential diagnosis became the answer
+
+Found by the tester of the clients: all 120 notes with a line such as `Past diagnoses:` took the diagnosis that it named. The first heading gave
+both the cut and the assessment's opening. The cut stays there. The opening now comes from a heading that no other word qualifies, and the
+first diagnosis stays if any such heading names it. The test is `test_what_another_heading_names_is_not_the_answer`.
+
+**Surnames such as Rash or Stone** were a lead, and needed no change. The word may be the name, so it can't stay. The case loses that word or its
+sentence, which makes it harder, and no other finding changes. Both are in `test_taking_out_a_name_changes_no_finding`.

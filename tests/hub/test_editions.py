@@ -1,6 +1,7 @@
 """No case leaves a calibration for what it says, unless the rank pays or the command is refused."""
 
 import hashlib
+import random
 from pathlib import Path
 
 import pytest
@@ -152,6 +153,19 @@ def test_confirmed_patients_who_read_alike_all_count():
     stored = after(None, questions=labelled("gout"), catalogue=OLD)
     fevers = [drawn("fever", answer, is_repeat=True) for answer in ("flu", "flu", "ague")]
     assert with_confirmed(stored, fevers)[1].cases == 3
+
+
+def test_calibrating_again_on_short_confirmed_cases_changes_nothing():
+    dice = random.Random(0)
+    wordings = [f"sore {int(dice.paretovariate(0.3))}" for _ in range(1_400)]
+    detailed = "a red and swollen toe since Monday"
+    file = [LabelledQuestion(each, "gout") for each in [*wordings[:1_000], detailed]]
+    sampled = [drawn(each, "gout") for each in wordings[1_000:]] + [drawn(detailed, "flu")]
+    first, period = with_confirmed(after(None, questions=file, catalogue=OLD), sampled)
+    assert len(first.cutoff) - period.cases == 1_000
+    assert cases_of(first.cutoff, first.catalogue).count((detailed, "flu")) == 1
+    stored = as_stored(first._replace(cutoff=first.cutoff[period.cases :]))
+    assert with_confirmed(stored, sampled)[0].cutoff == first.cutoff
 
 
 def test_the_operators_word_excuses_only_diagnoses_that_could_have_arrived():

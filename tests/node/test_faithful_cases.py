@@ -63,6 +63,15 @@ def test_a_notes_lines_neither_hide_a_name_nor_change_a_denial(text, question):
     assert case_of(f"{text}\n\nPlan: rest")[0] == question
 
 
+@pytest.mark.parametrize(
+    "heading",
+    ["Past diagnoses", "Ruled out diagnoses", "Admitting diagnosis", "DDx", "CXR impression"],
+)
+def test_what_another_heading_names_is_not_the_answer(heading):
+    assert case_of(f"Tired.\n{heading}: gout.\nAssessment: overload.", "I50", "M10")[1] != "Gout"
+    assert case_of(f"Tired.\n{heading}: asthma.\nAssessment: gout.", "I50", "M10")[1] == "Gout"
+
+
 def test_a_word_of_a_name_does_not_make_it_background():
     text = "Tired. Assessment: chronic pancreatitis."
     assert case_of(text, "I50", "chronic pancreatitis")[1] == "chronic pancreatitis"
@@ -123,6 +132,8 @@ def test_a_query_does_not_hide_the_assessments_heading(assessment):
         ("Min No", "No fever.", ""),
         ("Min No", "MIN NO FEVER.", ""),
         ("Ada Low", "Low blood pressure.", ""),
+        ("Ada Rash", "Rash is not itchy.", "is not itchy."),
+        ("Ada Stone", "No kidney Stone.", ""),
         ("Ada Short", "Is short of breath.", ""),
         ("May Okafor", "She may have asthma.", ""),
         ("Ada Okafor", "Seen with ada today.", ""),

@@ -72,6 +72,12 @@ def also_in(cases: Sequence[Case], others: Sequence[Case]) -> list[bool]:
     return found
 
 
+def one_patients_wordings(cases: Sequence[Case], others: Sequence[Case]) -> set[str]:
+    """The detailed wordings that each has once, folded."""
+    here, there = (Counter(fold(text) for text, _ in each) for each in (cases, others))
+    return {text for text in here if here[text] == there[text] == 1 and _is_detailed(text)}
+
+
 def _is_detailed(text: str) -> bool:
     return len(text.split()) + len(_UNSPACED.findall(text)) / 2 >= _WORDS_OF_ONE_PATIENT
 

@@ -62,6 +62,9 @@ _BACKGROUND = re.compile(
     r"|now|history|past|family|mother|father|sister|brother)"
 )
 
+_HEADING_LEAD = re.compile(r"[^\W\d][ /-]\Z")  # a word that qualifies it
+_OTHER_HEADING = re.compile(r"(?i)admi|differential|ddx")
+
 _Spellings = list[str]  # of one condition
 
 
@@ -204,7 +207,7 @@ class CaseCutter:
     def case_of(self, visit: Document) -> LabelledQuestion:
         """What was known before the assessment, with the main diagnosis as its answer."""
         text, opening = _parts(visit.text)
-        main = self._main(visit.diagnoses, opening or "")
+        main = self._main(visit)
         place, names = self._place(main), self._names(main)
         answer = self._catalogue.texts[place] if self._catalogue and place is not None else main[0]
         is_bare = place is None and not any(read_diagnosis(each).words for each in main)
@@ -246,13 +249,14 @@ class CaseCutter:
         self.remarks.update(remark for remark, holds in remarks.items() if holds)
         return LabelledQuestion(question, answer)
 
-    def _main(self, diagnoses: tuple[str, ...], opening: str) -> _Spellings:
-        """The first, unless the assessment opens by affirming another and not the first."""
-        first, *others = [e for e in _conditions(diagnoses) if read_diagnosis(e[0]).certain]
-        undenied = self._reader.split_denied(opening)[0]
-        if _is_named(self._names(first), undenied):
+    def _main(self, visit: Document) -> _Spellings:
+        """The first, unless the assessment opens by affirming another, and no part by the first."""
+        first, *others = [e for e in _conditions(visit.diagnoses) if read_diagnosis(e[0]).certain]
+        openings = _openings(visit.text) if others else []
+        undenied = (self._reader.split_denied(each)[0] for each in openings)
+        if not openings or any(_is_named(self._names(first), each) for each in undenied):
             return first
-        return next((each for each in others if self._opens_with(each, opening)), first)
+        return next((each for each in others if self._opens_with(each, openings[0])), first)
 
     def _opens_with(self, condition: _Spellings, opening: str) -> bool:
         """Whether it is the subject, and no background, history, doubt or denial."""
@@ -290,11 +294,21 @@ class CaseCutter:
 
 
 def _parts(text: str) -> tuple[str, str | None]:
-    """All before the assessment's heading and, if there is one, the sentence after it."""
+    """All before the first heading and, if there is one, the sentence that gives the verdict."""
     if (heading := ASSESSMENT.search(text)) is None:
         return text, None
-    after = excerpts.sentences_of(excerpts.unwrapped(text[heading.end() :]))
-    return text[: heading.start()], next(filter(re.compile(r"[^\W\d]").search, after), "")
+    return text[: heading.start()], next(iter(_openings(text)), "")
+
+
+def _openings(text: str) -> list[str]:
+    """The sentence after each heading, but for those such as "Past diagnoses:" and "DDx:"."""
+    openings = []
+    for heading in ASSESSMENT.finditer(text):
+        lead = _HEADING_LEAD.search(text[max(0, heading.start() - 40) : heading.start()])
+        if not (lead or _OTHER_HEADING.search(heading[0])):
+            after = excerpts.sentences_of(excerpts.unwrapped(text[heading.end() :]))
+            openings.append(next(filter(re.compile(r"[^\W\d]").search, after), ""))
+    return openings
 
 
 def _conditions(diagnoses: tuple[str, ...]) -> list[_Spellings]:

@@ -76,6 +76,7 @@ class ScorerVersions:
                 fingerprint,
                 max(version.snapshot.written_ns // 10**9, 0),
                 is_outdated(version.snapshot.path),
+                version.snapshot in self._barred,
             )
             for fingerprint in self.fingerprints
             if (version := self._find(fingerprint)) and version.snapshot
@@ -97,7 +98,7 @@ class ScorerVersions:
     async def run(self, changed: Callable[[], None]) -> None:
         """Calls `changed` after each change to the versions, until it is cancelled."""
         async with asyncio.TaskGroup() as opening:
-            opening.create_task(self._follow_exclusions())
+            opening.create_task(self._follow_exclusions(changed))
             while True:
                 with suppress(TimeoutError):
                     async with asyncio.timeout(_LOOK_AT_DISK_S):
@@ -122,13 +123,16 @@ class ScorerVersions:
                 return each
         return None
 
-    async def _follow_exclusions(self) -> None:
+    async def _follow_exclusions(self, changed: Callable[[], None]) -> None:
         checked = None
         while True:
             versions = self._versions.copy()
             files = [_identity(path) for path in memory_files(self._config.data_dir)]
             if checked != (state := (files, [each.snapshot for each in versions])):
+                before = self._barred.copy()
                 await in_thread(partial(self._check_exclusions, versions))
+                if self._barred != before:
+                    changed()
                 checked = state
             await asyncio.sleep(_LOOK_AT_DISK_S)
 

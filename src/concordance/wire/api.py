@@ -381,6 +381,7 @@ class NodeStatus(Struct, kw_only=True):
     certificate_expires_s: int | None = None  # Unix time
     snapshot_made_s: int | None = None  # Unix time, of the one in use, as the node says
     outdated_index: bool = False  # its newest has an old format, which scores worse
+    holds_excluded: bool = False  # its newest may, and so takes no part in a calibration
 
 
 class ReplicaStatus(Struct):

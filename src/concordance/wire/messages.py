@@ -101,6 +101,7 @@ class SnapshotFacts(Struct, frozen=True, array_like=True):
     fingerprint: Fingerprint
     made_s: Annotated[int, Meta(ge=0, le=1 << 35)]  # Unix time
     is_outdated: bool  # whether the built-in scorer would do better on a new index
+    is_barred: bool = False  # from calibrations, since it may hold excluded notes
 
 
 class Standing(Message, tag=3):

@@ -120,6 +120,7 @@ def _node_row(node: "NodeStatus", calibrated: bool) -> tuple[str, ...]:
         (node.missing, f"missing: {node.missing}"),
         (node.muted, f"muted: {node.muted}"),
         (node.quarantined and not node.missing, "quarantined"),
+        (node.holds_excluded, "takes no part in a calibration until `node index` runs there"),
         (node.new_snapshot and calibrated, "has a new snapshot for the next calibration"),
         (calibrated and node.next_member and not node.member, "joins at the next calibration"),
         (node.member and not node.next_member, "leaves at the next calibration"),

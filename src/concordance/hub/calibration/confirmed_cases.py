@@ -20,14 +20,16 @@ from concordance.epoch.record import (
     EpochRecord,
 )
 from concordance.epoch.rule import rank_in
+from concordance.files.copies import one_patients_wordings
 from concordance.hub.answering.confirmations import Draws
-from concordance.hub.calibration.choices import not_in, without_copies
+from concordance.hub.calibration.choices import cases_of, not_in, without_copies
 from concordance.hub.calibration.questions import CalibrationPlan
 from concordance.hub.consensus.archive import Epoch
 from concordance.hub.epochs.editions import Edition
 from concordance.hub.muting.caps import costliest, fewest_to_choose
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import MAX_CALIBRATION_QUESTIONS, CalibrationRequest
+from concordance.wire.catalogue import Catalogue, fold
 from concordance.wire.identifiers import identifiers_in
 
 
@@ -81,7 +83,11 @@ def joined(
         detail = f"the catalogue splits {split[0]!r}, which {len(split):,} confirmed cases have; "
         raise HubRefusal("invalid_request", detail + "give a file of cases, without --confirmed")
     _refuse_earlier_splits(plan, edition, sampled)
-    cases = without_copies(known, catalogue)
+    fewer = _with_at_most(plan, newest - len(sampled)) if newest else plan
+    patients = without_copies(known, catalogue)
+    # A file's loss is for good, and an estimate would take more each night. So these bear that.
+    filed = _not_among(fewer.cutoff, patients, catalogue)
+    cases = not_in(patients, filed, catalogue)
     refused = sum(each.was_refused for each in sampled)
     unconfirmed = len(sampled) - len(confirmed) - refused
     excused = sum(
@@ -96,7 +102,6 @@ def joined(
         "identify patients": len(confirmed) - len(clean),
         "have a diagnosis that the catalogue lacks": len(clean) - len(known),
     }
-    fewer = _with_at_most(plan, newest - len(sampled)) if newest else plan
     counts = {
         **{f"{what}, and each lower the rank by one": count for what, count in charges.items()},
         "that nobody confirmed are left out": excused,
@@ -106,8 +111,8 @@ def joined(
     note = f"{len(cases):,} of {len(sampled):,} sampled answers are confirmed cases"
     note += "".join(f"; {count:,} {what}" for what, count in counts.items() if count)
     plan = fewer._replace(
-        cutoff=cases + not_in(fewer.cutoff, cases, catalogue),
-        extra=not_in(plan.extra, cases, catalogue),
+        cutoff=cases + filed,
+        extra=_not_among(plan.extra, cases, catalogue),
         notes=[*plan.notes, note],
     )
     return plan, replace(period, cases=len(cases), unconfirmed=sum(charges.values()))
@@ -140,6 +145,14 @@ def paid_for(
         detail = f"{named}; {questions:,} cases leave no room for that many misses"
         raise HubRefusal("calibration_failed", detail)
     return outline
+
+
+def _not_among(
+    stored: list[CalibrationQuestion], confirmed: list[CalibrationQuestion], catalogue: Catalogue
+) -> list[CalibrationQuestion]:
+    """Less those whose wording can be only one patient's, if that patient is confirmed."""
+    same = one_patients_wordings(cases_of(stored, catalogue), cases_of(confirmed, catalogue))
+    return [each for each in stored if fold(each.question) not in same]
 
 
 def _days_of(period: ConfirmedCases) -> tuple[int, int]:

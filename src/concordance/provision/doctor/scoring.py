@@ -11,6 +11,7 @@ from pathlib import Path
 
 from concordance.errors import ConcordanceError
 from concordance.files.documents import Document
+from concordance.files.exclusions import remembered
 from concordance.merge.sparse import expand
 from concordance.node import snapshots
 from concordance.node.config import BUILT_IN_SCORER, DEFAULT_MIN_PATIENTS, NodeConfig
@@ -46,6 +47,12 @@ def scorer(config: NodeConfig) -> Verdicts:
         yield "ok", f"scored a trial question in {1000 * (time.monotonic() - started_s):,.0f} ms"
         if opened.takes_batches and config.scorer.batch_size > 1:
             yield from _batches(opened)
+        if found and snapshots.holds_excluded(found[-1], remembered(config.data_dir)):
+            yield (
+                "problem",
+                "the newest snapshot holds notes that this node excludes, so it takes no part in "
+                "a calibration; run `concordance node index`",
+            )
 
 
 def privacy_floor(config: NodeConfig) -> Verdicts:
