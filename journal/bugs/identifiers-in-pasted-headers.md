@@ -28,3 +28,17 @@ the present ones.
 
 With every stored case flagged, the drift check had no question to replay, and passed drifted nodes. Such nodes are now
 missing: `test_p1_a_node_is_not_counted_unchecked_when_no_case_may_be_replayed` in `tests/hub/test_drift.py`.
+
+**Third attempt.** The tester of clients got 14 of 14 pasted forms through: rows with an empty cell or a quoted comma, a title
+row, `COVID-19` as a heading, and a bold, wrapped or differently spaced "Ada Okafor is a 54-year-old". Empty cells were dropped, so a
+row no longer matched its header, and markup was removed only from texts with a label. `wire/tables.py` now follows a table for
+each separator, with `csv`, and by position where only spaces align it. Markup is always removed. Combining accents are deleted,
+and not composed, to keep the time linear. The tester's script now passes 0 of 14 on, and its two false alarms are gone.
+
+To spare redacted notes, `Name` heads no column if the cell beside it is empty, blanked or a number, since the row is then a
+form's. So a name still passes under a header such as `Name`, nothing, `Bed`. A stored table with `Name` over `Folic Acid` is newly
+flagged if its rows have empty cells, as it already was with full ones.
+
+The tests are `test_no_other_column_hides_a_row` and `test_no_markup_space_or_accent_hides_an_identifier`, with 19 more clinical and
+redacted texts that must pass. False alarms stayed at 0, and catches at 362 of 494. At a load average near 100, the corpora's texts
+took 5 to 19 µs of processor time each, from 4 to 10. The costliest 20,000 characters found took 80 ms, from 33.

@@ -1,6 +1,7 @@
 """What plainly identifies a patient is found, and clinical text that resembles it is not."""
 
 import time
+import unicodedata
 
 import pytest
 
@@ -46,6 +47,25 @@ CLINICAL = [
     "Platelets 1200000, viral load 10000000, BP 120-80, NDC 0002-8215-01, SNOMED 84114007",
     "NM_000059.4:c.5946delT, rs80359550, OMIM 143100, +1 oedema 10 20 30 40, 5 mg@night",
     "Rang NHS 111 on 2 days. Patient no longer smokes. Mobile with 2 sticks. Lives at home.",
+    "On Monday, a 54-year-old man presented. In March, a 3-year-old did.",
+    "Frank Hematuria 3 days",
+    "Subjective\nThis is a pleasant 54-year-old",
+    "**Assessment**\nShe is a\n54\u2011year\u2011old",
+    "Kawasaki Disease is a concern in a 3-year-old",
+    "Patient name: \u2014\nFever",
+    "**Patient name:**\nFever",
+    "| Name | |\n|--|--|\n| Blood Pressure | 120/80 |",
+    "| Patient name | [removed] |\n| Findings | fever |",
+    "| Name | | DOB | |\n| Blood Pressure | 120/80 | Seen | 3/4/2021 |",
+    "Sex\tF\nPatient name\tP017\nAge\t54",
+    "Sex\tF\nHistory from\tPatient\nDiagnosis\tHeart Failure",
+    "Name\tDOB\tAdmitted\tDiagnosis\n\t\t3/4/2021\tHeart Failure",
+    "Name\tDOB\tMRN\n[removed]\t[removed]\t[removed]\nBlood Pressure\t120/80",
+    "Name\tDOB\tMRN\n\t\t\nBlood Pressure\t120/80",
+    "Name      DOB       Admitted   Diagnosis\n                    3/4/2021   Heart Failure",
+    'name,dob,seen,diagnosis\n,,3/4/2021,"Heart Failure, Acute"',
+    "54 year old patient, smoker\nHeart Failure, stable",
+    "<tr><td>Patient name</td><td></td></tr><tr><td>Findings</td><td>fever</td></tr>",
 ]
 
 
@@ -118,13 +138,84 @@ def test_no_layout_hides_an_identifier(text):
     assert identifiers_in(f"{text}\nFever and cough.")
 
 
+def html_table(rows, cell="<td>{}</td>"):
+    return "\n".join(f"<tr>{''.join(map(cell.format, row))}</tr>" for row in rows)
+
+
+def separated(rows, by):
+    return "\n".join(by.join(f'"{each}"' if by in each else each for each in row) for row in rows)
+
+
+TABLES = {
+    "tabs": lambda rows: separated(rows, "\t"),
+    "trimmed tabs": lambda rows: separated(rows, "\t").strip(),
+    "commas": lambda rows: separated(rows, ","),
+    "semicolons": lambda rows: separated(rows, ";"),
+    "markdown": lambda rows: "\n|--|--|\n".join(f"| {' | '.join(row)} |" for row in rows),
+    "aligned": lambda rows: "\n".join("".join(f"{each:20}" for each in row) for row in rows),
+    "html": html_table,
+    "a word processor's html": lambda rows: html_table(rows, "\n <td>\n  <p>{}</p>\n </td>"),
+}
+
+
+@pytest.mark.parametrize("layout", TABLES)
+@pytest.mark.parametrize("title", [[], [["Ward list", "East", "Monday", "Early"]]])
+@pytest.mark.parametrize("place", [0, 1, 3])
+@pytest.mark.parametrize(
+    ("heading", "cell"),
+    [("Bed", ""), ("", "7"), ("Notes", "fever, cough; rash"), ("COVID-19", "pos"), ("At 8:00", "")],
+)
+def test_no_other_column_hides_a_row(layout, title, place, heading, cell):
+    rows = [["Name", "DOB", "MRN"], ["Okafor, Ada", "3/4/1961", "4417702"]]
+    rows[0].insert(place, heading)
+    rows[1].insert(place, cell)
+    found = identifiers_in(TABLES[layout](title + rows))
+    assert {"a birth date", "a record number"} <= set(found)
+    assert "a name" in found or (place, heading) == (1, "")  # which is a form's blanked name
+    rows[1] = [each if at == place else "[removed]" for at, each in enumerate(rows[1])]
+    assert identifiers_in(TABLES[layout](title + rows)) == []
+
+
+@pytest.mark.parametrize("beside", ["", "\nDrug name: aspirin"])
+@pytest.mark.parametrize(
+    "text",
+    [
+        "**Ada Okafor** is a 54-year-old",
+        "**Ada Okafor** is a\r\n54-year-old",
+        "<b>Ada Okafor</b> is a 54-year-old",
+        "**Jane Doe** with fever",
+        "Ada Okafor\u00a0is a 54-year-old",
+        "Ada\u2005Okafor is a 54\u2011year\u2011old",
+        "Ada Okafor is a\n54-year-old",
+        "Ada Okafor is a very pleasant 54-year-\nold",
+        "12\u00a0Mill Road",
+        "12&nbsp;Mill Road",
+        "born on\n3 April 1961",
+        "M\u200bRN 4417702",
+        "Name: Nguyễn Văn An",
+        unicodedata.normalize("NFD", "Name: José García"),
+        unicodedata.normalize("NFD", "Zoë Müller is a 54-year-old"),
+        '{"dateOfBirth":"1961-04-03"}',
+        '{"medicalRecordNumber":"4417702"}',
+        'mrn,notes,bed\n4417702,"fever\ncough",7',
+        "Name\tMRN\nBay A\nAda Okafor\t4417702",
+    ],
+)
+def test_no_markup_space_or_accent_hides_an_identifier(text, beside):
+    assert identifiers_in(text + beside)
+
+
 def test_clinical_text_passes_in_columns_too():
     table = "| Name | Dose | Route |\n|---|---|---|\n| **Aspirin** | 75 mg | Oral |\nDOB unknown\n"
     assert identifiers_in(f"{table}Seen 03/04/2021\nWBC    12000\npH: 7.35  35  120") == []
 
 
 @pytest.mark.parametrize(
-    "piece", ["_", "a_", " ", "<a", "(a", "-", "| ", "\n ", "\tmrn", "<b ", "**a", "id,", "&a"]
+    "piece",
+    [
+        *["_", "a_", " ", "<a", "(a", "-", "| ", "\n ", "\tmrn", "<b ", "**a", "id,", "&a"],
+        *["\u0301\u0323", '"id', "<td ", "id  \n"],
+    ],
 )
 def test_the_time_is_linear_in_the_length(piece):
     began_s = time.thread_time()

@@ -6,14 +6,13 @@ of eponyms, dates and counts. RE2 reads all the patterns in one pass, in time li
 
 import re
 from collections.abc import Iterable
-from itertools import chain
 
 import re2
 
 from concordance.wire.layout import fields_in
 
 _GAP = r"[\s\x{a0}]{1,3}"
-_LABEL_END = r'[\s\x{a0}:=#."(：-]{0,6}(?:(?:is|was|of|on) )?'
+_LABEL_END = r'[\s\x{a0}:=#."(：-]{0,6}(?:(?:is|was|of|on)\s\s?)?'
 _NUMBER = r"[ _-]?(?:no|nr|num|number|id|#)"
 _MONTH = r"(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]{0,6}\.?"
 _DAY = r"\d\d?(?:st|nd|rd|th)?"
@@ -22,10 +21,11 @@ _DATE = (
     rf"|(?:the )?{_DAY}[ /-]?(?:of )?{_MONTH}[ ,/-]{{0,2}}\d\d|{_MONTH}[ /-]{_DAY}[ ,/-]{{1,2}}\d\d"
     rf"|\d{{4}}[ /-]{_MONTH}[ /-]\d)"
 )
-_NAME = r"(?:[OD]['’]|Ma?c)?[A-ZÀ-ÞĀ-ž][a-zß-ž]+(?:-[A-ZÀ-Þ][a-zß-ž]+)?"
+_NAME = r"(?:[OD]['’]|Ma?c)?[A-ZÀ-ÞĀ-žȘȚ][a-zß-țḀ-ỹ]+(?:-[A-ZÀ-Þ][a-zß-ž]+)?"
 _PARTICLES = r"(?:(?:d[aeiou]s?|de[lnr]|della|l[ae]|v[ao]n|te[nr]|bin|ibn|[ae]l)[ -]|d['’]){0,2}"
 _MIDDLE = rf"{_GAP}(?:(?:[A-Z]\.?|{_NAME}|de|van|von|da|al){_GAP})?"
-_AGE = r"\d{1,3}[ -]?(?:years?[ -]old|yrs?[ -]old|y/?o\b|y\.o|months?[ -]old)"
+_AGE = r"\d{1,3}[\s-]{0,3}(?:(?:year|yr|month)s?[\s-]{1,3}old|y/?o\b|y\.o)"
+_PRAISE = rf"(?:(?:very|previously|otherwise){_GAP})?(?:pleasant|healthy|fit|well|lovely|frail)"
 _GIVEN_NAMES = """
     Adam Ahmed Aisha Alan Alex Ali Alice Amanda Amy Ana Andrew Angela Ann Anna Anne Anthony Barbara
     Ben Betty Bob Brian Carlos Carol Catherine Charles Chris Christopher Daniel David Deborah Donald
@@ -39,7 +39,7 @@ _GIVEN_NAMES = """
 _COMMON_NAME = rf"(?:{'|'.join(_GIVEN_NAMES.split())}){_MIDDLE}{_NAME}"
 _ROADS = "Street|Road|Rd|Avenue|Ave|Lane|Drive|Boulevard|Blvd|Crescent|Terrace|Highway|Parkway"
 _ROAD_NAME = rf"(?:[NSEW]{{1,2}}\.? )?(?:(?:{_NAME}(?:\.|['’]s)?|\d{{1,3}}(?:st|nd|rd|th)) )"
-_BORN = r"(?:d\.? ?o\.? ?b|d/o/b|date[ _]of[ _]birth|birth[ _]?da(?:te|y))"
+_BORN = r"(?:d\.? ?o\.? ?b|d/o/b|date[ _-]?of[ _-]?birth|birth[ _-]?da(?:te|y))"
 
 _PATTERNS = {
     "a name": (
@@ -52,7 +52,8 @@ _PATTERNS = {
         rf"{_PARTICLES}(?:{_NAME}|[A-Z]{{2,}}|[A-Z]\.)(?:, ?| ){_PARTICLES}[A-ZÀ-Þ]",
         rf"(?i:\b(?:patient|pt|man|woman|male|female|boy|girl|child),? (?:named|called)"
         rf"|\b(?:his|her|my) name is) {_NAME}{_MIDDLE}{_NAME}",
-        rf"{_NAME}{_MIDDLE}{_NAME}(?: is|,) an? {_AGE}",
+        rf"{_NAME}{_MIDDLE}{_NAME}[*_]{{0,3}}(?:{_GAP}is|,){_GAP}an?{_GAP}"
+        rf"(?:{_PRAISE},?{_GAP})?{_AGE}",
         rf"\b{_COMMON_NAME}(?:,? \(?(?:aged? )?\d"
         rf"|,? \(?(?:DOB|MRN|born)| (?:present|complain|report|came|attend|has |was |is an? ))",
         rf"(?i:\b(?:patient|pt))[:,.]? {_COMMON_NAME}",
@@ -61,7 +62,8 @@ _PATTERNS = {
     ),
     "a birth date": (rf"(?i)\b(?:{_BORN}|born)(?:/(?:age|sex))?{_LABEL_END}{_DATE}",),
     "a record number": (
-        r"(?i)\b(?:mrn|mr ?#|nhs|medical record|(?:record|hospital|patient|pt|chart|unit|nhs|mrn"
+        r"(?i)\b(?:mrn|mr ?#|nhs|medical record|(?:(?:medical_?)?record|hospital|patient|pt|chart"
+        r"|unit|nhs|mrn"
         rf"|account|medicare|medicaid|insurance|member|health card){_NUMBER}|acct){_LABEL_END}"
         r"[a-z]{0,6}-?\d(?:(?:[ -]?\d){4}|[a-z\d]{5})",
         rf"(?i)\bm\.?r\.?n{_LABEL_END}[a-z]{{0,6}}-?\d{{3}}",
@@ -90,6 +92,9 @@ _PATTERNS = {
 _NO_NAMES = re.compile(
     r"(?:The|This|Our|My|Index) [A-Z][a-z]+|Near Miss|Ms Contin|Miss Fisher"
     r"|\b(?:Patient|Male|Female|Man|Woman|Pain|Illness|Complaint|History|Report|Presentation)\b"
+    r"|\b(?:On|In|At|By|Last|Next|Since|During|After)(?= [A-Z][a-z]+,\s+an?\s)"
+    r"|(?<=\n)(?:He|She|This|Pt|Here)(?=\s+is\s)"
+    r"|Frank(?= (?:Ha?em(?:at|o[pr])|Blood|Bleed|Pus\b|Breech|Mela?ena|Psychosis|Periton))"
     r"|Unknown|UNKNOWN|Redacted|REDACTED|Withheld|Removed|XXX+"
 )
 
@@ -104,11 +109,8 @@ _SEARCH.Compile()
 def identifiers_in(question: str, candidates: Iterable[str] = ()) -> list[str]:
     """The kinds of identifier that these hold, such as "a name", and never the words themselves."""
     texts = question, *candidates
-    text = "\0\n".join(dict.fromkeys(chain(texts, fields_in(texts))))
-    kinds = _kinds_in(text)
-    if "a name" in kinds and "a name" not in _kinds_in(_NO_NAMES.sub(_in_lower_case, text)):
-        kinds.remove("a name")
-    return kinds
+    found = _kinds_among(texts) | _kinds_among(fields_in(texts))
+    return [kind for kind in _KINDS if kind in found]
 
 
 def objection_to_identifiers(place: str, kinds: Iterable[str]) -> str:
@@ -120,8 +122,16 @@ def objection_to_identifiers(place: str, kinds: Iterable[str]) -> str:
     )
 
 
-def _kinds_in(text: str) -> list[str]:
-    return [_KINDS[at] for at in sorted(_SEARCH.Match(text) or ())]
+def _kinds_among(texts: Iterable[str]) -> set[str]:
+    text = "\0\n".join(dict.fromkeys(texts))
+    kinds = _kinds_in(text) if text else set()
+    if "a name" in kinds and "a name" not in _kinds_in(_NO_NAMES.sub(_in_lower_case, text)):
+        kinds.remove("a name")
+    return kinds
+
+
+def _kinds_in(text: str) -> set[str]:
+    return {_KINDS[at] for at in _SEARCH.Match(text) or ()}
 
 
 def _in_lower_case(words: re.Match[str]) -> str:

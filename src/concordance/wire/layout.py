@@ -11,11 +11,15 @@ from itertools import pairwise
 
 import re2
 
+from concordance.wire.tables import Tables, is_label
+
 _PLAIN = str.maketrans(
     {
         **{chr(code): chr(code - 0xFEE0) for code in range(0xFF01, 0xFF5F)},  # full-width forms
         **dict.fromkeys("\u2010\u2011\u2012\u2013\u2014\u2015\u2212", "-"),
-        **dict.fromkeys("\u00a0\u2002\u2003\u2007\u2009\u202f\u3000", " "),
+        **dict.fromkeys([*map(chr, range(0x2000, 0x200B)), *"\u00a0\u202f\u205f\u3000"], " "),
+        # Accents that follow their letter. NFC would take quadratic time over a run of them.
+        **dict.fromkeys(map(chr, range(0x300, 0x370)), ""),
         **dict.fromkeys("\u00ad\u200b\u200c\u200d\u200e\u200f\u2060\ufeff", ""),
         **dict.fromkeys("•·▪◦‣│┃║", "|"),
     }
@@ -27,8 +31,10 @@ _MAY_HIDE = re2.compile(
     rb"|\b(?:patient|pt|no|nr|id)\W{0,3}(?:[:|\t]|  )"
     rb"|\w ?#|<t[dh]|[\x{ff01}-\x{ff5f}]|\d[^ -~\s]\d"
 )
-_END_OF_CELL = re.compile(r"(?i)</(?:t[dh]|dt)>\s*")
-_END_OF_LINE = re.compile(r"(?i)</(?:tr|p|div|li|dd)>|<br ?/?>")
+_HAS_MARKUP = re2.compile(rf"[*_`{re2.escape(''.join(map(chr, _PLAIN)))}]|</|&#?\w+;".encode())
+_START_OF_CELL = re.compile(r"(?i)<t[dh]\b[^<>]*>\s*")
+_END_OF_CELL = re.compile(r"(?i)(?:</p>|</div>|<br ?/?>)?\s{0,24}+</(?:t[dh]|dt)>\s*")
+_END_OF_LINE = re.compile(r"(?i)\t?</tr>\s*|</(?:p|div|li|dd)>|<br ?/?>")
 _TAG = re.compile(
     r"(?i)</?(?:[biupa]|em|strong|t[dhr]|t(?:able|head|body)|span|div|li|d[ltd])\b[^<>]*>"
 )
@@ -39,52 +45,52 @@ _QUALIFIER = re.compile(r"(?<=[A-Za-z.]) ?[(\[][A-Za-z /.,-]{1,24}[)\]](?= {0,3}
 _NUMBER_IN_BRACKETS = re.compile(r"\[(\d[\w /.-]{0,24})\]")
 _BULLET = re.compile(r"^ *+(?:[-*+#>]++|\d\d?[.)]) ")
 _BETWEEN_CELLS = re.compile(r"[|\t]| {2,}|\.{3,}:?")
-_LABEL = re.compile(
-    r"(?i)name|d\W?o\W?b|birth|born|m\.?r\.?n|ssn|nhs|phone|address|social sec|passport"
-    r"|\b(?:patient|pt|tel|mobile|fax|no|nr|number|id|acct|mrs?|ms)\b|#"
-)
-_LONGEST_LABEL = 32
 
 
 def fields_in(texts: Sequence[str]) -> Iterator[str]:
     """Each cell of the texts without their markup, and each label with the cell beside or under it.
 
-    Texts with no sign of a label give none.
+    Texts with no sign of a label are given whole, and only if they have markup.
     """
-    if _MAY_HIDE.search("\n".join(texts).encode(errors="replace")):
-        for text in texts:
-            yield from _fields(text)
+    whole = "\0\n".join(texts)
+    if not _MAY_HIDE.search(encoded := whole.encode(errors="replace")):
+        if not _HAS_MARKUP.search(encoded):
+            return
+        whole = _without_markup(whole)
+        if not _MAY_HIDE.search(whole.encode(errors="replace")):
+            yield whole
+            return
+    for text in texts:
+        yield from _fields(text)
 
 
 def _fields(text: str) -> Iterator[str]:
-    headings: list[str] = []
+    tables = Tables()
     last = ""
     for line in _without_markup(text).splitlines():
-        if not line.strip(" |:=+-\t"):
+        if not line or (not line.strip(" |:=+-\t") and line.strip(" |\t")):  # blank, or ruled
             continue
         cells = _cells(_BULLET.sub("", line))
+        pairs = [*pairwise(cells), *tables.pairs_in(line, cells)]
+        if not cells:
+            continue
         yield from cells
-        pairs = [*pairwise(cells)]
         if last.endswith(":") and cells[0][:1].isdigit():
             pairs.append((last, cells[0]))
         last = cells[-1]
-        row = cells if len(cells) > 1 else [each.strip(' "') for each in re.split("[,;]", line)]
-        if len(row) == len(headings):
-            pairs += zip(headings, row, strict=True)
-        elif len(row) > 1 and not re.search(r"\d\d|:", line):
-            headings = row
-        for label, value in pairs:
-            if len(label) <= _LONGEST_LABEL and _LABEL.search(label) and ":" not in value:
+        for label, value in dict.fromkeys(pairs):
+            if value and label and is_label(label) and ":" not in value:
                 yield f"{label} {value}" if label.endswith((":", "#", ".")) else f"{label}: {value}"
 
 
 def _without_markup(text: str) -> str:
     if "<" in text:
-        text = _TAG.sub("", _END_OF_LINE.sub("\n", _END_OF_CELL.sub("\t", text)))
+        text = _END_OF_CELL.sub("\t", _START_OF_CELL.sub("<td>", text))
+        text = _TAG.sub("", _END_OF_LINE.sub("\n", text))
     text = _ENTITY.sub(lambda found: html.unescape(found[0]), text)
     text = _EMPHASIS.sub(r"\2", text if text.isascii() else text.translate(_PLAIN))
     return _NUMBER_IN_BRACKETS.sub(r"\1", _QUALIFIER.sub("", text))
 
 
 def _cells(line: str) -> list[str]:
-    return [cell for each in _BETWEEN_CELLS.split(line) if (cell := each.strip())] or [""]
+    return [cell for each in _BETWEEN_CELLS.split(line) if (cell := each.strip())]
