@@ -53,7 +53,6 @@ CHUNKED = b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n2\r\non\r\n"
         ([b"HTTP/1.1 102 Processing\r\n\r\n", 0.01, ok(b"one")], True),
         ([ok(b"one", b"Connection: close\r\n")], False),
         ([ok(b"one"), 0.01, b"HTTP/1.1 408 Timeout\r\nContent-Length: 0\r\n\r\n"], False),
-        ([ok(b"one") + ok(b"no")], False),
         ([ok(b"one"), 0.01, None], False),
         ([b"HTTP/1.0 200 OK\r\n\r\non", 0.01, b"e", None], False),
     ],
@@ -72,7 +71,14 @@ def test_each_question_gets_its_own_reply(script, is_reused):
 
 @pytest.mark.parametrize(
     "script",
-    [[None], [ok(b"one")[:-1], None], [CHUNKED, None], [b"SSH-2.0\r\n"]],
+    [
+        [None],
+        [ok(b"one")[:-1], None],
+        [CHUNKED, None],
+        [b"SSH-2.0\r\n"],
+        [ok(b"one") + ok(b"no")],
+        [ok(b"one")[:-1], 0.01, b"e" + ok(b"no")],
+    ],
 )
 def test_a_broken_reply_is_a_failure_and_the_question_is_not_sent_again(script):
     async def run():
@@ -80,6 +86,19 @@ def test_a_broken_reply_is_a_failure_and_the_question_is_not_sent_again(script):
             with pytest.raises(ConnectionBroke):
                 await ask()
             assert await ask() == (200, b"two")
+
+    asyncio.run(run())
+
+
+def test_questions_that_share_connections_are_not_taken_for_two_replies():
+    async def run():
+        async with served(*[[ok(b"one")[:-1], 0, b"e"]] * 400) as (ask, _):
+
+            async def ask_often():
+                return [await ask() for _ in range(20)]
+
+            replies = await asyncio.gather(*(ask_often() for _ in range(20)))
+        assert replies == [[(200, b"one")] * 20] * 20
 
     asyncio.run(run())
 

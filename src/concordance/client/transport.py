@@ -7,7 +7,7 @@ import ssl
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any, TypeVar, cast
 from urllib.parse import unquote, urlsplit
 from urllib.request import getproxies, proxy_bypass
 
@@ -72,7 +72,10 @@ class Transport:
                 allow_redirects=False,
                 **proxy,
             ) as response:
-                body, status = await response.read(), response.status
+                body = await response.read()
+                if cast(_Response, response).is_followed:  # so either could be another's
+                    raise ConnectionBroke(f"{url}: the connection broke (two replies came)")
+                status = response.status
                 return status, body
         except NotSent as error:
             if session.closed:  # which says nothing of the hub
@@ -114,11 +117,23 @@ class Transport:
                 ),
                 timeout=aiohttp.ClientTimeout(),
                 cookie_jar=aiohttp.DummyCookieJar(),
+                response_class=_Response,
             )
             self._keeper = asyncio.create_task(_keep(self._open))
             _keepers.add(self._keeper)
             self._keeper.add_done_callback(_keepers.discard)
         return self._open
+
+
+class _Response(aiohttp.ClientResponse):
+    async def start(self, connection: Connection) -> aiohttp.ClientResponse:
+        self._unread = connection.protocol
+        return await super().start(connection)
+
+    @property
+    def is_followed(self) -> bool:
+        """Whether another reply came with this one. Ask as soon as the body has been read."""
+        return bool(len(self._unread or ()))
 
 
 class _Connector(aiohttp.TCPConnector):
