@@ -43,7 +43,7 @@ like a power cut.
 | Option | What became of it |
 |---|---|
 | Every missing node is unfinished | Needs no assumption. But stalls are the normal day, and each would cost a vote on top of the liars'. `--strict` remains for those who want it. |
-| Plug-ins in a child process | The cleanest cure, and it works for every hub at once. It adds a process and a round trip to each plug-in's node, needs restarts of its own, and does nothing for nodes that are not upgraded. Not built, and the next thing to try. |
+| Plug-ins in a child process | The cleanest cure, and it works for every hub at once. It adds a process and a round trip to each plug-in's node, needs restarts of its own, and does nothing for nodes that are not upgraded. Not built. Saving doubts closed the restart without it: see [the bug](bugs/absence-follows-the-question.md). |
 | Doubt only follow-ups that resemble the question | Rejected on paper. It is the search for repeats again, with a wider net. |
 | Doubt for a fixed time | Rejected on paper. No time is right for a node that stays down. |
 | **Doubt a node from an unfinished question until it scores a newer one** | Chosen |

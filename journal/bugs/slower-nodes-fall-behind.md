@@ -28,5 +28,15 @@ nodes, 32 of a light token's 70 questions were refused after the nodes had seen 
 if they are under half as fast. A token holds its share while its question lags. None was then refused late, but 9 of the 70
 were shed, since a share there is one or two questions. At 3 a second, all 30 are whole.
 
-**Still open.** Eight or fewer slower plug-ins fall behind under such a flood, and are unfinished. Following them would let liars
-set the pace of ordinary questions. `tests/known_issues/test_absence.py` shows it.
+## Eight or fewer slower plug-ins
+
+They still fell behind under such a flood, and were unfinished for every token. Following their pace would let liars set it.
+
+**Fix.** `hub/nodes/relief.py`. Once such a node holds work for half of the deadline, a busy token's questions skip it, and it is
+unfinished there. It gives up only at 70%, so the rest is kept for other tokens. Liars gain nothing, since they could be unfinished anyway.
+
+**Test.** `test_a_flood_leaves_no_slower_plug_in_out_of_another_tokens_answers`, a simulation. With 1, 3 or 8 slower nodes, all 30 of the light
+token's answers are whole, and the greedy one still gets over 85% of the quicker nodes' rate. It was not measured on a real cluster.
+
+**Cost.** A busy token's burst goes without a slower node from 50% of the deadline, where it was 70%. A flood that is spread over many
+quiet tokens is not relieved. Nor is one in an epoch that is strict or has no spare places.

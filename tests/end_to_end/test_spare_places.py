@@ -1,5 +1,7 @@
 """Spare places as an operator and a caller see them, on 7 nodes with a budget of 2."""
 
+import time
+
 import pytest
 
 from concordance import Client
@@ -33,6 +35,7 @@ def test_p5_p6_answers_show_each_status_and_explain_gives_the_same_set(make_clus
             assert statuses_and_tolerance() == (["absent", "unfinished"], 2)
         switch(cluster, [other], "honest")
         assert statuses_and_tolerance() == (["absent"], 2)
+        time.sleep(1)  # two that go together get whole votes for that long
         cluster.kill(other)
         eventually(lambda: cluster.status("hub-0").budget_in_use == 2)
         assert statuses_and_tolerance() == (["absent", "absent"], 1)
@@ -40,6 +43,23 @@ def test_p5_p6_answers_show_each_status_and_explain_gives_the_same_set(make_clus
         concordance("quarantine", away, "--profile", cluster.profile)
         eventually(lambda: client.ask(asked.question, asked.candidates).missing == [away])
         assert statuses_and_tolerance() == (["quarantined"], 1)
+
+
+def test_p1_p5_nodes_that_go_together_have_whole_votes_until_they_have_stayed_away(make_cluster):
+    cluster = make_cluster(hubs=1)
+    calibrate(cluster, cap=1)
+    gone, asked = cluster.nodes[:2], labelled(cluster)[0]
+    with Client.from_profile(cluster.profile) as client:
+        cluster.kill(*gone)
+        eventually(lambda: cluster.status("hub-0").budget_in_use == 2)
+        first = client.ask(asked.question, asked.candidates)
+        time.sleep(1.1)
+        later = client.ask(asked.question, asked.candidates)
+        assert (first.missing, first.unfinished, first.liars_tolerated) == (gone, gone, 2)
+        assert (later.missing, later.unfinished, later.liars_tolerated) == (gone, [], 1)
+        assert len(first.answers) > len(later.answers)
+        for answer in (first, later):
+            assert client.explain(answer.answer_id).answers == answer.answers
 
 
 @pytest.mark.long

@@ -24,7 +24,7 @@ def make_epoch(number=1, deadline_ms=20_000, spare=0):
     return SimpleNamespace(
         panel=Panel(number, NAMES, ["fingerprint"] * 4, 1, deadline_ms, spare=spare),
         record=SimpleNamespace(number=number, alpha=0.05, calibration_digest=b""),
-        summary=SimpleNamespace(longest_list=50, muted=[]),
+        summary=SimpleNamespace(longest_list=50, muted=[], fewest_words=0),
         calibration=SimpleNamespace(catalogue=None),
         rule=SimpleNamespace(
             decision=lambda responses, candidates: Decision([], frozenset(), True, 1),
@@ -392,7 +392,7 @@ async def test_observers_also_get_what_a_muted_node_sent_after_the_answer(bench)
 @scenario
 async def test_a_hub_is_not_ready_while_too_few_nodes_are_confirmed(bench):
     epochs = SimpleNamespace(wait_for=lambda: asyncio.sleep(0, bench.epoch))
-    asking = Asking(SimpleNamespace(epochs=epochs, links=bench.links), None)
+    asking = Asking(SimpleNamespace(epochs=epochs, links=bench.links, audit=None), None)
     for name in NAMES:
         bench.connect(name)
     bench.links.by_name["a"].confirmed = False

@@ -27,7 +27,7 @@ class World:
 
     def __init__(self, monkeypatch, finish_s, hubs=1):
         self.now_s, self.finish_s, self.outcomes = 0.0, finish_s, {}
-        self.panel = Panel(1, NAMES, [""] * 40, 8, 400, spare=3)
+        self.panel, self.absent = Panel(1, NAMES, [""] * 40, 8, 400, spare=3), set()
         self.distance_s = self.capacity = lambda seat: None
         self._events, self._order = [], itertools.count()
         monkeypatch.setattr(fanout, "time", SimpleNamespace(monotonic=lambda: self.now_s))
@@ -66,6 +66,7 @@ class World:
 
         def count(outcome):
             kind = "short" if None in outcome.responses.replies else "whole"
+            self.absent |= outcome.absent
             counts[kind if outcome.answerable else "refused"] += 1
 
         hub.ask(self.panel, question, ["x"], stay, count)
@@ -175,8 +176,8 @@ def test_a_muted_nodes_last_report_does_not_shut_the_door(monkeypatch):
     assert not any("shed" in counts for counts in world.run().values())
 
 
-def beside_a_flood_of_plug_ins(monkeypatch, slower):
-    """A light token's outcomes, when every question takes a plug-in 18 ms, or on some nodes 23."""
+def beside_a_flood_of_plug_ins(monkeypatch, slower, token="ward"):
+    """A token's outcomes, when every question takes a plug-in 18 ms, or on some nodes 23."""
     free_s, costs_s = [0.0] * 40, [0.023] * slower + [0.018] * (40 - slower)
 
     def finish_s(seat, question):
@@ -193,9 +194,19 @@ def beside_a_flood_of_plug_ins(monkeypatch, slower):
     world.capacity = capacity
     world.offer("greedy", "why", 167)
     world.offer("ward", "why", 3)
-    return world.run()["ward"]
+    outcomes = world.run()[token]
+    assert not world.absent  # a node that is left out for its load needs a whole vote
+    return outcomes
 
 
 @pytest.mark.parametrize("slower", [9, 11])
 def test_hubs_keep_the_pace_of_slower_plug_ins_that_every_answer_needs(monkeypatch, slower):
     assert beside_a_flood_of_plug_ins(monkeypatch, slower) == {"whole": 30}
+
+
+@pytest.mark.parametrize("slower", [1, 3, 8])
+def test_a_flood_leaves_no_slower_plug_in_out_of_another_tokens_answers(monkeypatch, slower):
+    assert beside_a_flood_of_plug_ins(monkeypatch, slower) == {"whole": 30}
+    greedy = beside_a_flood_of_plug_ins(monkeypatch, slower, "greedy")
+    assert "refused" not in greedy
+    assert greedy["whole"] + greedy["short"] > 0.85 * 10 / 0.018  # so liars can't slow the others

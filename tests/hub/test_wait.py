@@ -61,7 +61,7 @@ def any_node(dice, trouble):
     return node
 
 
-def play(panel, nodes):
+def play(panel, nodes, long_away=frozenset()):
     """Drives a batch of one question, as a hub would. Returns its outcome and when it settled."""
     asked = [name for name, node in nodes.items() if node.asked]
     in_doubt = {name for name, node in nodes.items() if node.in_doubt}
@@ -78,7 +78,7 @@ def play(panel, nodes):
         ]
         if not node.timer:
             timers.miss(name, 0)
-    batch = Batch(1, panel, {1: 1}, timers, asked, in_doubt)
+    batch = Batch(1, panel, {1: 1}, timers, asked, in_doubt, long_away=long_away)
     if settled := batch.handle(Moment.DUE, 0).settled:
         return settled[0][1], 0
     wake_at_s = batch.handle(Moment.SENT, 0).wake_at_s
@@ -158,11 +158,14 @@ def test_p6_one_honest_group_stays_in_the_rule_whatever_liars_time(size, budget,
     let_in = 0
     for seed, panel, honest, lying in schedules(size, budget, spare, count):
         nodes = honest | lying
-        outcome, _ = play(panel, nodes)
+        outcome, _ = play(panel, nodes, nodes.keys())
         in_time = sum(node.replies for node in nodes.values())
         assert outcome.answerable == (in_time >= panel.quorum), f"P2, seed {seed}"
         if outcome.answerable:
             assert has_group(panel, outcome, honest_group(panel, honest)), f"seed {seed}"
+            long_away = set(random.Random(seed).sample(panel.names, seed % size))
+            sudden, _ = play(panel, nodes, long_away) if seed < 10_000 else (outcome, None)
+            assert has_group(panel, sudden, honest_group(panel, honest)), f"seed {seed}"
             used = outcome.responses.replies
             let_in += any(used[panel.seats[name]] for name in outcome.absent)
     assert let_in
@@ -198,6 +201,18 @@ def test_three_stalled_nodes_cost_the_timer_and_a_fourth_is_awaited():
     del stalled["n0"]
     assert forty(**stalled) == (10, [1, 2, 3], [])
     assert forty(spare=0, **stalled) == (108, [], [])
+
+
+def test_p1_nodes_get_whole_votes_if_more_have_only_just_gone_than_there_are_spare_places():
+    names = [f"n{number}" for number in range(40)]
+    panel = Panel(1, names, [""] * 40, 8, DEADLINE, spare=3)
+    gone = [Node(10, NEVER, NEVER), Node(10, 1, 2, asked=False)] * 4
+    nodes = dict.fromkeys(names, Node(10, 1, 2)) | dict(zip(names, gone, strict=False))
+    for long_away, unfinished in {0: range(8), 4: range(4, 8), 5: (), 8: ()}.items():
+        outcome, _ = play(panel, nodes, set(names[:long_away]))
+        assert outcome.responses.unfinished == list(unfinished)
+        # So liars that keep coming and going are muted as stallers.
+        assert all(outcome.costs_ms()[seat] == NEVER for seat in unfinished)
 
 
 def test_an_absent_node_stays_absent_though_its_scores_beat_the_answer():

@@ -38,6 +38,7 @@ from concordance.hub.nodes.doubts import Doubts
 from concordance.hub.nodes.drift import DriftCheck
 from concordance.hub.nodes.fanout import Fanout
 from concordance.hub.nodes.links import NodeLinks
+from concordance.hub.nodes.suspects import Suspects, keep_suspects, read_suspects
 from concordance.hub.orders.addresses import follow_addresses
 from concordance.hub.orders.pins import OrderPins
 from concordance.hub.orders.standing import StandingOrders
@@ -77,7 +78,10 @@ class Hub:
         peers.on_silenced = lambda names: doubts.add(names, time.monotonic())
         links = NodeLinks(config.consortium, orders, pins)
         fanout = Fanout(links, doubts)
-        drift = DriftCheck(links, fanout)
+        saved = read_suspects(config.data_dir)
+        doubts.add(saved.in_doubt, time.monotonic())
+        peers.in_doubt = lambda: sorted(doubts.since_s.keys() - links.without_plugin)
+        drift = DriftCheck(links, fanout, saved.caught)
         signing_key = read_signing_key(config)
         replication = Replication(config.consortium, signing_key, config.data_dir, peers, orders)
         tables = Tables(drift, TableFiles(config.data_dir, secret))
@@ -129,6 +133,12 @@ class Hub:
             tokens.sign_on.run,
             confirmations.run,
             drift.run,
+            partial(
+                keep_suspects,
+                config.data_dir,
+                saved,
+                lambda: Suspects(list(peers.in_doubt()), dict(drift.caught)),
+            ),
             muting.run,
             self.services.calibrator.latecomers.run,
             partial(follow_addresses, orders, addresses, peers.admit),

@@ -172,7 +172,7 @@ def _say_uncounted(answer: "Answer | Explanation") -> None:
         if names:
             say(f"{label}: {', '.join(names)}")
     if answer.unfinished:
-        say(f"Took the question and gave no scores: {', '.join(answer.unfinished)}")
+        say(f"Unfinished, so taken to support everything: {', '.join(answer.unfinished)}")
     if any(kept.precaution for kept in answer.answers):
         say("A precaution is kept only because the missing nodes might have supported it.")
     if answer.missing and answer.liars_tolerated is not None:

@@ -6,7 +6,7 @@ nobody's `names`, so it counts towards no majority.
 
 import asyncio
 import logging
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.channel import BETWEEN_HUBS, Channel
@@ -55,6 +55,7 @@ class Peers:
         self.keeping_audit: set[str] = set()  # those that do, if this replica does
         self._keeps_audit = keeps_audit
         self.on_silenced: Callable[[Iterable[str]], None] = lambda names: None
+        self.in_doubt: Callable[[], Sequence[str]] = tuple  # each new link is told of these nodes
 
     def is_connected(self, peer: str) -> bool:
         """Whether the replica has a link, and has been heard on it lately."""
@@ -108,6 +109,8 @@ class Peers:
             self.channels[name].close("connected again")
         log.info("linked to hub %s, version %s", name, channel.version)
         self.channels[name] = channel
+        if in_doubt := self.in_doubt():
+            channel.send(Heartbeat(tuple(in_doubt)))
         self.keeping_audit.discard(name)
         self.without_confirmations.discard(name)
         self.too_old_to_calibrate.discard(name)

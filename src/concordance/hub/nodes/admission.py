@@ -20,11 +20,11 @@ questions by what each receipt says that its node holds and can score.
 import math
 from collections import Counter, OrderedDict
 from collections.abc import Sequence, Set
-from typing import NamedTuple
 
 from concordance.hub.nodes.batch import Release
 from concordance.hub.nodes.inflight import InflightLimit, Stay
 from concordance.hub.nodes.outcome import Panel
+from concordance.hub.nodes.relief import Relief, Report
 from concordance.hub.refusal import overloaded
 from concordance.wire.api import MAX_REQUEST_BYTES
 from concordance.wire.bucket import Bucket
@@ -84,12 +84,6 @@ class Shares:
             del self._held[token]
 
 
-class _Report(NamedTuple):
-    capacity: Capacity
-    sent_s: float  # of the batch whose receipt carried it
-    admitted_before: int
-
-
 class Admission:
     """One hub's door. It knows no clock."""
 
@@ -102,9 +96,10 @@ class Admission:
         self._lagging: OrderedDict[Stay, float] = OrderedDict()  # with when each stops counting
         self._lagging_places = 0
         self._round_trips_s: dict[str, float] = {}  # the best on each node's link
-        self._reports: dict[str, _Report] = {}
+        self._reports: dict[str, Report] = {}
         self._room: Bucket | None = None  # with too few reports, there is no end to it
         self._room_is_stale = False
+        self.relief = Relief()
         self.admitted = 0
 
     def check(
@@ -178,7 +173,7 @@ class Admission:
     ) -> None:
         """Keeps a node's latest account of its scorer. None withdraws it."""
         if capacity is not None:
-            self._reports[name] = _Report(capacity, sent_s, admitted_before)
+            self._reports[name] = Report(capacity, sent_s, admitted_before)
         elif self._reports.pop(name, None) is None:
             return
         self._room_is_stale = True
@@ -232,6 +227,7 @@ class Admission:
         that is far slower than the rest would then set it. Spare places leave those out as well.
         """
         if len(self._reports) <= panel.tolerated:
+            self.relief.follow({}, 0)
             return None
         rates_per_s, when_idle, left = [], [], []
         for capacity, sent_s, admitted_before in self._reports.values():
@@ -243,4 +239,5 @@ class Admission:
         usual_per_s = sorted(rates_per_s)[panel.tolerated]
         far_slower = sum(2 * rate_per_s < usual_per_s for rate_per_s in rates_per_s)
         left_out = panel.budget + min(far_slower, panel.spare)
+        self.relief.follow(self._reports, sorted(rates_per_s)[left_out])
         return Bucket(*(sorted(each)[left_out] for each in (rates_per_s, when_idle, left)))

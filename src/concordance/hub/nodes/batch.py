@@ -20,6 +20,10 @@ same holds for the `spare` of them whose receipts are last. That one group's set
 An earlier question may be what has silenced a node, and the next is often on the same topic. So a
 node that is *in doubt* is never marked. It is not awaited past its timer either, and is unfinished.
 
+An attacker who sees a question first may cut off the nodes that know its answer. So if more nodes
+have only just gone than there are spare places, the rule is told that those are unfinished. That
+keeps every group above, since a whole vote is at least what a node adds to any cutoff.
+
 **A question** passes three points, each once, and often the last two together:
 
     released  All but the tolerated nodes have replied, or it is closed. Its wait shows the load.
@@ -186,7 +190,8 @@ class _Tally:
 class Batch:
     """`questions` has the number of candidates, by id. `timers` is only read.
 
-    For those in `proven`, the nodes have already shown that the epoch is current.
+    For those in `proven`, the nodes have already shown that the epoch is current. The nodes that
+    are `long_away` went too early to have been picked for these questions.
     """
 
     def __init__(
@@ -199,6 +204,7 @@ class Batch:
         in_doubt: Set[str] = frozenset(),
         quarantined: Set[str] = frozenset(),
         proven: Iterable[int] = (),
+        long_away: Set[str] = frozenset(),
     ) -> None:
         self.number = number  # that its receipts carry
         self.panel = panel
@@ -206,6 +212,7 @@ class Batch:
         self._timers = timers
         self._timers_s: Mapping[str, float] = {}
         self._asked = set(asked)
+        self._long_away = long_away
         self._quarantined = panel.seats.keys() & quarantined
         unasked = panel.seats.keys() - self._asked - panel.muted if questions else set()
         places = _places_for_overdue(panel, len(unasked & quarantined))
@@ -399,6 +406,8 @@ class Batch:
                 used[seat] = None
             silent = {name for name, each in zip(panel.names, replies, strict=True) if each is None}
             unfinished = silent - roll.absent - panel.muted - self._quarantined
+            if len(just_gone := roll.absent - self._long_away) > panel.spare > 0:
+                unfinished |= {name for name in just_gone if used[panel.seats[name]] is None}
             quarantined = panel.seats_of(self._quarantined)
             responses = Responses(tuple(used), panel.seats_of(unfinished), quarantined)
         return Outcome(

@@ -1,12 +1,18 @@
-"""Which nodes an earlier question may have silenced. It knows no sockets or clocks.
+"""Which nodes a question may have silenced. It knows no sockets or clocks.
 
 A plug-in can crash or block its node, and the next question is often on the same topic. So a node
 is in doubt from when it leaves a question unfinished, at any hub, until it scores a newer one here.
+
+An attacker can cut nodes off for one question. Those that have stayed away for a while can have
+been picked for only one question in all that time.
 """
 
 from collections.abc import Callable, Iterable
 
 from concordance.hub.nodes.outcome import Outcome
+
+# Sets can be full for this long when many nodes go at once. It is too short to get them muted.
+_JUST_GONE_S = 1.0
 
 
 class Doubts:
@@ -15,6 +21,11 @@ class Doubts:
     def __init__(self, tell_hubs: Callable[[list[str]], None]) -> None:
         self._tell_hubs = tell_hubs
         self.since_s: dict[str, float] = {}
+        self._absent_since_s: dict[str, float] = {}
+
+    def long_away(self, now_s: float) -> set[str]:
+        """The nodes that have been absent from every live question for a while."""
+        return {name for name, at_s in self._absent_since_s.items() if now_s - at_s > _JUST_GONE_S}
 
     def add(self, names: Iterable[str], now_s: float) -> None:
         """Only scores for a question that is sent after `now_s` will end the doubt."""
@@ -23,13 +34,16 @@ class Doubts:
     def observe(self, outcome: Outcome, sent_s: float, now_s: float) -> None:
         """Call it as soon as the question is settled, so that it comes before any follow-up."""
         panel = outcome.panel
+        if panel.epoch > 0:
+            earlier_s = self._absent_since_s
+            self._absent_since_s = {name: earlier_s.get(name, sent_s) for name in outcome.absent}
         for name in self.since_s.keys() & panel.seats.keys() if self.since_s else ():
             if self.since_s[name] < sent_s and outcome.replies[panel.seats[name]] is not None:
                 del self.since_s[name]
         if outcome.responses.unfinished:
             # An early refusal can leave nodes unfinished before they have even sent a receipt.
             names = {panel.names[seat] for seat in outcome.responses.unfinished}
-            names -= outcome.unreceipted
+            names -= outcome.unreceipted | outcome.absent
             self.add(names, now_s)
             if silent := names & outcome.pending:
                 self._tell_hubs(sorted(silent))

@@ -10,7 +10,7 @@ import logging
 import random
 import time
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 from itertools import islice
 
@@ -21,6 +21,7 @@ from concordance.hub.nodes.fanout import Fanout
 from concordance.hub.nodes.links import Link, NodeLinks
 from concordance.hub.nodes.outcome import Panel
 from concordance.hub.nodes.repeats import Lean, differs
+from concordance.hub.nodes.suspects import Catch
 from concordance.wire.bucket import Bucket
 from concordance.wire.catalogue import Catalogue
 from concordance.wire.identifiers import identifiers_in
@@ -84,7 +85,10 @@ class _Subject:
 class DriftCheck:
     """Keeps a verdict on each link for every calibration that is in use or about to be."""
 
-    def __init__(self, links: NodeLinks, fanout: Fanout) -> None:
+    def __init__(
+        self, links: NodeLinks, fanout: Fanout, caught: Mapping[str, Catch] | None = None
+    ) -> None:
+        self.caught = dict(caught or {})  # by name
         self._links = links
         self._fanout = fanout
         self._subjects: dict[bytes, _Subject] = {}

@@ -1,10 +1,8 @@
 """Tells rounding from change, when a node is asked a calibration question again.
 
 Noise in a weight's last bits can move its support to the next value that rounding allows, and no
-further. It does so rarely, and up as often as down.
+further. It does so rarely, and up as often as down, except that breaking an exact tie only lowers.
 """
-
-from collections import Counter
 
 import numpy as np
 
@@ -14,7 +12,7 @@ from concordance.merge.sparse import MOST_NAMED, pairs
 
 _FEWEST_STEPS = 16  # in any support that is rounded, as in merge/scaling.py
 _LARGEST_STEP = 16  # that a node can be set to
-_BY_CHANCE = 0.001  # so ten shifts one way, and none the other, are a lean
+_BY_CHANCE = 0.001  # so ten shifts down, and none up, are a lean
 
 
 def differs(reply: bytes, recorded: bytes, asked: CalibrationQuestion) -> bool:
@@ -37,7 +35,8 @@ class Lean:
     """Which way one node's support for each question's right answer has last shifted.
 
     A scorer whose whole range is a step or two can change entirely within rounding. Coverage rests
-    on the right answers' support, so that is where such a change must not pass.
+    on the right answers' support, so that is where such a change must not pass. Only a fall can
+    cost coverage. A rise is also what happens if ties were broken at calibration, and now are not.
     """
 
     def __init__(self) -> None:
@@ -54,12 +53,10 @@ class Lean:
         return asked in self._shifts
 
     def suspects(self) -> list[ScoredQuestion]:
-        """The questions that shifted one way, longest known first, unless chance explains them."""
-        ways = Counter(way for way, _ in self._shifts.values())
-        rarer = min((1, -1), key=ways.__getitem__)
-        if binomial_at_most(ways[rarer], len(self._shifts), 0.5) >= _BY_CHANCE:
-            return []
-        return [probe for way, probe in self._shifts.values() if way != rarer]
+        """The questions that shifted down, longest known first, unless chance explains them."""
+        down = [probe for way, probe in self._shifts.values() if way < 0]
+        chance = binomial_at_most(len(self._shifts) - len(down), len(self._shifts), 0.5)
+        return [] if chance >= _BY_CHANCE else down
 
 
 def _support(reply: bytes, asked: CalibrationQuestion) -> dict[int, int]:

@@ -189,7 +189,7 @@ function precautionSection(precautions) {
     section(
       "precautions",
       PRECAUTIONS,
-      "Some hospitals took the question and did not finish it. They might have supported these, " +
+      "Some hospitals did not finish with this question. They might have supported these, " +
         "so these stay in the set. Asking again may clear them.",
       isShort ? rows(precautions) : folded("all-precautions", "Show them", precautions),
     )

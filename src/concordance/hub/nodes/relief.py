@@ -1,0 +1,54 @@
+"""Keeps a busy token's questions from the few nodes that can't keep up. It knows no clock.
+
+Admission leaves the slowest nodes out, since liars could pose as them. Under a flood they would
+then fail everyone's questions alike. So the token that causes it goes without them. They are
+unfinished in its answers, which liars could be anyway, and so they have time for the other tokens.
+"""
+
+from collections import deque
+from collections.abc import Mapping
+from typing import NamedTuple
+
+from concordance.wire.messages import Capacity
+
+_BEHIND_SHARE = 0.5  # of the time before the deadline. Hubs admit 0.4, and a node gives up at 0.7.
+_SLOWER = 0.95  # than the pace of admission, by more than the noise in timing
+_RECENT, _BUSY = 40, 5  # a token is busy with so many of the last questions that a node could score
+
+
+class Report(NamedTuple):
+    """A node's latest account of its scorer."""
+
+    capacity: Capacity
+    sent_s: float  # of the batch whose receipt carried it
+    admitted_before: int
+
+
+class Relief:
+    """Follows who asks, and which nodes are slower than the pace."""
+
+    def __init__(self) -> None:
+        self._recent: deque[tuple[str, float]] = deque(maxlen=_RECENT)
+        self._slower: dict[str, Report] = {}
+        self._pace_per_s = 0.0
+
+    def follow(self, reports: Mapping[str, Report], pace_per_s: float) -> None:
+        """`pace_per_s` is the rate at which questions are admitted, or 0 if there is none."""
+        most_per_s, self._pace_per_s = _SLOWER * pace_per_s, pace_per_s
+        self._slower = {n: r for n, r in reports.items() if r.capacity.rate_per_s < most_per_s}
+
+    def nodes_for(self, token: str, now_s: float, deadline_s: float) -> frozenset[str]:
+        """Notes a question of this token, and gives the nodes that it should not go to."""
+        self._recent.append((token, now_s))
+        behind = frozenset(
+            name
+            for name, (capacity, sent_s, _) in self._slower.items()
+            if now_s - sent_s < deadline_s  # by then, all that it held has expired
+            and capacity.held + 1 - (now_s - sent_s) * capacity.rate_per_s
+            > capacity.finishes_by(deadline_s, _BEHIND_SHARE)
+        )
+        if not behind:
+            return behind
+        since_s = now_s - _RECENT / self._pace_per_s
+        is_busy = sum(each == token and at_s >= since_s for each, at_s in self._recent) >= _BUSY
+        return behind if is_busy else frozenset()
