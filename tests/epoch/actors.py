@@ -86,6 +86,7 @@ class Node:
         self.probes, self.orders_shown = {}, {}
         for hub in self.world.every_hub:
             hub.pins.pop(self, None)
+            hub.order_pins.forget(self.name)
             hub.announce_to(self)
 
     def take(self, hub, life, announcement, probe):
@@ -106,7 +107,7 @@ class Node:
             pin = OrdersPin(b"", 2**62, hub.replication.settled.number, True)
         if life == hub.life and self.orders_shown.get(hub) != (life, pin):
             self.orders_shown[hub] = life, pin
-            self.world.post(self, hub, lambda: hub.order_pins.take(self.name, pin))
+            self.world.post(self, hub, lambda: hub.take_pin(self, pin))
 
     def consider(self, hub, entry, replies):
         if self.probes.get(hub, (None,))[0] != hub.life:
@@ -263,10 +264,14 @@ class Hub:
 
     def announce_to(self, node):
         if self.up:
-            may_vouch, mark, probe = self.order_pins.announcement
+            may_vouch, mark, probe = self.order_pins.announcement_to(node.name)
             activation, vouches = self.announcement
             told = self.life, (activation, vouches and may_vouch, mark), probe
             self.world.post(self, node, lambda: node.take(self, *told))
+
+    def take_pin(self, node, pin):
+        if self.order_pins.take(node.name, pin):
+            self.announce_to(node)
 
     async def _announce_orders(self):
         while True:

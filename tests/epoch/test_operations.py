@@ -10,8 +10,9 @@ import pytest
 from msgspec.structs import replace
 
 from concordance.client.blocking import Client
+from concordance.client.errors import Refusal
 from concordance.client.profile import read_profile
-from concordance.wire.api import CalibrationRequest
+from concordance.wire.api import CalibrationRequest, TokenRequest
 from tests.clusters import calibrate, concordance, eventually, labelled
 
 pytestmark = pytest.mark.long
@@ -99,7 +100,7 @@ def test_no_backup_lacks_a_revocation_without_saying_so(make_cluster, tmp_path):
     cluster.restart("hub-1", "hub-2")
     eventually(lambda: not note.read_text())
     done = concordance("hub", "backup", config, backup)
-    assert ("3 standing orders" in done.stdout, done.stderr) == (True, "")
+    assert ("4 standing orders" in done.stdout, done.stderr) == (True, "")
 
     cluster.kill("hub-1", "hub-2")
     eventually(note.read_text)
@@ -156,8 +157,8 @@ def test_p4_after_an_older_backup_calibrating_serves_a_client_that_saw_a_lost_ep
     calibrate(cluster, 300)
     concordance("hub", "backup", config, backup)
     with Client.from_profile(cluster.profile) as client:
-        for _ in range(2):  # not by muting, whose ballots would be lost orders too
-            client.calibrate(CalibrationRequest())
+        client.mute(cluster.nodes[0])
+        client.mute(cluster.nodes[0], lift=True)
         assert client.ask(question.question, question.candidates).epoch == 3
         cluster.kill(*cluster.hubs, *(cluster.nodes if nodes_restart else ()))
         for hub in cluster.hubs:
@@ -198,6 +199,17 @@ def counts_every_node(cluster, hub):
     with suppress(OSError):
         status = cluster.status(hub)
         return status.voting and not any(node.missing for node in status.nodes)
+
+
+def test_a_revoked_token_is_logged_by_name_after_a_restart(make_cluster):
+    cluster = make_cluster(hubs=1)
+    with Client.from_profile(cluster.profile) as client:
+        token = client.issue_token(TokenRequest("ward-7")).token
+        client.revoke_token("ward-7")
+        cluster.restart("hub-0")
+        with pytest.raises(Refusal):
+            client.ask("fever", token=token)
+    assert "'the token ward-7 is revoked'" in cluster.processes["hub-0"].log.read_text()
 
 
 def test_prune_frees_every_replicas_disk_and_keeps_the_epoch_in_use(make_cluster):

@@ -341,7 +341,7 @@ def test_an_order_given_before_the_nodes_are_back_hides_no_loss(tmp_path, giver,
         world.heal()
         await asyncio.sleep(5)
         assert [await hub.ask_as("leaked") for hub in world.hubs] == [None] * 3
-        assert all("before the nodes" in hub.access.problem for hub in world.hubs)
+        assert all("no replica holds" in hub.access.problem for hub in world.hubs)
         number = (await a.calibrate("next")).record.number
         await a.access.after_calibration(accepts_loss=True)
         assert [await hub.ask_as("admin") for hub in world.hubs] == [number] * 3

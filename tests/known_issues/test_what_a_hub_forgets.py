@@ -6,11 +6,10 @@ from itertools import count
 import pytest
 
 from concordance import Client
-from concordance.client.errors import Refusal
 from concordance.files.catalogue import read_catalogue
 from concordance.hub.nodes.drift import DRIFTED
 from concordance.measure.asked_questions import read_for_epoch
-from concordance.wire.api import CalibrationRequest, TokenRequest
+from concordance.wire.api import CalibrationRequest
 from concordance.wire.catalogue import Condition
 from tests.clusters import calibrate
 from tests.hub.test_drift import verdicts_after
@@ -24,19 +23,6 @@ def test_p1_a_restarted_hub_counts_no_node_that_is_wrong_on_one_call_in_five(tmp
         return weights if next(calls) % 5 else weights[::-1]
 
     assert verdicts_after(tmp_path, [sometimes_reversed], 0, 1) == [DRIFTED]
-
-
-@pytest.mark.long
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a revocation keeps no hash")
-def test_a_revoked_token_is_logged_by_name_after_a_restart(make_cluster):
-    cluster = make_cluster(hubs=1)
-    with Client.from_profile(cluster.profile) as client:
-        token = client.issue_token(TokenRequest("ward-7")).token
-        client.revoke_token("ward-7")
-        cluster.restart("hub-0")
-        with pytest.raises(Refusal):
-            client.ask("fever", token=token)
-    assert "'the token ward-7 is revoked'" in cluster.processes["hub-0"].log.read_text()
 
 
 @pytest.mark.long

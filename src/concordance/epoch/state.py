@@ -9,7 +9,6 @@ import msgspec
 from concordance.wire.activation import Activation
 
 CONTESTED = ""
-_RESTORE_JUMP = 60  # more numbers than replicas pass over by contesting them
 
 
 class Entry(msgspec.Struct, frozen=True, order=True, array_like=True):
@@ -44,12 +43,6 @@ def entry_of(activation: Activation | None) -> Entry:
 def named_in(state: State) -> list[Entry]:
     """The epochs that a state depends on, oldest first."""
     return sorted({entry_of(state.settled), entry_of(state.stored), state.written} - {Entry()})
-
-
-def is_restored(state: State) -> bool:
-    """Whether a backup was restored since the last epoch: its promise is far ahead, for nobody."""
-    passed_over = state.promise.number - entry_of(state.settled).number
-    return state.promise.holder == CONTESTED and passed_over > _RESTORE_JUMP
 
 
 def activated(activation: Activation) -> State:

@@ -31,9 +31,9 @@ unknown only after the first way.
 An order that only takes trust away is put in force before any of this, and spreads over every link
 that is up. Without a majority it is not saved, and the operator is told so.
 
-If nodes show a mark that a majority of voters lack, disks were lost. A replica saves that as an
-order in a new era, whose mark stops every hub that lacks it. No hub answers until a calibration.
-It does the same before an order that follows a restore, if it has yet to hear the members.
+If nodes show a mark that a majority of voters lack, disks were lost. No new order hides that: see
+hub/orders/marks.py. A replica saves the loss as an order in a new era, whose mark stops every hub
+that lacks it. No hub answers until a calibration.
 """
 
 import asyncio
@@ -49,6 +49,7 @@ from concordance.hub.consensus.ballots import Attempt, Ballots
 from concordance.hub.consensus.orders import OrderExchange
 from concordance.hub.consensus.peers import MAJORITY_S, NoMajority, Peers
 from concordance.hub.epochs.lifecycle import Epochs
+from concordance.hub.orders.marks import is_of_older_hub
 from concordance.hub.orders.pins import OrderPins
 from concordance.hub.orders.standing import StandingOrders, Values
 from concordance.hub.orders.tokens import Tokens
@@ -68,12 +69,11 @@ _LOST = (
     "nodes have seen standing orders that no replica holds, so a revocation or a quarantine may "
     "be lost; check `token list` and `status`, give such orders again, and then calibrate"
 )
-_MAY_BE_LOST = (
-    "an order was given after a restore, before the nodes could show whether any were lost; "
-    "check `token list` and `status`, give any missing order again, and then calibrate"
+_SLIGHTLY_LOST = (
+    "nodes have seen a muting or a ballot that no replica holds; calibrate, and check who is muted"
 )
+_SLIGHT_LOSS_ACCEPTED = "a muting or its lifting may have been lost: check `status`"
 _LOSS_ACCEPTED = "some standing orders were lost: check `token list` and `status`"
-_DOUBT_ACCEPTED = "some standing orders may have been lost: check `token list` and `status`"
 _MEMBERS_LACK_ORDERS = "the members have not pinned the standing orders"
 _NOT_PINNED = "too few nodes have heard of it, so a hub that is cut off may not know"
 _NOT_ON_DISK = "in force, but not on this hub's disk"
@@ -103,7 +103,6 @@ class Access:
         self._peers = peers
         self._epochs = epochs
         self._changes = Changes()
-        self._has_heard_members = False
         self._next_round: asyncio.Task[bool] | None = None  # for unknown tokens, and not yet begun
 
     @property
@@ -120,7 +119,7 @@ class Access:
     def problem(self) -> str | None:
         """What is amiss with this replica's orders, in plain words."""
         if self._orders.has_loss:
-            return self._loss
+            return _SLIGHTLY_LOST if self._orders.is_loss_slight else _LOST
         if self._exchange.disk_error:
             return str(self._exchange.disk_error)
         if self._pins.is_behind:
@@ -178,7 +177,7 @@ class Access:
         ballot = attempt.ballot or await self._reserve(UNCHANGED)
         self._tokens.check_again(caller)
         attempt.require_caller()
-        revision = self.ballots.cast(change(), ballot)
+        revision = self._cast(change(), ballot)
         return await self._save(revision, "the order is not saved, but may still take effect")
 
     async def restrict(self, values: Values, attempt: Attempt) -> str | None:
@@ -187,11 +186,13 @@ class Access:
         attempt.require_caller()
         if attempt.ballot:
             self.ballots.refuse_if_overtaken(values, attempt.ballot)
-        await self._wait_for_disk(self.ballots.act_at_once(values))
+        if len(self._orders.log) < self.ballots.act_at_once(values):
+            self._orders.leave_receipt()
+        await self._wait_for_disk(len(self._orders.log))
         await self.read_majority(outcome)
         ballot = attempt.ballot or await self._reserve(outcome)
         attempt.require_caller(outcome)
-        return await self._save(self.ballots.cast(values, ballot), outcome)
+        return await self._save(self._cast(values, ballot), outcome)
 
     async def revoke_token(self, name: str, attempt: Attempt) -> str | None:
         """As `restrict`. With a majority, two revocations at once can't end every admin token."""
@@ -238,11 +239,14 @@ class Access:
     async def after_calibration(self, *, accepts_loss: bool) -> list[str]:
         """Have any new members pin the orders. Returns notes for the calibration's report."""
         notes = []
-        if self._orders.has_loss:
-            accepted = _DOUBT_ACCEPTED if self._orders.is_loss_unproven else _LOSS_ACCEPTED
-            notes.append(accepted if accepts_loss else self._loss)
+        if self._orders.is_loss_slight:
+            notes.append(_SLIGHT_LOSS_ACCEPTED)
+            self._orders.accept_loss()
+        elif self._orders.has_loss:
+            notes.append(_LOSS_ACCEPTED if accepts_loss else _LOST)
             if accepts_loss:
                 self._orders.accept_loss()
+        self._receipt_older_orders()
         try:
             if await self._save(len(self._orders.log), _MEMBERS_LACK_ORDERS):
                 notes.append(_MEMBERS_LACK_ORDERS)
@@ -250,13 +254,18 @@ class Access:
             notes.append(str(refusal))
         return notes
 
-    @property
-    def _loss(self) -> str:
-        return _MAY_BE_LOST if self._orders.is_loss_unproven else _LOST
+    def _cast(self, values: Values, ballot: int) -> int:
+        self.ballots.cast(values, ballot)
+        return self._orders.leave_receipt()
+
+    def _receipt_older_orders(self) -> None:
+        """Hubs of the last release leave no receipts. One receipt stands for all their orders."""
+        if is_of_older_hub(self._orders.mark):
+            self._orders.leave_receipt()
 
     def _is_current(self) -> bool:
         """Whether this hub has confirmed its orders, and has seen no sign of newer ones since."""
-        return self._pins.may_ask and self._pins.shown <= self._orders.mark
+        return self._pins.may_ask and not self._pins.shown
 
     async def _stay_current(self) -> None:
         while True:
@@ -279,9 +288,9 @@ class Access:
                 or has_all_that_replicas_have()
             )
         )
-        if shown > self._orders.mark:
-            log.error(_LOST)
+        if self._pins.shown >= shown > self._orders.mark:
             self._orders.note_loss(shown)
+            log.error(self.problem)
 
     async def _confirm(self) -> bool:
         number = self._exchange.start_round()
@@ -305,22 +314,12 @@ class Access:
         return await self._changes.until(lambda: self._exchange.is_answered(number), _CATCH_UP_S)
 
     async def _reserve(self, outcome: str) -> int:
-        await self._look_for_loss(outcome)
+        if not await self._wait(self._is_current):
+            raise NoMajority(self._peers, outcome)
+        self._receipt_older_orders()
         ballot, revision = self.ballots.reserve()
         await self._wait_for_majority(revision, outcome)
         return ballot
-
-    async def _look_for_loss(self, outcome: str) -> None:
-        """After a restore, a new order could outweigh a lost mark that nodes have yet to show."""
-        if not self._has_heard_members:
-            await self._changes.until(partial(self._is_pinned, 0), _SHORT_WAIT_S)
-            if record := self._epochs.settled_record or await self._epochs.record_before_loss():
-                self._has_heard_members |= self._members_echo(record, 0)
-        if not await self._wait(self._is_current):
-            raise NoMajority(self._peers, outcome)
-        if self._epochs.is_restored and not (self._has_heard_members or self._orders.has_loss):
-            log.error(_MAY_BE_LOST)
-            self._orders.suspect_loss()
 
     async def _wait_for_majority(self, revision: int, outcome: str = UNCHANGED) -> None:
         await self._wait_for_disk(revision, f"{outcome}, but this hub cannot write to its disk")
@@ -373,8 +372,6 @@ class Access:
         while True:
             if self.voting and not self._pins.may_vouch:
                 self._pins.allow_vouching()
-            if not self._has_heard_members and (record := self._epochs.settled_record):
-                self._has_heard_members = self._members_echo(record, 0)
             self._changes.notify()
             await changes.next()
 

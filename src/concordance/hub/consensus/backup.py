@@ -45,6 +45,7 @@ from concordance.hub.consensus.lag_note import NOTE_FILE, has_orders_file
 from concordance.hub.consensus.summary_blocks import summaries_in
 from concordance.hub.consensus.summary_store import SummaryStore
 from concordance.hub.orders import standing
+from concordance.hub.orders.marks import RECEIPT
 from concordance.hub.orders.standing import CONFIRMATIONS_FOLDER, StandingOrders
 from concordance.wire.messages import AuditBlock, Order
 
@@ -182,7 +183,7 @@ def _back_up(store: Store, target: Path, summaries: SummaryStore | None, gaps: l
             _check_listing(archive)
         except zipfile.BadZipFile as error:
             raise ConcordanceError(f"a restore would refuse this backup: {error}") from error
-    return Backup(settled.number, len(orders.entries), answers, gaps)
+    return Backup(settled.number, _count(orders.entries), answers, gaps)
 
 
 def restore(
@@ -222,7 +223,7 @@ def restore(
         raise ConcordanceError(f"cannot restore {source}: {error.strerror}") from error
     finally:
         os.close(lock)
-    backup = Backup(entry_of(theirs.settled).number, len(orders), answers, gaps)
+    backup = Backup(entry_of(theirs.settled).number, _count(orders), answers, gaps)
     return backup, entry_of(state.settled).number
 
 
@@ -261,6 +262,10 @@ def _unpack_map(archive: zipfile.ZipFile, name: str) -> dict[str, Order]:
         if more.startswith(f"{_MORE}{name}"):
             entries |= _decode_orders(_read(archive, more))
     return entries
+
+
+def _count(orders: dict[str, Order]) -> int:
+    return sum(not key.startswith(RECEIPT) for key in orders)
 
 
 def _first_kept(orders: StandingOrders) -> int:

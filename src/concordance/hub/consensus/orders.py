@@ -25,6 +25,7 @@ from dataclasses import dataclass, field
 
 from concordance.epoch.store import DiskError
 from concordance.hub.consensus.peers import Peers
+from concordance.hub.orders.marks import Receipts
 from concordance.hub.orders.standing import StandingOrders, key_of
 from concordance.wire.channel import Channel
 from concordance.wire.messages import HIGHEST_VERSION, Confirmations, Order, Orders, OrdersReport
@@ -57,6 +58,7 @@ class _ReplicaLink:
     # which every order has been compared with that.
     held: dict[str, Order] = field(default_factory=dict)
     compared: int = 0
+    receipts: Receipts = field(default_factory=Receipts)  # of those in `held`
 
 
 class OrderExchange:
@@ -152,30 +154,40 @@ class OrderExchange:
         orders.merge(message.entries if is_replica else self._from_answering_hub(message.entries))
         if is_same := report.summary == orders.summary:
             link.sent = len(orders.log)
+        if self._only_copies:
+            self._look_for_loss(link, message)
         if is_replica and (is_same or report.complete):
-            orders.raise_mark(report.mark)
+            if not (self._only_copies and orders.alarm > report.mark):  # its mark is the evidence
+                orders.raise_mark(report.mark)
             link.had_all = len(orders.log) if link.had_all is None else link.had_all
             link.answered = max(link.answered, report.heard if report.voting else 0)
         if report.sent > (link.theirs.sent if link.theirs else 0):
             link.unstored.append((report.sent, len(orders.log)))
         link.theirs = report
         if self._only_copies:
-            self._follow_replica(link, message.entries)
+            self._follow_replicas()
 
     def _from_answering_hub(self, entries: Mapping[str, Order]) -> Mapping[str, Order]:
         return {}
 
-    def _follow_replica(self, link: _ReplicaLink, entries: Mapping[str, Order]) -> None:
+    def _look_for_loss(self, link: _ReplicaLink, message: Orders) -> None:
+        """An answering-only hub may be the last to know of orders that the replicas have lost."""
+        link.held |= message.entries
+        link.receipts.take(message.entries)
+        ours, report = self._orders.mark, message.report
+        if report.complete and link.receipts.prove_lost(ours, report.mark):
+            self._orders.sound_alarm(ours)
+
+    def _follow_replicas(self) -> None:
         """An answering-only hub gives up what every replica lacks, or no order could end it.
 
         Those are orders that were lost with their disks. It can't remove a key, so it withdraws it.
         While its mark is above theirs it keeps them all, so that nodes tell them of the loss.
         """
         orders, reports = self._orders, self._reports().values()
-        link.held |= entries
         if sum(each.complete and each.voting for each in reports) < len(self._peers.names):
             return
-        if orders.mark > max(each.mark for each in reports):
+        if max(orders.mark, orders.alarm) > max(each.mark for each in reports):
             return
         links = [self._links[name] for name in self._peers.names]
         lost = {}
@@ -232,7 +244,7 @@ class OrderExchange:
             lambda report: report.summary == on_disk.summary, True
         ):
             self.saved_revision = on_disk.revision
-            orders.raise_mark(on_disk.summary)
+            orders.raise_mark(on_disk.mark_if_saved)
             orders.changes.notify()
 
     def _has_recovered(self) -> bool:

@@ -33,7 +33,7 @@ from msgspec.structs import replace
 
 from concordance.epoch import fence
 from concordance.epoch.record import EpochRecord, Membership
-from concordance.epoch.state import Entry, entry_of, is_restored, named_in
+from concordance.epoch.state import Entry, entry_of, named_in
 from concordance.epoch.store import DiskError
 from concordance.errors import ConcordanceError
 from concordance.hub.consensus.archive import Epoch
@@ -143,11 +143,6 @@ class Epochs:
         """The number of the highest activation that this hub or its nodes have seen."""
         settled, shown = self._replication.state.settled, self._links.shown
         return max(settled.number if settled else 0, shown.number if shown else 0)
-
-    @property
-    def is_restored(self) -> bool:
-        """Whether a backup has been restored on some replica since the last epoch was made."""
-        return is_restored(self._replication.state)
 
     @property
     def settled_record(self) -> EpochRecord | None:

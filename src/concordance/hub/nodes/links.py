@@ -242,6 +242,7 @@ class NodeLinks:
         if name in self.by_name:
             self.by_name[name].channel.close("connected a second time")
             self.on_lost(name)
+            self.pins.forget(name)
         self.by_name[name] = Link(channel)
         self._last_opened_s = time.monotonic()
         self._log(name, f"connected, version {channel.version}")
@@ -258,7 +259,8 @@ class NodeLinks:
             if type(message) is Standing:
                 self._take_standing(self.by_name[name], message)
             elif type(message) is OrdersPin:
-                self.pins.take(name, message)
+                if self.pins.take(name, message):
+                    self._announce_to(channel)
             elif type(message) is CataloguePull:
                 if not self._pulls:
                     asyncio.get_running_loop().call_soon(self._serve_pull)
@@ -297,7 +299,8 @@ class NodeLinks:
 
     def _announce_to(self, channel: Channel) -> None:
         fingerprint = self._named_fingerprints.get(channel.peer.name, "")
-        (activation, vouches), (may_vouch, mark, probe) = self._announced, self.pins.announcement
+        activation, vouches = self._announced
+        may_vouch, mark, probe = self.pins.announcement_to(channel.peer.name)
         self._meters[channel.peer.name].expect_news()
         orders = mark, probe, ordered_addresses(self._orders)
         channel.send(Announcement(activation, vouches and may_vouch, fingerprint, *orders))

@@ -7,6 +7,7 @@ from concordance.hub.orders.standing import StandingOrders
 from concordance.wire.messages import OrdersPin
 
 _SEAL_BYTES = 16
+_GREETING = 1  # a probe that carries no mark, and is below all that `start_probe` gives
 
 
 class OrderPins:
@@ -14,26 +15,42 @@ class OrderPins:
 
     Nodes pin the highest mark that any hub announces. Marks are sealed with the hubs' secret, so a
     liar can only show one that is real.
+
+    A node's mark may be the last trace of lost orders. So a hub tells it of no mark until it has
+    seen the node's own, and checks that one before it announces any that is higher.
     """
 
     def __init__(self, orders: StandingOrders, secret: bytes) -> None:
-        self.probe = 1  # nodes echo it, which shows that their pin was sent after it rose
-        self.shown = b""  # the highest mark that any node has shown
+        self.probe = _GREETING  # nodes echo it, which shows that their pin was sent after it rose
         self.may_vouch = False  # this replica has recovered its orders from all the others
         self.may_ask = False  # since it started, it has shown once that its orders were current
         self._orders = orders
         self._key = hmac.digest(secret, b"orders mark", "sha256")
         self._pins: dict[str, OrdersPin] = {}
+        self._unchecked: set[bytes] = set()  # shown, and above this hub's mark when last looked at
+
+    @property
+    def shown(self) -> bytes:
+        """The highest mark that this hub has yet to reach, or empty if it has reached them all."""
+        if self._unchecked:
+            self._check()
+        alarm = self._orders.alarm
+        return max([alarm if alarm > self._orders.mark else b"", *self._unchecked])
 
     @property
     def is_behind(self) -> bool:
         """Whether a node has shown orders that this replica may lack, or that are lost."""
-        return self.shown > self._orders.mark or self._orders.has_loss
+        return bool(self.shown) or self._orders.has_loss
 
     @property
     def announcement(self) -> tuple[bool, bytes, int]:
         """What to tell nodes: whether this replica may vouch, its sealed mark, and the probe."""
-        return self.may_vouch, self._seal(self._orders.mark), self.probe
+        self._check()
+        return self.may_vouch, self._seal(max(self._orders.mark, self._orders.alarm)), self.probe
+
+    def announcement_to(self, name: str) -> tuple[bool, bytes, int]:
+        """As `announcement`, but only a greeting until the node has shown its own mark."""
+        return self.announcement if name in self._pins else (False, b"", _GREETING)
 
     def start_probe(self) -> int:
         """Asks every node for a fresh pin. Returns the number to pass to `echoes`."""
@@ -51,15 +68,19 @@ class OrderPins:
         self.may_ask = True
         self._orders.changes.notify()
 
-    def take(self, name: str, pin: OrdersPin) -> None:
-        """Keeps a node's pin. Its mark is believed only if it has the hubs' seal."""
-        self._pins[name] = pin
+    def take(self, name: str, pin: OrdersPin) -> bool:
+        """Keeps a node's pin, and says whether it is the link's first.
+
+        Its mark is believed only if it has the hubs' seal.
+        """
+        before, self._pins[name] = self._pins.get(name), pin
         mark = pin.mark[:-_SEAL_BYTES]
-        if mark > self.shown and hmac.compare_digest(pin.mark, self._seal(mark)):
-            self.shown = mark
-            if mark == self._orders.summary:
-                self._orders.raise_mark(mark)
+        is_new = before is None or before.mark != pin.mark
+        if is_new and mark and hmac.compare_digest(pin.mark, self._seal(mark)):
+            self._unchecked.add(mark)
+            self._check()
         self._orders.changes.notify()
+        return before is None
 
     def forget(self, name: str) -> None:
         """Drops the pin of a node whose link has ended."""
@@ -68,6 +89,17 @@ class OrderPins:
     def echoes(self, probe: int, names: Iterable[str]) -> list[OrdersPin]:
         """The pins that these nodes have sent since they saw the probe."""
         return [pin for name in names if (pin := self._pins.get(name)) and pin.probe >= probe]
+
+    def _check(self) -> None:
+        """Looks for the orders of each shown mark that this hub's own has reached."""
+        orders = self._orders
+        for mark in sorted(self._unchecked, reverse=True):
+            if mark in (orders.summary, orders.holdings.mark_if_saved):
+                orders.raise_mark(mark)
+            if mark <= orders.mark:
+                self._unchecked.remove(mark)
+                if orders.receipts.prove_lost(mark, orders.mark):
+                    orders.sound_alarm(mark)
 
     def _seal(self, mark: bytes) -> bytes:
         return mark + hmac.digest(self._key, mark, "sha256")[:_SEAL_BYTES] if mark else b""

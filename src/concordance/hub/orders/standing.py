@@ -18,6 +18,7 @@ import msgspec
 
 from concordance.epoch.store import DiskError
 from concordance.errors import ConcordanceError
+from concordance.hub.orders import marks
 from concordance.hub.waiting import Changes
 from concordance.wire.messages import HIGHEST_VERSION, Order
 
@@ -29,16 +30,14 @@ CONFIRMATIONS_FOLDER = "confirmations"  # holds a second map: see hub/answering/
 Kind = (
     Literal["quarantine", "hold", "member", "revocation", "token", "expiring-token", "switch"]
     | Literal["issuer", "bar", "sampled", "confirmed", "ballot", "muting", "leaving"]
-    | Literal["revoked-member"]
+    | Literal["revoked-member", "revoked-token"]
 )
 Values = Mapping[str, str | None]  # by key. None withdraws the order.
 
 _ERA = "switch/era"
 _UNACCEPTED = "orders were lost, and no calibration has accepted that"
-_SUSPECTED = "orders may have been lost, and no calibration has accepted that"
-_ERA_BYTES = 8
-_WEIGHT_BYTES = 16
-_CHECKSUM_BYTES = 16
+_SUSPECTED = "orders may have been lost, and no calibration has accepted that"  # on older disks
+_SLIGHT = "only ballots or mutings were lost, and no calibration has followed"
 # The file's `application_id`, while it holds no trace of an erased confirmation.
 _SCRUBBED = 1
 _LOCK_WAIT_S = 60.0  # a backup reads the file, and a scrubbing writes all of it
@@ -59,6 +58,7 @@ class Holdings(NamedTuple):
     summary: bytes  # see `StandingOrders.summary`
     mark: bytes
     revision: int  # a place in its log
+    mark_if_saved: bytes
 
     @property
     def checksum(self) -> bytes:
@@ -79,14 +79,16 @@ def key_of(kind: Kind, name: str) -> str:
 class StandingOrders:
     """One replica's orders, in memory and on disk. A change costs the same however many there are.
 
-    `mark` is the summary of the greatest map that this replica includes and knows to have been on
-    a majority of disks.
+    `mark` names the greatest map that this replica includes and knows to have been on a majority
+    of disks: see marks.py.
     """
 
     def __init__(self, data_dir: Path) -> None:
         self.entries: dict[str, Order] = {}
         self.log: list[str] = []  # each key, every time that it changes. Readers keep a place.
         self.mark = b""
+        self.alarm = b""  # for the highest mark that this run has found to be lost
+        self.receipts = marks.Receipts()
         self.highest_version = 0  # of those that can still be beaten
         self.quarantined: frozenset[str] = frozenset()
         self.changes = Changes()
@@ -110,13 +112,13 @@ class StandingOrders:
         if not self.entries:
             return b""
         era = self.entries[_ERA].version if _ERA in self.entries else 0
-        weight = era.to_bytes(_ERA_BYTES) + self._weight.to_bytes(_WEIGHT_BYTES)
-        return weight + self._checksum.to_bytes(_CHECKSUM_BYTES)
+        return marks.summary_of(era, self._weight, self._checksum)
 
     @property
     def holdings(self) -> Holdings:
         """What is held in memory now, in a form that can be compared with what is on disk."""
-        return Holdings(self.summary, self.mark, len(self.log))
+        summary = self.summary
+        return Holdings(summary, self.mark, len(self.log), self.receipts.mark_for(summary))
 
     def of(self, kind: Kind) -> Mapping[str, str | None]:
         """Each name that an order of this kind mentions, with its value, or None if withdrawn."""
@@ -145,21 +147,27 @@ class StandingOrders:
 
     @property
     def has_loss(self) -> bool:
-        """Whether orders were or may be lost, and the operator has yet to accept that."""
-        return _ERA in self.entries and self.entries[_ERA].value in (_UNACCEPTED, _SUSPECTED)
+        """Whether orders were lost, and the operator has yet to accept that."""
+        return self.of("switch").get("era") in (_UNACCEPTED, _SUSPECTED, _SLIGHT)
 
     @property
-    def is_loss_unproven(self) -> bool:
-        """Whether `has_loss` holds only because no node could be asked."""
-        return _ERA in self.entries and self.entries[_ERA].value == _SUSPECTED
+    def is_loss_slight(self) -> bool:
+        """Whether `has_loss` holds though no order that lets anybody in or out was lost."""
+        return self.of("switch").get("era") == _SLIGHT
 
-    def suspect_loss(self) -> None:
-        """As `note_loss`, for whatever marks of this era the nodes may hold."""
-        self.merge({_ERA: Order(int.from_bytes(self.summary[:_ERA_BYTES]) + 1, _SUSPECTED)})
+    def sound_alarm(self, lost: bytes) -> None:
+        """The caller has shown that the replicas lack orders of this mark."""
+        if (alarm := marks.alarm_for(lost)) > self.alarm:
+            self.alarm = alarm
+            self.changes.notify()
 
     def note_loss(self, mark: bytes) -> None:
         """Starts a new era, in which every summary is higher than the lost one that `mark` is."""
-        self.merge({_ERA: Order(int.from_bytes(mark[:_ERA_BYTES]) + 1, _UNACCEPTED)})
+        is_of_this_age = marks.next_age(mark) == marks.next_age(self.summary)
+        if is_of_this_age and self.receipts.cover(mark) and self.is_loss_slight == self.has_loss:
+            self.merge({_ERA: Order(marks.era_of(mark) + 1, _SLIGHT)})
+        else:
+            self.merge({_ERA: Order(marks.next_age(mark), _UNACCEPTED)})
 
     def accept_loss(self) -> None:
         """Ends `has_loss`, at every hub."""
@@ -185,11 +193,18 @@ class StandingOrders:
             self.entries[key], self._by_kind[kind][name] = entry, entry.value
             self.log.append(key)
             kinds.add(kind)
+        if "receipt" in kinds:
+            self.receipts.take(entries)
         if kinds & {"quarantine", "hold"}:
             ordered = *self.of("quarantine").items(), *self.of("hold").items()
             self.quarantined = frozenset(n.partition("/")[0] for n, by in ordered if by is not None)
         if kinds:
             self.changes.notify()
+
+    def leave_receipt(self) -> int:
+        """Makes any loss of the writes so far evident. Returns the map's new revision."""
+        self.merge(self.receipts.new())
+        return len(self.log)
 
     def raise_mark(self, mark: bytes) -> None:
         """The caller has shown that this replica includes the map that `mark` names."""
@@ -278,5 +293,5 @@ def _precedence(entry: Order) -> tuple[int, bool, str]:
 
 def _checksum(key: str, entry: Order) -> int:
     return int.from_bytes(
-        hashlib.sha256(msgspec.msgpack.encode((key, entry))).digest()[:_CHECKSUM_BYTES]
+        hashlib.sha256(msgspec.msgpack.encode((key, entry))).digest()[: marks.CHECKSUM_BYTES]
     )

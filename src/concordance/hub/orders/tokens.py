@@ -102,7 +102,7 @@ class Tokens:
             raise HubRefusal("conflict", f"a token named {entry.name} exists; revoke it first")
         key = (_LASTING if expires_s is None else _EXPIRING) + entry.name
         value = msgspec.json.encode(entry if expires_s is None else (entry, expires_s)).decode()
-        return {**self._withdrawing(entry.name), key: value}
+        return {**self._withdrawing(entry.name), **self._remembering(entry.name), key: value}
 
     def revoking(self, name: str) -> Values:
         """The orders that revoke a token. Revoking it again is no error."""
@@ -116,7 +116,7 @@ class Tokens:
             detail = "this is the last admin token that never expires; issue another first"
             raise HubRefusal("conflict", detail)
         # Both kinds, since a write that this replica lacks may have issued the other.
-        return dict.fromkeys([_LASTING + name, _EXPIRING + name])
+        return {_LASTING + name: None, _EXPIRING + name: None, **self._remembering(name)}
 
     def leaving(self, name: str) -> Values:
         """Word that a lasting admin token is about to be revoked. Other tokens need none."""
@@ -132,7 +132,7 @@ class Tokens:
     def _valid(self, sha256: str) -> _Token:
         self._follow_orders()
         if (token := self._by_hash.get(sha256)) is None:
-            if name := self._withdrawn.get(sha256):
+            if name := self._withdrawn.get(sha256) or self._orders.of("revoked-token").get(sha256):
                 raise HubRefusal("unauthorized", f"the token {name} is revoked")
             if (held := self.sign_on.holder(sha256)) is None:
                 raise UnknownToken("unauthorized", _HOW_TO_SEND)
@@ -156,6 +156,10 @@ class Tokens:
     def _withdrawing(self, name: str) -> Values:
         keys = (kind + name for kind in (_LASTING, _EXPIRING))
         return {key: None for key in keys if key in self._by_key or key in self._orders.entries}
+
+    def _remembering(self, name: str) -> Values:
+        """Keeps the hashes that a withdrawal erases, so that a later use is logged by name."""
+        return {key_of("revoked-token", token.entry.sha256): name for token in self._named(name)}
 
     def _follow_orders(self) -> None:
         log = self._orders.log

@@ -1,0 +1,160 @@
+"""No order that is given after a loss of disks hides that loss, and none makes one up."""
+
+import asyncio
+
+import pytest
+
+from concordance.hub.consensus.ballots import Attempt
+from concordance.hub.orders.marks import Receipts, summary_of
+from concordance.wire.messages import Order
+from tests.epoch.test_orders import calibrated, lose_every_disk
+from tests.epoch.world import simulate, story
+
+
+async def require_refusal(world):
+    """Every hub tells of the loss, also after restarts, until a calibration accepts it."""
+    world.heal()
+    for _ in range(2):
+        await asyncio.sleep(5)
+        assert not any([await hub.ask_as("leaked") for hub in world.every_hub])
+        assert all("no replica holds" in hub.access.problem for hub in world.every_hub)
+        for node in world.nodes:
+            node.restart()
+        for hub in world.every_hub:
+            await hub.restart()
+    await asyncio.sleep(5)
+    number = (await world.hubs[0].calibrate("next")).record.number
+    await world.hubs[0].access.after_calibration(accepts_loss=True)
+    await asyncio.sleep(5)
+    assert {await hub.ask_as("admin") for hub in world.every_hub} == {number}
+
+
+@story()
+async def test_an_early_order_hides_no_loss_after_every_disk_is_rolled_back(world):
+    a, *_ = await calibrated(world)
+    disks = {hub: hub.copy_disk() for hub in world.hubs}
+    assert await a.revoke("leaked")
+    for node in world.nodes:
+        world.cut(node)
+    for hub in world.hubs:
+        await hub.kill()
+    world.given.clear()
+    world.orders.clear()
+    for hub, disk in disks.items():
+        await hub.restart(disk=disk)
+    await asyncio.sleep(5)
+    world.clock_us += 5_000_000
+    await a.give({"member/north": "admin"})
+    await require_refusal(world)
+
+
+@story(answering=1)
+async def test_an_order_hides_no_loss_that_only_a_cut_off_answering_hub_knows_of(world):
+    a, *_ = await calibrated(world)
+    a.back_up(backup := a.folder.parent / "backup.zip")
+    assert await a.revoke("leaked")
+    await asyncio.sleep(1)
+    world.cut(*world.answering)
+    for hub in world.hubs:
+        await hub.kill()
+    for node in world.nodes:
+        node.restart()
+    await lose_every_disk(world, backup)
+    world.clock_us += 5_000_000
+    assert await a.give({"member/north": "admin"})
+    await require_refusal(world)
+
+
+@story()
+async def test_a_restore_that_lost_nothing_lets_no_later_order_stop_the_hubs(world):
+    a, *_ = await calibrated(world)
+    a.back_up(backup := a.folder.parent / "backup.zip")
+    await lose_every_disk(world, backup)
+    await asyncio.sleep(5)
+    for node in world.nodes:
+        world.cut(node)
+    await a.restart()
+    await asyncio.sleep(5)
+    await a.give({"member/north": "admin"})
+    world.heal()
+    await asyncio.sleep(5)
+    assert all([await hub.ask_as("admin") for hub in world.hubs])
+
+
+@pytest.mark.parametrize("clock_us", [0, 1_800_000_000_000_000])
+@pytest.mark.parametrize("new_orders", [1, 2, 8])
+def test_a_loss_is_told_of_when_the_only_node_that_knows_returns(tmp_path, clock_us, new_orders):
+    async def main(world):
+        world.clock_us = clock_us
+        a, *_ = await calibrated(world)
+        assert await a.give({"member/north": "admin"})
+        a.back_up(backup := tmp_path / "backup.zip")
+        assert await a.revoke("leaked")
+        await asyncio.sleep(1)
+        world.cut(world.nodes[0])
+        for hub in world.hubs:
+            await hub.kill()
+        for node in world.nodes[1:]:
+            node.restart()
+        await lose_every_disk(world, backup)
+        for number in range(new_orders):
+            assert await a.give({f"member/{number}": "admin"})
+        await require_refusal(world)
+
+    simulate(main, tmp_path)
+
+
+@story()
+async def test_the_mark_of_an_older_hub_is_no_loss_and_a_calibration_replaces_it(world):
+    a, b, _ = await calibrated(world)
+    assert await a.revoke("leaked")
+    assert a.orders.mark < a.orders.summary  # or an older hub with this map would seem behind
+    a.orders.raise_mark(older := a.orders.summary)
+    await asyncio.sleep(1)
+    a.back_up(backup := a.folder.parent / "backup.zip")
+    await lose_every_disk(world, backup)
+    assert all([await hub.ask_as("admin") for hub in world.hubs])
+    assert await b.access.after_calibration(accepts_loss=False) == []
+    assert Receipts().prove_lost(b.orders.mark, b.orders.mark) and b.orders.mark > older
+
+
+@pytest.mark.parametrize("is_token_revoked", [False, True])
+def test_a_timer_accepts_a_lost_muting_but_no_order_that_followed_it(tmp_path, is_token_revoked):
+    async def main(world):
+        a, *_ = await calibrated(world)
+        a.back_up(backup := tmp_path / "backup.zip")
+        await a.access.note({"muting/node-1": "muted"}, Attempt())
+        await asyncio.sleep(1)
+        world.cut(world.nodes[0])
+        if is_token_revoked:
+            assert await a.revoke("leaked")
+        await asyncio.sleep(1)
+        for hub in world.hubs:
+            await hub.kill()
+        world.cuts.clear()
+        for node in world.nodes[1:]:
+            world.cut(node)
+        await lose_every_disk(world, backup)
+        assert "a muting" in a.access.problem
+        await a.access.after_calibration(accepts_loss=False)
+        assert a.access.problem is None
+        if is_token_revoked:
+            return await require_refusal(world)
+        world.heal()
+        await asyncio.sleep(5)
+        assert all([await hub.ask_as("admin") for hub in world.hubs])
+
+    simulate(main, tmp_path)
+
+
+def test_a_mark_misses_a_write_that_was_made_beside_its_last_one():
+    first, beside = {"receipt/b": Order(1, None)}, {"receipt/a": Order(1, None)}
+    before, after = Receipts(), Receipts()
+    before.take(first | beside)
+    after.take(first)
+    for _ in range(3):
+        after.take(after.new())
+    lost, own = before.mark_for(summary_of(0, 1, 1)), after.mark_for(summary_of(0, 2, 1))
+    assert after.prove_lost(lost, own)
+    after.take(beside)
+    assert not after.prove_lost(lost, own)
