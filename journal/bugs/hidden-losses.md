@@ -25,5 +25,30 @@ nodes unable to remove them. Sending the mark straight to the replicas is unsafe
 **Cost.** An early order after a restore makes the calibration compulsory, even if nothing was lost. An answering-only hub
 keeps one more map of the orders for each replica.
 
-**Still open.** `tests/known_issues/test_orders.py`: disks that are rolled back without `hub restore`, and an answering-only
-hub that alone knows of the loss and is cut off until after the first new order.
+## The second fix: receipts
+
+That left two cases open, and a false alarm: disks rolled back without `hub restore`; an answering-only hub that alone knew
+of the loss and was cut off until after a new order; and a harmless restore, after which an early order stopped every hub.
+
+**Cause.** Marks could only be compared. A higher mark was taken to include a lower one, which is false after a loss.
+
+**Fix.** Each order leaves a receipt, and a mark names its last receipt and counts them, so inclusion is checked. A hub greets a
+node with no mark, and so sees the node's own before it can replace it. Whoever finds a receipt missing announces an alarm. The
+suspicion after a restore, its wait of 1.5 s and `is_restored` are gone. No node had to change.
+
+Since the first session a muting had a ballot, so its loss stopped the hubs until an operator calibrated, where a timer's
+calibration had been enough at the last release. The test of that had been changed to lose calibrations instead. It is back as it
+was. Mutings leave no receipt, and a loss with no receipt in it is ended by any calibration.
+
+**Tests.** `tests/epoch/test_lost_orders.py`, whose first three were the known issues.
+
+**Ideas that were dropped.** Adding the receipts to the end of the old mark would put it above an older hub's mark for the same
+map, and that hub would declare a loss. A history of marks on each disk would miss those that a hub announced just before it died.
+
+**Cost.** One more small key for each order, and one more announcement on each node's link, before the hub vouches. A mark grows
+from 40 to 72 bytes. If no node or answering-only hub remembers the lost mark, nothing can tell of the loss.
+
+## A revoked token was logged as a stranger's
+
+A revocation erased the token's hash, so a restarted hub could not name it. The same write now keeps the hash under
+`revoked-token/`. The test is `test_a_revoked_token_is_logged_by_name_after_a_restart` in `tests/epoch/test_operations.py`.

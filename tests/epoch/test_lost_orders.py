@@ -139,10 +139,11 @@ def test_a_timer_accepts_a_lost_muting_but_no_order_that_followed_it(tmp_path, i
         await a.access.after_calibration(accepts_loss=False)
         assert a.access.problem is None
         if is_token_revoked:
-            return await require_refusal(world)
-        world.heal()
-        await asyncio.sleep(5)
-        assert all([await hub.ask_as("admin") for hub in world.hubs])
+            await require_refusal(world)
+        else:
+            world.heal()
+            await asyncio.sleep(5)
+            assert all([await hub.ask_as("admin") for hub in world.hubs])
 
     simulate(main, tmp_path)
 
