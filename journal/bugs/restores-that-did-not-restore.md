@@ -25,6 +25,11 @@ backup's epoch may also replay a removed case to nodes until step 3.
 the refusal. A restore now checks every file before it writes any, so it unpacks the backup twice. The test is
 `test_a_damaged_backup_leaves_none_of_its_epochs_on_the_disk`.
 
-**Still open.** The same tester restored on a replica that had missed a fresh calibration on empty disks. The backup's
-higher epoch then won at the other hubs, in 2 of 2 runs. A restore sees only its own disk, so the fix belongs in the replicas'
-protocol, and was not tried so near the release. `tests/known_issues/test_restores.py` shows it.
+**A restore undid a fresh calibration.** The same tester restored on a replica that had missed a fresh calibration on empty
+disks. The backup's higher epoch then won at the other hubs, in 2 of 2 runs, since a restore sees only its own disk. The first
+guess was that this needs a change of protocol. It did not: the backup's epochs now wait in `data_dir/restored/`, and the running
+replica makes the same comparison once it has copied what the others hold. The backup's pruning waits with them, or it would
+delete fresh calibrations. The test is `test_p3_a_restore_on_a_replica_that_lacks_a_fresh_calibration_leaves_it`. The cost is that
+an empty replica serves a backup only once a node or a replica shows one of its epochs, or all replicas have started.
+
+**A restore made `data_dir` readable by all**, unlike a hub's start. The files in it had their own modes. Both now make it alike.

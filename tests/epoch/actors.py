@@ -13,7 +13,7 @@ from concordance.epoch.store import DiskError, Store, calibration_name, record_n
 from concordance.hub.access import Access
 from concordance.hub.config import TokenEntry
 from concordance.hub.consensus.archive import Epoch
-from concordance.hub.consensus.backup import back_up
+from concordance.hub.consensus.backup import back_up, restore
 from concordance.hub.consensus.ballots import Attempt, Ballots
 from concordance.hub.consensus.orders import OrderExchange
 from concordance.hub.consensus.peers import Peers
@@ -240,6 +240,9 @@ class Hub:
     def back_up(self, path):
         self.orders.write(*self.orders.unwritten())  # a real hub makes the file even with no orders
         return back_up(self.store, path)
+
+    def restore(self, path):
+        return restore(self.store, path, has_peers=len(self.world.hubs) > 1)
 
     def has(self, record):
         names = (

@@ -12,7 +12,7 @@ import pytest
 
 from concordance.epoch import fence
 from concordance.hub.access import Access
-from concordance.hub.consensus.backup import back_up, restore
+from concordance.hub.consensus.backup import back_up
 from concordance.hub.consensus.ballots import Attempt
 from concordance.hub.consensus.orders import OrderExchange
 from concordance.hub.consensus.peers import NoMajority
@@ -294,7 +294,7 @@ async def lose_every_disk(world, backup, wait_s=5):
     for hub in world.hubs:
         await hub.kill()
         shutil.rmtree(hub.folder)
-    restore(world.hubs[0].store, backup)
+    world.hubs[0].restore(backup)
     world.given.clear()
     world.orders.clear()  # a majority of disks is lost, so the invariant no longer applies
     for hub in world.hubs:
@@ -384,7 +384,7 @@ async def test_a_backup_of_lost_orders_undoes_none_that_was_given_after_the_loss
     world.clock_us += 5_000_000
     assert await a.give({"issuer/north": None}, at_once=True)
     await a.kill()
-    restore(a.store, tuesday)
+    a.restore(tuesday)
     a.start()
     await converged(world)
     assert a.orders.of("issuer") == {"north": None}

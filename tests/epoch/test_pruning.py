@@ -6,7 +6,6 @@ import pytest
 
 from concordance.epoch.codec import encode_calibration
 from concordance.epoch.store import calibration_name
-from concordance.hub.consensus.backup import restore
 from concordance.hub.refusal import HubRefusal
 from tests.epoch.builders import calibration_digest, make_calibration
 from tests.epoch.world import simulate, story
@@ -39,7 +38,7 @@ def test_no_replica_or_backup_brings_a_pruned_calibration_back(tmp_path, comebac
         await asyncio.sleep(2)
         await c.kill()
         if comeback == "restore":
-            restore(c.store, tmp_path / "backup.zip")
+            c.restore(tmp_path / "backup.zip")
         await c.restart(comeback == "wipe", old_disk if comeback == "rollback" else None)
         await world.agreed()
         await asyncio.sleep(5)

@@ -8,7 +8,6 @@ import pytest
 from msgspec.structs import replace
 
 from concordance.hub.consensus.archive import Epoch
-from concordance.hub.consensus.backup import restore
 from concordance.hub.consensus.peers import NoMajority
 from concordance.hub.refusal import HubRefusal
 from tests.epoch.builders import calibration_digest, make_calibration
@@ -280,10 +279,10 @@ async def test_p4_restoring_an_old_backup_does_not_take_the_epoch_backwards(worl
     await world.agreed()
     await asyncio.sleep(1)
     await a.kill()
-    assert restore(a.store, backup) == (made, 2)
+    assert a.restore(backup) == (made, 2)
     await b.kill()
     shutil.rmtree(b.folder)
-    assert restore(b.store, backup) == (made, 1)
+    assert b.restore(backup) == (made, 1)
     a.start()
     b.start()
     assert await world.agreed() == second.record
@@ -301,7 +300,7 @@ def test_p4_after_losing_every_disk_a_backup_is_served_only_if_current(tmp_path,
         for hub in world.hubs:
             await hub.kill()
             shutil.rmtree(hub.folder)
-        restore(a.store, tmp_path / "backup.zip")
+        a.restore(tmp_path / "backup.zip")
         for hub in world.hubs:
             hub.start()
         await asyncio.sleep(5)
@@ -343,7 +342,7 @@ async def test_p4_no_number_is_used_again_after_a_restore_though_nodes_forgot_it
         for node in world.nodes:
             node.restart()
         with mock.patch("time.time", return_value=1_800_000_000 + 60 * disaster):
-            restore(a.store, backup)
+            a.restore(backup)
         for hub in world.hubs:
             hub.start()
         assert await world.agreed() == first.record

@@ -14,6 +14,7 @@ from concordance.errors import ConcordanceError
 from concordance.hub.consensus import backup as backup_module
 from concordance.hub.consensus import lag_note
 from concordance.hub.consensus.backup import back_up, restore
+from concordance.hub.consensus.restored import RestoredEpochs
 from concordance.hub.consensus.summary_store import SummaryStore
 from concordance.hub.orders.standing import StandingOrders
 from concordance.hub.refusal import HubRefusal
@@ -21,7 +22,7 @@ from concordance.lab.chaos.sightings import client_of
 from concordance.wire.messages import Order
 from tests.clusters import calibrate, concordance, eventually
 from tests.epoch.builders import make_calibration
-from tests.epoch.world import story
+from tests.epoch.world import simulate, story
 
 SAMPLES = Path(__file__).parents[1] / "samples"
 
@@ -118,7 +119,7 @@ async def test_a_backup_that_a_pruning_overtakes_holds_the_epoch_that_is_kept(wo
     made = back_up(store, target := a.folder.parent / "backup.zip")
     assert (made.epoch, made.gaps) == (2, [])
     await lose_disks(world.hubs)
-    restore(a.store, target)
+    a.restore(target)
     for hub in world.hubs:
         hub.start()
     await world.agreed()
@@ -194,7 +195,7 @@ async def test_p4_a_restore_on_the_surviving_disk_uses_no_number_again(world):
     await lose_disks([b, c])
     for node in world.nodes:
         node.restart()
-    restore(a.store, backup)
+    a.restore(backup)
     for hub in world.hubs:
         hub.start()
     await world.agreed()
@@ -220,11 +221,84 @@ async def test_p3_a_restore_does_not_replace_the_epochs_that_were_made_after_a_l
     saved = [await a.calibrate(f"new {index}") for index in range(2)]
     await asyncio.sleep(1)
     await a.kill()
-    assert "none of the backup's is restored" in restore(a.store, backup)[0].gaps[0]
+    assert "none of the backup's is restored" in a.restore(backup)[0].gaps[0]
     a.start()
     assert await world.agreed() == saved[-1].record
     await asyncio.sleep(5)
     assert all(hub.has(saved[0].record) and hub.numbers_on_disk() == [1, 2] for hub in world.hubs)
+
+
+@pytest.mark.parametrize("wiped", [False, True])
+def test_p3_a_restore_on_a_replica_that_lacks_a_fresh_calibration_leaves_it(tmp_path, wiped):
+    async def main(world):
+        a, b, c = world.hubs
+        for index in range(4):
+            await a.calibrate(f"old {index}")
+        await a.prune(keep=1)
+        await asyncio.sleep(1)
+        a.back_up(backup := tmp_path / "backup.zip")
+        await lose_disks(world.hubs)
+        for node in world.nodes:
+            node.restart()
+        for known in (world.digests, world.orders, world.acknowledged):
+            known.clear()  # a majority of disks is lost, so the promises start afresh
+        world.highest_seen = 0
+        for hub in world.hubs:
+            hub.start()
+        await asyncio.sleep(5)
+        await (c if wiped else a).kill()
+        fresh = [await b.calibrate(f"new {index}") for index in range(2)]
+        if wiped:  # so that only the last replica that it hears from knows
+            await lose_disks([a])
+            world.cut(b)
+            c.start()
+            for node in world.nodes:
+                node.restart()
+        a.restore(backup)
+        for _ in range(2):
+            await a.restart()
+            await asyncio.sleep(5)
+        world.heal()
+        assert await world.agreed() == fresh[-1].record
+        await asyncio.sleep(5)
+        for hub in world.hubs:
+            assert hub.has(fresh[0].record) and hub.numbers_on_disk() == [1, 2]
+            assert await hub.ask_as("admin") == 2
+        assert not (a.folder / "restored").exists()
+
+    simulate(main, tmp_path)
+
+
+@pytest.mark.parametrize("killed_after_ms", [0, 5, 10, 20, 40, 80])
+def test_p3_a_restore_and_its_pruning_outlast_a_kill_at_the_start(tmp_path, killed_after_ms):
+    async def main(world):
+        a = world.hubs[0]
+        saved = [await a.calibrate(f"old {index}") for index in range(2)]
+        await a.prune(keep=1)
+        await asyncio.sleep(1)
+        a.back_up(backup := tmp_path / "backup.zip")
+        await lose_disks(world.hubs)
+        a.restore(backup)
+        for hub in world.hubs:
+            hub.start()
+        await asyncio.sleep(killed_after_ms / 1000)
+        await a.restart()
+        assert await world.agreed() == saved[-1].record
+        await asyncio.sleep(1)
+        assert [await hub.ask_as("admin") for hub in world.hubs] == [2] * 3
+        assert [hub.replication.archive.pruned_before for hub in world.hubs] == [2] * 3
+
+    simulate(main, tmp_path)
+
+
+def test_a_restore_makes_a_folder_that_only_its_owner_can_enter(store):
+    assert store.folder.parent.stat().st_mode & 0o077 == 0
+
+
+def test_the_saved_sample_of_epochs_that_wait_opens():
+    restored = RestoredEpochs.beside(Store(SAMPLES / "restored-1", "test"))
+    assert restored.state.settled.number == max(restored.entries).number == 2
+    assert all(map(restored.place.is_sound, restored.names))
 
 
 @story()
@@ -235,7 +309,7 @@ async def test_a_lost_epoch_is_no_longer_a_gap_once_it_would_have_been_pruned(wo
     a.back_up(backup := a.folder.parent / "backup.zip")
     await a.calibrate("second")
     await lose_disks(world.hubs)
-    restore(a.store, backup)
+    a.restore(backup)
     for hub in world.hubs:
         hub.start()
     await asyncio.sleep(5)

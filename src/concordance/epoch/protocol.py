@@ -112,6 +112,11 @@ class Replica:
         """Take an activation that a node showed. No node sees one before it is settled."""
         self._merge(msgspec.structs.replace(activated(activation), settled=activation))
 
+    def restore(self, state: State) -> None:
+        """Takes a backup's state. Call it only before this replica has voted."""
+        self.unheard = self._others
+        self._merge(state)
+
     def note_fenced(self, number: int) -> None:
         """Records that enough members of the earlier epochs have pinned this one."""
         self._merge(State(fenced=number))

@@ -18,7 +18,7 @@ from typing import IO
 
 import msgspec
 
-from concordance.durable import DRAFT_SUFFIX, make_folder, replacing
+from concordance.durable import DRAFT_SUFFIX, make_folder, replacing, sync_path
 from concordance.epoch.state import Entry, Promise, State
 from concordance.errors import ConcordanceError
 
@@ -112,6 +112,7 @@ class Store:
     def lock(self) -> int:
         """Become the folder's only writer, until the descriptor returned is closed."""
         try:
+            make_folder(self.folder.parent, 0o700)
             make_folder(self.folder)
             descriptor = os.open(self.folder, os.O_RDONLY)
         except OSError as error:
@@ -172,6 +173,16 @@ class Store:
                 file.write(piece)
             if not name.endswith(checksum.hexdigest()):
                 raise Damaged(f"the contents of {name} do not match its digest")
+
+    def move_in(self, other: "Store", names: Iterable[str]) -> None:
+        """Takes these blobs out of another store on the same disk."""
+        try:
+            for name in names:
+                with suppress(FileNotFoundError):  # an earlier attempt moved it
+                    (other.folder / name).replace(self.folder / name)
+            sync_path(self.folder)
+        except OSError as error:
+            raise DiskError(f"cannot write to {self.folder}: {error.strerror}") from error
 
     def lack_of_room(self) -> DiskError | None:
         """Says that the disk is full, before any write has to fail."""

@@ -35,10 +35,13 @@ def restore_hub(config: Config, file: File) -> None:
     """Merge a backup into this stopped replica's disk. Its epoch never goes backwards."""
     from concordance.hub.consensus.backup import restore
 
-    _, store, summaries = _open(config)
-    backup, epoch = restore(store, file, summaries)
+    settings, store, summaries = _open(config)
+    has_peers = settings.is_replica and len(settings.consortium.hubs) > 1
+    backup, epoch = restore(store, file, summaries, has_peers=has_peers)
     _report("Restored", backup, ".")
     say(f"This replica is at epoch {epoch}, and catches up when it starts.")
+    if has_peers:
+        say("If the others were calibrated afresh on empty disks, it takes their epochs instead.")
     say("If a majority of disks was lost, give again any later order, and then calibrate.")
 
 

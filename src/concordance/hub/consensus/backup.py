@@ -2,7 +2,7 @@
 
 A restore only merges, so it neither takes the epoch backwards nor undoes a later order. The replica
 then recovers from the others, as after any start. A disk whose epochs were made afresh, after the
-backup's were lost, takes none of the backup's: they are older, whatever their numbers.
+backup's were lost, takes none of the backup's: see restored.py.
 
 A backup is refused if the active epoch, the orders or the summaries are missing or damaged. Any
 other gap is named, both then and at a restore. That includes a replica's being behind the others,
@@ -42,6 +42,12 @@ from concordance.errors import ConcordanceError
 from concordance.hub.consensus.archive import PRUNED_BEFORE
 from concordance.hub.consensus.blobs import MAX_BLOB_BYTES
 from concordance.hub.consensus.lag_note import NOTE_FILE, has_orders_file
+from concordance.hub.consensus.restored import (
+    OTHER_HISTORY,
+    epochs_of,
+    is_other_history,
+    waiting_place,
+)
 from concordance.hub.consensus.summary_blocks import summaries_in
 from concordance.hub.consensus.summary_store import SummaryStore
 from concordance.hub.orders import standing
@@ -50,6 +56,7 @@ from concordance.hub.orders.standing import CONFIRMATIONS_FOLDER, StandingOrders
 from concordance.wire.messages import AuditBlock, Order
 
 _ORDERS_FILE = "orders.json"
+_PRUNING = standing.key_of("switch", PRUNED_BEFORE)
 _GAPS_FILE = "gaps.json"  # from format 2, like the summaries
 _CONFIRMATIONS_FILE = "confirmations.json"
 _SUMMARIES = "summaries-"
@@ -70,10 +77,6 @@ _LIMITS_BYTES = {
     "calibration": MAX_BLOB_BYTES,
 }
 _FORMAT_1_GAP = "a backup this old has no audit summaries, and may lack orders without saying so"
-_OTHER_HISTORY = (
-    "this replica's epochs are of another history, as after calibrating on empty disks, so they "
-    "stay, and none of the backup's is restored"
-)
 _UNREADABLE = (
     zipfile.BadZipFile,
     zlib.error,
@@ -187,9 +190,12 @@ def _back_up(store: Store, target: Path, summaries: SummaryStore | None, gaps: l
 
 
 def restore(
-    store: Store, source: Path, summaries: SummaryStore | None = None
+    store: Store, source: Path, summaries: SummaryStore | None = None, *, has_peers: bool = False
 ) -> tuple[Backup, int]:
-    """The hub must be stopped. Returns what the backup held, and the replica's epoch afterwards."""
+    """The hub must be stopped. Returns what the backup held, and the replica's epoch afterwards.
+
+    `has_peers`: other replicas may hold epochs that this disk knows nothing of.
+    """
     lock = store.lock()
     try:
         with zipfile.ZipFile(source) as archive:
@@ -205,36 +211,37 @@ def restore(
                 raise zipfile.BadZipFile(f"{damaged[:100]!r} has a bad header or CRC")
             answers = _unpack_summaries(archive, summaries)
             names = list(filter(BLOB_NAME.fullmatch, archive.namelist()))
-            if _has_other_history(store, names, theirs):
-                gaps, names, theirs = [*gaps, _OTHER_HISTORY], [], State(theirs.promise)
-                orders.pop(standing.key_of("switch", PRUNED_BEFORE), None)
+            pruning = {key: orders.pop(key) for key in orders.keys() & {_PRUNING}}
+            backed_up, place = epochs_of(names, theirs), waiting_place(store)
+            if any(_has_other_history(each, backed_up) for each in (store, place)):
+                gaps, names, theirs = [*gaps, OTHER_HISTORY], [], State(theirs.promise)
+                pruning, place = {}, store
+            elif not (has_peers and backed_up.isdisjoint(records_among(store.names()))):
+                place = store
+            make_folder(place.folder)
             with ThreadPoolExecutor(_FILES_AT_ONCE) as threads:
-                list(threads.map(partial(_unpack, archive, store), names))
+                list(threads.map(partial(_unpack, archive, place), names))
+        _merge_into(place.folder.parent, pruning)
         _merge_into(store.folder.parent, orders)
         _merge_into(store.folder.parent / CONFIRMATIONS_FOLDER, confirmations)
-        state = merge(store.read_state(), theirs)
         # Later epochs may be lost with the other disks, however new this one is. Hubs make far
         # fewer than one a second, so no epoch ever had as high a number as the Unix time.
-        state = merge(state, State(Promise(int(time.time()))))
-        store.write_state(state)
+        store.write_state(merge(store.read_state(), State(Promise(int(time.time())))))
+        place.write_state(merge(place.read_state(), theirs))
+        state = merge(store.read_state(), theirs)
     except _UNREADABLE as error:
         raise Damaged(f"{source} is damaged, or is not a hub's backup: {error}") from error
     except OSError as error:
         raise ConcordanceError(f"cannot restore {source}: {error.strerror}") from error
     finally:
         os.close(lock)
-    backup = Backup(entry_of(theirs.settled).number, _count(orders), answers, gaps)
+    backup = Backup(entry_of(theirs.settled).number, _count(orders | pruning), answers, gaps)
     return backup, entry_of(state.settled).number
 
 
-def _has_other_history(store: Store, names: list[str], theirs: State) -> bool:
-    """Whether one number names different epochs, and the backup knows nothing of the disk's."""
-    ours = entry_of(store.read_state().settled)
-    on_disk, backed_up = set(records_among(store.names())), set(records_among(names))
-    if not ours.number or ours in (*backed_up, *named_in(theirs)):
-        return False
-    in_both = {each.number for each in on_disk} & {each.number for each in backed_up}
-    return bool(in_both - {each.number for each in on_disk & backed_up})
+def _has_other_history(store: Store, backed_up: set[Entry]) -> bool:
+    on_disk = records_among(store.names()) if store.folder.is_dir() else []
+    return bool(on_disk) and is_other_history(store.read_state(), on_disk, backed_up)
 
 
 def _merge_into(folder: Path, entries: dict[str, Order]) -> None:

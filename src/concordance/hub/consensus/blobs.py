@@ -118,6 +118,13 @@ class Blobs:
         self._hold(name)
         self._changes.notify()
 
+    async def move_in(self, other: Store, names: set[str]) -> None:
+        """Takes these blobs from another store. They replace any copies here, which may be bad."""
+        await asyncio.to_thread(self._store.move_in, other, names)
+        for name in names:
+            self._hold(name)
+        self._changes.notify()
+
     async def delete(self, names: Iterable[str]) -> None:
         """They are gone before this first waits, so a write of the same name meanwhile is safe."""
         paths, failure = {}, None

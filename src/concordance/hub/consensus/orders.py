@@ -135,6 +135,7 @@ class OrderExchange:
                 await self._orders.changes.next()
 
     async def _receive(self) -> None:
+        await self._orders.changes.until(lambda: not self._orders.is_withheld)
         while True:
             channel, message = await self._peers.order_messages[self._kind].get()
             name = channel.peer.name

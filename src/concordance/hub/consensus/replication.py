@@ -24,12 +24,13 @@ import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from concordance.epoch.protocol import Replica, VoteReply, VoteRequest, Votes
-from concordance.epoch.state import Entry, State, entry_of, named_in
+from concordance.epoch.state import Entry, State, entry_of, merge, named_in
 from concordance.epoch.store import DiskError, Store
 from concordance.hub.consensus.archive import Archive
 from concordance.hub.consensus.blobs import RETRY_S, Blobs, Piece, Pull
 from concordance.hub.consensus.mirror import Mirror
 from concordance.hub.consensus.peers import MAJORITY_S, NoMajority, Peers
+from concordance.hub.consensus.restored import OTHER_HISTORY, RestoredEpochs, is_other_history
 from concordance.hub.orders.standing import StandingOrders
 from concordance.hub.refusal import HubRefusal
 from concordance.hub.waiting import Changes
@@ -82,6 +83,9 @@ class Replication:
         self._blobs = Blobs(self._store, peers, self.changes)
         self.archive = Archive(self._blobs, peers, orders)
         self._mirror = Mirror(self._replica, self._blobs, self.archive, self.changes)
+        self._orders = orders
+        self._restored = RestoredEpochs.beside(self._store)
+        orders.is_withheld = self._restored is not None
         self._recovered = False
         self._disk_error: DiskError | None = None
         self._tables = Counter[str]()  # each hub's highest epoch with a table
@@ -257,6 +261,7 @@ class Replication:
             tasks.create_task(self._blobs.scrub())
             tasks.create_task(self._blobs.watch_disk())
             tasks.create_task(self._mirror.prune())
+            tasks.create_task(self._finish_restore())
             for peer in self._peers.names:
                 tasks.create_task(self._catch_up(peer))
                 tasks.create_task(self._mirror.follow(peer))
@@ -336,6 +341,42 @@ class Replication:
                 self._merge(peer, gossip.message)
                 self.changes.notify()
 
+    async def _finish_restore(self) -> None:
+        """Merges or drops the epochs that a restore has left waiting."""
+        if (restored := self._restored) is None:
+            return
+
+        def can_tell() -> bool:
+            is_known = not restored.entries.isdisjoint([self.settled, *self.archive.entries()])
+            return is_known or self._is_level()
+
+        await self.changes.until(can_tell)
+        if is_other := is_other_history(self.state, self.archive.entries(), restored.entries):
+            log.warning(OTHER_HISTORY)
+        while self._restored:
+            try:
+                if not is_other:
+                    await self._merge_restored(restored)
+                await asyncio.to_thread(restored.delete)
+                self._restored, self._orders.is_withheld = None, False
+            except DiskError as error:
+                log.error("cannot finish the restore: %s", error)
+                await asyncio.sleep(RETRY_S)
+        self._orders.changes.notify()
+        self._ask_soon()
+
+    async def _merge_restored(self, restored: RestoredEpochs) -> None:
+        orders = self._orders
+        await self._blobs.move_in(restored.place, restored.names)
+        for entry in named_in(restored.state):
+            await self.archive.check(entry)
+        self._replica.restore(restored.state)
+        self.changes.notify()
+        orders.merge(restored.orders)
+        revision = len(orders.log)
+        await orders.changes.until(lambda: orders.on_disk.revision >= revision)
+        await self.changes.until(lambda: merge(self._on_disk, restored.state) == self._on_disk)
+
     async def _flush(self) -> None:
         state = self.state
         try:
@@ -348,8 +389,11 @@ class Replication:
             self._disk_error, self._on_disk, self._ask_at_s = None, state, 0.0
 
     def _has_just_recovered(self) -> bool:
+        return not self._recovered and not self._restored and self._is_level()
+
+    def _is_level(self) -> bool:
         # Past epochs count too. Were they copied later, disks lost in turn could take them all.
-        return not self._recovered and self._replica.voting and not self._mirror.differing()
+        return self._replica.voting and not self._mirror.differing()
 
     def _has_work(self) -> bool:
         news = self.state != self._on_disk or self._has_just_recovered()

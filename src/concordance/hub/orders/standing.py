@@ -91,6 +91,7 @@ class StandingOrders:
         self.receipts = marks.Receipts()
         self.highest_version = 0  # of those that can still be beaten
         self.quarantined: frozenset[str] = frozenset()
+        self.is_withheld = False  # from other hubs: see hub/consensus/restored.py
         self.changes = Changes()
         self._path = data_dir / FILE
         self._by_kind: dict[str, dict[str, str | None]] = defaultdict(dict)
