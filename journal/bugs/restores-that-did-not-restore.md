@@ -33,3 +33,9 @@ delete fresh calibrations. The test is `test_p3_a_restore_on_a_replica_that_lack
 an empty replica serves a backup only once a node or a replica shows one of its epochs, or all replicas have started.
 
 **A restore made `data_dir` readable by all**, unlike a hub's start. The files in it had their own modes. Both now make it alike.
+
+**The profile's list of removed cases missed one, and dropped another.** The operator's tester reworded a condition after the
+backup and then removed one of its cases. Its id had changed with the answer, so it came back. And a case that was added again on
+purpose was dropped for as long as the list named a lost epoch. The list now has a hash of the wording alone. It forgets a case that
+its profile gives again, and spares one that any epoch since the loss was without. The test is
+`test_a_profile_keeps_a_removed_case_out_when_the_nodes_have_forgotten_it`.

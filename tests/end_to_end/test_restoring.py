@@ -4,8 +4,11 @@ import shutil
 from contextlib import suppress
 
 import pytest
+from msgspec.structs import replace
 
 from concordance import Client
+from concordance.cli.removed_cases import brought_back
+from concordance.files.catalogue import read_catalogue
 from concordance.provision.authority import Authority
 from concordance.provision.joining import make_request, sign_request
 from concordance.wire.api import CalibrationRequest
@@ -120,6 +123,51 @@ def test_after_a_restore_orders_are_acknowledged_and_a_removed_case_stays_out(
         client.calibrate(CalibrationRequest(questions=[removed.case], add=True))
         operate(cluster, "calibrate")
         assert removed.id in stored(client)
+
+
+def remove_a_relabelled_case(cluster, folder):
+    """Backs up, gives the answer of a case another wording, and removes it. Returns the case."""
+    catalogue = read_catalogue(cluster.workload / "catalogue.jsonl")
+    calibrate(cluster, 300, catalogue=catalogue)
+    back_up(cluster, folder)
+    case = labelled(cluster, "calibration")[0]
+    edition = [
+        replace(each, text=f"{each.text}, unspecified", synonyms=(*each.synonyms, each.text))
+        if each.text == case.answer
+        else each
+        for each in catalogue
+    ]
+    with Client.from_profile(cluster.profile) as client:
+        before = ids_of(client, case)
+        client.calibrate(CalibrationRequest(catalogue=edition))
+        ids = ids_of(client, case)
+    assert ids != before
+    operate(cluster, "cases", "remove", *ids)
+    return case
+
+
+def ids_of(client, case):
+    cases = client.cases(client.status().stored_epoch)
+    return [each.id for each in cases if each.case.question == case.question]
+
+
+def test_a_profile_keeps_a_removed_case_out_when_the_nodes_have_forgotten_it(
+    make_cluster, tmp_path
+):
+    cluster = make_cluster(hubs=1)
+    case = remove_a_relabelled_case(cluster, tmp_path)
+    cluster.kill("hub-0")
+    cluster.restart(*cluster.nodes, wait=False)
+    lose_the_disk_and_restore(cluster, tmp_path)
+    with Client.from_profile(cluster.profile) as client:
+        eventually(lambda: not any(node.missing for node in client.status().nodes))
+        assert brought_back(client, cluster.profile) == ids_of(client, case) != []
+        client.calibrate(CalibrationRequest())  # as from another profile
+        assert brought_back(client, cluster.profile) == ids_of(client, case) != []
+        client.calibrate(CalibrationRequest(remove=ids_of(client, case)))
+        client.calibrate(CalibrationRequest(questions=[replace(case, candidates=None)], add=True))
+        operate(cluster, "calibrate")
+        assert ids_of(client, case)
 
 
 def test_a_node_that_was_down_at_calibration_is_not_said_to_have_a_new_snapshot(make_cluster):

@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from concordance.epoch.record import Calibration
-from concordance.epoch.state import entry_of
+from concordance.epoch.state import Promise, State, entry_of
 from concordance.hub.consensus.peers import NoMajority
 from concordance.hub.epochs.lifecycle import Superseded
 from concordance.hub.refusal import HubRefusal
@@ -90,6 +90,28 @@ async def test_a_cut_off_hub_fails_clearly_and_changes_nothing(world):
     await asyncio.sleep(20)
     assert await world.agreed() == first.record
     assert (await b.calibrate("next")).record.number == 3  # the three tries used one number
+
+
+@story()
+async def test_a_write_that_was_outbid_is_not_said_to_have_saved_nothing(world):
+    a, *_ = world.hubs
+    await a.calibrate()
+    await world.agreed()
+    offer = a.replication.offer
+
+    def offer_and_be_outbid(entry):
+        is_offered = offer(entry)
+        a.replication._replica.restore(State(Promise(entry.number + 1)))
+        world.cut(a, world.hubs)
+        return is_offered
+
+    a.replication.offer = offer_and_be_outbid
+    with pytest.raises(NoMajority, match="epoch 2 is not saved, but may still take effect"):
+        await a.calibrate("outbid")
+    del a.replication.offer
+    world.heal()
+    assert (await world.agreed()).number > 2
+    assert a.epochs.active.calibration == make_calibration("outbid")
 
 
 @pytest.mark.parametrize("seed", range(10))

@@ -175,6 +175,7 @@ def run_calibration(
     keeps_stored = request.questions is None or request.add
     back = removed_cases.brought_back(client, profile) if keeps_stored else []
     request.remove = list(dict.fromkeys([*request.remove, *back]))
+    gone = removed_cases.wordings(client, request.remove)
     with progress("Calibrating") as show:
         report = client.calibrate(request, lambda now: show(now.done, now.total))
     report.repeats += repeats
@@ -184,8 +185,8 @@ def run_calibration(
         say_json(report)
     else:
         _say_report(report)
-    if request.remove and report.epoch and not request.trial:
-        removed_cases.remember(profile, request.remove, report.epoch)
+    if report.epoch and not request.trial:
+        removed_cases.remember(profile, request, gone, report.epoch)
     if report.outcome == "saved":
         raise ConcordanceError(
             f"epoch {report.epoch} is saved, but too few nodes have pinned it yet; see `status`"

@@ -43,6 +43,8 @@ log = logging.getLogger(__name__)
 _RESEND_S = 0.5
 _SAVE_S = 120.0  # for a reachable majority to copy a calibration
 
+UNDECIDED = "epoch {} is not saved, but may still take effect"
+
 
 class Gossip(msgspec.Struct, tag="gossip"):
     """A message of the protocol, with what the sender's disk and memory hold."""
@@ -170,10 +172,11 @@ class Replication:
             detail = f"upgrade {old} first, since it could not read all of a new calibration"
             raise HubRefusal("conflict", detail)
 
-    async def reserve(self) -> int:
+    async def reserve(self, outcome: str) -> int:
         """A number that only this replica may use, or 0 if another outbid it.
 
         With a number in hand, `state.written` is at least every record that was ever saved.
+        `outcome` ends the message of a failure.
         """
         if not self.is_replica:
             raise HubRefusal("not_saved", "an answering-only hub proposes no epochs")
@@ -181,7 +184,7 @@ class Replication:
         replica.reserve()
         self.changes.notify()
         if not await self.wait(lambda: replica.reserved or not replica.reserving, MAJORITY_S):
-            raise self._failure("nothing was saved")
+            raise self._failure(outcome)
         return replica.reserved
 
     def offer(self, entry: Entry) -> bool:
@@ -197,7 +200,7 @@ class Replication:
         if not await self.wait(
             lambda: self.saved >= entry or self.state.promise.number > entry.number, _SAVE_S
         ):
-            raise self._failure(f"epoch {entry.number} is not saved, but may still take effect")
+            raise self._failure(UNDECIDED.format(entry.number))
         return self.saved == entry
 
     async def wait(self, condition: Callable[[], object], timeout_s: float) -> bool:

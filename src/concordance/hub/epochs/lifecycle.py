@@ -38,7 +38,7 @@ from concordance.epoch.store import DiskError
 from concordance.errors import ConcordanceError
 from concordance.hub.consensus.archive import Epoch
 from concordance.hub.consensus.blobs import RETRY_S
-from concordance.hub.consensus.replication import Replication
+from concordance.hub.consensus.replication import UNDECIDED, Replication
 from concordance.hub.epochs.prepared import PreparedEpoch
 from concordance.hub.epochs.tables import Tables
 from concordance.hub.nodes.links import NodeLinks
@@ -230,6 +230,7 @@ class Epochs:
 
     async def _save(self, change: Change) -> tuple[EpochRecord, bool]:
         own: Epoch | None = None  # the last attempt, if it was written and then outbid
+        outcome = "nothing was saved"
         for attempt in range(_MAX_ATTEMPTS):
             written, known = self._replication.state.written, self._replication.settled.number
             newest = await self.newest()
@@ -246,19 +247,20 @@ class Epochs:
                 async with self._saving:
                     if written != self._replication.state.written:
                         continue
-                    if attempted := await self._write(draft, written, newest):
+                    if attempted := await self._write(draft, written, newest, outcome):
                         entry, own = attempted
+                        outcome = UNDECIDED.format(entry.number)  # any replica may finish it
                         if await self._replication.wait_until_saved(entry):
                             return own.record, True
             backoff_s = min(_FIRST_BACKOFF_S * 2**attempt, _MAX_BACKOFF_S)
             await asyncio.sleep(self._replication.jitter(backoff_s))
-        raise HubRefusal("not_saved", f"other epochs came first {_MAX_ATTEMPTS} times; try again")
+        raise HubRefusal("not_saved", f"other epochs came first {_MAX_ATTEMPTS} times; {outcome}")
 
     async def _write(
-        self, draft: Epoch, parent: Entry, seen: Epoch | None
+        self, draft: Epoch, parent: Entry, seen: Epoch | None, outcome: str
     ) -> tuple[Entry, Epoch] | None:
         """One try under one number. None if another hub's number or record came first."""
-        number = await self._replication.reserve()
+        number = await self._replication.reserve(outcome)
         if not number or self._replication.state.written != parent:
             return None
         if (newest := await self.newest()) and newest.record != (seen and seen.record):
