@@ -31,3 +31,13 @@ the draw and the first calibration. Refusing every exclusion until `exclusions` 
 
 What remains: with `exclusions` unset, one disk that holds both the key and `data_dir`, and a key restored from a backup older than the
 draw. Nothing that such a node has can tell it.
+
+The tester of clients found that the spare missed a list that was given again as another kind. Copies are now compared kind by kind.
+
+## A second source under another name
+
+**Found by** the same tester. Beside a FHIR export, a table of letters named patients by their record numbers, or the list did. All ten
+excluded patients' letters were indexed. Plain notes are read before the export says who is who, and an excluded record's identifiers were
+never excluded. The filter now keeps the patients that it let through, and checks them against those names at the end. `node index`
+then starts again without them, and remembers them, so only the first run reads twice. The filter holds every patient's names while it
+runs, which was not measured. The test is `tests/files/test_other_names.py`.

@@ -97,3 +97,12 @@ def test_a_file_that_no_node_wrote_is_not_written_over(hospital):
     hospital.spare.write_text("p1\n")
     assert hospital.run("index", "--forget-exclusions", check=False).returncode == 1
     assert hospital.spare.read_text() == "p1\n"
+
+
+def test_the_spare_follows_a_list_that_is_given_again_as_another_kind(hospital, tmp_path):
+    (ids := tmp_path / "ids.txt").write_text("p1\np2\n")
+    hospital.run("index", "--exclude-notes", ids)
+    hospital.run("index", "--exclude-patients", ids)
+    shutil.rmtree(hospital.data_dir)
+    hospital.run("index")
+    assert hospital.patients() == 18

@@ -43,10 +43,10 @@ def recall(config: NodeConfig) -> None:
             "or run `node index` with --forget-exclusions and every list of ids, if there are any"
         )
     spare = spare or Exclusions()
-    if spare.ids - known.ids:
+    if not known.covers(spare):
         with snapshots.locked(config.data_dir):
             remember(config.data_dir, spare.plus(remembered(config.data_dir)))
-    if known.ids - spare.ids:
+    if not spare.covers(known):
         try:
             with snapshots.locked(config.data_dir):
                 keep(config, remembered(config.data_dir))
@@ -57,8 +57,9 @@ def recall(config: NodeConfig) -> None:
 def keep(config: NodeConfig, exclusions: Exclusions) -> None:
     """Replaces the copy. The caller holds the lock on the node's snapshots."""
     spare = _read(config)
-    ids = spare.ids if spare else frozenset()
-    if ids == exclusions.ids and (spare or not config.exclusions):
+    kept = spare or Exclusions()
+    is_same = kept.covers(exclusions) and exclusions.covers(kept)
+    if is_same and (spare or not config.exclusions):
         return
     try:
         write_exclusions(_path(config), exclusions)
@@ -67,7 +68,7 @@ def keep(config: NodeConfig, exclusions: Exclusions) -> None:
             f"the exclusions can't be kept in {_path(config)} ({error.strerror}), and would be "
             "lost with `data_dir`; set `exclusions` in node.toml to a file that can be written"
         )
-        if config.corpus or config.exclusions or ids - exclusions.ids:
+        if config.corpus or config.exclusions or not exclusions.covers(kept):
             raise ConcordanceError(problem) from None
         log.warning("%s", problem)
 
