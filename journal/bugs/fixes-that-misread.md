@@ -20,7 +20,7 @@ One older row had `p .x` strike out an element in no `p`. That was the bug, so t
 sheet is parsed twice. A case loses more sentences that have a name. Neither was measured.
 
 **Two leads.** `PrivacyFloor` began to count spellings of an id as one patient under the same fingerprints, so `READING_RULES` now
-covers it. A wiped node with a `corpus` does index its excluded patients again. That is open, in `tests/known_issues/test_reading.py`.
+covers it. A wiped node with a `corpus` does index its excluded patients again. See [that bug](excluded-patients-return.md).
 
 ## The narrowing misread too
 
@@ -45,3 +45,20 @@ Leaving a doubtful "No" without its colon failed, since it is still read as an a
 The tester of the third pass found two more. "Smoking, reports gout" under the heading "Denies" denied gout, so more words now show that
 such a paragraph is not a bare list. And `Father +stroke -early heart disease +asthma` gave the patient asthma, since the inserted clause ended
 the father's reach. Such a line is now left as it is. Both are in `tests/files/test_markup.py`. That list of words can't be whole.
+
+## Checklists, fields and questions
+
+The tester of clients found that columns headed No, Yes were read in reverse, that Word's paragraphs parted boxes from their labels, and
+that menus, text fields and `TYPE=CHECKBOX` were lost. `files/answer_columns.py` now gives each box or mark its column's heading. Narrow rules
+also read the six layouts that the passes above had given up, and short questions are rewritten as notes are.
+
+**Comparison.** 47,575 texts were rewritten before and after: the lines of the public data sets, the FHIR sample's notes, and every
+string of the earlier reading tests under three headings. Only `Heart Failure No Gout Yes` changed, for the better. The real texts have
+few forms, so they show only that prose is untouched. **Tests:** `tests/files/test_checklists.py`.
+
+**Cost.** `READING_RULES` changes, and so do the fingerprints that this release changes anyway. A small hospital at a floor of 1 keeps
+its fingerprint, as a test of stored snapshots demands, so it reads questions as before. An ordinary
+question takes 2 µs more. The worst of 27 forms of 20,000 characters took 69 ms, so questions past 2,000 characters or 40 lines are left alone.
+
+**No fix is possible** for two. `-gout +crystals` has the very layout of `-asthma +gout`. It stays a denial, since a doubtful condition is
+not to count as present, and its known-issue test went. "Winter pressures" above a list has the layout of "Winter vomiting".

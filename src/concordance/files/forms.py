@@ -7,7 +7,11 @@ import re
 from collections.abc import Iterator
 from enum import Enum, auto
 
+from concordance.files.answer_columns import with_headed_answers
 from concordance.files.headings import ASSESSMENT
+
+# Part of fingerprints, since questions are rewritten too. Change it with any change to a result.
+FORM_RULES = "forms-1"
 
 _BOX = r"(?:[☐□☑☒✓✔]|\[[ xX]?\])"
 _WORD = r"(?i:yes|no|y|n|unsure|unknown)\b"
@@ -28,6 +32,16 @@ _ABOUT_A_CONDITION = re.compile(
     r"(?i)\b(?:resolv|controll|improv|wors|treat|better|stable|cured|healed|settled)"
 )
 _ONE_NAME = re.compile(r"[\w/'-]+(?: (?:(?:in|of|on|at) )?[a-z][\w/'-]*)?\s*(?:[.,;(]|$)")
+_LONE_CROSS = re.compile(rf"(?m)^[ \t]{{0,8}}[✗✘❌](?= *[^\W\d])(?! *{_WORD})")
+_EMPTY_BOX = re.compile(r"[☐□○]|\[ ?\]")
+_ABSENT = re.compile(r"(?m)^([ \t]{0,8})(?:Absent|ABSENT):(?=\s*[^\W\d])")
+_REVIEW = re.compile(r"(?i)\b(?:ros|review of systems|systems? review)[* ]{0,3}(?::|\s*$)")
+_NOT_A_NAME = re.compile(r"(?i)\b(?:ha[sd]|reports?|admits|endorses|known|denies|no|not|some)\b")
+# No field has one of these for its whole label.
+_END_OF_A_NAME = re.compile(
+    r"(?i)attacks?|episodes?|flares?|diseases?|disorders?|syndrome|failure|problems?|trouble"
+    r"|symptoms|history|diagnosis|mellitus"
+)
 _TICK = re.compile("[✓✔✅]")
 _PARAGRAPH_END = re.compile(r"(\n[ \t\r]*\n)")
 _RADIO = re.compile(rf"[◉⦿]|● *{_WORD} *(?:○|\r?$)|○ *{_WORD} *(?:●|\r?$)")
@@ -50,16 +64,26 @@ _HINTS = [
     for each in (
         *(r"\[[ xX]?\]", r"\?\s*\w+:", r"\+[^\W\d]", r"-(?<![^\s,;]-)[^\W\d]"),
         *(r"N[oO]\s*$", r"Y(es|ES)\s*$"),
+        *(r"Y(?:es|ES)?[ \t|-]+N[oO]?\b", r"N[oO]?[ \t|-]+(?:Y|Yes|YES|N[oO]?)\b"),
+        *("Absent:", "ABSENT:"),
     )
 ]
 _SIGNS = "☐□☑☒✓✔○✗✘❌"
 _LONGEST_LINE = 1000
+# A node reads a question on its event loop, and a form can take microseconds a character.
+_LONGEST_QUESTION, _MOST_QUESTION_LINES = 2000, 40
 
 
 class _Section(Enum):
     FORM = auto()
     SUMMARY = auto()  # prose, which a form or bullets may follow
     LIST = auto()  # of the patient's conditions, where what could be a bullet is one
+
+
+def question_with_plain_answers(question: str) -> str:
+    """A long one is left as it is."""
+    is_short = len(question) <= _LONGEST_QUESTION and question.count("\n") < _MOST_QUESTION_LINES
+    return with_plain_answers(question) if is_short else question
 
 
 def with_plain_answers(note: str) -> str:
@@ -70,8 +94,12 @@ def with_plain_answers(note: str) -> str:
         _CROSS.sub("☐", each) if _TICK.search(each) else each
         for each in _PARAGRAPH_END.split(_ANSWER_LABEL.sub(_without_label, note))
     )
-    lines = note.split("\n")
-    rows = zip(["", *lines], lines, [*lines[1:], ""], _sections(lines), strict=False)
+    crosses_deny = not _EMPTY_BOX.search(note)  # beside one, a cross is a tick
+    lines = list(with_headed_answers(_ABSENT.sub(r"\1Negative for:", note).split("\n")))
+    sections = list(_sections(lines))
+    if crosses_deny:
+        lines = list(map(_with_empty_box, lines, sections))
+    rows = zip(["", *lines], lines, [*lines[1:], ""], sections, strict=False)
     return "\n".join(_plain(*row) if len(row[1]) <= _LONGEST_LINE else row[1] for row in rows)
 
 
@@ -87,6 +115,21 @@ def _sections(lines: list[str]) -> Iterator[_Section]:
         elif _FORM_HEADING.search(line):
             section = _Section.FORM
         yield section
+
+
+def _with_empty_box(line: str, section: _Section) -> str:
+    """A cross that starts a line denies it, except where it may be a bullet."""
+    if section is _Section.LIST or not (found := _LONE_CROSS.match(line)):
+        return line
+    items = re.split("[✗✘❌]", line[found.end() :])
+    if all(re.fullmatch(r"[\w/' -]+[.,;]?\s*", each) and not _says_more(each) for each in items):
+        return re.sub("[✗✘❌]", "☐", line)
+    return line
+
+
+def _says_more(item: str) -> bool:
+    """Whether it may be a statement, and not just a name."""
+    return bool(_NOT_A_NAME.search(item) or _PROSE.search(item.rstrip(". \r")))
 
 
 def _without_label(found: re.Match[str]) -> str:
@@ -108,7 +151,8 @@ def _with_colons(line: str) -> str:
     fields: list[str] = []
     for label, answer in zip(pieces[::2], pieces[1::2], strict=False):
         start, _, last = label.rpartition(" ")
-        is_doubtful = (not fields and last.istitle()) or _ABOUT_A_CONDITION.match(last)
+        may_be_a_field = not fields and last.istitle() and not _END_OF_A_NAME.fullmatch(last)
+        is_doubtful = may_be_a_field or _ABOUT_A_CONDITION.match(last)
         is_split = is_doubtful and start.strip() and answer.lower() == "no"
         fields.append(f"{start.rstrip()}; {last}: {answer};" if is_split else f"{label}: {answer};")
     return "".join(fields) + pieces[-1]
@@ -121,6 +165,7 @@ def _label_first(found: re.Match[str]) -> str:
 def _plain(above: str, line: str, below: str, section: _Section) -> str:
     is_not_nested = section is not _Section.LIST and 0 <= line.find("○") < line.find("●")
     is_not_nested &= not (re.search("○ *[a-z]", line) and re.search("● *[A-Z]", line))
+    is_not_nested |= section is _Section.FORM and _has_like_choices(line)
     if "○" in line and (is_not_nested or (re.search("[●◉⦿]", line) and _RADIO.search(line))):
         return re.sub("[●◉⦿]", "☑", line).replace("○", "☐")
     if _CHOICES_FIRST.match(line.lstrip()):
@@ -142,6 +187,18 @@ def _plain(above: str, line: str, below: str, section: _Section) -> str:
     return _with_colons(line) if _has_bare_answers(line) else line
 
 
+def _has_like_choices(line: str) -> bool:
+    """Whether full and empty circles stand before short names that all start with capitals."""
+    before, *labels = map(str.strip, re.split("[●○]", line))
+    if "●" not in line or before[-1:] not in ("", ":", "?"):
+        return False
+    return all(
+        re.fullmatch(r"[A-Z][\w/'-]*(?: [\w/'-]+){0,2}", each)
+        and not (_says_more(each) or _LIST_HEADING.search(each) or ASSESSMENT.search(each))
+        for each in labels
+    )
+
+
 def _has_signs(above: str, line: str, below: str, section: _Section) -> bool:
     """A minus that comes before any plus may be a bullet or a dash, so it needs more proof."""
     before, *pieces = _SIGNED.split(line)
@@ -154,6 +211,8 @@ def _has_signs(above: str, line: str, below: str, section: _Section) -> bool:
         sign == "-" and _PROSE.search(item) for sign, item in zip(signs, items[:-1], strict=False)
     ):
         return False
+    if "+" not in signs and signs[1:] and _REVIEW.search(before or above):
+        return all(_ONE_NAME.fullmatch(each.strip()) and not _says_more(each) for each in items)
     pluses = [item for sign, item in zip(signs, items, strict=True) if sign == "+"]
     if not before and not pluses:
         pluses = [

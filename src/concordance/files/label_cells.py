@@ -1,6 +1,9 @@
 """Follows a table's cells, to repeat a label such as "Family history" on each row it covers."""
 
+import re
 from typing import NamedTuple
+
+from concordance.files.answer_columns import ANSWER, MARK
 
 _LABEL_COLUMNS = 3
 _LONGEST_LABEL = 80
@@ -25,6 +28,22 @@ class LabelCells:
         self._due: list[_Cell] = []
         self._cells = 0  # of the row
         self._has_heading = False  # a row above that is one `th`, and ends with a colon
+        self._first_column = 0  # of the latest cell
+        self._answers: dict[int, str] = {}  # by column, in this row
+        self._headings: dict[int, str] = {}  # those of the last row with a Yes beside a No
+
+    @property
+    def starts_later_cell(self) -> bool:
+        """Whether the next words are a cell's first, and not its row's."""
+        return self._has_text and not self._cell.words and self._cells > 1
+
+    def as_answer(self, words: str) -> str:
+        """A mark in a column that is headed Yes or No is that word. Call it for a cell's words."""
+        if self._cell.words:
+            return words
+        if re.fullmatch(ANSWER, words):
+            self._answers[self._first_column] = words
+        return self._headings.get(self._first_column, words) if re.fullmatch(MARK, words) else words
 
     @property
     def is_later_heading(self) -> bool:
@@ -41,6 +60,9 @@ class LabelCells:
         if self._is_header:
             self._above = [c if c.last_row > self._row else _Cell([], -1) for c in self._above]
             self._has_heading |= self._cells == 1 and "".join(self._cell.words).endswith(":")
+        answers, self._answers = self._answers, {}
+        if any(a[0] != answers.get(column + 1, a)[0] for column, a in answers.items()):
+            self._headings = answers
         self._row, self._cells = self._row + 1, 0
         self._column, self._unwritten, self._due = 0, range(0), []
         self._is_header, self._has_text = True, False
@@ -55,6 +77,7 @@ class LabelCells:
             self._column += 1
         self._left, self._cell = self._cell, _Cell([], self._row + _span(rowspan) - 1)
         first, self._column = self._column, self._column + _span(colspan)
+        self._first_column = first
         self._unwritten = range(first, min(self._column, _LABEL_COLUMNS))
         if self._has_text:
             self._replace_labels()

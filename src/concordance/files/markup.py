@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 from striprtf.striprtf import rtf_to_text
 
+from concordance.files.answer_columns import ANSWER
 from concordance.files.forms import with_plain_answers
 from concordance.files.label_cells import LabelCells
 from concordance.files.style_sheets import Names, StyleSheets, names_of
@@ -34,6 +35,8 @@ _OWN_HEADING = re.compile(
     r"|assessment|impression|problems?|list|conditions?|and|plan)\b ?)+"
 )
 _NEW_SUBJECT = re.compile(r"(?i)\n.*\b(?:patient|pt|presents)\b|\n\W*has\b")
+_BOX = re.compile(r"[\s-]*(?:[☐□☑☒✓✔]|\[[ xX]?\])")
+_TYPED_INPUTS = {"text", "number", "date"}
 _KEPT_LINES_STYLE = re.compile(r"(?i)white-space: *pre")
 _DEEPEST_UNCLOSED = 12  # how far in a table's row is looked for
 _GAPS = _NOTHING, _SPACE, _CELL, _LINE, _BLANK_LINE = "", " ", " - ", "\n", "\n\n"
@@ -98,7 +101,7 @@ def html_text(html: str) -> str:
     """What a browser shows, less what is struck out, laid out as a typist would."""
     page = _read(html, StyleSheets())
     if page.sheets:  # a later sheet may show what an earlier one hides
-        page = _read(html, StyleSheets(page.sheets))
+        page = _read(html, StyleSheets(page.sheets, html))
     return "".join(page.pieces).lstrip()
 
 
@@ -107,6 +110,13 @@ def _read(html: str, styles: StyleSheets) -> "_Page":
     page.feed(html.replace("<![", "<!_["))  # a comment to browsers, but an error to the parser
     page.handle_data(unescape(page.rawdata))  # `close` takes quadratic time on unfinished tags
     return page
+
+
+def _shown_by_input(given: dict[str, str | None]) -> str:
+    kind = (given.get("type") or "text").lower()
+    if kind in ("checkbox", "radio"):
+        return " ☑ " if "checked" in given else " ☐ "
+    return f" {given.get('value') or ''} " if kind in _TYPED_INPUTS else ""
 
 
 class _Element(NamedTuple):
@@ -139,6 +149,9 @@ class _Page(HTMLParser):
         self._styles = styles
         self._path: list[Names] = []  # of the open elements
         self._media = ""  # of the latest element
+        self._first_option: list[str] | None = None  # of a menu with none selected so far
+        self._options = 0  # of that menu
+        self._row_above = range(0)  # in the pieces
         self.sheets: list[tuple[str, str]] = []
 
     def handle_starttag(self, tag: str, attrs: list[tuple[str, str | None]]) -> None:
@@ -158,10 +171,11 @@ class _Page(HTMLParser):
         is_seen = parent.is_seen and not (
             is_unseen or (tag == "option" and "selected" not in given)
         )
+        self._follow_menu(tag, given, is_seen)
         if is_seen and tag == "br":
             self._break_line()
-        elif is_seen and tag == "input" and given.get("type") in ("checkbox", "radio"):
-            self.handle_data(" ☑ " if "checked" in given else " ☐ ")
+        elif is_seen and tag == "input":
+            self.handle_data(_shown_by_input(given))
         elif is_seen and tag in _BLOCKS | _CELLS:
             self._widen(_BLANK_LINE if tag in _HEADINGS else _CELL if tag in _CELLS else _LINE)
         if is_seen and tag in ("ul", "ol") and 0 <= self._denial == len(self.pieces) - 1:
@@ -189,8 +203,13 @@ class _Page(HTMLParser):
             self._open_tags[ended.tag] -= 1
             if ended.tag == "table":
                 self._tables.pop()
+            elif ended.tag == "select" and self._first_option:
+                shown, self._first_option = "".join(self._first_option), None
+                self.handle_data(shown)
             if ended.is_seen:
                 self._mark_heading(ended)
+                if ended.tag == "tr":
+                    self._join_names_above(range(ended.start, len(self.pieces)))
                 self._widen(self._gap_after(ended))
             if ended.tag == tag:
                 return
@@ -199,6 +218,8 @@ class _Page(HTMLParser):
         element = self._open[-1]
         if element.tag == "style":
             self.sheets.append((self._media, data))
+        if element.tag == "option" and self._options == 1 and self._first_option is not None:
+            self._first_option.append(data)
         if not element.is_seen:
             return
         if data == "\xa0" and "\n" in self._gap and element.tag in _PARAGRAPHS:
@@ -210,12 +231,40 @@ class _Page(HTMLParser):
             if line[:1].isspace():
                 self._widen(_SPACE)
             if words := " ".join(line.split()):
+                words = self._tables[-1].as_answer(words)
+                if self._tables[-1].starts_later_cell and self._is_parted_field(words):
+                    self._gap = _CELL
                 for table in self._tables[-2:]:  # a labelled cell may hold a table
                     for label in table.labels_before(words):
                         self._write(label)
                         self._gap = _CELL
                 self._write(words)
                 self._gap = _SPACE if line[-1].isspace() else _NOTHING
+
+    def _follow_menu(self, tag: str, given: dict[str, str | None], is_seen: bool) -> None:
+        """A menu with no option selected shows its first."""
+        if tag == "select":
+            self._first_option = [] if is_seen and "multiple" not in given else None
+            self._options = 0
+        elif tag == "option":
+            self._options += 1
+            if "selected" in given:
+                self._first_option = None
+
+    def _is_parted_field(self, words: str) -> bool:
+        """Word puts a paragraph in every cell, which would part a box or answer from its label."""
+        is_answer = _BOX.fullmatch(words) or re.fullmatch(ANSWER, words)
+        return bool(is_answer or _BOX.fullmatch(self.pieces[-1]))
+
+    def _join_names_above(self, row: range) -> None:
+        """Likewise, a row of names needs one line to be matched with a row of answers."""
+        above, self._row_above = self._row_above, row
+        if above.stop != row.start or len(above) != len(row):
+            return
+        if all(re.fullmatch(ANSWER, self.pieces[at].lstrip("\n -")) for at in row):
+            for at in above[1:]:
+                if self.pieces[at].startswith(_LINE):
+                    self.pieces[at] = _CELL + self.pieces[at].lstrip("\n -")
 
     def _mark_heading(self, ended: _Element) -> None:
         """Where the page shows a heading by its layout alone, the text must show it too."""

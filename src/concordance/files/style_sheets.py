@@ -8,7 +8,8 @@ from typing import NamedTuple
 
 Names = frozenset[str]  # such as `p`, `.entry` and `#plan`
 
-_HIDING = {"display": "none", "text-decoration": "line-through"}
+_HIDING = {"display": "none", "text-decoration": "line-through", "visibility": "hidden"}
+_VISIBLE = re.compile(r"(?i)visibility\s*:\s*+(?!hidden)")
 _NAME = re.compile(r"[.#]?[\w-]+")
 _PLAIN_SELECTOR = re.compile(r"[\w\s.#>-]+")
 _CONDITION = re.compile(r"\([^()]*\)|\[[^\[\]]*\]|:+[\w-]+")
@@ -31,11 +32,13 @@ def names_of(tag: str, given: Mapping[str, str | None]) -> Names:
 class StyleSheets:
     """Each sheet comes with its `media`. A rule under a condition may show, but never hides."""
 
-    def __init__(self, sheets: Sequence[tuple[str, str]] = ()) -> None:
+    def __init__(self, sheets: Sequence[tuple[str, str]] = (), page: str = "") -> None:
         self._rules: dict[str, list[_Rule]] = defaultdict(list)
         found = list(islice(_rules(sheets), _MOST_RULES + 1))
         for name, rule in found if len(found) <= _MOST_RULES else ():
             self._rules[name].append(rule)
+        if _VISIBLE.search(page):  # unlike the others, a child can undo it
+            self._rules.pop("visibility", None)
 
     def hide(self, path: Sequence[Names], style: str) -> bool:
         """`path` ends with the element, whose own `style` outranks the sheets."""

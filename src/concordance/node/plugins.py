@@ -9,6 +9,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Hashable, Iterable
 
 from concordance.files.documents import Document
+from concordance.files.forms import FORM_RULES, question_with_plain_answers
 from concordance.files.ids import loosely
 from concordance.node.reading import RULES, Reader
 from concordance.node.scorer import best_places
@@ -28,7 +29,7 @@ __all__ = [
 ]
 
 # For fingerprints. Change it with any change that could alter a result of this module.
-READING_RULES = f"{RULES} floor-2"
+READING_RULES = f"{RULES} {FORM_RULES} floor-2"
 
 # A feature that reaches the floor only by chance would point to each patient who has it.
 _LEAST_SHARE = 0.3
@@ -41,7 +42,7 @@ def split_denied(text: str) -> tuple[str, str]:
 
     `READING_RULES` changes whenever a result could.
     """
-    return _READER.split_denied(text)
+    return _READER.split_denied(question_with_plain_answers(text))
 
 
 def words(text: str) -> set[str]:

@@ -6,6 +6,7 @@ from functools import partial
 from pathlib import Path
 
 from concordance.errors import ConcordanceError
+from concordance.files.forms import FORM_RULES, question_with_plain_answers
 from concordance.node.config import DEFAULT_MIN_PATIENTS
 from concordance.node.reading import RULES, Reader
 from concordance.node.search import _scoring
@@ -40,7 +41,8 @@ class ProfileScorer:
     def __init__(self, snapshot: Path, manifest: Manifest, min_patients: int) -> None:
         self._index = index = Index(snapshot, manifest)
         is_guarded = min_patients > 1 or is_worth_fitting(index)
-        method = f"{_METHOD} {_GUARDED}" if is_guarded else _METHOD
+        method = f"{_METHOD} {_GUARDED} {FORM_RULES}" if is_guarded else _METHOD
+        self._reads_forms = is_guarded  # which keeps the others' fingerprints
         identity = f"{method} {RULES} {manifest.digest} {min_patients}"
         self.fingerprint = hashlib.sha256(identity.encode()).hexdigest()[:32]
         self._reader, self._rarities = Reader(term_of), Rarities(index, min_patients)
@@ -55,7 +57,7 @@ class ProfileScorer:
     def score(self, question: str, candidates: Sequence[str]) -> list[float]:
         """One weight for each candidate, by how well its profile matches the question."""
         profiles = self._familiar.profiles(list(candidates))
-        asked = self._rarities.of_question(*self._reader.read_question(question))
+        asked = self._rarities.of_question(*self._read_question(question))
         return _scoring.weigh_list(asked, profiles, SCALE)
 
     def is_prepared(self, candidates: Sequence[str]) -> bool:
@@ -65,9 +67,13 @@ class ProfileScorer:
     def for_catalogue(self, conditions: Sequence[Condition]) -> CatalogueRanker:
         """Fits a model now, unless one is stored. That takes minutes for millions of notes."""
         model = self._model_of(conditions)
-        ranker = CatalogueRanker(model, self._rarities, self._reader.read_question)
+        ranker = CatalogueRanker(model, self._rarities, self._read_question)
         self._keep_stored(conditions, ranker)
         return ranker
+
+    def _read_question(self, question: str) -> tuple[bytes, bytes]:
+        plain = question_with_plain_answers(question) if self._reads_forms else question
+        return self._reader.read_question(plain)
 
 
 def open_scorer(name: str, options: Mapping[str, object]) -> ProfileScorer:

@@ -1,0 +1,117 @@
+"""Gives each box or mark of a checklist the answer that heads its column.
+
+It works on lines, so it serves tables from HTML and RTF as well as typed ones.
+"""
+
+import re
+from collections.abc import Iterator
+
+ANSWER = r"(?i:yes|no|y|n|unsure|unknown|n/a)"
+MARK = r"[xX✓✔√✗✘]"
+_BOX = r"(?:[☐□☑☒○●]|\[[ xX]?\])"
+_EMPTY_BOXES = {"☐", "□", "○", "[]", "[ ]"}
+_GAP = r"[ \t|-]"
+_BORDER = re.compile(r"\t|\||(?<= )-(?= )")
+_HEADINGS = re.compile(rf"(?<![\w/]){ANSWER}(?:{_GAP}+{ANSWER}(?![\w/])){{1,2}}")
+_BOXES = re.compile(rf"{_BOX}(?:{_GAP}*{_BOX})+")
+_BORDERED_BOX = re.compile(rf"^[ |]*({_BOX}) *\| *(?=\w[^|]*\|?\s*$)")  # and its label
+_LAST_MARK = re.compile(rf"(?<=  ){MARK}(?=\s*$)")
+_MOST_OTHER_LINES = 2  # within a checklist, such as subheadings
+_LONGEST_LINE = 300
+
+
+def with_headed_answers(lines: list[str]) -> Iterator[str]:
+    """One line for each. Rows under `No  Yes` get those words, and so do names over answers."""
+    header, others, is_used = "", 0, False
+    for line, below, further in zip(lines, [*lines[1:], ""], [*lines[2:], "", ""], strict=False):
+        if is_used:
+            is_used = False
+            yield ""
+        elif len(line) > _LONGEST_LINE or not line.strip(" \t\r|:=+-"):
+            yield line
+        elif header and (row := _row(header, line)):
+            others = 0
+            yield row
+        elif _is_header(line):
+            header, others = line, 0
+            yield line
+        else:
+            others += 1
+            if others > _MOST_OTHER_LINES or len(_cells(line)) > 1 or re.search(r"\S  +\S", line):
+                header = ""
+            is_over_checklist = len(further) <= _LONGEST_LINE and _heads(below, further)
+            fields = "" if is_over_checklist else _fields(line, below)
+            is_used = bool(fields)
+            yield fields or _BORDERED_BOX.sub(r"\1 ", line)
+
+
+def _cells(line: str) -> list[str]:
+    return list(filter(None, map(str.strip, _BORDER.split(line))))
+
+
+def _words(headings: str) -> list[str]:
+    return re.findall(r"[\w/]+", headings)
+
+
+def _is_header(line: str) -> bool:
+    runs = {tuple(_words(each.lower())) for each in _HEADINGS.findall(line)}
+    if len(runs) != 1 or re.search(_BOX, line):
+        return False
+    return {"y", "n"} <= {each[0] for each in runs.pop() if each != "n/a"}
+
+
+def _heads(line: str, below: str) -> bool:
+    return len(line) <= _LONGEST_LINE and _is_header(line) and bool(_row(line, below))
+
+
+def _row(header: str, line: str) -> str:
+    """It is empty if the line is no row of that checklist."""
+    words = _words(_HEADINGS.findall(header)[0])
+    runs = [re.findall(_BOX, each) for each in _BOXES.findall(line)]
+    if not runs or any(len(each) != len(words) for each in runs):
+        return _marked_row(header, line)
+    labels = [each.strip(" \t\r|:?-") for each in _BOXES.split(line)]
+    if any(re.fullmatch(ANSWER, each) for each in labels):  # the boxes have words of their own
+        return ""
+    answers = [
+        [word for word, box in zip(words, boxes, strict=True) if box not in _EMPTY_BOXES]
+        for boxes in runs
+    ]
+    before = labels[0].strip("0123456789. ")
+    labels, rest = (labels[:-1], labels[-1]) if before else (labels[1:], "")
+    fields = [
+        f"{label}: {_plain(ticked[0]) if len(ticked) == 1 else 'unknown'}"
+        for label, ticked in zip(labels, answers, strict=True)
+    ]
+    return "; ".join(filter(None, [*fields, rest])) if all(labels) else ""
+
+
+def _plain(answer: str) -> str:
+    return {"y": "Yes", "yes": "Yes", "n": "No", "no": "No"}.get(answer.lower(), "unknown")
+
+
+def _marked_row(header: str, line: str) -> str:
+    """A row with one mark, in a cell or else right below its heading."""
+    heads, cells = ([e.strip() for e in _BORDER.split(each)] for each in (header, line))
+    marked = [at for at, cell in enumerate(cells[: len(heads)]) if re.fullmatch(MARK, cell)]
+    if len(marked) == 1 and re.fullmatch(ANSWER, answer := heads[marked[0]]):
+        label, *rest = [cell for at, cell in enumerate(cells) if cell and at != marked[0]] or [""]
+        is_aligned = len(cells) == len(heads) or "\t" not in line  # tabs may only be padding
+        return "; ".join([f"{label}: {_plain(answer)}", *rest]) if label and is_aligned else ""
+    if len(cells) == 1 and (mark := _LAST_MARK.search(line)):
+        for head in re.finditer(rf"\b{ANSWER}\b", header):
+            if head.start() <= mark.start() < head.end():
+                return f"{line[: mark.start()].strip(' :?')}: {_plain(head[0])}"
+    return ""
+
+
+def _fields(line: str, below: str) -> str:
+    """A row of names over a row of answers."""
+    names, answers = _cells(line), _cells(below)
+    if len(names) < 2 or len(names) != len(answers):
+        return ""
+    if not all(re.fullmatch(ANSWER, each) for each in answers):
+        return ""
+    if any(re.fullmatch(ANSWER, each) or ":" in each for each in names):
+        return ""
+    return "; ".join(f"{name}: {_plain(a)}" for name, a in zip(names, answers, strict=True))

@@ -1,0 +1,101 @@
+"""Checklists, fields and doubtful layouts. The notes and their labels are model-written."""
+
+import pytest
+
+from concordance.files.markup import plain_text
+from concordance.node.plugins import split_denied
+from tests.reading.notes import weights
+from tests.search.corpora import scorer_of
+
+NO_YES = [["Condition", "No", "Yes"], ["Asthma", "☒", "☐"], ["Gout", "☐", "☒"]]
+GRIDS = [
+    NO_YES,
+    [["Condition", "Yes", "No"], ["Asthma", "☐", "☒"], ["Gout", "☒", "☐"]],
+    [["No", "Yes", "Condition"], ["☒", "☐", "asthma"], ["☐", "☒", "gout"]],
+    [["Item", "N", "Y", "N/A"], ["Gout", "[ ]", "[x]", "[ ]"], ["Asthma", "[ ]", "[ ]", "[x]"]],
+    [["A", "No", "Yes", "B", "No", "Yes"], ["Asthma", "☒", "☐", "Gout", "☐", "☒"]],
+    [["Condition", "No", "Yes"], ["Asthma", "X", ""], ["Gout", "", "X"]],
+    [["Condition", "Yes", "No", "Notes"], ["Asthma", "", "✓", ""], ["Gout", "✓", "", "Left toe"]],
+    [["Asthma", "Gout"], ["No", "Yes"]],
+    [["Flu", "Gout", "Asthma"], ["No", "Yes", "No"]],
+    [["☐", "Asthma"], ["☒", "Gout"]],
+    [["Asthma", "No"], ["Gout", "Yes"]],
+]
+
+
+def table(grid, cell="<td>{}</td>"):
+    rows = ("".join(map(cell.format, row)) for row in grid)
+    return "<table>" + "".join(f"<tr>{row}</tr>" for row in rows) + "</table>"
+
+
+LAYOUTS = {
+    "HTML": table,
+    "Word": lambda grid: table([[e or "&nbsp;" for e in r] for r in grid], "<td><p>{}</p></td>\n"),
+    "tabs": lambda grid: "\r\n".join(map("\t".join, grid)),
+    "bars": lambda grid: "\n".join(f"| {' | '.join(row)} |" for row in grid),
+}
+
+
+@pytest.mark.parametrize("layout", LAYOUTS)
+@pytest.mark.parametrize("grid", GRIDS)
+def test_a_checklist_is_read_by_its_headings(grid, layout):
+    note = plain_text(LAYOUTS[layout](grid))
+    assert weights(note, "asthma", "gout") == [0, 1], note
+    assert plain_text(note) == note
+
+
+@pytest.mark.parametrize(
+    "note",
+    [
+        "         No   Yes\nAsthma   [x]  [ ]\nJoints\nGout     [ ]  [x]",
+        "         No   Yes\nAsthma   X\nGout          X",
+        "No  Yes\nAsthma ☒ ☐\n\nYes  No\nGout ☒ ☐",
+        "<p>Asthma: <select><option>No<option>Yes</select><p>Gout",
+        "<p>Asthma: <select><option>Yes<option selected>No</select><p>Gout",
+        "<p>Asthma: <input value='No'><p>Gout: <input type=text value=Yes>",
+        "<p>Gout <input type=hidden value=Asthma><select multiple><option>Asthma</select></p>",
+        '<INPUT TYPE="CHECKBOX">Asthma<br><INPUT TYPE="CHECKBOX" CHECKED>Gout',
+        "Gout. ROS: -fever -asthma",
+        "● Gout ○ Asthma",
+        "Asthma Attacks No Gout Yes",
+        "Gout.\n✗ Asthma",
+        "Absent: flu, asthma\nPresent: gout",
+        "<p>Gout</p><h4>Absent</h4><ul><li>Headache</li><li>Asthma</li></ul>",
+        "<style>.a{visibility:hidden}</style><p class=a>Asthma</p>Gout",
+    ],
+)
+def test_a_denial_that_only_a_layout_shows_is_read(note):
+    assert weights(plain_text(note), "asthma", "gout") == [0, 1]
+
+
+@pytest.mark.parametrize(
+    "note",
+    [
+        "● Problems ○ Gout",
+        "● Assessment ○ Gout",
+        "Assessment:\n● Joints ○ Gout",
+        "Assessment:\n✗ Gout",
+        "✗ smoker, has gout",
+        "ROS: -reports gout -tired",
+        "ROS: -pain from gout -tired",
+        "ROS:\n-gout",
+        "Dx\tGout\nYes\tNo\n☒\t☐\tSmoker",
+        "No  Yes\nSmoker ☒ ☐\n\nItem  Self  Family\nGout  ☒  ☐",
+        "Pulses\nAbsent: left foot\nGout",
+        "Reflexes\nAbsent:\nAnkle\n\nGout",
+        "<table><tr><td><p>No fever</p></td><td><p>gout</p></td></table>",
+        "<style>p{visibility:hidden}</style><p><b style='visibility: visible'>Gout</b></p>",
+    ],
+)
+def test_what_only_looks_like_one_denies_nothing(note):
+    assert weights(plain_text(note), "gout") == [1]
+
+
+@pytest.mark.parametrize("question", ["-wheeze +tophi", "○ Wheeze ● Tophi", "Wheeze No Tophi Yes"])
+def test_a_form_in_a_question_is_read_as_in_a_note(tmp_path, question):
+    scorer = scorer_of(tmp_path, ["wheeze. asthma."] * 30 + ["tophi. gout."] * 30)
+    names = ["asthma", "gout"]
+    assert scorer.score(question, names) == scorer.score("No wheeze. Tophi.", names)
+    said, denied = map(str.lower, split_denied(question))
+    assert "tophi" in said
+    assert "wheeze" in denied
