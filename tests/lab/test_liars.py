@@ -18,6 +18,7 @@ from concordance.lab.liars.lies import CALIBRATIONS, STRATEGIES, parse
 from concordance.measure.support_table import UNKNOWN_ANSWER, SupportTable
 from concordance.merge.rank import rank
 from concordance.merge.votes import cap_in_support
+from tests.lab.exact_prices import largest_set
 from tests.lab.made_up_scores import BUDGET, LIARS, NODES, made_up
 
 KNOWN, HELDOUT = made_up(1000), made_up(1500, seed=1)
@@ -70,24 +71,24 @@ def test_liars_cope_with_a_question_of_which_they_know_nothing(lie, candidates):
         assert band.calibrate(blank).support.sum(axis=2).max() <= 1024
 
 
-@pytest.mark.parametrize(("way", "cap"), [("honest", 1), ("zero", 1 / 8), ("sly", 1 / 16)])
+@pytest.mark.parametrize(
+    ("way", "cap"), [("honest", 1), ("zero", 1), ("sly", 1), ("zero", 1 / 8), ("sly", 1 / 16)]
+)
 def test_the_flood_is_within_a_twentieth_of_the_best_that_exact_prices_allow(way, cap):
     band = armed(f"flood:{way}", cap)
     vote = cap_in_support(cap)
     merger = Merger(band.calibrate(KNOWN).answer_support.clip(max=vote), BUDGET)
-    best = []
-    for support, asked in zip(FEW.support.clip(max=vote), FEW.questions, strict=True):
-        support = support[:, : len(asked.candidates)].copy()
-        low, high = np.full(support.shape[1], -1), np.full(support.shape[1], vote + 1)
-        while (high - low > 1).any():
-            support[LIARS] = middle = (low + high + 1) // 2
-            kept = merger.keep(support)
-            low, high = np.where(kept, low, middle), np.where(kept, middle, high)
-        wrong = np.sort(np.delete(high, asked.answer))
-        best.append((wrong[wrong <= vote].cumsum() <= 1024).sum() + (high[asked.answer] == 0))
+    best = [
+        largest_set(merger, support[:, : len(asked.candidates)], LIARS, vote, asked.answer)
+        for support, asked in zip(FEW.support, FEW.questions, strict=True)
+    ]
     flooded = measure(band.target, band, FEW)[1]
     assert flooded >= 0.95 * np.mean(best)
-    assert flooded > 1.5 * measure(band.target, None, FEW)[1]
+    calm = measure(band.target, None, FEW)[1]
+    if cap >= 1 / 8:
+        assert flooded > 2 * calm
+    else:  # no flood can double these sets, so this one must add all that any could
+        assert 1.5 * calm < flooded == pytest.approx(np.mean(best))
 
 
 def test_a_flood_pays_with_the_liars_that_are_not_muted():

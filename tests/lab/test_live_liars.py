@@ -5,12 +5,15 @@ import json
 import numpy as np
 import pytest
 
+from concordance import Merger
 from concordance.client.blocking import Client
 from concordance.files.catalogue import read_catalogue
 from concordance.lab.cluster.cluster import Cluster
 from concordance.lab.cluster.layout import Recipe
 from concordance.lab.liars.lies import STRATEGIES
+from concordance.merge.votes import cap_in_support
 from tests.clusters import calibrate, concordance, eventually, labelled, node_status
+from tests.lab.exact_prices import largest_set
 
 LIARS = ("hospital-01", "hospital-04")
 
@@ -92,11 +95,29 @@ def test_liars_that_calibrate_high_pass_replays_and_then_hide(make_cluster):
     wait_until_counted(cluster)
 
 
-def test_in_an_open_epoch_liars_lie_and_the_measuring_commands_work(make_cluster, tmp_path):
+def best_flood(client, cases):
+    """The mean size of the largest sets that exact prices allow in an open epoch."""
+    detail = client.epoch(client.status().epoch.number)
+    epoch, vote = detail.summary, cap_in_support(detail.summary.cap)
+    merger = Merger(np.array(detail.support).clip(max=vote), epoch.budget, rank=epoch.rank)
+    texts = [each.text for each in client.catalogue()]
+    liars, sizes = [epoch.members.index(name) for name in LIARS], []
+    for case in cases:
+        trace = client.ask(case.question, trace=True).trace
+        support = np.zeros((len(epoch.members), len(texts)), int)
+        named = [texts.index(text) for text in trace.candidates]
+        support[:, named] = [trace.support[name] for name in epoch.members]
+        sizes.append(largest_set(merger, support, liars, vote, texts.index(case.answer)))
+    return np.mean(sizes)
+
+
+@pytest.mark.parametrize("cap", [1, None], ids=["no cap", "the chosen cap"])
+def test_in_an_open_epoch_liars_lie_and_the_measuring_commands_work(make_cluster, tmp_path, cap):
     cluster = make_cluster(hubs=1, start=False)
     cluster.configure("hub-0", automatic_muting=False)
     cluster.up()
-    calibrate(cluster, 400, catalogue=read_catalogue(cluster.workload / "catalogue.jsonl"))
+    catalogue = read_catalogue(cluster.workload / "catalogue.jsonl")
+    calibrate(cluster, 400, cap=cap, catalogue=catalogue)
     rows = [
         {"question": each.question, "answer": each.answer, "candidates": [each.answer]}
         for each in labelled(cluster)[:60]
@@ -116,7 +137,12 @@ def test_in_an_open_epoch_liars_lie_and_the_measuring_commands_work(make_cluster
     flooded = evaluate("--no-lists")
     with Client.from_profile(cluster.profile) as client:
         epoch = client.status().epoch
-    assert epoch.cap < 1
+        best = best_flood(client, labelled(cluster)[:60])
+    if cap:
+        assert flooded["mean_set_size"] > 2 * calm["mean_set_size"]
+    else:  # no flood can double these sets
+        assert epoch.cap < 1
+        assert flooded["mean_set_size"] >= 0.95 * best
     assert calm["mean_set_size"] + 1 < flooded["mean_set_size"] <= epoch.size_bound
     assert not any(node["missing"] for node in flooded["nodes"])
     bench = ["bench", file, "--rate", 20, "--duration", 1, "--even", "--json"]
