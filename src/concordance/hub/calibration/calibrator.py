@@ -159,8 +159,11 @@ class Calibrator:
         if first is not newest:
             asked_at_first = first and _without_replies(confirmed_cases.from_files(first))
         checked = previous is not None and previous.format_version > 2
+        alpha = self._config.alpha
+        if previous and (request.add or request.questions is None):
+            alpha = min(alpha, previous.alpha)  # or one hub's setting could lower the coverage
         questions = await self._tables.compute(
-            _questions_in, read, asked, self._config.alpha, asked_at_first, checked
+            _questions_in, read, asked, alpha, asked_at_first, checked
         )
         if period := confirmed_cases.period_for(request, previous, first.record if first else None):
             await self._confirmations.read_majority()
@@ -171,7 +174,7 @@ class Calibrator:
             )
         panel = self._panel(request, previous, questions)
         cap = _fixed_cap(request, first.record if first else None, previous)
-        outline = self._outline(request, previous, questions, panel, cap)
+        outline = self._outline(request, previous, questions, panel, cap, alpha)
         outline = confirmed_cases.paid_for(outline, questions, period)
         return _Plan(request, read, first, newest, questions, panel, outline)
 
@@ -269,9 +272,10 @@ class Calibrator:
         questions: CalibrationPlan,
         panel: Panel,
         cap: float | None,
+        alpha: float,
     ) -> EpochRecord:
         """All of the record that is fixed before any score is seen."""
-        alpha, bands = self._config.alpha, questions.bands
+        bands = questions.bands
         return EpochRecord(
             number=0,
             parent=0,
