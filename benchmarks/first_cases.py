@@ -4,6 +4,7 @@
 
 Each hospital draws its cases and indexes the rest. The epoch is open, and no node lies. It is
 calibrated on each kind of case in turn, and on as many typed questions, and is asked typed ones.
+Coverage is given by their length, also where hubs would refuse them.
 """
 
 import argparse
@@ -12,15 +13,17 @@ from pathlib import Path
 
 import numpy as np
 
+from concordance.epoch.record import CalibrationQuestion
 from concordance.files.catalogue import read_catalogue
 from concordance.files.documents import ReadOptions
 from concordance.files.giveaways import giveaways
-from concordance.hub.calibration.choices import cases_of
+from concordance.files.questions import in_catalogue, read_questions
+from concordance.hub.calibration.choices import all_as_asked, cases_of
 from concordance.lab.liars.band import Replies
 from concordance.lab.parallel import in_parallel
 from concordance.lab.simulation import SimulatedConsortium
 from concordance.lab.workload import CATALOGUE, find_corpora
-from concordance.measure.node_scoring import read_labelled, score_questions
+from concordance.measure.node_scoring import score_questions
 from concordance.measure.score_files import load_scores, save_part
 from concordance.measure.support_table import SupportTable
 from concordance.node import snapshots
@@ -30,19 +33,30 @@ from concordance.node.scorer import OpenScorer
 from concordance.node.search.scorer import open_scorer
 from concordance.wire.catalogue import Catalogue
 
-WAYS = ("with-catalogue", "without-catalogue", "shortened")
-TYPED_WORDS = 32  # the mean, in the general hospitals' workload
+# By name: the words that a case keeps, and whether the hospital has the catalogue.
+WAYS = {
+    "16 words": (16, True),
+    "24 words": (24, True),
+    "24 words, no catalogue": (24, False),
+    "32 words": (32, True),
+    "whole": (None, True),
+}
+LENGTHS = range(16), range(16, 24), range(24, 32), range(32, 10_000)
 
 
 def draw(corpus: Path, folder: Path, catalogue: Catalogue, count: int) -> None:
-    ways = zip(WAYS, (catalogue, None, catalogue), (None, None, TYPED_WORDS), strict=True)
-    for way, known, words in ways:
-        out, lines = folder / f"{corpus.stem}.{way}", []
+    for number, (words, has_catalogue) in enumerate(WAYS.values()):
+        out, known = folder / f"{corpus.stem}.way{number}", catalogue if has_catalogue else None
         write_cases(
-            folder / corpus.stem, [corpus], out, ReadOptions(), known, count, lines.append, words
+            folder / corpus.stem, [corpus], out, ReadOptions(), known, count, lambda _: None, words
         )
-        print(*lines, sep="\n", flush=True)
     snapshots.build(folder / corpus.stem, [corpus])
+
+
+def answerable(path: Path, catalogue: Catalogue) -> list[CalibrationQuestion]:
+    """As `calibrate` does, it leaves out the cases whose answers the catalogue lacks."""
+    cases = read_questions(path, None, catalogue, keeps_lacking=True).questions
+    return all_as_asked(in_catalogue(cases, catalogue)[0], (), catalogue)
 
 
 def score(name: str, folder: Path, catalogue: Catalogue, parts: dict) -> None:
@@ -68,26 +82,33 @@ def main() -> None:
         folder = Path(scratch)
         tasks = [(each, folder, catalogue, options.count) for each in corpora]
         in_parallel(draw, tasks, lambda done, total: None)
-        for way in WAYS:
+        parts = {}
+        for way in (f"way{number}" for number in range(len(WAYS))):
             (folder / way).write_bytes(b"".join(map(Path.read_bytes, folder.glob(f"*.{way}"))))
-        parts = {way: read_labelled(folder / way, (), catalogue) for way in WAYS}
+            parts[way] = answerable(folder / way, catalogue)
         sizes = {"calibration": options.count * len(corpora), "heldout": options.asked}
         for part, size in sizes.items():
-            parts[part] = read_labelled(options.workload / f"{part}.jsonl", (), catalogue)[:size]
+            parts[part] = answerable(options.workload / f"{part}.jsonl", catalogue)[:size]
         tasks = [(each.stem, folder, catalogue, parts) for each in corpora]
         in_parallel(score, tasks, lambda done, total: None)
         scores = load_scores(folder / "scores")
     asked = scores.heldout
-    print("calibrated on | cases | words | name their diagnosis | cap | coverage | mean set size")
-    for part in ("calibration", *WAYS):
+    lengths = [len(each.question.split()) for each in asked.questions]
+    bands = [np.isin(lengths, each) for each in LENGTHS]
+    shares = (
+        f"{e.start}+ words ({band.mean():.1%})" for e, band in zip(LENGTHS, bands, strict=True)
+    )
+    print("calibrated on | cases | name their diagnosis | cap", *shares, "all | size", sep=" | ")
+    names = {"calibration": "typed"} | {f"way{n}": name for n, name in enumerate(WAYS)}
+    for part, name in names.items():
         labelled = SupportTable.from_records(scores.parts[part], len(corpora), catalogue)
         consortium = SimulatedConsortium(labelled, options.budget)
         kept = Replies.honest(asked).kept_by(consortium.rule(frozenset()))
-        words = np.mean([len(each.question.split()) for each in parts[part]])
         named = giveaways(cases_of(parts[part], catalogue), catalogue)
-        covered, size = kept[asked.is_answer].mean(), asked.set_sizes(kept).mean()
-        figures = len(parts[part]), round(words), named, consortium.first.cap
-        print(part, *figures, f"{covered:.1%}", f"{size:.1f}", sep=" | ", flush=True)
+        covered = kept[asked.is_answer]
+        figures = [f"{each.mean():.1%}" for each in (*(covered[band] for band in bands), covered)]
+        size = f"{asked.set_sizes(kept).mean():.1f}"
+        print(name, len(parts[part]), named, consortium.first.cap, *figures, size, sep=" | ")
 
 
 if __name__ == "__main__":

@@ -210,3 +210,15 @@ def test_a_merged_condition_that_returns_reworded_under_its_id_needs_the_file():
         mended = after(stored, questions=file, catalogue=back, successors={weak.text: "W"})
         assert answers(mended) == ["gout", HEART.text, "weak heart (disorder)"]
         assert answers(after(mended, questions=file)) == answers(mended)
+
+
+@pytest.mark.parametrize("editions", [["axyb"], ["ab", "abx"]])
+def test_a_new_row_takes_no_case_of_the_retired_one_whose_number_it_has(editions):
+    def numbered(texts):
+        return [Condition(text, str(row)) for row, text in enumerate(texts, 1)]
+
+    stored = after(None, questions=labelled(*"aabc"), catalogue=numbered("abc"))
+    for texts in editions:
+        stored = reopened(after(stored, catalogue=numbered(texts)))
+    assert answers(stored) == answers(after(stored, questions=labelled(*"aabc"))) == [*"aab"]
+    assert with_confirmed(stored, [drawn("puffy", "c", "3")])[1].cases == 0

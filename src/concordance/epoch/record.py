@@ -54,6 +54,7 @@ class Unasked(msgspec.Struct, frozen=True, omit_defaults=True):
     former: tuple[tuple[str, str], ...] = ()
     widened_ms: int = 0  # Unix time of the last edition that added conditions
     split_ms: tuple[tuple[str, int], ...] = ()  # by its text, when a condition was last split
+    fewest_words: int = 0  # of the questions that the cases stand for, if their length was chosen
 
 
 class Calibration(msgspec.Struct, frozen=True):

@@ -78,8 +78,13 @@ def one_patients_wordings(cases: Sequence[Case], others: Sequence[Case]) -> set[
     return {text for text in here if here[text] == there[text] == 1 and _is_detailed(text)}
 
 
+def word_count(text: str) -> int:
+    """Also in scripts that have no spaces."""
+    return len(text.split()) + (0 if text.isascii() else len(_UNSPACED.findall(text)) // 2)
+
+
 def _is_detailed(text: str) -> bool:
-    return len(text.split()) + len(_UNSPACED.findall(text)) / 2 >= _WORDS_OF_ONE_PATIENT
+    return word_count(text) >= _WORDS_OF_ONE_PATIENT
 
 
 def _patients(rows: Counter[Case]) -> dict[Case, int]:

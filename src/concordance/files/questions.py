@@ -51,6 +51,7 @@ class _Row(msgspec.Struct):
     candidates: list[str] | None = None
     group: str | int | None = None
     occurrence: int | None = None
+    fewest_words: int | str | None = None
 
 
 def read_questions(
@@ -191,7 +192,15 @@ def _checked(
     group = "" if row.group is None else str(row.group).strip()
     candidates = list(own.values()) if own else None
     named = None if group in _BLANKS else group
-    return LabelledQuestion(question, answer, candidates, named, row.occurrence)
+    return LabelledQuestion(question, answer, candidates, named, row.occurrence, _fewest_words(row))
+
+
+def _fewest_words(row: _Row) -> int:
+    cell = str(row.fewest_words or "").strip()
+    digits = "0" if cell in _BLANKS or not cell else cell.removesuffix(".0")
+    if not re.fullmatch(r"[0-9]{1,9}", digits) or int(digits) > MAX_QUESTION_CHARACTERS:
+        raise ValueError(f"fewest_words is {cell[:80]!r}, which is no number of words")
+    return int(digits)
 
 
 def _by_folded(texts: list[str]) -> dict[str, str]:
@@ -213,7 +222,7 @@ def _by_folded(texts: list[str]) -> dict[str, str]:
 
 def _csv_rows(path: Path, text: str) -> Iterator[tuple[int, _Row]]:
     table = CsvRows(path, io.StringIO(text), [("question", "answer")])
-    table.check_distinct("question", "answer", "candidates", "group")
+    table.check_distinct("question", "answer", "candidates", "group", "fewest_words")
     singles = _columns_of_one_candidate(table)
     for line, cells in table:
         named = dict(zip(table.names, cells, strict=True))
@@ -222,7 +231,8 @@ def _csv_rows(path: Path, text: str) -> Iterator[tuple[int, _Row]]:
         except ValueError as error:
             raise error_at(path, line, error) from None
         candidates += [cells[place] for place in singles if cells[place].strip() not in _BLANKS]
-        yield line, _Row(named["question"], named["answer"], candidates, named.get("group"))
+        group, words = named.get("group"), named.get("fewest_words")
+        yield line, _Row(named["question"], named["answer"], candidates, group, None, words)
 
 
 def _columns_of_one_candidate(table: CsvRows) -> list[int]:

@@ -15,6 +15,7 @@ import msgspec
 
 from concordance.durable import replacing
 from concordance.errors import ConcordanceError
+from concordance.files.copies import word_count
 from concordance.files.documents import Document, ReadOptions, read_documents
 from concordance.files.exclusions import (
     ExclusionFilter,
@@ -247,7 +248,7 @@ class CaseCutter:
             ),
         }
         self.remarks.update(remark for remark, holds in remarks.items() if holds)
-        return LabelledQuestion(question, answer)
+        return LabelledQuestion(question, answer, fewest_words=word_count(question))
 
     def _main(self, visit: Document) -> _Spellings:
         """The first, unless the assessment opens by affirming another, and no part by the first."""

@@ -203,6 +203,8 @@ class LabelledQuestion(Struct, omit_defaults=True):
     candidates: CandidateTexts | None = None  # None: the default list. A catalogue overrides it.
     group: str | None = None
     occurrence: int | None = None  # numbers the patients whose cases read alike, from 1
+    # Only for a case that was cut from a note, and so stands for no question with fewer words.
+    fewest_words: Annotated[int, Meta(ge=0, le=MAX_QUESTION_CHARACTERS)] = 0
 
 
 class StoredCase(Struct):
@@ -343,6 +345,7 @@ class EpochSummary(Struct, kw_only=True):
     spare: int = 0  # places for absent nodes, beyond the budget. 0: the plain rule.
     cap: float = 1.0  # the most of a node's unit that counts for one candidate
     size_bound: float | None = None  # as in a CalibrationReport. Only a hub's status has it.
+    fewest_words: int = 0  # a shorter question is refused, since the cases were cut from notes
 
 
 class LengthFloors(Struct):

@@ -145,8 +145,8 @@ def cases(
         int | None, Option(min=1, help="Visits to draw. Default: 200, or a fifth of the patients.")
     ] = None,
     words: Annotated[
-        int, Option(min=1, help="Keep only a case's first words, as many as people type.")
-    ] = 32,
+        int, Option(min=1, help="Words to keep of each case. Hubs refuse shorter questions.")
+    ] = 24,
     id_column: IdColumn = "id",
     text_column: TextColumn = "text",
     patient_column: PatientColumn = None,
@@ -179,8 +179,8 @@ def cases(
         "text. Read each one first, and take out whatever could identify a patient."
     )
     say(
-        "Cases that tell more than typed questions do can give those under 95% coverage. "
-        "Set --words to what people type. Only confirmed answers show the real figure."
+        f"These cases can't stand for questions of under {words} words, so hubs that calibrate on "
+        "them refuse those. Set --words to the fewest that people will type."
     )
 
 

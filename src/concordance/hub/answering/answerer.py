@@ -8,6 +8,7 @@ from collections import Counter
 from collections.abc import Callable, Sequence
 from functools import partial
 
+from concordance.files.copies import word_count
 from concordance.hub.answering.audit import Audit
 from concordance.hub.answering.candidates import (
     Choices,
@@ -84,6 +85,7 @@ class Answerer:
                 refuse_identifiers(_ASKED, question, [unknown.name])
                 raise await self._suggestions.refusal(unknown) from None
             refuse_identifiers(_ASKED, question, choices.unnumbered)
+            _require_enough_words(question, epoch.summary.fewest_words)
             on_valid()
             needs_proof = self._fence.is_needed(epoch.panel)
             if needs_proof and not await self._fence.passes(epoch.panel):
@@ -173,6 +175,16 @@ class Answerer:
             [epoch.panel.names[seat] for seat in responses.unfinished],
             decision.liars_tolerated,
             epoch.vocabulary is not None and epoch.vocabulary.is_unusual(request.question),
+        )
+
+
+def _require_enough_words(question: str, fewest: int) -> None:
+    """A shorter question is harder, so cutoffs from longer cases would miss too often on it."""
+    if fewest and (words := word_count(question)) < fewest:
+        raise HubRefusal(
+            "invalid_request",
+            f"the question is too short: it has {words} words, and the guarantee holds only from "
+            f"{fewest}, the length of the cases that were drawn from notes. Give more findings",
         )
 
 

@@ -46,11 +46,12 @@ _SHORT_WAIT_S = 1.5  # a little longer than it takes to notice that a link has g
 _SAMPLED = key_of("sampled", "")
 
 
-class Draw(msgspec.Struct, frozen=True, array_like=True):
+class Draw(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     """How an answer came to be sampled."""
 
     chance: float
     cases: str  # names the labelled questions behind the answer's epoch
+    fewest_words: int = 0  # that epoch took no shorter question, so none could be drawn
 
 
 class Confirmation(msgspec.Struct, frozen=True, array_like=True):
@@ -70,6 +71,7 @@ class Sampled(NamedTuple):
     answer_id: str
     cases: str
     chance: float = HIGHEST_CHANCE
+    fewest_words: int = 0
 
 
 class Drawn(NamedTuple):
@@ -78,6 +80,7 @@ class Drawn(NamedTuple):
     time_ms: int
     confirmation: Confirmation | None
     was_refused: bool = False
+    fewest_words: int = 0
 
 
 Draws = list[Drawn]
@@ -108,11 +111,12 @@ class Sample:
             self._chance = (hour, self.revision), min(HIGHEST_CHANCE, SAMPLED_A_DAY / (answers + 1))
         return self._chance[1]
 
-    def draw(self, answer_id: str, cases: str, now_ms: int) -> bool:
+    def draw(self, answer_id: str, cases: str, now_ms: int, fewest_words: int = 0) -> bool:
         """Whether this new answer is sampled. If so, the map has that from now on."""
         if self._random.random() >= (chance := self.chance(now_ms)):
             return False
-        self._entries.merge({_SAMPLED + answer_id: Order(0, _encode(Draw(chance, cases)))})
+        draw = Draw(chance, cases, fewest_words)
+        self._entries.merge({_SAMPLED + answer_id: Order(0, _encode(draw))})
         return True
 
     def has(self, answer_id: str) -> bool:
@@ -128,8 +132,8 @@ class Sample:
         """The period's sampled questions, oldest first, thinned where they crowd out others."""
         period = [each for each in self.answers() if since_ms <= each.time_ms < until_ms]
         return [
-            Drawn(each.time_ms, self.confirmation(each.answer_id), each.cases == REFUSED)
-            for each in _evened(period)
+            Drawn(e.time_ms, self.confirmation(e.answer_id), e.cases == REFUSED, e.fewest_words)
+            for e in _evened(period)
         ]
 
     def confirmation(self, answer_id: str) -> Confirmation | None:
@@ -142,7 +146,8 @@ class Sample:
             if key.startswith(_SAMPLED) and (value := self._entries.entries[key].value):
                 draw, answer_id = msgspec.json.decode(value, type=Draw), key.removeprefix(_SAMPLED)
                 time_ms = time_of_answer(answer_id)
-                insort(self._sampled, Sampled(time_ms, answer_id, draw.cases, draw.chance))
+                sampled = Sampled(time_ms, answer_id, draw.cases, draw.chance, draw.fewest_words)
+                insort(self._sampled, sampled)
                 self._answers_by_hour[time_ms // _HOUR_MS] += 1 / draw.chance
         self._read = self.revision
 

@@ -106,7 +106,7 @@ class LiveWatch:
         self._unusual.observe(question, answer.unusual)
         time_ms = time_of_answer(answer.answer_id)
         return self._sample is not None and self._sample.draw(
-            answer.answer_id, self._cases, time_ms
+            answer.answer_id, self._cases, time_ms, epoch.summary.fewest_words
         )
 
     def observe_refusal(self, id: str) -> None:

@@ -6,7 +6,7 @@ import math
 import random
 
 from concordance.epoch.record import Calibration, EpochRecord
-from concordance.files.copies import also_in
+from concordance.files.copies import also_in, word_count
 from concordance.files.questions import read_questions
 from concordance.hub.answering.answerer import Answerer
 from concordance.hub.answering.coverage_alarm import CoverageAlarm
@@ -50,7 +50,7 @@ class SpotChecks:
         if self._calibration and not self._pool:
             return (
                 "every spot-check question was used for calibration, has no candidates, or has "
-                "too long a list"
+                "too long a list or too few words"
             )
         if self._failures >= _MOST_FAILURES:
             return f"the last {self._failures:,} spot checks got no answer: {self._last_failure}"
@@ -105,7 +105,8 @@ def unseen(
 ) -> list[LabelledQuestion]:
     """Those of the questions that this calibration's epochs can take, and that it has not used."""
     scored = calibration.cutoff + calibration.set_aside + calibration.extra
-    askable = _askable(questions, calibration)
+    fewest = calibration.unasked.fewest_words
+    askable = _askable([e for e in questions if word_count(e.question) >= fewest], calibration)
     seen = also_in(
         [(each.question, each.answer) for each in askable],
         [(each.asked.question, calibration.answer_text(each.asked)) for each in scored],

@@ -249,6 +249,11 @@ class Calibrator:
         ]
         report.repeats, report.lacking = questions.repeats, questions.lacking
         report.notes += questions.notes + scoring.notes
+        if fewest := questions.unasked.fewest_words:
+            report.notes.append(
+                f"Questions of under {fewest} words are refused, since cases that were cut from "
+                "notes can't stand for them. That lasts until a file of others replaces the cases"
+            )
         return report
 
     def _panel(

@@ -74,7 +74,7 @@ def joined(
         period = replace(period, arrive_regardless=False)
     edition = Edition(catalogue, plan.with_replies([]), {})
     # One that was confirmed before its draw reached the replica has no question.
-    confirmed = [(e.question, e.diagnosis) for _, e, _ in sampled if e and e.question]
+    confirmed = [(e.question, e.diagnosis) for _, e, *_ in sampled if e and e.question]
     clean = [(text, each) for text, each in confirmed if not identifiers_in(text, ())]
     places = [(text, edition.place_of(each.id, each.text)) for text, each in clean]
     known = [CalibrationQuestion(text, (), place) for text, place in places if place is not None]
@@ -92,7 +92,7 @@ def joined(
     unconfirmed = len(sampled) - len(confirmed) - refused
     excused = sum(
         not (was_refused or (each and each.question))
-        for time_ms, each, was_refused in sampled
+        for time_ms, each, was_refused, _ in sampled
         if period.arrive_regardless and time_ms >= plan.unasked.widened_ms
     )
     early = " from before an edition added conditions" if period.arrive_regardless else ""
@@ -110,7 +110,9 @@ def joined(
     }
     note = f"{len(cases):,} of {len(sampled):,} sampled answers are confirmed cases"
     note += "".join(f"; {count:,} {what}" for what, count in counts.items() if count)
+    fewest_words = max([plan.unasked.fewest_words, *(each.fewest_words for each in sampled)])
     plan = fewer._replace(
+        unasked=replace(fewer.unasked, fewest_words=fewest_words),
         cutoff=cases + filed,
         extra=_not_among(plan.extra, cases, catalogue),
         notes=[*plan.notes, note],
@@ -165,7 +167,7 @@ def _refuse_earlier_splits(plan: CalibrationPlan, edition: Edition, sampled: Dra
     split_ms.pop(None, None)
     found = (
         (time_ms, split_ms.get(edition.place_of(each.diagnosis.id, each.diagnosis.text)))
-        for time_ms, each, _ in sampled
+        for time_ms, each, *_ in sampled
         if split_ms and each and each.question
     )
     if early := [split for time_ms, split in found if split and time_ms < split[0]]:

@@ -162,6 +162,7 @@ def questions_for(
         tuple(sorted(edition.former.items())) if edition else (),
         stored.unasked.widened_ms,
         tuple(sorted(edition.split_ms.items())) if edition else stored.unasked.split_ms,
+        _fewest_words(request, stored.unasked.fewest_words if adds or old or kept_extra else 0),
     )
     if broad := lineage.too_broad(unasked.lacking, catalogue):
         notes.append(
@@ -178,6 +179,13 @@ def questions_for(
         split=split,
         too_broad=len(broad),
     )
+
+
+def _fewest_words(request: CalibrationRequest, stored: int) -> int:
+    """The upper quartile of the drawn cases, since hospitals may have cut them differently."""
+    given = [*(request.questions or ()), *(request.extra_questions or ())]
+    lengths = sorted(each.fewest_words for each in given if each.fewest_words)
+    return max(stored, lengths[3 * len(lengths) // 4] if lengths else 0)
 
 
 def _identifies(asked: CalibrationQuestion) -> bool:

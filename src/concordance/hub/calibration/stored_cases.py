@@ -30,6 +30,7 @@ def listed(record: EpochRecord, stored: Calibration) -> list[StoredCase]:
             if not asked.candidates and fold(answer) in former:
                 answer = stored.answer_text(asked)
             case = LabelledQuestion(asked.question, answer, candidates, occurrence=seen[id])
+            case.fewest_words = stored.unasked.fewest_words
             cases.append(StoredCase(id, kind, case))
     return cases
 

@@ -11,7 +11,7 @@ from functools import cached_property
 from concordance.epoch.record import Calibration, CalibrationQuestion, Unasked
 from concordance.hub.epochs import lineage
 from concordance.hub.refusal import HubRefusal
-from concordance.wire.catalogue import Catalogue, CatalogueEdition, Condition, fold
+from concordance.wire.catalogue import MAX_CONDITIONS, Catalogue, CatalogueEdition, Condition, fold
 
 
 class Edition:
@@ -140,6 +140,8 @@ class Edition:
         later = self.former.get(fold(text)) if place is None else None
         if later and (place := self._catalogue.place_of(later)) is not None:
             return place
+        if later and _is_row(id) and id not in self.successors:
+            id = None  # it has left the catalogue, and the next row to come takes its number
         return self._find(id, text, self.successors)
 
     def carried(self, asked: CalibrationQuestion) -> CalibrationQuestion:
@@ -269,15 +271,25 @@ def require_cases_for_list(default: Sequence[str], stored: Calibration) -> None:
 
 
 def _with_reused_ids(old: Catalogue, new: Catalogue, given: Collection[str]) -> dict[str, str]:
-    """Conditions whose ids have gone to other old ones, as row numbers do, go by text alone."""
-    texts = {fold(each.text) for each in old.conditions}
+    """Conditions whose ids have gone to other old ones go by text alone.
+
+    Once any row has moved, so do all whose numbers now have other texts.
+    """
+    old_ids = {fold(each.text): each.id for each in old.conditions}
     now = {each.id: fold(each.text) for each in new.conditions if each.id}
+    rows_moved = any(_is_row(id) and old_ids.get(text, id) != id for id, text in now.items())
     return {
         text: each.text
         for each in old.conditions
-        if each.id in now and (text := fold(each.text)) != now[each.id] and now[each.id] in texts
+        if each.id in now and (text := fold(each.text)) != now[each.id]
+        if now[each.id] in old_ids or (rows_moved and _is_row(each.id))
         if text not in given and fold(each.id) not in given
     }
+
+
+def _is_row(id: str | None) -> bool:
+    """Whether it could be a row's number."""
+    return bool(id and id.isdecimal() and len(id) <= 5 and int(id) <= MAX_CONDITIONS)
 
 
 def _names(condition: Condition) -> tuple[str, ...]:

@@ -113,4 +113,5 @@ def summarise(record: EpochRecord, calibration: Calibration) -> EpochSummary:
         default_candidates=list(calibration.default_candidates),
         conditions=len(catalogue or ()),
         catalogue_digest=catalogue.digest.hex() if catalogue else None,
+        fewest_words=calibration.unasked.fewest_words,
     )

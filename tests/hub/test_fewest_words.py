@@ -1,0 +1,62 @@
+"""The length below which drawn cases vouch for no question lasts as long as they have effect."""
+
+import hashlib
+from pathlib import Path
+
+import msgspec
+import pytest
+
+from concordance.epoch.codec import decode_calibration, encode_calibration
+from concordance.files.questions import read_questions
+from concordance.files.streams import UnreadableFile
+from concordance.hub.answering.confirmations import Sample
+from concordance.hub.answering.spot_checks import unseen
+from concordance.hub.orders.standing import StandingOrders
+from concordance.wire.api import LAST_MS, LabelledQuestion
+from tests.hub.test_editions import reopened, with_confirmed
+from tests.hub.test_stored_cases import OLD, after, cases_in, labelled
+
+
+def cut_at(*lengths):
+    return [LabelledQuestion(f"note {n}", "gout", fewest_words=e) for n, e in enumerate(lengths)]
+
+
+def test_it_stays_until_a_file_of_typed_questions_replaces_the_cases(tmp_path):
+    typed = after(None, questions=labelled("flu"), catalogue=OLD)
+    stored = reopened(after(typed, questions=cut_at(3, 24, 24, 24, 24, 60), add=True))
+    assert (typed.unasked.fewest_words, stored.unasked.fewest_words) == (0, 24)
+    export = msgspec.json.Encoder().encode_lines(each.case for each in cases_in(stored))
+    (path := tmp_path / "cases.jsonl").write_bytes(export)
+    for later in (
+        after(stored),
+        after(stored, questions=labelled("ague", "flu"), add=True),
+        after(stored, questions=read_questions(path, None).questions),
+        after(stored, typed, questions=labelled("ague")),  # a file that raced the drawn cases
+    ):
+        assert later.unasked.fewest_words == 24
+    assert after(stored, questions=labelled("flu")).unasked.fewest_words == 0
+    checks = [LabelledQuestion("hot " * words, "flu") for words in (23, 24)]
+    assert unseen(None, stored, checks) == checks[1:]
+
+
+def test_confirmed_cases_keep_the_limit_under_which_they_were_drawn(tmp_path):
+    sample = Sample(StandingOrders(tmp_path))
+    for time_ms in range(1, 200):
+        sample.draw(f"hub-{time_ms:x}-0", "", time_ms, 24)
+    stored = after(None, questions=labelled("flu"), catalogue=OLD)
+    assert with_confirmed(stored, sample.between(0, LAST_MS))[0].unasked.fewest_words == 24
+
+
+def test_it_survives_a_review_in_a_spreadsheet(tmp_path):
+    (path := tmp_path / "cases.csv").write_text("question,answer,fewest_words\na,b,24\nc,d,\n")
+    assert [each.fewest_words for each in read_questions(path, None).questions] == [24, 0]
+    path.write_text("question,answer,fewest_words\na,b,many\n")
+    with pytest.raises(UnreadableFile, match="no number of words"):
+        read_questions(path, None)
+
+
+def test_a_calibration_on_drawn_cases_opens_and_keeps_its_bytes():
+    (path,) = (Path(__file__).parents[1] / "samples/calibration-2-drawn").iterdir()
+    stored = decode_calibration(path.read_bytes())
+    assert path.name.endswith(hashlib.sha256(b"".join(encode_calibration(stored))).hexdigest())
+    assert stored.unasked.fewest_words == 24
