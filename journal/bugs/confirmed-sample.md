@@ -7,7 +7,7 @@ epoch's for that. It now replaces only the period that was stored when its reque
 The test is `test_a_file_replaces_no_confirmed_period_that_was_given_while_it_ran`.
 
 **A busy day's first minutes made up most of its sample.** The chance of a draw is 400 over the questions of the last day, so it starts high and falls.
-At one question a second, the first hour has an estimated 36% of the day's draws. Whoever asked then set the cutoffs. A calibration now thins draws
+At one question a second, the first hour had 740 of the day's 1,978 draws. Whoever asked then set the cutoffs. A calibration now thins draws
 that were over twice as likely as one in the next 24 hours, by lots that come from their ids. The effect on coverage was not measured.
 The test is `test_a_busy_days_first_hour_has_little_more_than_its_share_of_a_calibration`.
 

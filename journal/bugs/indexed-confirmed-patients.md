@@ -16,3 +16,7 @@ of 8 nodes, and 4,000 new patients. A cell is the coverage, and the cutoff in un
 Only a floor of 1 with no cap fell under 95%. Each remedy would cut the cutoffs by 40% or more at the default floor, where
 nothing was wrong. Dropping replies also needs scores from before the indexing, which a first calibration lacks. None was shipped.
 A sound fix has to be at the hospital, which alone knows the patient.
+
+Two more were thought through, and not built. Keeping a node's earlier reply where its support has doubled would pass the test. But a visit is usually
+indexed before its diagnosis is confirmed, so there is no earlier reply, and replays would take the node for drifted. Clipping each case's highest
+support to the second highest fails once a liar is the highest.

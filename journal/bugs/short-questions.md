@@ -1,0 +1,37 @@
+# Drawn cases covered short typed questions 83 to 91%
+
+Found by the review that opened the round. `node cases` cut every case to 32 words, and a shorter question tells less.
+
+## What was tried
+
+Ten general hospitals of 40,000 notes with right codes, 2,500 cases, a budget of 2, and the scorer of 0.3.0. One draw. The columns are typed
+questions by their words, of which there were 106, 285, 626, 1,903 and 2,000.
+
+| Calibrated on | Under 16 | 16-19 | 20-23 | 24-31 | 32 or more | Mean set |
+|---|---|---|---|---|---|---|
+| Typed questions | 81.1% | 89.5% | 93.0% | 96.3% | 98.6% | 34 |
+| Cases of 32 words | 78.3% | 90.2% | 92.7% | 96.0% | 98.6% | 34 |
+| 24 words | 82.1% | 91.6% | 94.1% | 97.0% | 98.8% | 43 |
+| 20 words | 84.9% | 94.4% | 95.4% | 97.8% | 99.2% | 67 |
+| 16 or 12 words | | | | | | All 1,003 |
+| A spread from 12 to 32 | | | | | | All 1,003 |
+
+**A spread fails**, and so would cutoffs for each band of lengths below 20: too many short cases get no support, so the cutoff is zero.
+Each cut held from its own length up. Typed calibrations fall short on short questions too, but there the lengths are a fair sample, so the average holds.
+
+## The fix
+
+A drawn case carries its length, and the epoch refuses shorter questions. Draws remember the limit, since a sample taken under it has no short
+question. The default cut is now 24 words. At 32 half of these typed questions would be refused, and 20 was next to a zero cutoff. That choice was
+made on the data above, but the coverage does not rest on it. Having no default would have broken every script that runs `node cases`.
+
+Hubs could have guessed from the cases' lengths, which would also cover older files. But a form's questions can all have one length too.
+
+The tests are `tests/end_to_end/test_short_questions.py` and `tests/hub/test_fewest_words.py`. Without the refusal, the first covers 142 of 202
+questions that give one finding. **Wrong guess:** it first cut questions to their opening words, and covered 201 of 202, since those notes begin with the best finding.
+
+## Cost
+
+After a calibration on drawn cases, 17% of these typed questions are refused, and sets are a quarter larger. Where short questions are easy, as in `synth`'s
+workload, they are refused all the same, until cases are drawn with fewer `--words`. Cases that were drawn before have no mark, and set no limit.
+A case, a draw, `unasked` and an epoch's summary each have one more optional field.
