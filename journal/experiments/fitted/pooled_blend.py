@@ -1,6 +1,8 @@
 """Fits the blend on several workloads at once, by the log loss of their questions.
 
 python pooled_blend.py WORKLOAD...
+
+Name a workload twice to give it twice the weight.
 """
 
 import json

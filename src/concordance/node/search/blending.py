@@ -15,13 +15,13 @@ from concordance.node.search.model import Kind
 _FEW = 20, 200  # patients: each gives a trait that is 1/2 at so many
 _PREVALENCE = 0.92
 # A row for each trait: every condition, being rare, being uncommon, and being unknown.
-# journal/bugs/fit-reads-one-patient.md says how these were chosen.
+# journal/bugs/fixed-blend-filled-sets.md says how these were chosen.
 _BLEND = np.array(
     [
-        [0.14, 0.97, -0.27, 0.24, 0, 0],
-        [0.13, -0.52, 0.35, -0.29, 3.79, 3.55],
-        [0.46, -0.38, 0.28, -0.01, 1.98, 1.58],
-        [0.04, 0, 0.1, 0.12, -0.22, 0.46],
+        [0.16, 0.98, -0.12, 0.14, 0, 0],
+        [0.36, -0.42, 0.25, -0.04, 1.55, 3.39],
+        [0.12, -0.38, 0.37, -0.02, 0.28, 1.07],
+        [-0.11, 0, 0.13, -0.02, -1.75, 0.86],
     ]
 )
 

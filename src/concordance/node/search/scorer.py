@@ -26,7 +26,7 @@ from concordance.wire.catalogue import Condition
 
 # Part of the fingerprint. Change it with any change that could alter a score.
 _METHOD = "fitted-3"
-_GUARDED = "fit-4"  # the same, for one that shows only with a privacy floor or a fitted model
+_GUARDED = "fit-5"  # the same, for one that shows only with a privacy floor or a fitted model
 
 
 class ProfileScorer:
