@@ -15,5 +15,17 @@ up to 1,024.
 
 **Cost.** A mended node answers 64 replays before it counts, in place of 4.
 
-**Left.** Each hub keeps its own record, in memory. So such a node counts at a hub until that hub's first catch. More probes
-on connecting would shorten that, but would keep slow plug-ins missing after every calibration.
+## Before a hub's first catch
+
+The README's known issues listed the rest: each hub kept its record in memory, and a first check was four probes. So such a node
+counted at a restarted hub until it was caught again, which could take several checks, 15 to 30 s apart.
+
+**Fix.** Each link of a plug-in's node is asked 64 probes. It counts only after them, or after 0.25 s if it is slow. It is then
+asked the rest at a tenth of its time. A hub also keeps each catch in `suspects.json`, so a slow node that was caught owes its whole run
+after a restart. Storing alone would not have helped a hub that had never caught the node, and sharing catches would need a new message.
+
+**Tests.** `test_p1_a_restarted_hub_counts_no_node_that_is_wrong_on_one_call_in_five` and the one after it.
+
+**Cost.** A plug-in's node is back up to 0.25 s later, and a new calibration serves up to that much later. The built-in scorer is asked as before.
+
+**Left.** A slow plug-in that no check at this hub has caught counts while it is asked its 64.

@@ -1,6 +1,7 @@
 """The replay check's verdicts."""
 
 import asyncio
+import math
 import random
 from functools import partial
 from itertools import count, pairwise
@@ -9,9 +10,10 @@ import pytest
 from msgspec.structs import replace
 
 from concordance.epoch.record import Calibration, CalibrationQuestion, ScoredQuestion
+from concordance.hub.nodes import drift
 from concordance.hub.nodes.drift import DRIFTED, SILENT, DriftCheck, replay_key
 from concordance.hub.nodes.links import UNCHECKED
-from concordance.hub.nodes.repeats import differs
+from concordance.hub.nodes.repeats import Lean, differs
 from concordance.merge.scaling import pack
 from concordance.merge.sparse import pack_sparse
 from concordance.wire.numbering import Numbering
@@ -173,6 +175,52 @@ def test_p1_a_node_that_was_caught_stays_out_while_one_call_in_five_is_wrong(tmp
         return weights if next(calls) % 5 else weights[::-1]
 
     assert verdicts_after(tmp_path, [sometimes_reversed] * 10, 0, 1) == [DRIFTED] * 10
+
+
+def test_p1_a_restarted_hub_counts_no_node_that_is_wrong_on_one_call_in_five(tmp_path, monkeypatch):
+    monkeypatch.setattr(drift, "_FIRST_CHECK_S", 20)  # however busy this machine is
+    calls = count(1)
+
+    def sometimes_reversed(weights):
+        return weights if next(calls) % 5 else weights[::-1]
+
+    assert verdicts_after(tmp_path, [sometimes_reversed], 0, 1) == [DRIFTED]
+
+
+def test_p1_a_slow_plug_in_is_soon_tried_further_and_a_catch_outlasts_the_hub(
+    tmp_path, monkeypatch
+):
+    monkeypatch.setattr(drift, "_FIRST_CHECK_S", 0)  # so its first four replays take too long
+    monkeypatch.setitem(drift._AGAIN_AFTER_S, None, 3600)
+    record, calibration = make_epoch(1, "first")
+
+    async def run(caught, wrong_every):
+        bench, calls = make_bench(tmp_path), count(1)
+        replays = DriftCheck(bench.links, bench.fanout, caught)
+        running = asyncio.create_task(replays.run())
+        bench.connect("a", lambda q: faithful(q) if next(calls) % wrong_every else b"\0\2\0\0")
+        await replays.include(record, calibration)
+        absence = partial(bench.links.absence, "a", "fingerprint", replay_key(record))
+        await until(lambda: absence() != UNCHECKED)
+        first = absence()
+        await until(lambda: absence() == (None if wrong_every == math.inf else DRIFTED))
+        running.cancel()
+        return first, replays.caught
+
+    first, caught = asyncio.run(run({}, 5))
+    assert first is None
+    assert asyncio.run(run(caught, 5))[0] == DRIFTED
+    asyncio.run(run(caught, math.inf))  # once mended, it counts again
+
+
+def test_ties_that_noise_broke_at_calibration_are_no_lean_and_the_reverse_is_one():
+    tied, rise, fall = [1.0] * 16, Lean(), Lean()
+    for index in range(60):
+        probe = ScoredQuestion(CalibrationQuestion(f"case {index}", CANDIDATES[:16], 0), ())
+        exact, broken = pack(tied), pack([1 + (-1) ** index * 1e-9, *tied[1:]])
+        rise.note(exact, broken, probe)
+        fall.note(broken, exact, probe)
+    assert (len(rise.suspects()), len(fall.suspects())) == (0, 30)
 
 
 @pytest.mark.parametrize(("low", "high"), [(0.0, 1.0), (0.0, 0.001), (0.97, 1.02)])

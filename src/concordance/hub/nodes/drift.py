@@ -13,6 +13,7 @@ from collections import defaultdict
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 from itertools import islice
+from weakref import WeakKeyDictionary
 
 import msgspec
 
@@ -37,6 +38,9 @@ _DRAWS = 64
 _MOST_ROUNDS = 16  # of probes in one check, while a node's replies are near but not the same
 # A node that was caught must repeat this many in a row, and twice as many after each relapse.
 _FEWEST_OWED, _MOST_OWED = 64, 1_024
+# A plug-in may be wrong on only some calls from the start, so each link is asked that many too.
+# A slow one counts after the first of these times, and then rests for so many times as long.
+_FIRST_CHECK_S, _REST_RATIO = 0.25, 10
 _SHORTEST_DEADLINE_MS = 1_500
 _TICK_S = 0.1  # checks fall due with time, and heartbeats come back without notice
 _AGAIN_AFTER_S = {None: 30.0, DRIFTED: 1.0, SILENT: 0.25, UNCHECKABLE: 1.0}
@@ -73,6 +77,7 @@ class _Subject:
     questions: tuple[ScoredQuestion, ...]
     catalogue: Catalogue | None
     due_s: dict[Link, float] = field(default_factory=dict)
+    repeated: WeakKeyDictionary[Link, int] = field(default_factory=WeakKeyDictionary)  # probes
     standings: dict[int, _Standing] = field(
         default_factory=lambda: defaultdict(_Standing)
     )  # by seat
@@ -103,6 +108,11 @@ class DriftCheck:
             return
         subject = _Subject(record, calibration.cutoff, calibration.catalogue)
         self._subjects[key] = subject
+        for seat, member in enumerate(record.members):
+            if (catch := self.caught.get(member.name)) and catch.replay_key == key:
+                subject.standings[seat] = _Standing(
+                    owed=catch.run_length, run_length=catch.run_length
+                )
         if subject.catalogue:  # a node can't be checked, or asked, before it has prepared that
             fingerprints = {member.name: member.fingerprint for member in record.members}
             self._links.want_catalogue(key, subject.catalogue, fingerprints)
@@ -146,8 +156,9 @@ class DriftCheck:
         return due
 
     async def _check(self, subject: _Subject, seat: int, link: Link) -> None:
-        key = replay_key(subject.record)
-        verdict = await self._judge(subject, seat, link.verdicts.get(key, SILENT) is None)
+        key, started_s = replay_key(subject.record), time.monotonic()
+        verdict = await self._judge(subject, seat, link, link.verdicts.get(key, SILENT) is None)
+        took_s = time.monotonic() - started_s
         if verdict in (SILENT, UNCHECKABLE):  # says nothing new about drift
             verdict = link.verdicts.get(key, verdict)
         name = link.channel.peer.name
@@ -156,23 +167,35 @@ class DriftCheck:
         if key in self._subjects:
             self._links.record_verdict(link, key, verdict)
         wait_s = _AGAIN_AFTER_S[verdict] * self._random.uniform(0.5, 1)
+        if verdict is None and self._is_untried(subject, link):
+            wait_s = min(wait_s, _REST_RATIO * max(took_s, _TICK_S))
         subject.due_s[link] = time.monotonic() + wait_s
 
-    async def _judge(self, subject: _Subject, seat: int, has_passed: bool) -> str | None:
+    def _is_untried(self, subject: _Subject, link: Link) -> bool:
+        runs_plugin = link.channel.peer.name not in self._links.without_plugin
+        return runs_plugin and subject.repeated.get(link, 0) < _FEWEST_OWED
+
+    async def _judge(
+        self, subject: _Subject, seat: int, link: Link, has_passed: bool
+    ) -> str | None:
         """Asks on while there is doubt. Until a link has passed, any difference is cause for it."""
-        standing = subject.standings[seat]
+        standing, until_s = subject.standings[seat], time.monotonic() + _FIRST_CHECK_S
         for _ in range(_MOST_ROUNDS):
             probes = self._probes(subject, seat)
             if not probes and any(each.replies[seat] is not None for each in subject.questions):
                 return UNCHECKABLE
             replies = await self._replay(subject, seat, probes)
-            is_in_doubt = False
+            subject.repeated[link] = subject.repeated.get(link, 0) + _PROBES - replies.count(None)
+            has_time = not has_passed and time.monotonic() < until_s
+            is_in_doubt = has_time and len(probes) == _PROBES and self._is_untried(subject, link)
             for probe, reply in zip(probes, replies, strict=True):
                 if reply is None:
                     continue
                 recorded = probe.replies[seat] or b""
                 if differs(reply, recorded, probe.asked):
                     standing.caught(probe)
+                    catch = Catch(replay_key(subject.record), standing.run_length)
+                    self.caught[link.channel.peer.name] = catch
                     return DRIFTED
                 standing.owed = max(standing.owed - 1, 0)
                 is_in_doubt |= standing.lean.note(reply, recorded, probe)
