@@ -3,8 +3,9 @@
 import asyncio
 import logging
 import socket
+import time
 from collections import defaultdict
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Iterator
 from contextlib import suppress
 from typing import Any
 
@@ -16,6 +17,7 @@ from concordance.wire.tls import Credentials, Identity
 log = logging.getLogger(__name__)
 
 _BACKLOG = 4_096
+_MOST_IN_A_TURN = 256
 _REST_S = 0.5
 _HANDSHAKE_TIMEOUT_S = 10.0
 # A handshake costs the hub about a millisecond before it knows who is there, so these limits
@@ -44,38 +46,44 @@ class Acceptor:
     more connections, and those would then wait for seconds without even a refusal.
     """
 
-    def __init__(self, address: str, most_in_a_turn: int = 256) -> None:
-        self._most_in_a_turn = most_in_a_turn
+    def __init__(self, address: str) -> None:
         self.socket = listen_on(address)
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)  # connections inherit it
         self.socket.setblocking(False)
+        self._rests_until_s = 0.0
 
     async def run(self, take: Take) -> None:
         """Give each connection and its peer's address to `take`, until cancelled."""
-        loop = asyncio.get_running_loop()
-        waiting = asyncio.Event()
         async with asyncio.TaskGroup() as tasks:
             with self.socket:
                 while True:
-                    loop.add_reader(self.socket.fileno(), waiting.set)
-                    try:
-                        await waiting.wait()
-                    finally:
-                        loop.remove_reader(self.socket.fileno())
-                    waiting.clear()
-                    await self._accept_all(take, tasks)
+                    await self.wait()
+                    for connection, host in self.accept(_MOST_IN_A_TURN):
+                        tasks.create_task(_take_alone(take, connection, host))
 
-    async def _accept_all(self, take: Take, tasks: asyncio.TaskGroup) -> None:
+    async def wait(self) -> None:
+        """Returns once there may be a connection to accept."""
+        loop, waiting = asyncio.get_running_loop(), asyncio.Event()
+        if (rest_s := self._rests_until_s - time.monotonic()) > 0:
+            await asyncio.sleep(rest_s)
+        loop.add_reader(self.socket.fileno(), waiting.set)
         try:
-            for _ in range(self._most_in_a_turn):
+            await waiting.wait()
+        finally:
+            loop.remove_reader(self.socket.fileno())
+
+    def accept(self, most: int) -> Iterator[tuple[socket.socket, str]]:
+        """The connections that wait now, each with its peer's address."""
+        try:
+            for _ in range(most if time.monotonic() >= self._rests_until_s else 0):
                 connection, (host, *_) = self.socket.accept()
                 connection.setblocking(False)
-                tasks.create_task(_take_alone(take, connection, host))
+                yield connection, host
         except (BlockingIOError, ConnectionAbortedError):
             pass
         except OSError as error:  # out of descriptors or memory
             log.error("cannot accept connections: %s", error)
-            await asyncio.sleep(_REST_S)
+            self._rests_until_s = time.monotonic() + _REST_S
 
 
 async def _take_alone(take: Take, connection: socket.socket, host: str) -> None:

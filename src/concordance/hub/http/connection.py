@@ -348,8 +348,7 @@ class Connection(asyncio.BufferedProtocol):
         if self._body:
             self._fail_body(refusal)
         else:
-            problem = as_problem(refusal)
-            self._write(_encode_head(problem, keep_alive=False) + problem.body)
+            self._write(last_reply(refusal))
             self._end()
 
     def _write(self, plain: bytes | memoryview) -> None:
@@ -421,6 +420,12 @@ class Connection(asyncio.BufferedProtocol):
     @property
     def _budget(self) -> ConnectionBudget:
         return self._shared.with_token if self._token_name else self._shared.anonymous
+
+
+def last_reply(refusal: HubRefusal) -> bytes:
+    """The refusal, as a reply that ends its connection."""
+    problem = as_problem(refusal)
+    return _encode_head(problem, keep_alive=False) + problem.body
 
 
 def _left() -> HubRefusal:

@@ -6,10 +6,12 @@ import resource
 import socket
 from contextlib import suppress
 
-from concordance.hub.http.connection import Application, Connection, Shared
+from concordance.hub.http.connection import Application, Connection, Shared, last_reply
+from concordance.hub.http.door import Door
 from concordance.hub.http.sharing import ConnectionBudget
 from concordance.hub.http.tls import HttpsCertificate
 from concordance.hub.listening import Acceptor
+from concordance.hub.refusal import overloaded
 from concordance.wire.consortium import split_address
 from concordance.wire.keepalive import keep_alive
 
@@ -19,7 +21,7 @@ WITH_TOKEN_BYTES = 256 << 20
 WITH_TOKEN_CONNECTIONS = 16_384
 
 _DRAIN_S = 10
-_ACCEPTED_IN_A_TURN = 64  # about 5 ms of work
+_MOST_AT_THE_DOOR = 2_048
 _UNSENT_IN_KERNEL_BYTES = 64 << 10
 # Linux's number, for a Python that was built with old headers, as conda-forge's is.
 _TCP_NOTSENT_LOWAT = getattr(socket, "TCP_NOTSENT_LOWAT", 25)
@@ -34,27 +36,30 @@ class Server:
     def __init__(
         self, address: str, certificate: HttpsCertificate | None, application: Application
     ) -> None:
-        self._acceptor = Acceptor(address, _ACCEPTED_IN_A_TURN)
-        listening = self._acceptor.socket  # connections inherit its options
+        acceptor = Acceptor(address)
+        listening = acceptor.socket  # connections inherit its options
         keep_alive(listening)
         # Or the kernel would hold megabytes for each caller that reads no replies.
         listening.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, _UNSENT_IN_KERNEL_BYTES)
         self.address: tuple[str, int] = listening.getsockname()[:2]
         self._certificate = certificate
-        # A quarter of the descriptors stay free for links and files.
+        # Nearly a fifth of the descriptors stay free for links and files.
         descriptors, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
         self._shared = Shared(
             application,
             ConnectionBudget(WITH_TOKEN_BYTES, min(WITH_TOKEN_CONNECTIONS, descriptors // 2)),
             ConnectionBudget(ANONYMOUS_BYTES, min(ANONYMOUS_CONNECTIONS, descriptors // 4)),
         )
+        # A refusal over TLS would need the handshake, for which there is no time.
+        refusal = bytes if certificate else lambda: last_reply(overloaded())
+        self._door = Door(acceptor, min(_MOST_AT_THE_DOOR, descriptors // 16), refusal)
         self._connections: set[Connection] = set()
         self._opening: set[asyncio.Task[None]] = set()
 
     async def serve_until(self, stopping: asyncio.Event) -> None:
         """Then stop listening, and finish the requests in progress."""
         async with asyncio.TaskGroup() as tasks:
-            accepting = tasks.create_task(self._acceptor.run(self._take))
+            accepting = tasks.create_task(self._door.run(self._let_in))
             await stopping.wait()
             accepting.cancel()
         await asyncio.gather(*self._opening)
@@ -67,15 +72,15 @@ class Server:
         for connection in list(self._connections):
             connection.abort()
 
-    async def _take(self, accepted: socket.socket, host: str) -> None:
+    def _let_in(self, accepted: socket.socket, address: str) -> None:
         # Cancelled, uvloop would close the connection without telling its protocol.
-        opening = asyncio.create_task(self._open(accepted, host))
+        opening = asyncio.create_task(self._open(accepted, address))
         self._opening.add(opening)
         opening.add_done_callback(self._opening.discard)
 
-    async def _open(self, accepted: socket.socket, host: str) -> None:
+    async def _open(self, accepted: socket.socket, address: str) -> None:
         context = self._certificate.context if self._certificate else None
-        connection = Connection(self._shared, _network_of(host), context)
+        connection = Connection(self._shared, address, context)
         with suppress(OSError):  # the caller has already left
             await asyncio.get_running_loop().connect_accepted_socket(lambda: connection, accepted)
             self._connections.add(connection)
@@ -86,8 +91,3 @@ def is_loopback(address: str) -> bool:
     """Whether only this machine can reach the address, so that it needs no TLS."""
     host, _ = split_address(address)
     return ipaddress.ip_address(host if ":" in host else socket.gethostbyname(host)).is_loopback
-
-
-def _network_of(host: str) -> str:
-    """One IPv6 machine can use any address in its /64, so those count as one caller."""
-    return str(ipaddress.ip_network((host.partition("%")[0], 64), False)) if ":" in host else host

@@ -1,4 +1,4 @@
-"""Work that still waits for too long: behind a starved hub's queue."""
+"""A hub that is short of processor time leaves no caller waiting, on a real process."""
 
 import asyncio
 import json
@@ -66,7 +66,6 @@ async def replies_in_time(cluster, cases):
 
 
 @pytest.mark.long
-@pytest.mark.xfail(reason="admission never sees the queue of new connections")
 def test_a_hub_that_is_short_of_cpu_answers_or_refuses_promptly(make_cluster):
     raise_descriptor_limit()
     cluster = make_cluster(hubs=1, deadline_ms=400)
