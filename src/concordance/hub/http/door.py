@@ -26,13 +26,26 @@ _LET_IN_AT_ONCE = 8  # in each turn of the event loop, and an idle loop turns in
 _LONG_TURN_S = 0.1  # after one, the hub is taken to be behind with the connections that it has
 _BEHIND_FOR_S = 1.0  # since its work comes in waves, with short turns between them
 # A line's first is turned away once its wait, times the line's length, is past this. So a short
-# line or a burst waits out a stall, and 250 callers a second wait for half a second.
+# line or a burst waits out a stall. The line is then overlong, and nobody waits in it for long.
 _MOST_BACKLOG_S = 64.0
+_OVERLONG_FOR_S = 1.0
 _SHORTEST_WAIT_S = 0.25
 _READ_BYTES = 64 << 10
 
-Line = deque[tuple[float, socket.socket]]  # each with when it was accepted
 LetIn = Callable[[socket.socket, str], None]  # takes a connection and its caller's address
+
+
+class _Line(deque[tuple[float, socket.socket]]):
+    """One address's connections, each with when it was accepted."""
+
+    overlong_until_s = 0.0
+
+    def has_waited_too_long(self, now_s: float) -> bool:
+        """Whether the first has. A line of a few is never turned away."""
+        if len(self) <= _LET_IN_AT_ONCE:
+            return False
+        longest_s = 0 if now_s < self.overlong_until_s else _MOST_BACKLOG_S / len(self)
+        return now_s - self[0][0] > max(longest_s, _SHORTEST_WAIT_S)
 
 
 class Door:
@@ -42,7 +55,7 @@ class Door:
         self._acceptor = acceptor
         self._room = most_waiting  # further ones wait in the kernel
         self._refusal = refusal
-        self._lines: OrderedDict[str, Line] = OrderedDict()
+        self._lines: OrderedDict[str, _Line] = OrderedDict()
         self._behind_until_s = 0.0
         self._complaints = Bucket(rate_per_s=0.1, burst=1)
 
@@ -53,8 +66,9 @@ class Door:
                 if not self._lines:
                     await self._acceptor.wait()
                 self._accept(now_s := time.monotonic())
-                overlong = {address for address in self._lines if self._shorten(address, now_s)}
-                self._let_some_in(let_in, overlong, now_s)
+                for address in self._lines:
+                    self._shorten(address, now_s)
+                self._let_some_in(let_in, now_s)
                 began_s = time.monotonic()
                 await asyncio.sleep(0)
                 if (now_s := time.monotonic()) > began_s + _LONG_TURN_S:
@@ -67,40 +81,34 @@ class Door:
 
     def _accept(self, now_s: float) -> None:
         for connection, host in self._acceptor.accept(self._room):
-            self._lines.setdefault(_network_of(host), deque()).append((now_s, connection))
+            self._lines.setdefault(_network_of(host), _Line()).append((now_s, connection))
             self._room -= 1
 
-    def _shorten(self, address: str, now_s: float) -> bool:
-        """Turns away those that have waited for too long, and says whether there were any."""
+    def _shorten(self, address: str, now_s: float) -> None:
         line, refusal = self._lines[address], None
-        while _is_overlong(line, now_s):
+        while line.has_waited_too_long(now_s):
+            line.overlong_until_s = now_s + _OVERLONG_FOR_S
             self._turn_away(line, refusal := refusal or self._refusal())
         if refusal is not None and self._complaints.take(now_s):
             log.warning("turning away connections from %s, for want of time", address)
-        return refusal is not None
 
-    def _let_some_in(self, let_in: LetIn, overlong: set[str], now_s: float) -> None:
+    def _let_some_in(self, let_in: LetIn, now_s: float) -> None:
         """A hub that is behind takes only one from each line, and none from one that is overlong."""
         is_behind = now_s < self._behind_until_s
         for _ in range(min(_LET_IN_AT_ONCE, len(self._lines)) if is_behind else _LET_IN_AT_ONCE):
             if self._lines:
                 address, line = self._lines.popitem(last=False)
-                if not (is_behind and address in overlong):
+                if not (is_behind and now_s < line.overlong_until_s):
                     self._room += 1
                     let_in(line.popleft()[1], address)
                 if line:
                     self._lines[address] = line
 
-    def _turn_away(self, line: Line, refusal: bytes) -> None:
+    def _turn_away(self, line: _Line, refusal: bytes) -> None:
         self._room += 1
         with line.popleft()[1] as connection, suppress(OSError):
             connection.send(refusal)
             connection.recv(_READ_BYTES)  # or closing would reset it
-
-
-def _is_overlong(line: Line, now_s: float) -> bool:
-    longest_wait_s = max(_MOST_BACKLOG_S / len(line), _SHORTEST_WAIT_S)
-    return len(line) > _LET_IN_AT_ONCE and now_s - line[0][0] > longest_wait_s
 
 
 def _network_of(host: str) -> str:
