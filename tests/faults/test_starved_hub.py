@@ -3,66 +3,81 @@
 import asyncio
 import json
 import os
+import re
 import signal
-import threading
-import time
+import subprocess
+import sys
 from contextlib import contextmanager
-from pathlib import Path
+from urllib.parse import urlsplit
 
-import aiohttp
 import pytest
+import uvloop
 
 from concordance.wire.service import raise_descriptor_limit
 from tests.clusters import calibrate, labelled
 
 RATE, SECONDS, PATIENCE_S = 500, 10, 5
 
+# A process of its own. As a thread it would wait for the callers, and then stop the hub for seconds.
+RATION = """
+import os, signal, sys, time
+
+def excess_s():
+    with open(f"/proc/{pid}/schedstat") as file:
+        return 20 * int(file.read().split()[0]) / 1e9 - time.monotonic()
+
+pid = int(sys.argv[1])
+start_s = excess_s()
+print(flush=True)
+while True:
+    time.sleep(0.002)
+    if (owed_s := excess_s() - start_s) > 0:
+        os.kill(pid, signal.SIGSTOP)
+        time.sleep(owed_s)
+        os.kill(pid, signal.SIGCONT)
+"""
+
 
 @contextmanager
 def starved(pid):
     """The process gets a twentieth of a core, which takes no core from other tests."""
-    done = threading.Event()
-
-    def excess_s():
-        used_s = int(Path(f"/proc/{pid}/schedstat").read_text().split()[0]) / 1e9
-        return 20 * used_s - time.monotonic()
-
-    def ration():
-        start_s = excess_s()
-        while not done.wait(0.002):
-            if (owed_s := excess_s() - start_s) > 0:
-                os.kill(pid, signal.SIGSTOP)
-                time.sleep(owed_s)
-                os.kill(pid, signal.SIGCONT)
-
-    (thread := threading.Thread(target=ration)).start()
-    try:
-        yield
-    finally:
-        done.set()
-        thread.join()
-
-
-async def replies_in_time(cluster, cases):
-    """Open loop: a caller that finds no idle connection opens one."""
-    url, start_s = f"{cluster.urls['hub-0']}/v1/answers", time.monotonic()
-
-    async def ask(number):
-        await asyncio.sleep(start_s + number / RATE - time.monotonic())
-        case = cases[number % len(cases)]
-        body = json.dumps({"question": case.question, "candidates": case.candidates})
+    with subprocess.Popen([sys.executable, "-c", RATION, str(pid)], stdout=subprocess.PIPE) as each:
         try:
-            async with session.post(url, data=body) as reply:
-                return bool(await reply.read())
-        except (aiohttp.ClientError, TimeoutError):
-            return False
+            each.stdout.readline()
+            yield
+        finally:
+            each.kill()
+            each.wait()
+            os.kill(pid, signal.SIGCONT)
 
-    async with aiohttp.ClientSession(
-        connector=aiohttp.TCPConnector(limit=0),
-        headers={"Authorization": f"Bearer {cluster.token}"},
-        timeout=aiohttp.ClientTimeout(PATIENCE_S),
-    ) as session:
-        return await asyncio.gather(*map(ask, range(RATE * SECONDS)))
+
+async def statuses(cluster, cases):
+    """Open loop: a caller that finds no idle connection opens one. None is no reply in time."""
+    url, idle, now = urlsplit(cluster.urls["hub-0"]), [], asyncio.get_running_loop().time
+    head = f"POST /v1/answers HTTP/1.1\r\nHost: hub\r\nAuthorization: Bearer {cluster.token}\r\n"
+    bodies = [json.dumps({"question": c.question, "candidates": c.candidates}) for c in cases]
+
+    async def ask(body):
+        reader, writer = idle.pop() if idle else await asyncio.open_connection(*address)
+        reply = b"connection: close"
+        try:
+            writer.write(f"{head}Content-Length: {len(body)}\r\n\r\n{body}".encode())
+            got = await reader.readuntil(b"\r\n\r\n")
+            await reader.readexactly(int(re.search(rb"content-length: (\d+)", got)[1]))
+            return int((reply := got).split()[1])
+        finally:
+            writer.close() if b"connection: close" in reply else idle.append((reader, writer))
+
+    address, calls, start_s = (url.hostname, url.port), [], now()
+    for number in range(RATE * SECONDS):
+        if (early_s := start_s + number / RATE - now()) > 0:
+            await asyncio.sleep(early_s)
+        call = asyncio.wait_for(ask(bodies[number % len(bodies)]), PATIENCE_S)
+        calls.append(asyncio.create_task(call))
+    replies = await asyncio.gather(*calls, return_exceptions=True)
+    for _, writer in idle:
+        writer.close()
+    return [None if isinstance(each, OSError | EOFError) else each for each in replies]
 
 
 @pytest.mark.long
@@ -70,6 +85,8 @@ def test_a_hub_that_is_short_of_cpu_answers_or_refuses_promptly(make_cluster):
     raise_descriptor_limit()
     cluster = make_cluster(hubs=1, deadline_ms=400)
     calibrate(cluster, 300)
+    cases = labelled(cluster)
     with starved(cluster.processes["hub-0"].pid):
-        in_time = asyncio.run(replies_in_time(cluster, labelled(cluster)))
-    assert in_time.count(False) <= 0.005 * len(in_time)
+        got = uvloop.run(statuses(cluster, cases))
+    assert set(got) - {None} == {200, 503}
+    assert got.count(None) <= 0.005 * len(got)

@@ -1,0 +1,39 @@
+# A hub that was short of CPU left new connections waiting
+
+**Found by** the review that opened the round. At 900 questions a second on an eighth of a core, the slowest 1% waited 17.6 s.
+
+**Cause.** New connections waited in the kernel's queue and then in the queue for callers with no token, both in order of arrival, and admission
+saw neither. Callers who found no idle connection opened more, and the hub served only those who had given up. Refusing sooner in admission
+could not help: a refused request cost the hub about as much as it had for each one, and a new connection more.
+
+**Fix.** `hub/http/door.py` accepts every connection at once, and keeps it in its address's line with no setting up. It lets in eight a turn, and
+fewer while the loop's turns are long, since each open connection lengthens them. An overlong line is turned away with a ready-made `overloaded`,
+or closed if it is HTTPS. A line is judged by its wait times its length, so that a burst or a pause of the hub turns nobody away.
+
+**Measured** on 16 shared cores with a load average of 70 to 210.
+
+| | Before | After |
+|---|---|---|
+| The test: of 5,000 calls on a twentieth of a core, no reply in 5 s | 3,026 | 0 in nine runs |
+| `starved_hub.py`: p99 of any reply | 17.6 s | 1.8 s |
+| `starved_hub.py`: answers, and their median | 1,386, 14.0 s | 2,515, 1.1 s |
+
+That script asks for 1 s, so it still exits with 1. Its sender itself ended 4 s late on that machine, and the run before was on a quieter one. The answers
+that are slowest take several turns of the loop. `starved_hub_does_not_shed.py` uses a connection again after `connection: close`, and counts that as no reply.
+
+**What failed.** Judging the hub by its last turn alone let too many in, since its work comes in waves. Judging a line only by its wait times its length
+left refusals at 1.2 s under 100 calls a second, so a line that has been overlong is kept short for a second, which gave 0.4 s.
+
+**The test was wrong too.** Its thread that rationed the hub shared the callers' GIL, ran late, and then stopped the hub for up to 12.9 s. It is now a
+process, and the callers use bare streams. The rate, the share, the patience and the tolerance are the same.
+
+**Cost.** A caller that shares an address with the excess, and has no connection open, is mostly refused while it lasts. Questions that are turned away
+here are not in `refusals_total`, and are not drawn: the hub has read nothing of them.
+
+**Tests.** `tests/faults/test_starved_hub.py` and `tests/hub/test_door.py`.
+
+## A lead that was dismissed
+
+Clinicians behind one address share its turns at having sign-on tokens verified. But turns only order the waiting, and a lone address gets the whole half of
+the hub that they share. A token is verified once. With the real turns and RS256, 300 new tokens a second from one address waited at most 0.06 s, and 300 at once
+0.11 s. Of 1,000 at once, on overloaded cores, 50 got `rate_limited`. A flood from that same address can't be told from them before verifying, and api.md says so.
