@@ -18,7 +18,7 @@ from tests.clusters import calibrate, labelled
 
 RATE, SECONDS, PATIENCE_S = 500, 10, 5
 
-# A process of its own. As a thread it would wait for the callers, and then stop the hub for seconds.
+# A process, since a thread would wait for the callers and then stop the hub for seconds.
 RATION = """
 import os, signal, sys, time
 

@@ -93,7 +93,7 @@ class Door:
             log.warning("turning away connections from %s, for want of time", address)
 
     def _let_some_in(self, let_in: LetIn, now_s: float) -> None:
-        """A hub that is behind takes only one from each line, and none from one that is overlong."""
+        """A hub that is behind takes one from each line, and none from an overlong one."""
         is_behind = now_s < self._behind_until_s
         for _ in range(min(_LET_IN_AT_ONCE, len(self._lines)) if is_behind else _LET_IN_AT_ONCE):
             if self._lines:
