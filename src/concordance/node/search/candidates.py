@@ -12,7 +12,7 @@ import numpy as np
 from concordance.node.reading import UNKNOWN, Reader, Step, packed, steps_of
 from concordance.node.search.index import Features, Index
 from concordance.node.search.labelling import Scope, key_terms, scope_of, spelled
-from concordance.node.search.layout import term_of
+from concordance.node.search.layout import NEGATION, term_of
 from concordance.node.search.patients import places_to_look
 from concordance.node.search.privacy import coarse
 from concordance.node.search.vectors import features_of
@@ -66,8 +66,9 @@ class CandidateReader:
         self._index = index
         self._reader = reader
         self._floor = floor
-        # This one stops at a name's first word that the index lacks.
-        self._speller = Reader(partial(_indexed_term, index), _CACHED_WORDS)
+        # This one stops at a name's first word that is under the floor. Searching for that would
+        # find too few patients, and the time that it took would show that there are some.
+        self._speller = Reader(partial(_indexed_term, index, floor), _CACHED_WORDS)
 
     def read(
         self, text: str, code: str | None = None, synonyms: Sequence[str] = ()
@@ -94,7 +95,9 @@ class CandidateReader:
         return Name(self._held(spellings), scope, b"".join(self._rarest(words, 1)))
 
     def _code(self, code: Code) -> Name:
-        spellings = [[Step(term)] for term in key_terms(code.sought())]
+        terms = key_terms(code.sought())
+        is_held = _reach_floor(self._index, terms, self._floor)
+        spellings = [[Step(term)] for term in terms if is_held]
         return Name(self._held(spellings), Scope(), b"".join(self._rarest(_ancestors(code), 1)))
 
     def _held(self, spellings: list[list[Step]]) -> bytes:
@@ -141,6 +144,12 @@ def _runs_inside(phrase: tuple[int, ...]) -> list[tuple[int, ...]]:
     return [phrase[at : at + size] for size in lengths for at in range(len(phrase) - size + 1)]
 
 
-def _indexed_term(index: Index, stem: str) -> int:
+def _indexed_term(index: Index, floor: int, stem: str) -> int:
     term = term_of(stem)
-    return term if len(index.postings([term])[0]) else UNKNOWN
+    return term if _reach_floor(index, [term], floor) else UNKNOWN
+
+
+def _reach_floor(index: Index, terms: list[int], floor: int) -> bool:
+    """Whether so many patients may have one of these, negated or not."""
+    features = np.array([*terms, *(term ^ NEGATION for term in terms)], np.uint64)
+    return int(index.users(features).sum()) >= floor

@@ -35,6 +35,7 @@ COLUMNS = (TERMS, MARKS, ENDS, PATIENTS, SOURCES, FEATURES, USERS, STARTS, POSTI
 
 DOCUMENTS = "documents.jsonl.gz"
 
+NEGATION = 0x9E3779B9  # a negated term is the term XOR this
 POSTINGS_PER_FEATURE = 1024
 POSTINGS_PER_PATIENT = 8  # of one feature, so that a long stay can't fill its list
 # Once an index has so many features, it takes new words but no new pairs.
