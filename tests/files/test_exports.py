@@ -480,7 +480,7 @@ def test_a_provisional_diagnosis_weighs_as_a_possible_one_does(read_fhir, tmp_pa
         Condition(id="I50", text="cardiac insufficiency"),
         Condition(id="hf", text="heart failure"),
     ):
-        weights = labels(snapshot_of(tmp_path, documents), [entry])[2].tolist()
+        weights = labels(snapshot_of(tmp_path, documents), [entry], 1)[2].tolist()
         assert weights[0] == 1 > weights[1] == weights[2] == weights[-1]
 
 

@@ -66,7 +66,7 @@ def test_one_conditions_code_hides_only_its_own_name(tmp_path):
     )
     notes.append(Document("d", "Gout", "d", ("I50.9 - Heart failure", "hypertension")))
     found, places, _ = labels(
-        snapshot_of(tmp_path, notes), [FAILURE, PRESSURE, Condition("gout", "M10")]
+        snapshot_of(tmp_path, notes), [FAILURE, PRESSURE, Condition("gout", "M10")], 1
     )
     assert [found[places == each].tolist() for each in range(3)] == [[0, 1, 2, 3], [0, 1, 3], []]
 

@@ -82,7 +82,7 @@ class CountingNamesTogether:
         self.fingerprint = "counting"
 
     def weights(self, conditions):
-        places = labels(self.snapshot, conditions)[1].tolist()
+        places = labels(self.snapshot, conditions, 1)[1].tolist()
         return [1 + 9 * (places.count(place) >= self.floor) for place in range(len(conditions))]
 
     def score(self, question, candidates):

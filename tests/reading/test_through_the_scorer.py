@@ -61,7 +61,7 @@ def in_a_list(scorer, names):
 @pytest.mark.parametrize(("note", "supported", "unsupported"), TABLE)
 def test_a_note_supports_only_what_it_affirms(tmp_path, note, supported, unsupported, floor, weigh):
     snapshot, scorer = hospital(tmp_path, note, floor)
-    _, places, _ = labels(snapshot, conditions(supported + unsupported))
+    _, places, _ = labels(snapshot, conditions(supported + unsupported), 1)
     assert set(places.tolist()) == set(range(len(supported)))
 
     weights = weigh(scorer, [*supported, *unsupported, NEVER_MENTIONED])

@@ -21,7 +21,7 @@ def labelled(folder, condition, diagnoses, text="Orthopnea."):
     profiler = (scorer := open_scorer("test", {"snapshot": str(snapshot)}))._profiler
     candidate = scorer._read(condition.text, condition.id, condition.synonyms)
     is_known = profiler.profile(candidate).is_known
-    assert len(labels(snapshot, [condition])[0]) == 5 * is_known
+    assert len(labels(snapshot, [condition], 1)[0]) == 5 * is_known
     return is_known
 
 

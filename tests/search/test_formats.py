@@ -89,7 +89,7 @@ def test_documents_come_back_as_they_were_given(tmp_path):
     ]
     snapshot = snapshot_of(tmp_path, documents)
     assert list(stored_documents(snapshot)) == documents
-    rows = labels(snapshot, [Condition("podagra", "M10"), Condition("asthma")])
+    rows = labels(snapshot, [Condition("podagra", "M10"), Condition("asthma")], 1)
     assert [each.tolist() for each in rows] == [[0, 4101], [0, 1], [1, 1]]
 
 

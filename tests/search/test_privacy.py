@@ -1,5 +1,6 @@
 """One test for each rule in docs/privacy.md. benchmarks/snooping.py attacks them together."""
 
+import cProfile
 import random
 
 import pytest
@@ -39,6 +40,29 @@ def test_a_patients_details_do_not_reveal_their_diagnosis(tmp_path, details):
     questions = [details, f"{details}, aura", *details.split()]
     assert tells_apart(tmp_path, corpora, questions, min_patients=1)
     assert not tells_apart(tmp_path, corpora, questions)
+
+
+@pytest.mark.parametrize("patients", [1, 4])
+@pytest.mark.parametrize("candidate", ["Quill", "Quill has gout", "A81.81"])
+def test_the_work_on_a_new_candidate_does_not_show_a_rare_word(tmp_path, candidate, patients):
+    """Calls are counted in place of time, which a caller could measure."""
+
+    def calls(name, code):
+        few = [Document(f"r{n}", f"{name} has gout.", f"r{n}", (code,)) for n in range(patients)]
+        scorer = scorer_of(tmp_path, crowd() + few)
+        with cProfile.Profile() as profile:
+            scorer.score("fever", [candidate])
+        return sum(each.callcount for each in profile.getstats())
+
+    calls("Other", "B05.9")  # which fills the caches that scorers share
+    assert calls("Quill", "A81.81") == calls("Smith", "B05.9")
+
+
+@pytest.mark.parametrize("name", ["diabetes without complications", "non-Hodgkin lymphoma"])
+def test_a_name_whose_words_look_negated_reaches_the_floor(tmp_path, name):
+    scorer = scorer_of(tmp_path, crowd() + [f"Thirst. {name}."] * 5)
+    named, unknown = scorer.score("thirst", [name, "kuru"])
+    assert named > 2 * unknown
 
 
 def test_a_rare_word_adds_nothing_to_a_question(tmp_path):
@@ -185,5 +209,6 @@ def test_a_rare_synonym_of_a_longer_name_takes_no_patient_from_a_group(tmp_path)
 def test_with_a_floor_a_plug_ins_labels_follow_one_name(tmp_path):
     snapshot = snapshot_of(tmp_path, ward("kuru"))
     chosen = [Condition("kuru", synonyms=SURNAMES), Condition("Quill", synonyms=("sailing club",))]
-    assert labels(snapshot, chosen)[1].tolist().count(0) == 6
+    assert labels(snapshot, chosen, min_patients=1)[1].tolist().count(0) == 6
+    assert labels(snapshot, chosen)[1].tolist() == [1] * 5  # if a plug-in forgets the floor
     assert labels(snapshot, chosen, min_patients=5)[1].tolist() == [1] * 5

@@ -53,7 +53,7 @@ def test_the_most_similar_patients_decide(tmp_path):
 )
 def test_only_the_first_candidates_are_mentioned(tmp_path, note, candidates, expected):
     snapshot = snapshot_of(tmp_path, [f"Fever. {note}", "Nothing else."])
-    _, places, _ = labels(snapshot, [Condition(each) for each in candidates])
+    _, places, _ = labels(snapshot, [Condition(each) for each in candidates], 1)
     assert places.tolist() == list(range(expected))
     scorer = open_scorer("test", {"snapshot": str(snapshot), "min_patients": 1})
     weights = scorer.score("fever", candidates)
@@ -133,7 +133,7 @@ def test_a_code_matches_itself_and_its_children(tmp_path, diagnosis, matching, o
     for name in matching + others:
         expected = {name} if name in matching else set()
         assert supported(scorer, "orthopnea", [name]) == expected
-        documents, _, _ = labels(snapshot, [Condition("unnamed", id=name, synonyms=(name,))])
+        documents, _, _ = labels(snapshot, [Condition("unnamed", id=name, synonyms=(name,))], 1)
         assert len(documents) == 5 * len(expected)
 
 

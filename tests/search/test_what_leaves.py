@@ -94,7 +94,7 @@ def test_only_rounded_scores_a_fingerprint_and_its_date_leave_a_node(tmp_path, m
     assert hello == {"protocol": PROTOCOL, "version": __version__}
     fingerprint = standing[3][0]
     [manifest] = cluster.config(NODE).data_dir.glob("snapshots/*/snapshot.json")
-    snapshot = [fingerprint, manifest.stat().st_mtime_ns // 10**9, False]
+    snapshot = [fingerprint, manifest.stat().st_mtime_ns // 10**9, False, False]
     assert standing == [STANDING, None, False, [fingerprint], [], True, [snapshot], True, False]
     assert farewell == [*standing[:3], [], *standing[4:]]
     assert re.fullmatch("[0-9a-f]{32}", fingerprint)

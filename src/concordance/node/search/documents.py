@@ -19,6 +19,7 @@ from numpy.typing import NDArray
 from concordance.errors import ConcordanceError
 from concordance.files.documents import Document
 from concordance.files.spellings import Spellings
+from concordance.node.config import DEFAULT_MIN_PATIENTS
 from concordance.node.reading import Names, Reader
 from concordance.node.search.arithmetic import Integers
 from concordance.node.search.candidates import CandidateReader, Name
@@ -74,13 +75,13 @@ def first_documents(snapshot: Path, count: int) -> Iterator[Document]:
 
 
 def labels(
-    snapshot: Path, conditions: Sequence[Condition], min_patients: int = 1
+    snapshot: Path, conditions: Sequence[Condition], min_patients: int = DEFAULT_MIN_PATIENTS
 ) -> tuple[Integers, Integers, NDArray[np.float32]]:
     """Which documents have which conditions: by their coded diagnoses, or else their mentions.
 
     Each row of the three arrays is a document's number in `stored_documents`, a condition's place,
-    and a weight that is under 1 for "possible" or a history. With `min_patients`, a condition has
-    only the documents of its commonest name or code, and none unless so many patients have that.
+    and a weight that is under 1 for "possible" or a history. Unless `min_patients` is 1, a
+    condition has only the documents of its commonest name or code, if so many patients have that.
     """
     snapshot = Path(snapshot)
     index = Index(snapshot, _manifest_with_documents(snapshot))
