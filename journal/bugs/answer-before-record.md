@@ -48,6 +48,8 @@ Both half fixes came from a recovery that wrote straight to the store. It now pa
 is searched from memory, copied, retried and alerted on by the ordinary path. A file's name holds the replicas' date, for a clock that is still
 slow. Backups read the journal. A replica that can't copy now says so in `GET /v1/audit`. Opening the store no longer writes to it.
 
+Reading afterwards showed that a replica whose disk *stalls* raised no error, so it said 404 for answers that it had yet to copy. It now says `not_saved`.
+
 **The false log line** was real. At a stop on a full store, `close` counted as unrecorded the summaries that the journal held, and the next start
 found them. No answer can go unrecorded now, so the counting is gone. Closing the record after a crash has a test.
 

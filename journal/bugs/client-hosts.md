@@ -10,6 +10,9 @@
 | Nested JSON raised `RecursionError` | It was not caught | It is no hub's reply |
 | `Client.close()` gave calls a bare `CancelledError` | It was not caught | They raise `Unreachable` |
 
+Later the lead asked about one `AsyncClient` in several threads' loops at once. Each loop dropped the other's session, and 6 of 200 calls failed: with
+`ConnectionBroke`, a bare `RuntimeError` or a hang. Each running loop now has its own connections, in `client/lanes.py`, and all share the highest epoch.
+
 **Cost.** A reply is decoded twice, not measured. A loop that is closed with its tasks pending still logs that.
 
 **Tests.** `tests/client/test_hosts.py`.

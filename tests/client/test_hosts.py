@@ -58,6 +58,19 @@ def test_each_call_may_have_a_loop_of_its_own(closes_loops):
     assert beside_hubs(work) == [answer()] * 5
 
 
+def test_loops_in_several_threads_may_share_a_client():
+    def work(profile, hubs):
+        client = AsyncClient(profile)
+
+        async def ask_often():
+            return [await asyncio.wait_for(client.ask("q"), 30) for _ in range(50)]
+
+        with ThreadPoolExecutor(4) as threads:
+            return list(threads.map(lambda _: asyncio.run(ask_often()), range(12)))
+
+    assert beside_hubs(work) == [[answer()] * 50] * 12
+
+
 @pytest.mark.parametrize(
     "page",
     [b"<html>Back soon</html>", b'{"down": true}', b'{"answer_id": "\xff"}', NESTED],

@@ -49,7 +49,7 @@ def test_a_calibration_that_does_not_fit_on_one_disk_is_saved_by_the_others(make
     resource.prlimit(full.pid, resource.RLIMIT_FSIZE, (50_000, unlimited))  # small files still fit
     known = [each for each in labelled(cluster, "calibration") if each.group != "rare"]
     with Client.from_profile(cluster.profile) as client:
-        client._client._hubs._turn = -1  # so that hub-0 comes first
+        client._client._lanes._all[0].hubs._turn = -1  # so that hub-0 comes first
         report = client.calibrate(CalibrationRequest(questions=known[:400]))
     assert "calibrating on 400" in full.log.read_text()
     assert (report.outcome, report.questions) == ("acknowledged", 400)

@@ -15,6 +15,7 @@ from concordance.hub.answering.audit_files import find_entry
 from concordance.hub.app import Hub
 from concordance.hub.consensus.summary_blocks import DAY_S, summaries_in
 from concordance.hub.consensus.summary_store import SummaryStore
+from concordance.hub.http.confirming import Confirming
 from concordance.hub.refusal import HubRefusal
 from tests.hub.test_audit_summaries import NOW_S, story
 
@@ -131,6 +132,24 @@ def test_a_hub_refuses_for_just_as_long_as_no_disk_takes_a_summary(tmp_path, cap
         await asyncio.sleep(0.2)
         assert await ask(a) <= await a.held()
         a.is_linked = True
+
+    check(tmp_path, caplog)
+
+
+@pytest.mark.parametrize("fault", [full, hanging])
+def test_a_hub_whose_disk_takes_no_copy_does_not_deny_the_answer(tmp_path, caplog, fault):
+    @story()
+    async def check(a, b, _):
+        access = mock.Mock(silent_among=mock.AsyncMock(return_value=[]), voters=list)
+        services = mock.Mock(peers=a.peers, access=access, config=mock.Mock(audit=None))
+        with fault(a):
+            (given,) = await ask(b)
+            with pytest.raises(HubRefusal, match="may lack the answer's record"):
+                await Confirming(services)._summary(a.audit, given)
+        await asyncio.sleep(3)
+        assert (await Confirming(services)._summary(a.audit, given)).answer_id == given
+        with pytest.raises(HubRefusal, match="no such answer"):
+            await Confirming(services)._summary(a.audit, given + "0")
 
     check(tmp_path, caplog)
 

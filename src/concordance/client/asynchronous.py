@@ -3,8 +3,8 @@
 import asyncio
 import os
 import re
+import threading
 import time
-import weakref
 from collections.abc import Awaitable, Callable, Iterable, Mapping
 from contextlib import suppress
 from dataclasses import replace
@@ -24,6 +24,7 @@ from concordance.client.errors import (
     Unreachable,
 )
 from concordance.client.hubs import Hubs, successes
+from concordance.client.lanes import Lanes
 from concordance.client.liveness import WatchedHub
 from concordance.client.profile import Profile, ProfileError, check_token, read_profile
 from concordance.client.racing import Failure, most_telling
@@ -46,15 +47,28 @@ _CALIBRATION_LIMIT_S = 7 * 86_400.0
 
 
 class AsyncClient:
-    """Spreads calls over the hubs and fails over. Use it from one event loop at a time."""
+    """Spreads calls over the hubs and fails over. Several event loops may share it."""
 
     def __init__(self, profile: Profile) -> None:
         self.profile = profile
         self.highest_epoch = 0  # of the answers and calibrations that this client has returned
-        self._hubs = Hubs(profile)
-        self._epoch_queue = EpochQueue()
+        self._seeing = threading.Lock()  # an epoch
+        self._lanes = Lanes(profile)
         self._slowest_answer_s = 2.0
-        weakref.finalize(self, self._hubs.transport.close_soon)
+
+    @property
+    def _hubs(self) -> Hubs:
+        return self._lanes.current().hubs
+
+    @property
+    def _epoch_queue(self) -> EpochQueue:
+        return self._lanes.current().epoch_queue
+
+    def _saw(self, epoch: int) -> bool:
+        """Notes the epoch, and says whether none higher has been returned."""
+        with self._seeing:
+            self.highest_epoch = max(self.highest_epoch, epoch)
+            return self.highest_epoch == epoch
 
     @classmethod
     def from_profile(cls, path: str | os.PathLike[str] | None = None) -> Self:
@@ -63,7 +77,7 @@ class AsyncClient:
 
     async def close(self) -> None:
         """Closes the connections to the hubs, and stops watching them."""
-        await self._hubs.close()
+        await self._lanes.close()
 
     async def __aenter__(self) -> Self:
         return self
@@ -119,8 +133,7 @@ class AsyncClient:
                 raise Unreachable(f"a hub answered in epoch {answer.epoch}, below {wanted}")
             self._epoch_queue.release(answer.epoch)
             # An overlapping call may have returned a newer epoch meanwhile: then ask again.
-            if answer.epoch >= self.highest_epoch:
-                self.highest_epoch = answer.epoch
+            if self._saw(answer.epoch):
                 return answer
 
     async def _answer(self, request: Request) -> api.Answer:
@@ -208,7 +221,7 @@ class AsyncClient:
 
         report = decode(await self._saved(run_on), api.CalibrationReport)
         if report.outcome == "acknowledged" and report.epoch:
-            self.highest_epoch = max(self.highest_epoch, report.epoch)
+            self._saw(report.epoch)
         return report
 
     async def _follow(self, hub: WatchedHub, on_progress: Callable[[api.Progress], None]) -> None:

@@ -28,6 +28,7 @@ log = logging.getLogger(__name__)
 
 _PAGE_BYTES = 256 << 10
 _ASK_AGAIN_S = 1.0
+_STALLED_S = 1.0  # for one page to be written
 _LATE_S = 10  # for a block to be copied, before that raises an alert
 
 
@@ -43,6 +44,7 @@ class SummaryExchange:
         self._first_held: dict[str, Counts] = {}  # and its first, since this one started
         self._unanswered: set[str] = set()
         self._replies: dict[str, AuditBlocks] = {}
+        self._copying_since_s: dict[str, float] = {}  # by sender
         self._own: dict[int, int] = {}  # the counts of the volumes that this run has written
         self._counts_by_second: deque[Counts] = deque([{}, {}], maxlen=_LATE_S)
         self._errors: dict[str, DiskError] = {}  # by what was being done
@@ -72,9 +74,13 @@ class SummaryExchange:
         return [peer for peer in linked if peer in self._peers.keeping_audit and is_owed(peer)]
 
     @property
-    def cannot_copy(self) -> bool:
-        """Whether this disk has refused the last blocks that another hub sent."""
-        return "copy" in self._errors
+    def cannot_copy(self) -> str | None:
+        """Why this disk lacks the last blocks that another hub sent, if it does."""
+        if error := self._errors.get("copy"):
+            return str(error)
+        stalled_s = asyncio.get_running_loop().time() - _STALLED_S
+        is_stalled = any(since_s < stalled_s for since_s in self._copying_since_s.values())
+        return "its disk is too slow" if is_stalled else None
 
     @property
     def lag(self) -> str | None:
@@ -159,7 +165,10 @@ class SummaryExchange:
     async def _follow(self, peer: str) -> None:
         while True:
             if await self.changes.until(lambda: peer in self._replies, _ASK_AGAIN_S):
-                if not await self._try("copy", self._store.add, self._replies.pop(peer).blocks):
+                self._copying_since_s[peer] = asyncio.get_running_loop().time()
+                is_saved = await self._try("copy", self._store.add, self._replies.pop(peer).blocks)
+                del self._copying_since_s[peer]
+                if not is_saved:
                     await asyncio.sleep(_ASK_AGAIN_S)
                 # Every replica is told, so that no other sends the same blocks.
                 for each in dict.fromkeys([*self._peers.names, peer]):

@@ -116,7 +116,8 @@ class Confirming:
             silent = await self._hub.access.silent_among(self._holders(answer_id), _ECHO_S)
             if summary := await _find(audit, answer_id, _LATER_PAUSES_S):
                 return summary
-            doubt = f"{', '.join(silent)} is out of reach" if silent else audit.lag
+            lag = audit.lag or audit.exchange.cannot_copy
+            doubt = f"{', '.join(silent)} is out of reach" if silent else lag
             if doubt and not self._has_expired(time_ms):
                 detail = f"this hub may lack the answer's record ({doubt}); {UNCHANGED}"
                 raise HubRefusal("not_saved", detail)
