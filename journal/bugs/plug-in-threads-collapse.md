@@ -1,4 +1,4 @@
-# A plug-in that computes collapses under load (open)
+# A plug-in that computes collapses under load
 
 **Found by** the review that opened the round.
 
@@ -26,5 +26,24 @@ each core, counted as capacity until calls slowed each other. The native case co
 test run and the release failed it too. In the first case the other token got 23, 159 and 279 of 300, against 281 and 296 with the plain
 limit, on the same busy cores. That looked worse, and there was no time to learn why.
 
-**State.** The node runs and reports `concurrency` calls, as the release does. The default of 1 is not affected.
-`tests/known_issues/test_plug_in_threads.py` shows the bug, and `tests/node/test_computing_scorers.py` guards against both regressions.
+**Weighed and not built: only reporting less capacity.** Thirty-two threads that wait for the GIL would still hold up the event loop's
+receipts, and the cores that a scorer could use would still have to be guessed from its past.
+
+**Fixed: a turnstile that learns nothing.** `node/turnstile.py` looks afresh before each call. It naps for 0.1 ms, and counts its
+voluntary context switches: a second one means that it waited for the GIL, however busy the cores are. If so, and a recent call's
+processor clock moved, the call waits. So it does if calls are moving on every core. A call holds others back for a quarter of its time
+at most. Only when calls have queued there does the node report the calls that ran at once in place of `concurrency`, for 10 s.
+
+All figures are single runs of four nodes with 32 threads, on cores with a load average over 100, side by side with 932df4e.
+
+| Case | 932df4e | Now |
+|---|---|---|
+| The review's script: the other token's answers, of 300 | 210 | 250, and 258 with one thread |
+| 20 ms of Python a call, flooded at 200 a second: the other token's, of 80 | 3 | 45 |
+| Two calls compute for 3 s, among 150 | 148 | 148 |
+| 2 ms of Python and 80 ms of waiting, 750 questions | 750 | 750 |
+
+**Cost.** A nap before each call that overlaps another, for scorers that compute for 1 ms or more. It needs Linux. A native scorer
+whose cores are taken by other processes is not held back: on those cores it answered 5 of 250 with 932df4e, and 23 with the GIL's rule.
+
+**Tests.** `tests/node/test_computing_scorers.py` has the bug and both earlier regressions.

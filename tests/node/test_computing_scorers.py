@@ -1,4 +1,4 @@
-"""A plug-in that computes keeps the threads that its configuration allows."""
+"""A plug-in that computes uses as many of its threads as are of use."""
 
 import asyncio
 import hashlib
@@ -6,6 +6,8 @@ import threading
 import time
 from types import SimpleNamespace
 from unittest import mock
+
+import pytest
 
 from concordance.node.config import ScorerConfig
 from concordance.node.job import Job
@@ -79,3 +81,50 @@ def test_two_calls_that_compute_without_end_do_not_hold_up_the_rest(monkeypatch)
         asyncio.run(run())
     finally:
         ended.set()
+
+
+@pytest.mark.parametrize("concurrency", [1, 32])
+def test_a_plug_in_that_computes_finishes_the_first_of_a_burst_in_time(concurrency):
+    """By the processor's clock, so that a busy machine changes nothing."""
+    call_s, burst, ended_s = 0.1, 32, []
+
+    def score(question, candidates):
+        if question == "wait":
+            time.sleep(call_s)
+            return [1]
+        weights = compute(call_s)
+        ended_s.append(time.process_time())
+        return weights
+
+    async def run():
+        node = Node(score, concurrency)
+        await node.ask("wait", concurrency)  # so that the threads have started
+        await node.ask("why")
+        await node.ask("why", burst)
+        assert node.capacity().at_once <= 4
+
+    asyncio.run(run())
+    in_half_the_time = sum(each - ended_s[0] < call_s * burst / 2 for each in ended_s[1:])
+    assert in_half_the_time >= burst / 4
+
+
+@pytest.mark.parametrize("way", ["waits", "computes outside the GIL"])
+def test_calls_that_leave_the_gil_free_all_run_at_once(way, monkeypatch):
+    monkeypatch.setattr("os.sched_getaffinity", lambda _: range(64))
+    monkeypatch.setattr("concordance.node.turnstile._LONGEST_HOLD_S", 600)
+    block, inside = bytes(1 << 24), []
+
+    def score(question, candidates):
+        compute(0.002)
+        if question == "together":
+            inside.append(time.monotonic())
+            while len(inside) < 4 and time.monotonic() < inside[0] + 40:
+                time.sleep(0.01) if way == "waits" else hashlib.sha256(block)
+        return [1]
+
+    async def run():
+        node = Node(score, concurrency=4)
+        await node.ask("why", 3)
+        await node.ask("together", 4)
+
+    asyncio.run(run())

@@ -21,7 +21,7 @@ class ScorerConfig(Struct, frozen=True, forbid_unknown_fields=True):
 
     factory: Annotated[str, Meta(pattern=r"^[\w.]+:[\w.]+$")] = BUILT_IN_SCORER
     # Above 1, calls overlap; the gain was not measured for a scorer that waits. Off because a
-    # plug-in may not be safe in threads, and Python code shares the GIL. Raise it for one that
+    # plug-in may not be safe in threads, and Python code gains nothing. Raise it for one that
     # waits on a service or computes outside the GIL. See journal/bugs/plug-in-threads-collapse.md.
     concurrency: Annotated[int, Meta(ge=1, le=1024)] = 1  # calls that may run at once
     batch_size: Annotated[int, Meta(ge=1)] = 32  # the most requests in one `score_batch`

@@ -24,6 +24,7 @@ from concordance.node.config import ScorerConfig
 from concordance.node.job import Job
 from concordance.node.preparing import Preparer
 from concordance.node.scorer import BadWeights, OpenScorer
+from concordance.node.turnstile import Turnstile
 from concordance.wire.bucket import Bucket
 from concordance.wire.messages import Capacity
 
@@ -71,6 +72,7 @@ class Workers:
         self._idle: list[_Inbox] = []
         self._call_times_s: deque[float] = deque(maxlen=_CALLS_TIMED)
         self._preparer = Preparer(self._enqueue)
+        self._turnstile = Turnstile()
         self._dispatch_is_due = False
         self._all_done = asyncio.Event()
         self._all_done.set()
@@ -89,10 +91,10 @@ class Workers:
             return False, None
         if scorer.inline or not self._call_times_s:
             return True, None
-        config = self._config
+        calls = self._turnstile.width or self._config.concurrency
         capacity = Capacity(
             len(self._queue) + sum(len(call.jobs) for call, _ in self._running.values()),
-            config.concurrency * min(config.batch_size if scorer.takes_batches else 1, _MAX_QUEUED),
+            calls * min(self._config.batch_size if scorer.takes_batches else 1, _MAX_QUEUED),
             math.ceil(statistics.median_high(self._call_times_s) * 1e6) or 1,
         )
         fits = capacity.held + 1 <= min(capacity.finishes_by(left_s, _QUEUEING_SHARE), _MAX_QUEUED)
@@ -176,15 +178,18 @@ class Workers:
     def _work(self, loop: asyncio.AbstractEventLoop, inbox: _Inbox) -> None:
         while not loop.is_closed():
             call = inbox.get()
-            outcome = self._score(call.jobs)
+            with self._turnstile.passing(_time_left_s(call)):
+                outcome = self._score(call.jobs) if _time_left_s(call) > 0 else None
             with suppress(RuntimeError):  # the loop has closed
                 loop.call_soon_threadsafe(self._finish, inbox, call, outcome)
             del call  # an idle thread must not keep a retired scorer in memory
 
-    def _finish(self, inbox: _Inbox, call: _Call, outcome: _Outcome) -> None:
-        self._repeats += self._conclude(call, outcome)
-        if outcome.replies is not None:
-            self._call_times_s.append(outcome.took_s)
+    def _finish(self, inbox: _Inbox, call: _Call, outcome: _Outcome | None) -> None:
+        """A call that expired before its turn has no outcome."""
+        if outcome is not None:
+            self._repeats += self._conclude(call, outcome)
+            if outcome.replies is not None:
+                self._call_times_s.append(outcome.took_s)
         del self._running[inbox]
         self._idle.append(inbox)
         self._dispatch()
@@ -232,6 +237,10 @@ class Workers:
             place = traceback.extract_tb(error.__traceback__)[-1]
             kind = type(error).__name__
             log.error("the scorer raised %s at %s:%s", kind, place.filename, place.lineno)
+
+
+def _time_left_s(call: _Call) -> float:
+    return max(job.time_left_s() for job in call.jobs)
 
 
 def _may_share_call(first: OpenScorer, other: OpenScorer) -> bool:

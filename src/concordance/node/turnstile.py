@@ -1,0 +1,111 @@
+"""Holds a plug-in's next call back while others are using the GIL, or every core.
+
+Calls that compute by turns all end late, and the event loop waits among them. So a call starts
+only if it would be of use. That is looked at afresh for each call, so a scorer that waits, or
+computes outside the GIL on cores to spare, keeps all its threads. A call that has run for long
+holds nobody back. Only Linux shows all this.
+"""
+
+import os
+import resource
+import statistics
+import sys
+import threading
+import time
+from collections import deque
+from collections.abc import Iterator
+from contextlib import contextmanager
+from typing import NamedTuple
+
+_CALLS_KEPT = 15
+_LEAST_COMPUTING_S = 0.001  # for each call. Below it, looking would cost more than it saves.
+_SHARE_OF_TIME_LEFT = 0.25  # for which a call may hold others back
+_LONGEST_HOLD_S = 1.0
+_LOOK_S = 0.0001
+_PAUSE_S = 0.002
+_MEMORY_S = 10.0
+
+
+class _Inside(NamedTuple):
+    """A running call."""
+
+    clock: int  # of its thread's processor time
+    holds_until_s: float
+
+
+class Turnstile:
+    """Each thread makes its call inside `passing`."""
+
+    def __init__(self) -> None:
+        self._front = threading.Lock()  # held by the call that is next
+        self._left = threading.Event()
+        self._inside: set[_Inside] = set()
+        self._computed_s = deque([0.0], maxlen=_CALLS_KEPT)
+        self._widths: deque[int] = deque(maxlen=_CALLS_KEPT)
+        self._queued_at_s = 0.0
+        self._took_s = 0.0
+
+    @property
+    def width(self) -> int | None:
+        """How many calls ran at once when calls last queued here, if that was lately."""
+        if self._widths and time.monotonic() < self._queued_at_s + _MEMORY_S:
+            return statistics.median_high(self._widths.copy())
+        return None
+
+    @contextmanager
+    def passing(self, time_left_s: float) -> Iterator[None]:
+        """Waits until the call would be of use."""
+        if sys.platform != "linux":
+            yield
+            return
+        hold_s = min(_SHARE_OF_TIME_LEFT * time_left_s, _LONGEST_HOLD_S)
+        clock = time.pthread_getcpuclockid(threading.get_ident())
+        came_s = time.monotonic()
+        with self._front:
+            was_held = self._wait()
+            started_s, computed_s = time.monotonic(), time.thread_time()
+            self._inside.add(inside := _Inside(clock, started_s + hold_s))
+            if was_held and started_s - came_s > self._took_s:
+                self._queued_at_s = started_s
+                self._widths.append(len(self._inside))
+            elif len(self._inside) > (self.width or len(self._inside)):
+                self._widths.append(len(self._inside))
+        try:
+            yield
+        finally:
+            self._took_s = time.monotonic() - started_s
+            self._computed_s.append(time.thread_time() - computed_s)
+            self._inside.remove(inside)
+            self._left.set()
+
+    def _wait(self) -> bool:
+        """Whether it had to."""
+        if statistics.fmean(self._computed_s.copy()) < _LEAST_COMPUTING_S:
+            return False
+        was_held = False
+        while True:
+            self._left.clear()
+            if not self._is_in_use():
+                return was_held
+            was_held = True
+            self._left.wait(_PAUSE_S)
+
+    def _is_in_use(self) -> bool:
+        """Whether calls that may hold others back are computing, and the GIL or cores are taken."""
+        now_s = time.monotonic()
+        recent = [each for each in self._inside.copy() if now_s < each.holds_until_s]
+        before_s = {each: time.clock_gettime(each.clock) for each in recent}
+        if not recent:
+            return False
+        most = 1 if _gil_is_taken() else len(os.sched_getaffinity(0))
+        return sum(time.clock_gettime(each.clock) > before_s[each] for each in recent) >= most
+
+
+def _gil_is_taken() -> bool:
+    """A nap puts a thread to sleep once, and waiting for the GIL does so again.
+
+    The nap's length would not do, since busy cores stretch it too.
+    """
+    before = resource.getrusage(resource.RUSAGE_THREAD).ru_nvcsw
+    time.sleep(_LOOK_S)
+    return resource.getrusage(resource.RUSAGE_THREAD).ru_nvcsw - before > 1
