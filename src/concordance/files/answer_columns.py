@@ -6,27 +6,28 @@ It works on lines, so it serves tables from HTML and RTF as well as typed ones.
 import re
 from collections.abc import Iterator
 
-ANSWER = r"(?i:yes|no|y|n|unsure|unknown|n/a)"
-MARK = r"[xX✓✔√✗✘]"
+ANSWER = r"(?i:yes|present|absent|unsure|unknown|not (?:sure|known)|don['’]t know|n/a|no|y|n)"
+MARK = r"[xX✓✔√✗✘☑☒]"
+_PLAIN = dict.fromkeys(("y", "yes", "present"), "Yes") | dict.fromkeys(("n", "no", "absent"), "No")
 _BOX = r"(?:[☐□☑☒○●]|\[[ xX]?\])"
 _EMPTY_BOXES = {"☐", "□", "○", "[]", "[ ]"}
-_GAP = r"[ \t|-]"
+_GAP = r"[ \t|,-]"
 _BORDER = re.compile(r"\t|\||(?<= )-(?= )")
 _HEADINGS = re.compile(rf"(?<![\w/]){ANSWER}(?:{_GAP}+{ANSWER}(?![\w/])){{1,2}}")
 _BOXES = re.compile(rf"{_BOX}(?:{_GAP}*{_BOX})+")
 _BORDERED_BOX = re.compile(rf"^[ |]*({_BOX}) *\| *(?=\w[^|]*\|?\s*$)")  # and its label
+_RELATIVES = re.compile(rf"(?i)^[ |]*(family history):?{_GAP}+(?={ANSWER}\b)")
 _LAST_MARK = re.compile(rf"(?<=  ){MARK}(?=\s*$)")
 _MOST_OTHER_LINES = 2  # within a checklist, such as subheadings
 _LONGEST_LINE = 300
 
 
 def with_headed_answers(lines: list[str]) -> Iterator[str]:
-    """One line for each. Rows under `No  Yes` get those words, and so do names over answers."""
+    """Rows under `No  Yes` get those words, and so do names over answers."""
     header, others, is_used = "", 0, False
     for line, below, further in zip(lines, [*lines[1:], ""], [*lines[2:], "", ""], strict=False):
         if is_used:
             is_used = False
-            yield ""
         elif len(line) > _LONGEST_LINE or not line.strip(" \t\r|:=+-"):
             yield line
         elif header and (row := _row(header, line)):
@@ -34,7 +35,7 @@ def with_headed_answers(lines: list[str]) -> Iterator[str]:
             yield row
         elif _is_header(line):
             header, others = line, 0
-            yield line
+            yield _RELATIVES.sub(r"\1:\n", line)
         else:
             others += 1
             if others > _MOST_OTHER_LINES or len(_cells(line)) > 1 or re.search(r"\S  +\S", line):
@@ -50,14 +51,14 @@ def _cells(line: str) -> list[str]:
 
 
 def _words(headings: str) -> list[str]:
-    return re.findall(r"[\w/]+", headings)
+    return re.findall(ANSWER, headings)
 
 
 def _is_header(line: str) -> bool:
     runs = {tuple(_words(each.lower())) for each in _HEADINGS.findall(line)}
     if len(runs) != 1 or re.search(_BOX, line):
         return False
-    return {"y", "n"} <= {each[0] for each in runs.pop() if each != "n/a"}
+    return {"Yes", "No"} <= set(map(_plain, runs.pop()))
 
 
 def _heads(line: str, below: str) -> bool:
@@ -70,7 +71,7 @@ def _row(header: str, line: str) -> str:
     runs = [re.findall(_BOX, each) for each in _BOXES.findall(line)]
     if not runs or any(len(each) != len(words) for each in runs):
         return _marked_row(header, line)
-    labels = [each.strip(" \t\r|:?-") for each in _BOXES.split(line)]
+    labels = [each.strip(" \t\r|,-") for each in _BOXES.split(line)]
     if any(re.fullmatch(ANSWER, each) for each in labels):  # the boxes have words of their own
         return ""
     answers = [
@@ -80,14 +81,19 @@ def _row(header: str, line: str) -> str:
     before = labels[0].strip("0123456789. ")
     labels, rest = (labels[:-1], labels[-1]) if before else (labels[1:], "")
     fields = [
-        f"{label}: {_plain(ticked[0]) if len(ticked) == 1 else 'unknown'}"
+        _field(label, ticked[0] if len(ticked) == 1 else "")
         for label, ticked in zip(labels, answers, strict=True)
     ]
     return "; ".join(filter(None, [*fields, rest])) if all(labels) else ""
 
 
+def _field(label: str, answer: str) -> str:
+    """An answer after a colon reaches back only to a comma."""
+    return f"{label.strip(' :?')}{'?' if ',' in label else ':'} {_plain(answer)}"
+
+
 def _plain(answer: str) -> str:
-    return {"y": "Yes", "yes": "Yes", "n": "No", "no": "No"}.get(answer.lower(), "unknown")
+    return _PLAIN.get(answer.lower(), "unknown")
 
 
 def _marked_row(header: str, line: str) -> str:
@@ -97,11 +103,11 @@ def _marked_row(header: str, line: str) -> str:
     if len(marked) == 1 and re.fullmatch(ANSWER, answer := heads[marked[0]]):
         label, *rest = [cell for at, cell in enumerate(cells) if cell and at != marked[0]] or [""]
         is_aligned = len(cells) == len(heads) or "\t" not in line  # tabs may only be padding
-        return "; ".join([f"{label}: {_plain(answer)}", *rest]) if label and is_aligned else ""
+        return "; ".join([_field(label, answer), *rest]) if label and is_aligned else ""
     if len(cells) == 1 and (mark := _LAST_MARK.search(line)):
         for head in re.finditer(rf"\b{ANSWER}\b", header):
             if head.start() <= mark.start() < head.end():
-                return f"{line[: mark.start()].strip(' :?')}: {_plain(head[0])}"
+                return _field(line[: mark.start()], head[0])
     return ""
 
 
@@ -114,4 +120,4 @@ def _fields(line: str, below: str) -> str:
         return ""
     if any(re.fullmatch(ANSWER, each) or ":" in each for each in names):
         return ""
-    return "; ".join(f"{name}: {_plain(a)}" for name, a in zip(names, answers, strict=True))
+    return "; ".join(map(_field, names, answers))

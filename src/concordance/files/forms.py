@@ -65,7 +65,7 @@ _HINTS = [
         *(r"\[[ xX]?\]", r"\?\s*\w+:", r"\+[^\W\d]", r"-(?<![^\s,;]-)[^\W\d]"),
         *(r"N[oO]\s*$", r"Y(es|ES)\s*$"),
         *(r"Y(?:es|ES)?[ \t|-]+N[oO]?\b", r"N[oO]?[ \t|-]+(?:Y|Yes|YES|N[oO]?)\b"),
-        *("Absent:", "ABSENT:"),
+        *(r"Absent[:\t |]", r"ABSENT[:\t |]", r"Absent\s*$"),
     )
 ]
 _SIGNS = "☐□☑☒✓✔○✗✘❌"
@@ -95,7 +95,8 @@ def with_plain_answers(note: str) -> str:
         for each in _PARAGRAPH_END.split(_ANSWER_LABEL.sub(_without_label, note))
     )
     crosses_deny = not _EMPTY_BOX.search(note)  # beside one, a cross is a tick
-    lines = list(with_headed_answers(_ABSENT.sub(r"\1Negative for:", note).split("\n")))
+    lines = _ABSENT.sub(r"\1Negative for:", note).split("\n")
+    lines = "\n".join(with_headed_answers(lines)).split("\n")
     sections = list(_sections(lines))
     if crosses_deny:
         lines = list(map(_with_empty_box, lines, sections))

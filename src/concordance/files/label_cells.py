@@ -30,6 +30,7 @@ class LabelCells:
         self._has_heading = False  # a row above that is one `th`, and ends with a colon
         self._first_column = 0  # of the latest cell
         self._answers: dict[int, str] = {}  # by column, in this row
+        self._boxes: list[tuple[str, str]] = []  # of this row, each with its heading
         self._headings: dict[int, str] = {}  # those of the last row with a Yes beside a No
 
     @property
@@ -43,7 +44,17 @@ class LabelCells:
             return words
         if re.fullmatch(ANSWER, words):
             self._answers[self._first_column] = words
-        return self._headings.get(self._first_column, words) if re.fullmatch(MARK, words) else words
+        if not (heading := self._headings.get(self._first_column)):
+            return words
+        if words in ("☐", "□", "☑", "☒"):
+            self._boxes.append((words, heading))
+            return words
+        return heading if re.fullmatch(MARK, words) else words
+
+    @property
+    def lone_tick(self) -> tuple[str, str] | None:
+        """The row's only box under such a heading, if it is ticked, and that heading."""
+        return self._boxes[0] if len(self._boxes) == 1 and self._boxes[0][0] in "☑☒" else None
 
     @property
     def is_later_heading(self) -> bool:
@@ -60,7 +71,7 @@ class LabelCells:
         if self._is_header:
             self._above = [c if c.last_row > self._row else _Cell([], -1) for c in self._above]
             self._has_heading |= self._cells == 1 and "".join(self._cell.words).endswith(":")
-        answers, self._answers = self._answers, {}
+        answers, self._answers, self._boxes = self._answers, {}, []
         if any(a[0] != answers.get(column + 1, a)[0] for column, a in answers.items()):
             self._headings = answers
         self._row, self._cells = self._row + 1, 0

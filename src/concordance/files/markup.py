@@ -209,7 +209,7 @@ class _Page(HTMLParser):
             if ended.is_seen:
                 self._mark_heading(ended)
                 if ended.tag == "tr":
-                    self._join_names_above(range(ended.start, len(self.pieces)))
+                    self._end_row(range(ended.start, len(self.pieces)))
                 self._widen(self._gap_after(ended))
             if ended.tag == tag:
                 return
@@ -256,8 +256,15 @@ class _Page(HTMLParser):
         is_answer = _BOX.fullmatch(words) or re.fullmatch(ANSWER, words)
         return bool(is_answer or _BOX.fullmatch(self.pieces[-1]))
 
+    def _end_row(self, row: range) -> None:
+        """Empty cells leave no trace, so a box that has none beside it needs its heading now."""
+        if tick := self._tables[-1].lone_tick:
+            for at in row:
+                self.pieces[at] = self.pieces[at].replace(*tick)
+        self._join_names_above(row)
+
     def _join_names_above(self, row: range) -> None:
-        """Likewise, a row of names needs one line to be matched with a row of answers."""
+        """Word's row of names needs one line to be matched with a row of answers."""
         above, self._row_above = self._row_above, row
         if above.stop != row.start or len(above) != len(row):
             return
