@@ -2,9 +2,11 @@
 
 import pytest
 
+from concordance.files.documents import ReadOptions
 from concordance.files.exclusions import Exclusions
 from concordance.files.omissions import Omissions
 from concordance.node import snapshots
+from concordance.node.first_cases import write_cases
 from concordance.node.search.documents import stored_documents
 from tests.files.test_exports import ndjson, note, patient
 
@@ -30,3 +32,18 @@ def test_their_letters_are_left_out_with_their_notes(tmp_path, listed, in_table)
 
 def test_a_record_whose_id_is_their_number_is_somebody_else(tmp_path):
     assert indexed(tmp_path, ["p1", "M1"], ["p0", "p1"], "Patient/p0") == {"d1", "l1"}
+
+
+def test_a_corpus_loses_a_drawn_patient_under_both_names(tmp_path):
+    data, corpus = tmp_path / "data", tmp_path / "corpus"
+    corpus.mkdir()
+    people = [
+        each for n in range(5) for each in (patient(f"p{n}", f"mrn|M{n}"), note(f"d{n}", f"p{n}"))
+    ]
+    (corpus / "export.ndjson").write_text(ndjson(*people))
+    rows = (f"l{n},M{n},Hot toe for {n} days. Assessment: gout.,gout\n" for n in range(5))
+    (corpus / "letters.csv").write_text("id,patient,text,diagnoses\n" + "".join(rows))
+    snapshots.ensure(data, corpus)
+    write_cases(data, [corpus], tmp_path / "cases.jsonl", ReadOptions(), None, 1, print)
+    snapshots.ensure(data, corpus)
+    assert len(list(stored_documents(snapshots.listed(data)[-1]))) == 8

@@ -134,12 +134,12 @@ class _People:
 
     def __init__(self, known_as: KnownAs) -> None:
         self._tell = known_as
-        self._records: set[str] = set()  # a FHIR export's ids
+        self._records: dict[str, list[str]] = defaultdict(list)  # other names, by an export's id
         self._patients: set[str] = set()
         self._lone_notes: set[str] = set()
 
     def known_as(self, patient: str, names: list[str]) -> None:
-        self._records.add(patient)
+        self._records[patient] += names
         self._tell(patient, names)
 
     def meeting(self, documents: Iterable[Document]) -> Iterator[Document]:
@@ -147,9 +147,19 @@ class _People:
             (self._patients if each.patient else self._lone_notes).add(each.patient or each.id)
             yield each
 
+    def _other_names(self, drawn: set[str]) -> set[str]:
+        """Those under which another source has their notes. A record's id is that record's."""
+        records, found = set(map(loosely, self._records)), set[str]()
+        for id, names in self._records.items():
+            own = {loosely(id)} | {each for each in map(loosely, names) if each not in records}
+            if not own.isdisjoint(drawn):
+                found |= own
+        return found
+
     def of(self, visits: Sequence[Document]) -> Exclusions:
         """In every spelling. A record's bare id could be someone else's record number too."""
         patients = {loosely(each.patient) for each in visits if each.patient}
+        patients |= self._other_names(patients)
         notes = {loosely(each.id) for each in visits if not each.patient}
         spelt = (each for each in self._patients if loosely(each) in patients)
         return Exclusions(
