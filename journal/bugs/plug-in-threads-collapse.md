@@ -42,8 +42,13 @@ All figures are single runs of four nodes with 32 threads, on cores with a load 
 | 20 ms of Python a call, flooded at 200 a second: the other token's, of 80 | 3 | 45 |
 | Two calls compute for 3 s, among 150 | 148 | 148 |
 | 2 ms of Python and 80 ms of waiting, 750 questions | 750 | 750 |
+| Every fifth call sleeps past the deadline, with 64 threads: answers of 300, against the code just before | 240 | 240 |
 
 **Cost.** A nap before each call that overlaps another, for scorers that compute for 1 ms or more. It needs Linux. A native scorer
 whose cores are taken by other processes is not held back: on those cores it answered 5 of 250 with 932df4e, and 23 with the GIL's rule.
 
 **Tests.** `tests/node/test_computing_scorers.py` has the bug and both earlier regressions.
+
+**The overrun fault test could not be judged.** On those cores it failed with the turnstile, as it [did before](flaky-overrun-test.md). Two
+more runs at once, with and without it, both ran out of threads. That showed another bug: a call that got no thread was dropped with a
+traceback. It now waits for the next free one.

@@ -128,3 +128,19 @@ def test_calls_that_leave_the_gil_free_all_run_at_once(way, monkeypatch):
         await node.ask("together", 4)
 
     asyncio.run(run())
+
+
+def test_no_question_is_lost_when_the_system_has_no_more_threads(monkeypatch):
+    start, allowed = threading.Thread.start, iter([False, True])
+
+    def start_one(thread):
+        if not next(allowed, False):
+            raise RuntimeError("can't start new thread")
+        start(thread)
+
+    async def run():
+        with monkeypatch.context() as patch:
+            patch.setattr(threading.Thread, "start", start_one)
+            await Node(lambda *_: [1], concurrency=8).ask("why", 8)
+
+    asyncio.run(run())

@@ -36,6 +36,7 @@ _CALLS_TIMED = 15
 # Of the time that a call leaves. Hubs admit less, so only the slowest nodes get this far.
 _QUEUEING_SHARE = 0.7
 _LAST_REPLIES_S = 0.02  # lets them leave before the links are cut
+_NO_THREAD_S = 0.05
 _RETRIES = 7  # of one question on its own
 # Repeated calls are earned mostly by successes, so a scorer that is down is not asked the more.
 _RETRIES_PER_SUCCESS = 4
@@ -147,7 +148,13 @@ class Workers:
                     return
             else:
                 # The thread that worked last, since its memory is still in the processor's cache.
-                inbox = self._idle.pop() if self._idle else self._start_thread()
+                if (inbox := self._idle.pop() if self._idle else self._start_thread()) is None:
+                    self._repeats.appendleft(call)
+                    if self._running:  # the next to end will take it
+                        return
+                    self._dispatch_is_due = True
+                    asyncio.get_running_loop().call_later(_NO_THREAD_S, self._dispatch)
+                    return
                 self._running[inbox] = call, time.monotonic()
                 inbox.put(call)
         if not self._running:
@@ -168,11 +175,17 @@ class Workers:
                 jobs.append(job)
         return _Call(jobs) if jobs else None
 
-    def _start_thread(self) -> _Inbox:
+    def _start_thread(self) -> _Inbox | None:
+        """None if the system has no more threads to give."""
         inbox: _Inbox = SimpleQueue()
         # A daemon, so that a scorer that hangs cannot keep the process from ending.
         loop = asyncio.get_running_loop()
-        threading.Thread(target=self._work, args=(loop, inbox), daemon=True).start()
+        try:
+            threading.Thread(target=self._work, args=(loop, inbox), daemon=True).start()
+        except RuntimeError as error:
+            if self._complaints.take(time.monotonic()):
+                log.warning("calls must wait, with %d running: %s", len(self._running), error)
+            return None
         return inbox
 
     def _work(self, loop: asyncio.AbstractEventLoop, inbox: _Inbox) -> None:
