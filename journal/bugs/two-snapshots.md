@@ -26,3 +26,9 @@ by rounded counts, which changes the fingerprint at any floor over 1. The test i
 
 A trial with another string in the fingerprint redrew the fit's lots, and the test of a village's postcode then failed by 0.02. Over 100
 draws its two cases differ by 0.009 on average, and each spreads by 0.07. So that was noise, and a later change of fingerprint may meet it again.
+
+## Two more ideas, weighed and not built
+
+Leaving out the same patients every night can't be averaged away. But it protects only those whom it leaves out, and sets would pay for
+the lost notes. Counting only a group's first 5, 10 or 20 patients hides a newcomer at the end of an export, but one in the middle
+displaces another, so that two patients show. Any scorer that depends only on its snapshot, and that learns at all, has a patient who tips it.
