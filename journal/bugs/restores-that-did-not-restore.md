@@ -15,7 +15,7 @@
 **Dropped.** Refusing a plain `calibrate` after a restore would have broken the documented step 3, and the operator
 still would not have known which cases to remove. A list of ids with no epochs would have undone a deliberate re-adding.
 
-**Not fixed.** A calibration from another profile, such as a timer's, does not see the noted ids. Hubs that serve the
+**Not fixed.** Hubs that serve the
 backup's epoch may also replay a removed case to nodes until step 3.
 
 **Cost.** A status has two new fields, `revocations` and `stored_epoch`. While the newest epoch is lost, an order takes
@@ -39,3 +39,13 @@ backup and then removed one of its cases. Its id had changed with the answer, so
 purpose was dropped for as long as the list named a lost epoch. The list now has a hash of the wording alone. It forgets a case that
 its profile gives again, and spares one that any epoch since the loss was without. The test is
 `test_a_profile_keeps_a_removed_case_out_when_the_nodes_have_forgotten_it`.
+
+**A removed case returned under another profile**, such as a timer's. After a loss of every hub disk only the nodes can know. So
+a removal is now an order too, and hubs give the nodes a sealed list of those, which a node shows when it links. Cases are named
+by a keyed hash of their wording: from a case's id, a node that has seen the question could have worked out its answer. The tests are
+`test_a_removed_case_stays_out_whoever_calibrates_after_a_restore` and `tests/hub/test_removed_cases.py`. It costs two optional
+fields on a node's link, of up to 32 KiB once. Nodes keep the list only in memory, since on their disks its epoch numbers would
+outlive a fresh start. So if they all restart too, the profile's file is still needed.
+
+**A removed hub came back with an older backup**, with no sign. `status` now compares the hubs with the ledger for that too. The
+test is `test_status_names_a_removed_hub_that_a_restore_lets_back_in`.

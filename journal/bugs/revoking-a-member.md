@@ -16,3 +16,12 @@ afterwards, under a key that the folder never saw, the command fails and says to
 
 **Cost.** One more order for each key, and a new kind of order, `revoked-member`. Older hubs store both and act on
 neither, so the serial numbers are still sent.
+
+**A key that the folder never saw still worked if its node was offline**, since only a live link made the command fail. This was a
+lead from reading. The command now also revokes every certificate of that name that was valid before now, by the operator's
+clock, which is the one that dates certificates. The first test shows it. It costs one more order, `revoked-before`. If that clock
+is fast at the revocation and is then put right, a new key is refused until it is signed after that time.
+
+**Dismissed.** `renew` from an old copy of the folder does sign a revoked key again, but hubs turn away the key itself. That
+does not cover revocations of the last release, which named only serial numbers, until `member revoke --again` gives them anew.
+A certificate that expires on a live link closes it at the next heartbeat, which `tests/wire/test_channel.py` already shows.

@@ -58,8 +58,26 @@ def test_a_revocation_reaches_certificates_that_the_folder_has_lost(make_cluster
 
     operate(cluster, "member", "revoke", renewed, "--consortium", tmp_path / "old")
     assert not is_linked(cluster, renewed)
-    words = "member", "revoke", rekeyed, "--consortium", tmp_path / "old"
-    assert "is still linked" in operate(cluster, *words, check=False).stderr
+    cluster.stop(rekeyed)
+    operate(cluster, "member", "revoke", rekeyed, "--consortium", tmp_path / "old")
+    cluster.restart(rekeyed, wait=False)
+    checked = concordance("doctor", cluster.config_path(rekeyed), check=False).stdout
+    assert "turns this certificate away" in checked and not is_linked(cluster, rekeyed)
+
+    give_new_key(cluster, rekeyed, tmp_path / "clean")
+    assert is_linked(cluster, rekeyed)
+
+
+def test_status_names_a_removed_hub_that_a_restore_lets_back_in(make_cluster, tmp_path):
+    cluster = make_cluster(hubs=1, answering_hubs=1)
+    calibrate(cluster, 200)
+    back_up(cluster, tmp_path)
+    cluster.stop(name := cluster.hubs[-1])
+    operate(cluster, "hub", "remove", cluster.directory, name)
+    lose_the_disk_and_restore(cluster, tmp_path)
+    assert f"accept the removed hub {name}" in operate(cluster, "status").stdout
+    operate(cluster, "hub", "remove", cluster.directory, name)
+    assert "revocation_lost" not in operate(cluster, "status").stdout
 
 
 def test_a_revoked_member_takes_no_spare_place_until_it_is_taken_back(make_cluster):
@@ -149,6 +167,20 @@ def remove_a_relabelled_case(cluster, folder):
 def ids_of(client, case):
     cases = client.cases(client.status().stored_epoch)
     return [each.id for each in cases if each.case.question == case.question]
+
+
+def test_a_removed_case_stays_out_whoever_calibrates_after_a_restore(make_cluster, tmp_path):
+    cluster = make_cluster(hubs=1)
+    case = remove_a_relabelled_case(cluster, tmp_path)
+    lose_the_disk_and_restore(cluster, tmp_path)
+    with Client.from_profile(cluster.profile) as client:
+        assert ids_of(client, case)
+        client.calibrate(CalibrationRequest(if_changed=True))
+        assert not ids_of(client, case)
+        assert not any("replication" in alert for alert in client.status().alerts)
+        client.calibrate(CalibrationRequest(questions=[replace(case, candidates=None)], add=True))
+        client.calibrate(CalibrationRequest())
+        assert ids_of(client, case)
 
 
 def test_a_profile_keeps_a_removed_case_out_when_the_nodes_have_forgotten_it(

@@ -7,7 +7,10 @@ import pytest
 
 from concordance.hub.consensus import peers as peers_module
 from concordance.hub.consensus.peers import Peers
+from concordance.hub.http.status import _unreachable
 from concordance.node.links import HubLinks
+from concordance.wire.api import ReplicaStatus
+from concordance.wire.channel import OTHER_RELEASE
 from concordance.wire.frames import Violation
 from concordance.wire.messages import (
     Announcement,
@@ -65,6 +68,25 @@ def test_a_removed_hub_may_hand_in_its_summaries_and_draws_and_nothing_else(monk
         assert (x.close_reason, y.close_reason) == ("was removed", None)
 
     asyncio.run(main())
+
+
+def test_an_old_answering_hub_holds_up_no_calibration_once_it_is_removed():
+    peers, x, y = replica()
+    peers.closed(x)
+    assert peers.too_old_to_calibrate == {"x", "y"}
+    peers.admit(["y"])
+    assert peers.too_old_to_calibrate == {y.peer.name}
+
+
+def test_a_hub_of_a_release_that_cannot_link_is_named_with_its_version():
+    peers, reason = Peers("hub-0", CONSORTIUM), f"{OTHER_RELEASE} 9.9.9"
+    peers.closed(
+        SimpleNamespace(peer=SimpleNamespace(name="hub-1"), version=None, close_reason=reason)
+    )
+    hub, others = SimpleNamespace(peers=peers), [ReplicaStatus("hub-1", False, None)]
+    assert _unreachable(hub, others) == "hub-1 (runs version 9.9.9)"
+    Link(peers, "hub-1")
+    assert _unreachable(hub, others) == "hub-1"
 
 
 def test_p4_only_replicas_confirm_a_node():

@@ -6,6 +6,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 
 import msgspec
+from msgspec.structs import replace
 
 from concordance.node.catalogues import Catalogues
 from concordance.node.config import BUILT_IN_SCORER
@@ -98,6 +99,7 @@ class HubLinks:
         self._consider = consider
         self._handle = handle
         self._is_leaving = False
+        self._removals = b""  # kept for the hubs, which alone can read them
         self._catalogues = Catalogues(versions.find, self._tell_standing)
         self._pin = Pin(len(consortium.hubs))
         self._links: dict[Channel, _Link] = {}
@@ -181,8 +183,8 @@ class HubLinks:
         if link.orders_probe:
             pin = self._pin.show_orders(link.orders_probe)
             if pin != link.orders_shown:
+                channel.send(pin if link.orders_shown else replace(pin, removals=self._removals))
                 link.orders_shown = pin
-                channel.send(pin)
 
     def _take_announcement(self, channel: Channel, announcement: Announcement) -> None:
         activation = announcement.activation
@@ -195,6 +197,7 @@ class HubLinks:
         name = channel.peer.name
         vouches = announcement.vouches and self._consortium.has_replica(name)
         self._pin.take(name, activation, vouches, announcement.orders_mark)
+        self._removals = max(self._removals, announcement.removals)
         self._links[channel].orders_probe = announcement.orders_probe
         self._links[channel].digest = activation.digest if activation else None
         if announcement.fingerprint and self._agrees(channel):

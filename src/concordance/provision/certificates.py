@@ -18,7 +18,7 @@ from concordance.wire.tls import KEY_NUMBER_BYTES, key_number
 
 DEFAULT_DAYS = 365
 _AUTHORITY_DAYS = 20 * 365
-_BACKDATING = timedelta(hours=1)  # a peer whose clock is behind accepts a fresh certificate
+BACKDATING = timedelta(hours=1)  # a peer whose clock is behind accepts a fresh certificate
 _PURPOSES = {
     "hub": [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH],
     "node": [ExtendedKeyUsageOID.CLIENT_AUTH],  # so that a hospital cannot pose as a hub's HTTPS
@@ -117,7 +117,7 @@ def _builder(
         .subject_name(subject)
         .public_key(key)
         .serial_number(x509.random_serial_number())
-        .not_valid_before(now - _BACKDATING)
+        .not_valid_before(now - BACKDATING)
         .not_valid_after(now + timedelta(days=days))
         .add_extension(usage, critical=True)
         .add_extension(x509.SubjectKeyIdentifier.from_public_key(key), critical=False)

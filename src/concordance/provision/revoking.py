@@ -8,7 +8,7 @@ from cryptography import x509
 from concordance.client.blocking import Client
 from concordance.client.errors import NotSaved
 from concordance.provision.authority import Authority
-from concordance.provision.certificates import name_and_role
+from concordance.provision.certificates import BACKDATING, name_and_role
 from concordance.wire.api import Status
 from concordance.wire.tls import key_number
 
@@ -19,13 +19,17 @@ _LOOK_EVERY_S = 0.3
 def give(
     client: Client, certificates: Sequence[x509.Certificate], member: str | None
 ) -> str | None:
-    """Revokes them, and their keys, which may have other certificates. Returns the last remark."""
+    """Revokes them, and their keys, which may have other certificates. Returns the last remark.
+
+    If a `member` is named, that covers all that was signed for it so far, known here or not.
+    """
+    before_s = int(time.time() - BACKDATING.total_seconds())
     numbers = [key_number(each.public_key()) for each in reversed(certificates)]
     numbers += [each.serial_number for each in certificates]  # all that an older hub looks at
     unsaved, remark = None, None
     for number in dict.fromkeys(numbers):
         try:
-            remark = client.revoke_certificate(f"{number:x}", member).remark
+            remark = client.revoke_certificate(f"{number:x}", member, before_s).remark
         except NotSaved as error:  # it acts on the hubs in reach, so go on to the others
             unsaved = error
     if unsaved:
@@ -39,6 +43,12 @@ def forgotten(authority: Authority, views: Iterable[Status]) -> list[str]:
     if not told:
         return []
     return sorted({name_and_role(each)[0] for each in authority.revoked_beyond(set().union(*told))})
+
+
+def returned_hubs(authority: Authority, views: Iterable[Status]) -> list[str]:
+    """The answering-only hubs that were removed here, but that a replica would admit."""
+    listed = {each.name for view in views for each in view.answering_hubs}
+    return sorted(name for name in listed if authority.revoked(name))
 
 
 def stays_linked(client: Client, name: str) -> bool:

@@ -21,6 +21,7 @@ from concordance.wire.tls import Identity, identify
 TICK_S = 0.25
 QUIET_TICKS = 4
 DEAD_TICKS = 16
+OTHER_RELEASE = "runs version"  # begins the reason
 HUNG_UP = "closed the connection"
 # A node that was paused for as long as a link can bear then responds to all that it missed.
 _OWED_TICKS = DEAD_TICKS + QUIET_TICKS
@@ -164,7 +165,7 @@ class Channel(asyncio.Protocol):
         hello = msgspec.msgpack.decode(payload, type=Hello)
         if not hello.is_compatible:
             raise Violation(
-                f"runs version {hello.version} (protocol {hello.protocol}), which cannot talk "
+                f"{OTHER_RELEASE} {hello.version} (protocol {hello.protocol}), which cannot talk "
                 f"to version {__version__} (protocol {messages.PROTOCOL})"
             )
         self.version = hello.version

@@ -14,6 +14,7 @@ from concordance.wire.activation import Activation
 PROTOCOL = 1
 MAX_NODE_FRAME_BYTES = 64 << 10
 MAX_HUB_FRAME_BYTES = 4 << 20
+MAX_REMOVALS_BYTES = 32 << 10
 MAX_FINGERPRINTS = 16
 MAX_PREPARATIONS = 16
 CATALOGUE_PIECE_BYTES = 256 << 10
@@ -58,6 +59,7 @@ class Announcement(Message, tag=1):
     orders_mark: bytes = b""  # names the standing orders that it knows to be saved
     orders_probe: int = 0  # for an `OrdersPin` to echo.
     addresses: str = ""  # once a hub has moved, the signed `Addresses` as JSON
+    removals: bytes = b""  # if they have changed: see hub/orders/removed_cases.py
 
 
 class Question(Struct, array_like=True, gc=False):
@@ -207,6 +209,8 @@ class OrdersPin(Message, tag=12):
     probe: int  # this hub's latest
     epoch: int  # the pinned one
     confirmed: bool
+    # Only in a link's first: the highest that any hub has announced.
+    removals: Annotated[bytes, Meta(max_length=MAX_REMOVALS_BYTES)] = b""
 
 
 class CataloguesWanted(Message, tag=8):

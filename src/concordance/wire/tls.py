@@ -39,6 +39,7 @@ class Identity:
     serial: int
     expires_s: int
     key: int | None = None  # see `key_number`
+    valid_from_s: int = 0
 
 
 def key_number(key: PublicKeyTypes) -> int:
@@ -55,6 +56,7 @@ def identify(certificate: dict[str, Any], encoded: bytes | None = None) -> Ident
         role=subject.get("organizationalUnitName", ""),
         serial=int(certificate["serialNumber"], 16),
         expires_s=int(ssl.cert_time_to_seconds(certificate["notAfter"])),
+        valid_from_s=int(ssl.cert_time_to_seconds(certificate["notBefore"])),
         key=key_number(x509.load_der_x509_certificate(encoded).public_key()) if encoded else None,
     )
 

@@ -57,7 +57,7 @@ def _note_forgotten_revocations(views: "list[Status]", profile: Path | None) -> 
     """If the profile lies in the operator's folder, checks the hubs against its ledger."""
     from concordance.client.profile import profile_path
     from concordance.provision.authority import Authority
-    from concordance.provision.revoking import forgotten
+    from concordance.provision.revoking import forgotten, returned_hubs
 
     if Authority.is_in(folder := profile_path(profile).resolve().parent):
         for name in forgotten(Authority(folder), views):
@@ -65,6 +65,12 @@ def _note_forgotten_revocations(views: "list[Status]", profile: Path | None) -> 
                 view.alerts.append(
                     f"revocation_lost: the hubs accept a revoked key of {name}; run "
                     f"`concordance member revoke {name} --again --consortium {folder}`"
+                )
+        for name in returned_hubs(Authority(folder), views):
+            for view in views:
+                view.alerts.append(
+                    f"revocation_lost: the replicas accept the removed hub {name}; run "
+                    f"`concordance hub remove {folder} {name}`"
                 )
 
 

@@ -9,7 +9,7 @@ import logging
 from collections.abc import Callable, Iterable, Sequence
 
 from concordance.hub.refusal import HubRefusal
-from concordance.wire.channel import BETWEEN_HUBS, Channel
+from concordance.wire.channel import BETWEEN_HUBS, OTHER_RELEASE, Channel
 from concordance.wire.consortium import Consortium
 from concordance.wire.frames import Violation
 from concordance.wire.messages import (
@@ -49,6 +49,7 @@ class Peers:
         self.order_messages = {Orders: asyncio.Queue(), Confirmations: asyncio.Queue()}
         self.without_confirmations: set[str] = set()  # replicas whose last link was too old
         self.too_old_to_calibrate: set[str] = set()  # likewise
+        self.turned_away: dict[str, str] = {}  # why, for each whose release can't link to this
         # Each sender with its message, or with None when it turns out to keep an audit record.
         self.audit_messages: asyncio.Queue[tuple[str, AuditHeld | AuditBlocks | None]]
         self.audit_messages = asyncio.Queue()
@@ -77,6 +78,7 @@ class Peers:
     def admit(self, answering: Iterable[str]) -> None:
         """Lets these answering-only hubs link. A removed one may still hand in its records."""
         before, self.answering = self.answering, list(answering) if self.is_replica else []
+        self.too_old_to_calibrate &= {*self.names, *self.answering}
         for name in (self.channels.keys() & before) - set(self.answering):
             closing = self.channels[name].close
             asyncio.get_running_loop().call_later(_HAND_IN_S, closing, "was removed")
@@ -109,6 +111,7 @@ class Peers:
             self.channels[name].close("connected again")
         log.info("linked to hub %s, version %s", name, channel.version)
         self.channels[name] = channel
+        self.turned_away.pop(name, None)
         if in_doubt := self.in_doubt():
             channel.send(Heartbeat(tuple(in_doubt)))
         self.keeping_audit.discard(name)
@@ -148,6 +151,8 @@ class Peers:
         """Forgets the link, unless a newer one has replaced it."""
         if channel.version:  # a hub that is turned away dials again several times a second
             log.warning("hub %s %s", channel.peer.name, channel.close_reason)
+        elif (reason := channel.close_reason or "").startswith(OTHER_RELEASE):
+            self.turned_away[channel.peer.name] = reason
         if self.channels.get(channel.peer.name) is channel:
             del self.channels[channel.peer.name]
             for queue in self.order_messages.values():

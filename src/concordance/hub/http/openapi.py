@@ -23,6 +23,7 @@ _PARAMETERS = {
 _FORCE = {"name": "force", "in": "query", "schema": {"type": "boolean"}}
 _MEMBER = {"name": "member", "in": "query", "schema": {"type": "string"}}
 _MIN_EPOCH = {"name": "min_epoch", "in": "query", "schema": {"type": "integer"}}
+_BEFORE = {"name": "before_s", "in": "query", "schema": {"type": "integer", "minimum": 0}}
 _BALLOT = {"name": "ballot", "in": "query", "schema": {"type": "integer", "minimum": 1}}
 _WITHOUT_BALLOTS = ("calibrate", "recompute", "erase_confirmation", "ask")
 _PERSON = {"name": "person", "in": "query", "required": True, "schema": {"type": "string"}}
@@ -107,7 +108,7 @@ _OPERATIONS = {
     "add_member": _Operation("put", "/v1/members/{name}", "Add a node at the next calibration"),
     "remove_member": _Operation("delete", "/v1/members/{name}", "Drop one at the next calibration"),
     "revoke_certificate": _Operation(
-        "put", "/v1/revocations/{serial}", "Revoke a certificate or a key", query=(_MEMBER,)),
+        "put", "/v1/revocations/{serial}", "Revoke a certificate or a key", query=(_MEMBER, _BEFORE)),
     "tokens": _Operation("get", "/v1/tokens", "List the tokens", list[api.TokenInfo]),
     "issue_token": _Operation(
         "post", "/v1/tokens", "Issue a token", api.TokenInfo, api.TokenRequest, ("conflict",)),

@@ -220,6 +220,10 @@ class Operating:
         keys = [key_of("revocation", f"{int(serial, 16):x}")]
         if (member := request.query_params.get("member")) is not None:
             keys.append(key_of("revoked-member", _checked_name(member)))
+            if (before_s := request.query_params.get("before_s")) is not None:
+                if not re.fullmatch(r"[0-9]{1,11}", before_s):
+                    raise HubRefusal("invalid_request", "`before_s` is a Unix time in seconds")
+                keys.append(key_of("revoked-before", f"{member}/{int(before_s)}"))
         remark = await self._access.restrict(dict.fromkeys(keys, caller.name), attempt_of(request))
         return done(caller, f"certificate {serial} is revoked", remark)
 

@@ -58,7 +58,6 @@ def status_of(hub: Services) -> Status:
 def alerts_of(hub: Services, status: Status) -> dict[str, str | None]:
     """Every kind of alert, with its description if it is raised."""
     epoch, checks, audit = hub.epochs.active, hub.spot_checks, hub.audit
-    away = [replica.name for replica in status.replicas if not replica.connected]
     soon_s = time.time() + EXPIRY_WARNING_DAYS * 86_400
     expiring = [name for name, expires_s in expiries_of(hub, status).items() if expires_s < soon_s]
     spent = epoch is not None and status.budget_in_use >= max(epoch.record.budget, 1)
@@ -84,10 +83,8 @@ def alerts_of(hub: Services, status: Status) -> dict[str, str | None]:
         "sets_large": epoch and hub.answerer.set_sizes.excess(epoch.record),
         "budget_spent": spent
         and f"{status.budget_in_use} nodes are missing, and one more means refusals",
-        "replica_unreachable": away and ", ".join(away),
-        "answering_hub_unreachable": ", ".join(
-            each.name for each in status.answering_hubs if not each.connected
-        ),
+        "replica_unreachable": _unreachable(hub, status.replicas),
+        "answering_hub_unreachable": _unreachable(hub, status.answering_hubs),
         "replication": "; ".join(dict.fromkeys(filter(None, lagging))),
         "muting": hub.muting.problem,
         "certificate_expiring": expiring
@@ -97,6 +94,12 @@ def alerts_of(hub: Services, status: Status) -> dict[str, str | None]:
         "audit": audit and audit.alert,
     }
     return {kind: detail if isinstance(detail, str) else None for kind, detail in raised.items()}
+
+
+def _unreachable(hub: Services, others: list[ReplicaStatus]) -> str:
+    reasons = hub.peers.turned_away
+    away = (each.name for each in others if not each.connected)
+    return ", ".join(f"{name} ({reasons[name]})" if name in reasons else name for name in away)
 
 
 def expiries_of(hub: Services, status: Status) -> dict[str, int]:

@@ -55,6 +55,7 @@ class Link:
     confirmed: bool = False
     fingerprints: tuple[str, ...] = ()
     numbering: bytes = b""  # the digest of the one that it was last sent
+    removals: bytes = b""  # as it was last sent them
     snapshots: tuple[SnapshotFacts, ...] = ()  # oldest first
     prepared: frozenset[tuple[str, bytes]] = frozenset()  # fingerprints, with catalogues' digests
     wanted: tuple[Preparation, ...] = ()  # as it was last told
@@ -122,7 +123,8 @@ class NodeLinks:
     @property
     def bans(self) -> object:
         """Changes whenever orders do that say which nodes may count."""
-        return self._orders.quarantined, len(self._orders.of("revocation"))
+        revocations = len(self._orders.of("revocation")), len(self._orders.of("revoked-before"))
+        return self._orders.quarantined, revocations
 
     async def run(self) -> None:
         """Obey the standing orders, and tell the nodes where they stand, until cancelled."""
@@ -302,7 +304,10 @@ class NodeLinks:
         activation, vouches = self._announced
         may_vouch, mark, probe = self.pins.announcement_to(channel.peer.name)
         self._meters[channel.peer.name].expect_news()
-        orders = mark, probe, ordered_addresses(self._orders)
+        link, removals = self.by_name[channel.peer.name], b""
+        if mark and link.removals != self.pins.removed_cases.sealed:
+            link.removals = removals = self.pins.removed_cases.sealed
+        orders = mark, probe, ordered_addresses(self._orders), removals
         channel.send(Announcement(activation, vouches and may_vouch, fingerprint, *orders))
 
     def _take_standing(self, link: Link, standing: Standing) -> None:
@@ -324,6 +329,10 @@ class NodeLinks:
         self.changes.notify()
 
     def _is_revoked(self, peer: Identity) -> bool:
+        for each in self._orders.of("revoked-before"):
+            name, _, before_s = each.partition("/")
+            if name == peer.name and peer.valid_from_s < int(before_s):
+                return True
         revoked = self._orders.of("revocation")
         return f"{peer.serial:x}" in revoked or (bool(peer.key) and f"{peer.key:x}" in revoked)
 

@@ -3,6 +3,7 @@
 import hmac
 from collections.abc import Iterable
 
+from concordance.hub.orders.removed_cases import RemovedCases
 from concordance.hub.orders.standing import StandingOrders
 from concordance.wire.messages import OrdersPin
 
@@ -24,6 +25,7 @@ class OrderPins:
         self.probe = _GREETING  # nodes echo it, which shows that their pin was sent after it rose
         self.may_vouch = False  # this replica has recovered its orders from all the others
         self.may_ask = False  # since it started, it has shown once that its orders were current
+        self.removed_cases = RemovedCases(orders, secret)
         self._orders = orders
         self._key = hmac.digest(secret, b"orders mark", "sha256")
         self._pins: dict[str, OrdersPin] = {}
@@ -74,6 +76,8 @@ class OrderPins:
         Its mark is believed only if it has the hubs' seal.
         """
         before, self._pins[name] = self._pins.get(name), pin
+        if before is None and pin.removals:
+            self.removed_cases.take(pin.removals)
         mark = pin.mark[:-_SEAL_BYTES]
         is_new = before is None or before.mark != pin.mark
         if is_new and mark and hmac.compare_digest(pin.mark, self._seal(mark)):

@@ -30,7 +30,7 @@ CONFIRMATIONS_FOLDER = "confirmations"  # holds a second map: see hub/answering/
 Kind = (
     Literal["quarantine", "hold", "member", "revocation", "token", "expiring-token", "switch"]
     | Literal["issuer", "bar", "sampled", "confirmed", "ballot", "muting", "leaving"]
-    | Literal["revoked-member", "revoked-token"]
+    | Literal["revoked-member", "revoked-token", "revoked-before", "removed-case"]
 )
 Values = Mapping[str, str | None]  # by key. None withdraws the order.
 

@@ -1,0 +1,76 @@
+"""The cases that an operator has removed, which the nodes remember in case the hubs' disks go.
+
+A restore brings back any case that was removed after the backup. So each removal is also an order,
+whose version is the first epoch without the case. Hubs pass a sealed list of them to the nodes, and
+a node shows the highest list that it has whenever it links. No calibration then takes such a case
+from an epoch before its removal. In a later epoch it has been added again on purpose.
+
+A case is named by a keyed hash of its wording, which no edition changes and no node can test.
+"""
+
+import hmac
+import struct
+from collections.abc import Iterable
+
+from concordance.hub.orders.standing import StandingOrders, key_of
+from concordance.wire.catalogue import fold
+from concordance.wire.messages import MAX_REMOVALS_BYTES, Order
+
+_REMOVAL = struct.Struct(">Q8s")  # an epoch and a case
+_END = bytes(_REMOVAL.size)  # so that a list compares as higher than any part of it
+_SEAL_BYTES = 16
+_MOST = (MAX_REMOVALS_BYTES - len(_END) - _SEAL_BYTES) // _REMOVAL.size
+_PREFIX = key_of("removed-case", "")
+
+
+class RemovedCases:
+    """Reads and writes those orders. They only ever rise, so they need no ballots."""
+
+    def __init__(self, orders: StandingOrders, secret: bytes) -> None:
+        self._orders = orders
+        self._key = hmac.digest(secret, b"removed cases", "sha256")
+        self._orders_read = 0  # a place in `orders.log`
+        self._sealed = b""
+
+    @property
+    def sealed(self) -> bytes:
+        """The newest removals, for nodes to keep. Empty if there are none."""
+        log = self._orders.log
+        if any(key.startswith(_PREFIX) for key in log[self._orders_read :]):
+            newest = sorted(self._since(0), reverse=True)[:_MOST]
+            self._sealed = self._seal(b"".join(_REMOVAL.pack(*each) for each in newest) + _END)
+        self._orders_read = len(log)
+        return self._sealed
+
+    def note(self, questions: Iterable[str], epoch: int) -> None:
+        """This epoch is the first without the cases of these wordings."""
+        self._merge((epoch, self._name(question)) for question in questions)
+
+    def take(self, sealed: bytes) -> None:
+        """Takes the list that a node has shown, if it has the hubs' seal."""
+        body = sealed[:-_SEAL_BYTES]
+        if sealed != self.sealed and hmac.compare_digest(sealed, self._seal(body)):
+            self._merge(_REMOVAL.iter_unpack(body.removesuffix(_END)))
+
+    def has_any_after(self, epoch: int) -> bool:
+        """Only an epoch that a later one has replaced can hold a removed case."""
+        return bool(self._since(epoch))
+
+    def among(self, questions: Iterable[str], epoch: int) -> set[str]:
+        """Those of an epoch's questions that were removed after it."""
+        names = {name for _, name in self._since(epoch)}
+        return {each for each in questions if self._name(each) in names}
+
+    def _since(self, epoch: int) -> list[tuple[int, bytes]]:
+        entries, names = self._orders.entries, self._orders.of("removed-case")
+        removals = ((entries[_PREFIX + name].version, bytes.fromhex(name)) for name in names)
+        return [each for each in removals if each[0] > epoch]
+
+    def _merge(self, removals: Iterable[tuple[int, bytes]]) -> None:
+        self._orders.merge({_PREFIX + name.hex(): Order(epoch, None) for epoch, name in removals})
+
+    def _name(self, question: str) -> bytes:
+        return hmac.digest(self._key, b"case " + fold(question).encode(), "sha256")[:8]
+
+    def _seal(self, body: bytes) -> bytes:
+        return body + hmac.digest(self._key, b"list " + body, "sha256")[:_SEAL_BYTES]
