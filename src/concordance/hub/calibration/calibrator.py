@@ -16,7 +16,7 @@ from concordance.epoch.record import (
     ScoredQuestion,
 )
 from concordance.hub.answering.confirmations import ConfirmationStore
-from concordance.hub.calibration import confirmed_cases
+from concordance.hub.calibration import confirmed_cases, removals
 from concordance.hub.calibration.latecomers import Awaited, Latecomers
 from concordance.hub.calibration.pace import usual_floor_per_s, usual_highest_per_s
 from concordance.hub.calibration.panel import (
@@ -126,7 +126,9 @@ class Calibrator:
             for _ in range(_MAX_STARTS):
                 try:
                     plan = await self._plan(request, read, first, newest)
-                    return await self._calibrate(plan, self.progress, abandoned)
+                    report = await self._calibrate(plan, self.progress, abandoned)
+                    await self._note_removals(plan, report)
+                    return report
                 except _Outdated:
                     log.info("another hub has calibrated meanwhile; starting again from its epoch")
                     newest = await self._epochs.newest()
@@ -135,6 +137,17 @@ class Calibrator:
             raise HubRefusal("calibration_failed", str(error)) from error
         finally:
             self.progress = None
+
+    async def _note_removals(self, plan: _Plan, report: CalibrationReport) -> None:
+        if (ids := plan.request.remove) and plan.parent and report.epoch:
+            record, stored = plan.parent.record, _without_replies(plan.parent.calibration)
+            questions = await self._tables.compute(removals.wordings, record, stored, ids)
+            self._links.pins.removed_cases.note(questions, report.epoch)
+
+    def _cases_from_files(self, epoch: Epoch, request: CalibrationRequest) -> Calibration:
+        stored = _without_replies(confirmed_cases.from_files(epoch))
+        removed = self._links.pins.removed_cases
+        return removals.less_removed(epoch.record, stored, removed, request.remove)
 
     async def _take_back(self, awaited: Awaited, abandoned: Callable[[], bool]) -> None:
         """Calibrates again on the same cases, unless that would do an operator's work."""
@@ -155,9 +168,9 @@ class Calibrator:
         newest: Epoch | None,
     ) -> _Plan:
         previous = newest.record if newest else None
-        asked = asked_at_first = newest and _without_replies(confirmed_cases.from_files(newest))
+        asked = asked_at_first = newest and self._cases_from_files(newest, request)
         if first is not newest:
-            asked_at_first = first and _without_replies(confirmed_cases.from_files(first))
+            asked_at_first = first and self._cases_from_files(first, request)
         checked = previous is not None and previous.format_version > 2
         alpha = self._config.alpha
         if previous and (request.add or request.questions is None):
