@@ -18,6 +18,7 @@ encode = msgspec.msgpack.encode
 CERTIFICATE = {
     "subject": [[("commonName", "north")], [("organizationalUnitName", "node")]],
     "serialNumber": "1F",
+    "notBefore": "Jan  1 00:00:00 2020 GMT",
     "notAfter": "Jan  1 00:00:00 2040 GMT",
 }
 
