@@ -276,12 +276,16 @@ class AsyncClient:
         """Drops the node from the next calibration. It stays a member until then."""
         return await self._act("DELETE", f"/v1/members/{_segment(name)}")
 
-    async def revoke_certificate(self, serial: str, member: str | None = None) -> api.Done:
+    async def revoke_certificate(
+        self, serial: str, member: str | None = None, before_s: int | None = None
+    ) -> api.Done:
         """`serial` is a serial number, or a key's digest without its dashes, in hexadecimal.
 
-        A `member` that is named takes no spare place until it is added again.
+        A `member` that is named takes no spare place until it is added again. With `before_s`,
+        every certificate of that member is revoked too if it was valid before that Unix time.
         """
         query = f"?member={_segment(member)}" if member else ""
+        query += f"&before_s={before_s}" if member and before_s else ""
         return await self._act("PUT", f"/v1/revocations/{_segment(serial)}{query}", is_urgent=True)
 
     async def issue_token(self, request: api.TokenRequest) -> api.TokenInfo:
