@@ -61,6 +61,19 @@ what can't be replaced.
 format is the same, and 0.3.0 ignores it. A backup taken under load may count a few summaries twice. A running hub that loses its *disk* still
 loses its last 0.1 s: waiting for a second replica each time would stop answers with two hubs down.
 
+If the store can't even be read at a start, up to a minute of summaries is stored twice. Searches list each once, and a backup counts both.
+
+**Measured** with `benchmarks/audit.py live`, cut to 12 s, alternated, on 16 cores with a load average of 60 to 150. The load hides any cost of the sync itself.
+The wait costs more, since it takes several turns of a busy loop. One synced append alone took 1.4 ms, 13 ms at p99 and 35 ms at most, of 2,000.
+
+| | Median, ms | p99, ms |
+|---|---|---|
+| Synced | 110, 243 | 633, 1,371 |
+| Written and not synced | 157, 525 | 500, 1,267 |
+| No wait | 58, 141 | 252, 814 |
+
+The testers' three scripts, with a slow clock, a nearly full disk and a full one, now find none lacking, of 323, 318 and 303.
+
 **Tests.** `tests/hub/test_audit_journal.py`, and `test_a_hub_that_can_record_nothing_refuses_and_clients_move_on`. They replace two tests
 that asserted the old choice, that answers go on unrecorded.
 
