@@ -4,12 +4,14 @@ import asyncio
 import inspect
 import subprocess
 import sys
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from concordance import AsyncClient, Client, ConcordanceError
 from concordance.client.profile import Profile, read_profile
+from concordance.wire import api
 from tests.client.scripted_hub import answer, scripted, server_tls
 
 CARELESS_PROGRAMS = {
@@ -72,6 +74,55 @@ def test_p4_threads_that_share_a_client_each_get_their_own_answer_in_epoch_order
             return list(pool.map(ask, [number * 7 % 300 for number in range(300)]))
 
     assert beside_hubs(work) == [(str(number * 7 % 300), True) for number in range(300)]
+
+
+def calibrating_until(hubs, is_over):
+    async def reply(body):
+        if "question" in body:
+            return answer()
+        for _ in range(3000):
+            if not is_over():
+                await asyncio.sleep(0.01)
+        return api.CalibrationReport(outcome="trial", epoch=None)
+
+    for hub in hubs:
+        hub.reply, hub.status.calibrating = reply, api.Progress(1, 2)
+
+
+def test_a_progress_callback_may_call_its_client():
+    seen = []
+
+    def work(profile, hubs):
+        calibrating_until(hubs, lambda: seen)
+        caller = threading.current_thread()
+
+        def on_progress(progress):
+            is_here = threading.current_thread() is caller  # on the loop's, it would never return
+            seen.append(is_here and (progress, client.ask("q", ["a"])))
+
+        with Client(profile) as client:
+            return client.calibrate(api.CalibrationRequest(), on_progress).outcome
+
+    assert beside_hubs(work) == "trial"
+    assert seen[0] == (api.Progress(1, 2), answer())
+
+
+@pytest.mark.parametrize("kind", [Client, AsyncClient])
+def test_an_error_in_a_progress_callback_is_logged_and_ends_nothing(kind, caplog):
+    seen = []
+
+    def on_progress(progress):
+        seen.append(progress)
+        raise KeyError("a slip")
+
+    def work(profile, hubs):
+        calibrating_until(hubs, lambda: len(seen) > 1)
+        report = kind(profile).calibrate(api.CalibrationRequest(), on_progress)
+        return report if kind is Client else asyncio.run(report)
+
+    assert beside_hubs(work).outcome == "trial"
+    assert len(seen) > 1
+    assert "a slip" in caplog.text
 
 
 def test_a_hub_is_believed_only_with_its_authority(make_cluster):

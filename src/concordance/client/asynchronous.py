@@ -27,6 +27,7 @@ from concordance.client.hubs import Hubs, successes
 from concordance.client.lanes import Lanes
 from concordance.client.liveness import WatchedHub
 from concordance.client.profile import Profile, ProfileError, check_token, read_profile
+from concordance.client.progress import tell
 from concordance.client.racing import Failure, most_telling
 from concordance.client.transport import Request, decode
 from concordance.errors import ConcordanceError
@@ -230,7 +231,7 @@ class AsyncClient:
             await asyncio.sleep(_PROGRESS_EVERY_S)
             with suppress(Refusal, Unreachable):
                 if progress := decode(await self._hubs.once(hub, request), api.Status).calibrating:
-                    on_progress(progress)
+                    tell(on_progress, progress)
 
     async def quarantine(
         self, name: str, *, lift: bool = False, force: bool = False

@@ -7,14 +7,16 @@ import threading
 import weakref
 from collections.abc import Callable, Coroutine
 from concurrent.futures import CancelledError, Future
+from queue import SimpleQueue
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
 from concordance.client.asynchronous import AsyncClient, Candidates
 from concordance.client.errors import Unreachable
 from concordance.client.loop import ForkSafeLoop
 from concordance.client.profile import Profile, read_profile
+from concordance.client.progress import tell
 from concordance.errors import ConcordanceError
-from concordance.wire.api import Answer
+from concordance.wire.api import Answer, CalibrationReport, CalibrationRequest, Progress
 
 Arguments = ParamSpec("Arguments")
 Result = TypeVar("Result")
@@ -99,13 +101,19 @@ class Client:
     def __exit__(self, *_: object) -> None:
         self.close()
 
-    def _run(self, work: Coroutine[Any, Any, Result]) -> Result:
+    def _run(
+        self,
+        work: Coroutine[Any, Any, Result],
+        meanwhile: Callable[[Future[Result]], None] | None = None,
+    ) -> Result:
         with self._lock:
             if self._running is None:
                 thread = _LoopThread()
                 self._running = thread, weakref.finalize(self, thread.stop)
             future = self._running[0].submit(work)
         try:
+            if meanwhile:
+                meanwhile(future)
             return future.result()
         except CancelledError:
             raise Unreachable("the client has closed; a hub may still have acted") from None
@@ -139,6 +147,23 @@ class Client:
             if answer.epoch >= self.highest_epoch:
                 return answer
 
+    def calibrate(
+        self,
+        request: CalibrationRequest,
+        on_progress: Callable[[Progress], None] | None = None,
+    ) -> CalibrationReport:
+        """See `AsyncClient.calibrate`. `on_progress` runs in the caller's thread."""
+        if on_progress is None:
+            return self._run(self._client.calibrate(request))
+        news: SimpleQueue[Progress | None] = SimpleQueue()
+
+        def follow(calibration: Future[CalibrationReport]) -> None:
+            calibration.add_done_callback(lambda _: news.put(None))
+            while (progress := news.get()) and not calibration.done():
+                tell(on_progress, progress)
+
+        return self._run(self._client.calibrate(request, news.put), follow)
+
     confirm = _blocking(AsyncClient.confirm)
     erase_confirmation = _blocking(AsyncClient.erase_confirmation)
     status = _blocking(AsyncClient.status)
@@ -149,7 +174,6 @@ class Client:
     epoch = _blocking(AsyncClient.epoch)
     calibration_questions = _blocking(AsyncClient.calibration_questions)
     cases = _blocking(AsyncClient.cases)
-    calibrate = _blocking(AsyncClient.calibrate)
     quarantine = _blocking(AsyncClient.quarantine)
     mute = _blocking(AsyncClient.mute)
     set_automatic_muting = _blocking(AsyncClient.set_automatic_muting)
