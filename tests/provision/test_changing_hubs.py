@@ -9,12 +9,13 @@ from msgspec.structs import replace
 
 from concordance.client.profile import read_profile
 from concordance.errors import ConcordanceError
+from concordance.lab.cluster.ports import claim_port
 from concordance.provision import founding
 from concordance.provision.authority import Authority
 from concordance.provision.moving import add_hub, move_hub, remove_hub, update_profile
 from concordance.provision.plan import parse_hub
 from concordance.wire.addresses import AddressBook
-from tests.clusters import concordance
+from tests.clusters import concordance, eventually
 
 
 def contents(folder):
@@ -125,3 +126,38 @@ def test_a_change_of_hubs_builds_on_one_that_ended_after_it_started(authority):
         remove_hub(authority, "old")
     with second.changing_hubs():
         assert [place.name for place in add_hub(second, parse_hub("new=b.test"), 1).hubs] == ["new"]
+
+
+def test_an_older_copy_of_the_folder_does_not_bring_back_a_removed_hub(
+    make_cluster, tmp_path, request
+):
+    cluster = make_cluster(hubs=1)
+    folder = cluster.directory / "authority"
+
+    def hub(command, argument, check=True):
+        return concordance("hub", command, cluster.directory, argument, check=check)
+
+    def place(name):
+        link, http = (request_port() for _ in range(2))
+        return f"{name}=127.0.0.1,link_listen=127.0.0.1:{link},http_listen=127.0.0.1:{http}"
+
+    def request_port():
+        request.addfinalizer((held := claim_port()).close)
+        return held.getsockname()[1]
+
+    def answering():
+        return [each.name for each in cluster.status("hub-0").answering_hubs]
+
+    hub("add", place("gone"))
+    older = shutil.copytree(folder, tmp_path / "older")
+    hub("remove", "gone")
+    eventually(lambda: answering() == [])
+    shutil.rmtree(folder)
+    shutil.copytree(older, folder)
+    refused = hub("add", place("new"), check=False)
+    assert refused.returncode == 1
+    assert "since this copy" in refused.stderr
+    assert answering() == []
+    shutil.copy(cluster.config("hub-0").data_dir / "addresses.json", folder)
+    hub("add", place("new"))
+    eventually(lambda: answering() == ["new"])

@@ -426,6 +426,7 @@ class Status(Struct, kw_only=True):
     answering_hubs: list[ReplicaStatus] = []  # at a replica: the answering-only hubs
     revocations: list[str] | None = None  # of certificates and keys, in hexadecimal
     stored_epoch: int | None = None  # the newest on its disk, which after a restore may not serve
+    addresses_number: int = 0  # of the newest `hub move`, `add` or `remove` that it knows
 
 
 class Done(Struct, omit_defaults=True):

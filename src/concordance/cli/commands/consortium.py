@@ -185,6 +185,7 @@ def _change(
     from concordance.client.profile import read_profile
     from concordance.provision.founding import PROFILE
     from concordance.provision.moving import update_profile
+    from concordance.wire.api import Status
 
     own = [path for path in [authority.directory / PROFILE] if path.exists()]
     paths = [*own, *(callers or ())]
@@ -193,6 +194,9 @@ def _change(
     replies: list[Done] = []
     with authority.changing_hubs():
         with Client.from_profile(profile or next(iter(own), None)) as client:
+            for view in client.statuses().values():
+                if isinstance(view, Status):
+                    authority.require_current(view.addresses_number)
             change(client, lambda addresses: replies.append(client.move_hubs(addresses)))
         for path in paths:
             update_profile(authority, path)

@@ -46,6 +46,7 @@ def status_of(hub: Services) -> Status:
         answering_hubs=[_replica(hub, name) for name in hub.peers.answering],
         revocations=sorted(hub.orders.of("revocation")),
         stored_epoch=hub.epochs.newest_stored,
+        addresses_number=hub.addresses.number,
     )
     is_old_epoch = epoch is not None and epoch.record.format_version < FORMAT_VERSION
     status.to_do = steps_after_upgrade(status, is_old_epoch=is_old_epoch)
