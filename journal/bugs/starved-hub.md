@@ -26,6 +26,8 @@ left refusals at 1.2 s under 100 calls a second, so a line that has been overlon
 
 **The test was wrong too.** Its thread that rationed the hub shared the callers' GIL, ran late, and then stopped the hub for up to 12.9 s. It is now a
 process, and the callers use bare streams. The rate, the share, the patience and the tolerance are the same.
+It then failed once, with 59 late, at a load average of 180, and not in six further runs. The likely cause is a late wake of that process: one of 0.2 s, put in
+on purpose, made 6 and 11 late. So one stop now lasts at most 0.5 s. With the same late wake none was late in three runs, and the old code still left 3,060.
 
 **Cost.** A caller that shares an address with the excess, and has no connection open, is mostly refused while it lasts. Questions that are turned away
 here are not in `refusals_total`, and are not drawn: the hub has read nothing of them.

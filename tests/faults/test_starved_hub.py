@@ -33,8 +33,9 @@ while True:
     time.sleep(0.002)
     if (owed_s := excess_s() - start_s) > 0:
         os.kill(pid, signal.SIGSTOP)
-        time.sleep(owed_s)
+        time.sleep(min(owed_s, 0.5))
         os.kill(pid, signal.SIGCONT)
+        start_s += max(owed_s - 0.5, 0)  # it woke late, and a long stop would be another fault
 """
 
 
