@@ -37,6 +37,7 @@ Cells are for the four sets, in the order above. Only the synthetic one has a us
 - **The second** is short so that one outage seldom reaches the 3 reviews that mute a staller, while liars that keep coming and going do.
 
 **Cost.** When 4 or more nodes go at once, sets are as in the third row for a second. A hub that restarts with 4 nodes dead pays that too.
+With 2 of 7 nodes killed under steady questions, 33 answers had them unfinished, the other 447 had them absent, and nobody was muted.
 
 ## What remains
 

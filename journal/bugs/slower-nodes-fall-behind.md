@@ -36,7 +36,8 @@ They still fell behind under such a flood, and were unfinished for every token. 
 unfinished there. It gives up only at 70%, so the rest is kept for other tokens. Liars gain nothing, since they could be unfinished anyway.
 
 **Test.** `test_a_flood_leaves_no_slower_plug_in_out_of_another_tokens_answers`, a simulation. With 1, 3 or 8 slower nodes, all 30 of the light
-token's answers are whole, and the greedy one still gets over 85% of the quicker nodes' rate. It was not measured on a real cluster.
+token's answers are whole, and the greedy one still gets over 85% of the quicker nodes' rate. On a real cluster of 7, on a saturated machine, the slower
+node was unfinished in 84 of the greedy token's 369 answers and none of the other's 13. They also had 16 and 1 refused for missing nodes. There was no run without the fix.
 
 **Cost.** A busy token's burst goes without a slower node from 50% of the deadline, where it was 70%. A flood that is spread over many
 quiet tokens is not relieved. Nor is one in an epoch that is strict or has no spare places.
