@@ -11,6 +11,8 @@ Found by the testers of the calibration fixes, the last three as leads.
 | A merged condition came back reworded, and a file's cases with its old text stayed merged | The old text still led to the condition that took it in, and no map could change that | Such a name is refused, and a later map corrects an earlier one |
 | A confirmed case cost a rank after its text and id changed in separate editions | Neither name was in the catalogue | It follows the names that editions gave up |
 | A new row took the cases of the retired one whose number it had (found by reading) | Only an id that went to another old condition was distrusted | No row number is followed once any row has moved, or its condition has left |
+| A split with no codes, or answers given by synonym, covered 92% (the tester of operators' tasks) | Such cases were lacking, at no cost | A retired condition's cases cost a rank once conditions have been added. Synonyms are read. |
+| Extra cases that were given again were said to be dropped (the outside check) | They were counted before the new ones joined | They are counted after |
 
 The tests are in `tests/hub/test_later_editions.py` and `tests/end_to_end/test_cases_at_a_stale_hub.py`.
 

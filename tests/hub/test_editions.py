@@ -103,6 +103,8 @@ def test_extra_cases_join_the_stored_ones_and_none_goes_without_a_word():
     for _ in range(2):
         stored = after(stored, extra_questions=extra("boy", 2))
         assert len(stored.extra) == 32
+    again = {"questions": labelled("flu"), "extra_questions": extra("man", 30) + extra("boy", 2)}
+    assert questions_for(CalibrationRequest(**again), stored, 0.05).notes == []
     anew = {"questions": labelled("flu"), "extra_questions": extra("girl", 1)}
     for request in anew, {"catalogue": OLD}, {"extra_questions": []}:
         plan = questions_for(CalibrationRequest(**request), stored, 0.05)

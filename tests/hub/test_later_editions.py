@@ -222,3 +222,24 @@ def test_a_new_row_takes_no_case_of_the_retired_one_whose_number_it_has(editions
         stored = reopened(after(stored, catalogue=numbered(texts)))
     assert answers(stored) == answers(after(stored, questions=labelled(*"aabc"))) == [*"aab"]
     assert with_confirmed(stored, [drawn("puffy", "c", "3")])[1].cases == 0
+
+
+def test_cases_of_a_condition_that_is_split_with_no_codes_cost_a_rank_each():
+    file, parts = labelled(*["gout"] * 997, *["flu"] * 3), [Condition("flu A"), Condition("flu B")]
+    first = after(None, questions=file, catalogue=OLD)
+    retired = saved_at(100, first, catalogue=OLD[:1])
+    assert plan_for(retired).too_broad == 0
+    for stored in first, retired:
+        assert plan_for(stored, catalogue=[OLD[0], *parts]).too_broad == 3
+        split = saved_at(200, stored, catalogue=[OLD[0], *parts])
+        assert plan_for(split).too_broad == plan_for(split, questions=file).too_broad == 3
+
+
+def test_an_answer_may_be_a_synonym_unless_conditions_share_it():
+    named = [replace(OLD[0], synonyms=("podagra", "fever")), replace(OLD[1], synonyms=("fever",))]
+    file = labelled("flu", "Podagra")
+    assert answers(after(None, questions=file, catalogue=named)) == ["flu", "gout"]
+    waiting = after(None, questions=file, catalogue=OLD)
+    assert answers(after(waiting, catalogue=named)) == ["flu", "gout"]
+    with pytest.raises(HubRefusal, match="'fever' is a synonym of both"):
+        after(None, questions=labelled("flu", "fever"), catalogue=named)

@@ -140,8 +140,8 @@ def paid_for(
             "cases were removed (give a file of the others, if they are still a fair sample)": (
                 plan.unasked.withheld
             ),
-            "cases have broader codes than the catalogue's (give them narrower ones, or add "
-            "theirs to it)": plan.too_broad,
+            "cases have broader codes than the catalogue's, or conditions that it has retired (in "
+            "a file, give them this edition's answers, and leave out those that have none)": plan.too_broad,
         }
         named = " and ".join(f"{count:,} {what}" for what, count in causes.items() if count)
         detail = f"{named}; {questions:,} cases leave no room for that many misses"

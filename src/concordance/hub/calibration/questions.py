@@ -18,12 +18,11 @@ from concordance.files.copies import also_in
 from concordance.files.giveaways import objection_to_giveaways
 from concordance.hub.calibration import stored_cases
 from concordance.hub.calibration.choices import Choices, cases_of, checked_list, not_in, was_scored
-from concordance.hub.epochs import lineage
 from concordance.hub.muting.caps import fewest_to_choose
 from concordance.hub.refusal import HubRefusal, refuse_identifiers
 from concordance.merge.rank import fewest_questions
 from concordance.wire.api import CalibrationRequest
-from concordance.wire.catalogue import BadCatalogue, Catalogue, without_respellings
+from concordance.wire.catalogue import BadCatalogue, Catalogue, fold, without_respellings
 from concordance.wire.identifiers import identifiers_in
 
 
@@ -126,12 +125,13 @@ def questions_for(
         choices.require_cases()
     identifying = len(old) + len(old_extra) - sum(map(len, clean))
     kept_extra = choices.still_fair(kept_extra, has_new=has_extra)
-    if dropped := len(stored.extra) - len(kept_extra):
-        notes.append(f"{dropped:,} stored extra cases were dropped; earlier epochs still hold them")
     newer, older = (given, kept) if adds else (kept, given)
     cases = newer + not_in(older, newer, catalogue)
     extra_cases = not_in(given_extra + not_in(kept_extra, given_extra, catalogue), cases, catalogue)
     questions, extras = map(choices.answerable, (cases, extra_cases))
+    held = {fold(each.question) for each in cases + extra_cases}
+    if dropped := sum(fold(each.asked.question) not in held for each in stored.extra):
+        notes.append(f"{dropped:,} stored extra cases were dropped; earlier epochs still hold them")
 
     objection = _objection_to(catalogue, choices.answerable(given), questions, extras)
     if objection and not request.allow_named_diagnoses:
@@ -164,10 +164,10 @@ def questions_for(
         tuple(sorted(edition.split_ms.items())) if edition else stored.unasked.split_ms,
         _fewest_words(request, stored.unasked.fewest_words if adds or old or kept_extra else 0),
     )
-    if broad := lineage.too_broad(unasked.lacking, catalogue):
+    if broad := edition.may_be_answerable(unasked.lacking) if edition else []:
         notes.append(
-            f"{len(broad):,} of those each lower the rank by one, as the catalogue has narrower "
-            f"codes for answers such as {broad[0][:80]!r}"
+            f"{len(broad):,} of those each lower the rank by one, as the catalogue may have "
+            f"narrower conditions for answers such as {broad[0][:80]!r}"
         )
     plan = CalibrationPlan(questions, extras, default, catalogue, bands, repeats, notes)
     split = edition.split_names if edition else frozenset()

@@ -81,9 +81,13 @@ class Edition:
         split = {self.place_of(None, text) for text in self.split_ms}.union(self.split) - {None}
         doubts, texts = {}, self._catalogue.texts
         for answer in dict.fromkeys(answers):
-            if (was := self.former.get(name := fold(answer))) is None:
-                continue
-            if (place := self._catalogue.place_of(self.read(answer)[0])) is None:
+            place = self._catalogue.place_of(self.read(answer)[0])
+            if place is None and len(sharing := self._catalogue.find(answer)) > 1:
+                doubts[answer] = (
+                    f"{answer[:80]!r} is a synonym of both {texts[sharing[0]][:80]!r} and "
+                    f"{texts[sharing[1]][:80]!r}. Give each such case the text of its condition"
+                )
+            if place is None or (was := self.former.get(name := fold(answer))) is None:
                 continue
             now = texts[place]
             if self._is_current(answer):
@@ -123,9 +127,29 @@ class Edition:
         if text := text or lineage.nearest(answer, self._former_by_key, found):
             place = self._catalogue.place_of(text)
             place = self._find(answer, text, self.successors) if place is None else place
+        place = self._by_synonym(answer) if place is None else place
         if place is not None:
             return (self._catalogue.texts[place],)
         return (was, answer) if was and fold(was) != fold(answer) else (answer,)
+
+    def _by_synonym(self, answer: str) -> int | None:
+        """Not for a retired condition's name, which may have covered more than this one."""
+        places = () if fold(answer) in self.former else self._catalogue.find(answer)
+        return places[0] if len(places) == 1 else None
+
+    def may_be_answerable(self, lacking: Sequence[CalibrationQuestion]) -> list[str]:
+        """The answers of those whose patients may have one of this edition's conditions.
+
+        With no codes, a condition that is split looks like one that is retired while others come.
+        """
+        has_grown = self._past.widened_ms or (self._old and self.added)
+        retired = self.former if has_grown else {}
+        broad = set(lineage.too_broad(lacking, self._catalogue))
+        return [
+            names[-1]
+            for names in (each.candidates for each in lacking)
+            if names[-1] in broad or fold(names[0]) in retired or self._catalogue.find(names[0])
+        ]
 
     @cached_property
     def _former_by_key(self) -> dict[str, str]:
@@ -149,6 +173,7 @@ class Edition:
         if asked.candidates or self._old is None:
             text, *id = asked.candidates
             place, names = self.place_of(next(iter(id), None), text), asked.candidates
+            place = self._by_synonym(text) if place is None else place
         else:
             place, names = self._places[asked.answer], _names(self._old.conditions[asked.answer])
         if place is None:
