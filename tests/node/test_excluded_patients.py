@@ -135,6 +135,10 @@ def test_a_node_calibrates_again_as_soon_as_node_index_has_returned(
 
     concordance("node", "cases", path, notes, "--out", tmp_path / "cases.jsonl")
     eventually(lambda: "takes no part in calibrations" in log.read_text())
+    eventually(lambda: node_status(cluster, NODE).holds_excluded)
+    assert "until `node index`" in concordance("status", "--profile", cluster.profile).stdout
+    doctor = concordance("doctor", path, check=False)
+    assert doctor.returncode and "holds notes that this node excludes" in doctor.stdout
     with Client.from_profile(cluster.profile) as client:
         case = labelled(cluster)[0]
         assert client.ask(case.question, case.candidates).missing == []
@@ -143,5 +147,5 @@ def test_a_node_calibrates_again_as_soon_as_node_index_has_returned(
 
     concordance("node", "index", path, notes)
     calibrate(cluster, 200)
-    assert not node_status(cluster, NODE).muted
+    assert not (node_status(cluster, NODE).muted or node_status(cluster, NODE).holds_excluded)
     assert "out of memory" in concordance("node", "index", path, notes, check=False).stderr

@@ -145,6 +145,7 @@ def _node(hub: Services, epoch: PreparedEpoch | None, name: str, next_member: bo
             made_s = {each.fingerprint: each.made_s for each in link.snapshots}
             node.snapshot_made_s = made_s.get(fingerprint or link.snapshots[-1].fingerprint)
             node.outdated_index = link.snapshots[-1].is_outdated
+            node.holds_excluded = link.snapshots[-1].is_barred
     return node
 
 
