@@ -141,7 +141,9 @@ def paid_for(
                 plan.unasked.withheld
             ),
             "cases have broader codes than the catalogue's, or conditions that it has retired (in "
-            "a file, give them this edition's answers, and leave out those that have none)": plan.too_broad,
+            "a file, give them this edition's answers, and leave out those that have none)": (
+                plan.too_broad
+            ),
         }
         named = " and ".join(f"{count:,} {what}" for what, count in causes.items() if count)
         detail = f"{named}; {questions:,} cases leave no room for that many misses"
