@@ -22,8 +22,11 @@ Each cut held from its own length up. Typed calibrations fall short on short que
 ## The fix
 
 A drawn case carries its length, and the epoch refuses shorter questions. Draws remember the limit, since a sample taken under it has no short
-question. The default cut is now 24 words. At 32 half of these typed questions would be refused, and 20 was next to a zero cutoff. That choice was
-made on the data above, but the coverage does not rest on it. Having no default would have broken every script that runs `node cases`.
+question. Having no default would have broken every script that runs `node cases`.
+
+**Wrong guess.** The default was first cut to 24 words, which refuses only 17% of these questions. The review's script then gave 95.4% of the 691 that were
+answered. But on other data, with a fresh seed and 7% wrong codes, 24 words gave a zero cutoff, so the default is 32 again. docs/cases.md has that table.
+The script was not run again: at 32, all its questions of up to 24 words are refused.
 
 Hubs could have guessed from the cases' lengths, which would also cover older files. But a form's questions can all have one length too.
 
@@ -32,6 +35,6 @@ questions that give one finding. **Wrong guess:** it first cut questions to thei
 
 ## Cost
 
-After a calibration on drawn cases, 17% of these typed questions are refused, and sets are a quarter larger. Where short questions are easy, as in `synth`'s
+After a calibration on drawn cases of the default length, half of these typed questions are refused, though those of 24 to 31 words were covered 95.0 to 97.2%. Where short questions are easy, as in `synth`'s
 workload, they are refused all the same, until cases are drawn with fewer `--words`. Cases that were drawn before have no mark, and set no limit.
 A case, a draw, `unasked` and an epoch's summary each have one more optional field.

@@ -29,7 +29,7 @@ def test_p1_drawn_cases_cover_each_length_that_is_answered(make_cluster, tmp_pat
     for node in cluster.nodes[:3]:  # the fourth codes no notes
         arguments = cluster.config_path(node), tmp_path / f"{node}.jsonl"
         options = "--out", (out := tmp_path / f"{node}.cases"), "--catalogue", catalogue
-        concordance("node", "cases", *arguments, *options, "--count", 270)
+        concordance("node", "cases", *arguments, *options, "--count", 270, "--words", 24)
         concordance("node", "index", *arguments)
         lines += out.read_text().splitlines()
     (file := tmp_path / "cases.jsonl").write_text("\n".join(lines[::4] + lines[1::4] + lines[2::4]))

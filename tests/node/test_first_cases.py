@@ -216,4 +216,4 @@ def test_by_default_a_case_is_no_longer_than_a_typed_question(tmp_path, make_clu
     }
     notes.write_text(json.dumps(note))
     concordance("node", "cases", config, notes, "--out", tmp_path / "cases.jsonl")
-    assert len(json.loads((tmp_path / "cases.jsonl").read_text())["question"].split()) == 24
+    assert len(json.loads((tmp_path / "cases.jsonl").read_text())["question"].split()) == 32

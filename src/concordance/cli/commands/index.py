@@ -146,7 +146,7 @@ def cases(
     ] = None,
     words: Annotated[
         int, Option(min=1, help="Words to keep of each case. Hubs refuse shorter questions.")
-    ] = 24,
+    ] = 32,
     id_column: IdColumn = "id",
     text_column: TextColumn = "text",
     patient_column: PatientColumn = None,
