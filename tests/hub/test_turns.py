@@ -6,6 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from concordance.hub.http.routes import Routes
 from concordance.hub.http.turns import CostlyTurns
 from concordance.hub.refusal import HubRefusal
 
@@ -30,6 +31,27 @@ def test_a_costly_caller_is_refused_what_exceeds_half_the_hub_and_nobody_else_wa
         assert {each.problem.code for each in outcomes if each} == {"rate_limited"}
         assert order.count("greedy") <= 8
         assert order.index("plain") <= 2
+
+    asyncio.run(run())
+
+
+@pytest.mark.parametrize(
+    ("path", "length", "code"),
+    [
+        ("/v1/answers", 2_000, "overloaded"),
+        ("/v1/answers", 20_000, "rate_limited"),
+        ("/v1/answers", None, "rate_limited"),
+        ("/metrics", 0, "rate_limited"),
+    ],
+)
+def test_only_an_ordinary_question_that_gets_no_turn_is_put_down_to_load(path, length, code):
+    async def run():
+        routes = SimpleNamespace(_turns=CostlyTurns())
+        routes._turns._charge("ward", False, 60)
+        request = SimpleNamespace(head=SimpleNamespace(path=path, length=length))
+        with pytest.raises(HubRefusal) as refusal:
+            await Routes._in_turn(routes, None, request, SimpleNamespace(name="ward", role="ask"))
+        assert refusal.value.problem.code == code
 
     asyncio.run(run())
 

@@ -35,6 +35,7 @@ PublicEndpoint = Callable[[ReceivedRequest], Awaitable[Response]]
 
 _CHALLENGE = 'Bearer realm="concordance"'
 _ANSWERS = "/v1/answers"
+_ORDINARY_QUESTION_BYTES = 4096  # enough for a list of 50
 _SAVING_NOTHING = (_ANSWERS, "/v1/explanations")  # though they are POSTs
 
 
@@ -170,10 +171,12 @@ class Routes:
         """An answer's own cost is the epoch's doing, and admission shares answers out."""
         if token.role == "admin":
             return await self._actions.run(endpoint, request, token)
-        request.take_turn = partial(self._turns.wait, token.name)
+        is_question, length = request.head.path == _ANSWERS, request.head.length
+        is_ordinary = is_question and length is not None and length <= _ORDINARY_QUESTION_BYTES
+        request.take_turn = partial(self._turns.wait, token.name, is_ordinary=is_ordinary)
         await request.take_turn()
         work = self._actions.run(endpoint, request, token)
-        return await self._turns.run(token.name, work, is_result_free=request.head.path == _ANSWERS)
+        return await self._turns.run(token.name, work, is_result_free=is_question)
 
     def _to_replica(self, head: Head) -> Response:
         """Only a replica changes anything. One that votes is best, and then one that is linked."""

@@ -14,7 +14,7 @@ from functools import partial
 from typing import Any, TypeVar
 
 from concordance.hub.http.sharing import Turns
-from concordance.hub.refusal import HubRefusal
+from concordance.hub.refusal import HubRefusal, overloaded
 
 Result = TypeVar("Result")
 
@@ -40,8 +40,13 @@ class CostlyTurns(Turns):
         self._last_caller, self._changed_hands_s = "", -_ALONE_AFTER_S
         self._is_scheduled = False
 
-    async def wait(self, caller: str, *, is_stranger: bool = False) -> None:
-        """Returns when the caller may compute, or refuses with `rate_limited` after a second."""
+    async def wait(
+        self, caller: str, *, is_stranger: bool = False, is_ordinary: bool = False
+    ) -> None:
+        """Returns when the caller may compute, or refuses with `rate_limited` after a second.
+
+        An ordinary question is costly only to a hub that is struggling, so it gets `overloaded`.
+        """
         if caller != self._last_caller:
             self._last_caller, self._changed_hands_s = caller, time.monotonic()
         if not (is_stranger or self._is_over(caller)):
@@ -54,6 +59,8 @@ class CostlyTurns(Turns):
                 async with asyncio.timeout(gives_up_s - time.monotonic()):
                     await woken.wait()
             except TimeoutError:
+                if is_ordinary:
+                    raise overloaded() from None
                 detail = "this caller's requests take more than its share of the hub's time"
                 raise HubRefusal("rate_limited", detail, retry_after_s=1) from None
             finally:
