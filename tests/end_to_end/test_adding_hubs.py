@@ -95,6 +95,28 @@ def test_one_command_adds_a_hub_and_one_makes_its_certificate_useless(make_clust
     assert "the name extra is or was in use" in again.stderr
 
 
+def test_an_unlinked_hubs_last_summaries_outlast_its_removal(make_cluster, tmp_path):
+    cluster = make_cluster(answering_hubs=1)
+    *replicas, extra = cluster.hubs
+    calibrate(cluster, 200)
+    case, profile = labelled(cluster)[0], read_profile(cluster.profile)
+    with Client(replace(profile, hubs=[cluster.urls[extra]])) as client:
+        client.ask(case.question, case.candidates)
+        cluster.kill(*replicas)
+        last = client.ask(case.question, case.candidates)
+    cluster.stop(extra)
+    cluster.restart(*replicas)
+    assert "hub backup" in concordance("hub", "remove", cluster.directory, extra).stderr
+
+    concordance("hub", "backup", cluster.config_path(extra), backup := tmp_path / "last.zip")
+    cluster.stop(replicas[0])
+    concordance("hub", "restore", cluster.config_path(replicas[0]), backup)
+    cluster.restart(replicas[0])
+    with Client(replace(profile, hubs=[cluster.urls[replicas[1]]])) as client:
+        eventually(lambda: last.answer_id in [each.answer_id for each in client.audit().answers])
+        assert client.ask(case.question, case.candidates).epoch == last.epoch
+
+
 @pytest.fixture
 def founded(tmp_path):
     return found(tmp_path, [parse_hub("hub-0=a.test")])

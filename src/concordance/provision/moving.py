@@ -118,6 +118,13 @@ def require_upgraded(client: Client) -> None:
         )
 
 
+def is_unlinked(client: Client, name: str) -> bool:
+    """Whether replicas know this answering-only hub, and none can take its last summaries."""
+    views = successes(client.statuses()).values()
+    links = [each.connected for view in views for each in view.answering_hubs if each.name == name]
+    return bool(links) and not any(links)
+
+
 def remove_hub(authority: Authority, name: str, tell: Tell | None = None) -> Addresses:
     """Sign an answering-only hub out, for good. Doing it again changes nothing."""
     if authority.consortium.has_replica(check_name(name)):

@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from concordance.cli.app import ProfileOption, group, hub_app, node_app
-from concordance.cli.terminal import say, say_orders
+from concordance.cli.terminal import say, say_orders, warn
 
 if TYPE_CHECKING:
     from concordance.client.blocking import Client
@@ -166,10 +166,21 @@ def remove(
 ) -> None:
     """Remove an answering-only hub for good. No replica or node links to it again."""
     from concordance.provision.authority import Authority
-    from concordance.provision.moving import remove_hub
+    from concordance.provision.moving import is_unlinked, remove_hub
 
     authority = Authority(directory)
-    removed = _change(authority, lambda _, tell: remove_hub(authority, name, tell), caller, profile)
+
+    def change(client: "Client", tell: "Tell") -> None:
+        was_unlinked = is_unlinked(client, name)
+        remove_hub(authority, name, tell)
+        if was_unlinked:
+            warn(
+                f"warning: no replica is linked to {name}, so the summaries of its last answers "
+                "may be only on its disk. Before you delete that, run `concordance hub backup` "
+                "there, and `concordance hub restore` of that file on one stopped replica."
+            )
+
+    removed = _change(authority, change, caller, profile)
     say(f"Stop {name}, and delete {authority.kit(name)} and its copy, which hold the hubs' secret.")
     say_orders([removed])
 

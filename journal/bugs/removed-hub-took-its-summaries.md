@@ -1,0 +1,17 @@
+# `hub remove` gave up an unlinked hub's summaries in silence
+
+**Found by** the second session's tester of the operator's tools.
+
+**How it showed.** An answering-only hub gave 100 answers while no replica was in reach, and was stopped. `hub remove` said to delete it, and `audit`
+then lacked all 100 with no warning.
+
+**Cause.** A removed hub has 2 s to hand in its summaries, which needs a link. Nothing looked whether it had one.
+
+**Fix.** `remove` looks, and says how to keep them: a backup of that hub's disk, restored on one replica. The operator must still take that step.
+
+**What I decided against.** Refusing the removal. A hub that is cut off may be a stolen one, the released manual allows its removal, and the outside
+check depends on that. Letting a removed hub link later would trust it again.
+
+**Test.** `test_an_unlinked_hubs_last_summaries_outlast_its_removal` in `tests/end_to_end/test_adding_hubs.py` follows the advice, and finds the answer on another replica.
+
+**Cost.** One more call for the hubs' status.
