@@ -136,10 +136,10 @@ def test_expiry_and_a_clock_that_is_behind(cluster, monkeypatch):
     authority = Authority(cluster.directory)
     authority.renew(NODE, days=5)
     assert "expires on" in found(cluster, NODE, "expiry", "warning")
-    monkeypatch.setattr(certificates, "_BACKDATING", timedelta(days=2))
+    monkeypatch.setattr(certificates, "BACKDATING", timedelta(days=2))
     authority.renew(NODE, days=-1)
     assert "expired on" in found(cluster, NODE, "expiry")
-    monkeypatch.setattr(certificates, "_BACKDATING", timedelta(days=-2))
+    monkeypatch.setattr(certificates, "BACKDATING", timedelta(days=-2))
     authority.renew(NODE, days=100)
     assert "clock behind" in found(cluster, NODE, "expiry")
 
