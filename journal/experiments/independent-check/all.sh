@@ -1,25 +1,26 @@
 #!/bin/bash
 # Usage: all.sh CHECKOUT FOLDER [SEED [PART...]]. Check PROMISES.md on a checkout that has a .venv.
-# The parts run in four lanes at once, on every core that this process may use (12 or more).
-# Each writes FOLDER/PART.txt. It exits with 1 if any part fails or is cut off at LIMIT_S.
-# RATE is each cluster's questions a second. With OLD_PYTHON, a release's python, it upgrades from that.
-# CASES names folders of scripts that each show one bug. Each folder adds a lane, to the part `cases`.
+# The parts run one at a time, since 40 hospitals at 300 questions a second need about 13 cores.
+# Each writes FOLDER/PART.txt. It exits with 1 if any part fails, or is cut off after LIMIT_S.
+# RATE lowers the 300, for a trial. With OLD_PYTHON, a release's python, it upgrades from that.
+# CASES names folders of scripts that each show one bug. They make up the part `cases`.
 set -u
 here=$(cd "$(dirname "$0")" && pwd)
 checkout=$(cd "$1" && pwd) && mkdir "$2" && folder=$(cd "$2" && pwd) || exit 2
 seed=${3:-$RANDOM}
 shift $(($# < 3 ? $# : 3))
 wanted=" $* " python=$checkout/.venv/bin/python scripts=$folder/scripts
-limit_s=${LIMIT_S:-1440}
+limit_s=${LIMIT_S:-2400}
 cores=$(env -u OMP_NUM_THREADS nproc)
-export RATE=${RATE:-$((cores * 5))} TMPDIR=$folder/tmp OMP_NUM_THREADS=1 OPENBLAS_NUM_THREADS=1
+export RATE=${RATE:-300} TMPDIR=$folder/tmp OMP_NUM_THREADS=1 OPENBLAS_NUM_THREADS=1
 mkdir "$TMPDIR"
 cp -r "$here" "$scripts"
 cd "$checkout" || exit 2
 echo "commit $(git rev-parse --short HEAD), seed $seed, $RATE a second, $cores cores" | tee "$folder/summary.txt"
 
 # SIGINT lets each recorder stop the processes that it started.
-limited() { timeout --foreground --signal INT $((limit_s > SECONDS ? limit_s - SECONDS : 1)) "$python" "$@"; }
+within_limit() { timeout --foreground --signal INT $((ends > SECONDS ? ends - SECONDS : 1)) "$@"; }
+limited() { within_limit "$python" "$@"; }
 recorder() { limited "$scripts/recorders/$1.py" "${@:2}"; }
 
 episodes() {
@@ -35,38 +36,36 @@ chaos() {
 }
 
 part() {
-    local name=$1 began=$SECONDS verdict=pass
+    local name=$1 began=$SECONDS ends=$((SECONDS + limit_s)) verdict=pass
     [[ $wanted = "  " || $wanted = *" ${name/#case-*/cases} "* ]] || return 0
     "${@:2}" > "$folder/$name.txt" 2>&1 || verdict=FAIL
-    ((SECONDS < limit_s)) || verdict="FAIL (out of time)"
+    ((SECONDS < ends)) || verdict="FAIL (out of time)"
     echo "$verdict $name, $((SECONDS - began)) s" | tee -a "$folder/summary.txt"
 }
 
-set -m # Without job control, a lane would ignore SIGINT.
-part open episodes open "$seed" &
-part lists episodes lists $((seed + 1)) &
-{
-    mkdir "$folder/keeping"
-    part keeping recorder keeping "$seed" 40 "$RATE" "$folder/keeping"
-    part chaos-slack chaos 40 $((seed + 2)) --slack
-    part chaos-five chaos 20 $((seed + 3)) --hubs 5
-} &
-{
-    part edges recorder edges "$seed"
-    part refused-lift recorder refused_lift_and_a_later_bar
-    if [ -n "${OLD_PYTHON:-}" ]; then
-        (cd "$TMPDIR" && part upgrading recorder upgrading "$OLD_PYTHON")
-    else
-        echo "not run: upgrading, which needs OLD_PYTHON" | tee -a "$folder/summary.txt"
-    fi
-    part chaos-answering chaos 20 $((seed + 4)) --answering-hubs 2
-    part sharing recorder sharing 10 built-in calm long new
-} &
+part open episodes open "$seed"
+part lists episodes lists $((seed + 1))
+mkdir "$folder/keeping"
+part keeping recorder keeping "$seed" 40 "$RATE" "$folder/keeping"
+part chaos-slack chaos 40 $((seed + 2)) --slack
+part chaos-five chaos 20 $((seed + 3)) --hubs 5
+part chaos-answering chaos 20 $((seed + 4)) --answering-hubs 2
+part edges recorder edges "$seed"
+part refused-lift recorder refused_lift_and_a_later_bar
+if [ -n "${OLD_PYTHON:-}" ]; then
+    (cd "$TMPDIR" && part upgrading recorder upgrading "$OLD_PYTHON")
+else
+    echo "not run: upgrading, which needs OLD_PYTHON" | tee -a "$folder/summary.txt"
+fi
+part sharing recorder sharing 10 built-in calm long new
+part reporting recorder reporting "$seed"
+part protocol-liars recorder protocol_liars "$seed"
+part stale-hubs recorder stale_hubs "$seed"
+part full-disks within_limit unshare --map-root-user --mount --net "$python" "$scripts/recorders/full_disks.py" "$seed"
 for folder_of_cases in ${CASES:-}; do
     for script in "$folder_of_cases"/*.py; do
         part "case-$(basename "$script" .py)" limited "$script"
-    done &
+    done
 done
-wait
 cd "$folder" && grep '^FAIL' -- *.txt | cut -c -200
 ! grep -q '^FAIL' summary.txt

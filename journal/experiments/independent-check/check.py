@@ -96,11 +96,15 @@ def other_forgeries(history):
     highest = history.highest_rank(last["epoch"], len(history.cases(last["epoch"], "cutoff")))
     window = events["window"][0]
     early = [call for call in library if window["since"] < call["sent"] < window["at"]]
-    # A caller's list could hide a forged entry's change, and a kill would excuse its loss.
-    excuse = checks.may_lose_summary(history)
-    whole = (c for c in history.answered[500:] if not (history.is_open and c["listed"]))
-    middle = next(c for c in whole if len(texts(c)) > 1 and not excuse(c))
+    middle = next(c for c in history.answered[500:] if len(texts(c)) > 1)
     entry = history.audit[middle["answer"]["answer_id"]]
+    # The first condition of each of these entries is one that the caller's list hid.
+    hidden = [
+        each
+        for call in history.answered[500:700]
+        if (each := history.audit[call["answer"]["answer_id"]]).get("listed")
+        and set(each["kept"][:1]) - set(each["listed"])
+    ]
     forgeries = {
         checks.p1_epoch_settings: [[(record, "rank", highest + 1)], [(record, "spare", 2)]],
         checks.p2_missing_is_true: [[(short["answer"], "missing", [])]],
@@ -132,6 +136,7 @@ def other_forgeries(history):
         checks.audit_files_hold_every_answer: [
             [(history.audit, entry["answer_id"], None)],
             [(entry, "kept", entry["kept"][1:])],
+            *([(each, "kept", each["kept"][1:])] for each in hidden[:1]),
         ],
         checks.privacy_defaults_hold: [
             [(traced, honest, [33])],

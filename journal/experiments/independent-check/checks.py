@@ -505,6 +505,12 @@ def audit_files_hold_every_answer(history, seen):
             seen["entries"] += 1
             names = entry["candidates"] or sorted(history.conditions)
             kept = [k if isinstance(k, str) else names[k] for k in entry["kept"]]
+            if history.is_open and call["listed"] and entry["replies"]:
+                seen["recomputed, since a list hides part of the set"] += 1
+                mine = verdicts(history, history.unfiltered(call, entry))
+                wrong = {text for text in mine if mine[text] == 1} - set(kept)
+                if wrong := wrong | {text for text in kept if answer["exact"] and not mine[text]}:
+                    yield "not the rule's", wrong, brief(call)
             kept = [text for text in kept if text in history.offered(call)]
             if (entry["epoch"], kept) != (answer["epoch"], texts(call)):
                 yield entry, brief(call)

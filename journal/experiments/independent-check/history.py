@@ -68,8 +68,10 @@ class History:
         self.records = {
             e["epoch"]: self.blob(e["record"]) for e in self.events["copy"] if e["record"]
         }
+        whole = self.answered[500:700] + self.answered[::1000]  # all replies would fill the memory
+        whole = {call["answer"]["answer_id"] for call in whole}
         self.audit = {
-            entry["answer_id"]: {**entry, "replies": None}
+            entry["answer_id"]: entry if entry["answer_id"] in whole else {**entry, "replies": None}
             for path in folder.glob("blobs/*.audit")
             for entry in audit_entries(path.read_bytes())
         }
@@ -175,6 +177,17 @@ class History:
         return calibration, live.clip(
             max=self.vote(epoch, calibration.shape[1]) if capped else UNIT
         )
+
+    def unfiltered(self, call, entry):
+        """An open epoch's call as if it had been traced and had no list, from its audit entry."""
+        trace = {"candidates": sorted(self.conditions), "support": {}, "statuses": {}}
+        for seat, (name, reply) in enumerate(zip(NODES, entry["replies"], strict=True)):
+            found = (key for key in ("unfinished", "quarantined") if seat in entry.get(key, ()))
+            trace["statuses"][name] = next(found, "absent") if reply is None else "replied"
+            pairs, row = np.frombuffer(reply or b"", "<u2"), np.zeros(len(self.conditions), int)
+            row[pairs[::2]] = pairs[1::2]
+            trace["support"][name] = row
+        return call | {"listed": False, "answer": call["answer"] | {"trace": trace}}
 
     def by_text(self, call, values):
         """Values for the columns of `inputs`, under the texts that the call's set may hold."""

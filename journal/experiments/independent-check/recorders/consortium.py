@@ -11,6 +11,7 @@ import random
 import resource
 import shutil
 import signal
+import ssl
 import subprocess
 import sys
 import tempfile
@@ -22,6 +23,7 @@ from urllib.parse import urlsplit
 
 import tomli_w
 
+FAILED = []
 now = time.monotonic
 os.environ.update(OMP_NUM_THREADS="1", OPENBLAS_NUM_THREADS="1", PYTHONPATH=str(Path.cwd()))
 resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
@@ -34,6 +36,11 @@ def command(*words, check=True):
     if check and done.returncode:
         raise RuntimeError(f"{words}: {done.stdout}{done.stderr}")
     return done
+
+
+def expect(what, passed, said=""):
+    FAILED.extend([what] * (not passed))
+    print(f"{'pass' if passed else 'FAIL'} {what}: {str(said)[:600]}", flush=True)
 
 
 def read(path):
@@ -204,6 +211,16 @@ class Consortium:
     def data(self, name):
         return Path(self.processes[name]["data_dir"])
 
+    def log(self, name):
+        return Path(self.processes[name]["log"]).read_text()
+
+    def run_as(self, names, *words):
+        """Restart these processes with other words in place of `-m concordance ... run`."""
+        self.kill(names)
+        for name in names:
+            self.commands[name] = [sys.executable, *words, self.processes[name]["config"]]
+        self.start(names)
+
     def copy_disk(self, name, copy):
         shutil.rmtree(self.folder / copy / name, ignore_errors=True)
         self.pause([name])
@@ -225,12 +242,26 @@ class Consortium:
         finally:
             self.adopt(names)
 
+    def enlist_rogues(self, count):
+        """Run these many nodes as rogue.py, with muting off. Returns the file of their trick."""
+        (trick := self.folder / "trick").write_text("none")
+        self.liars = self.dice.sample(self.nodes, count)
+        self.run_as(self.liars, Path(__file__).with_name("rogue.py"), trick)
+        time.sleep(3)
+        self.settle(calibrated=False)
+        assert self.call("hub-0", "/v1/automatic-muting", method="DELETE")[0] == 200
+        return trick
+
     def operate(self, *words):
         return command(*words, "--profile", self.cluster / "client.toml", check=False)
 
     def call(self, hub, path, body=None, method=None, token=None, timeout_s=30):
         """The status and the JSON of one request. The status is 0 if there was no reply."""
-        link = http.client.HTTPConnection(urlsplit(self.urls[hub]).netloc, timeout=timeout_s)
+        url = urlsplit(self.urls[hub])
+        link = http.client.HTTPConnection(url.netloc, timeout=timeout_s)
+        if url.scheme == "https":
+            trust = ssl.create_default_context(cafile=self.profile["ca_file"])
+            link = http.client.HTTPSConnection(url.netloc, timeout=timeout_s, context=trust)
         headers = {"Authorization": f"Bearer {token or self.profile['admin_token']}"}
         try:
             data = None if body is None else json.dumps(body)

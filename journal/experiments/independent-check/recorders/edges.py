@@ -15,16 +15,9 @@ import tomllib
 import traceback
 from concurrent.futures import ThreadPoolExecutor
 
-from consortium import Consortium, command, now, read
+from consortium import FAILED, Consortium, command, expect, now, read
 
 from concordance import Client, ConcordanceError
-
-FAILED = []
-
-
-def expect(what, passed, said=""):
-    FAILED.extend([what] * (not passed))
-    print(f"{'pass' if passed else 'FAIL'} {what}: {str(said)[:600]}", flush=True)
 
 
 def ask(rig, hub, sampled=None, **more):
