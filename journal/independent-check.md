@@ -14,19 +14,110 @@ It needs Linux, a C compiler and curl. `check.py RUN` checks a saved record agai
 `JOBS` modes run at once, and each needs about 13 cores and 15 GB. With four at once on 32 cores, calibrations ran
 past the check's limit of 60 s. On 18 cores of their own, `open` took 25 minutes, `lists` 20 and `general` 6.
 
-[The next section](#every-promise-on-932df4e) has the newest verdicts. The sections after it are about earlier commits.
+[The next section](#every-promise-on-fe13a63) has the newest verdicts. The sections after it are about earlier commits.
 
 **No earlier run broke P1, P3 to P7 or the guarantee for orders, or answered with 9 nodes missing.** On `6438e90`, `lists` passed all
 35 checks, and `open` 36 of 37. `general` kept its coverage, but **a muting filled every set that had 3 nodes absent**.
 No full upgrade run has passed on this version. See [the runs](#runs).
 
+## Every promise, on `fe13a63`
+
+[PROMISES.md](experiments/independent-check/PROMISES.md) lists the 100 promises. This repeats the check on a checkout that has its `.venv`,
+in about 90 minutes on 16 cores:
+
+    OLD_PYTHON=OLD/.venv/bin/python journal/experiments/independent-check/all.sh CHECKOUT FOLDER 8401
+
+Each large cluster got **300 questions a second**. The tester had 16 of 32 cores, and ran one 40-hospital cluster at a time. Smaller clusters
+and the checkers ran beside it. Unlike the first testers, this one also read the source.
+
+79 promises held, 21 are broken, and none went unchecked. *Held* means that nothing in these runs broke the promise. A promise that one of the README's
+known issues breaks is *broken*. Their tests ran too: 36 cases failed as expected, and one passed. A name in italics is the script of a fixed bug.
+
+| Verdict | Promises | Evidence |
+|---|---|---|
+| Held | B2, B7, R1, R2, R3, R4, S4 | No set came with 9 nodes silent, and 16,979 came with exactly 8. `missing` was true in all 408,938 answers of `open` and `lists`. |
+| Held | B9, G1, G2, Y2, Y3 | The library answered all 17,047 questions where service is promised. The slowest recovery there took 11.2 s. |
+| Held | B3, D1, D2, D3, D4, D5, D6 | 24 acknowledged calibrations were each on a majority of disks. `keeping.py`, `full_disks.py` and *restore_on_the_survivor_reuses_numbers*. |
+| Held | B4, O1, O2, O3, Y1, H1 | Every answer, against all that had returned before it was sent. `stale_hubs.py` pressed the fence to its edge. |
+| Held | B5, B6, A1, A2, A3, A4, C1, S3, Z1, Z2 | 3,000 sets were recomputed by the checker's own search, and 3,318 by replicas. |
+| Held | C2, C3, C4, C5, C6, C8 | Coverage was over 97% under each lie, also in the spare places. Lists of 2 to 40 were covered 98% of the time or more, and one of 41 was refused. No zero cutoff was sent. |
+| Held | Z3, Z4, Z5 | No more than 8 were chosen for muting, and none under one token's costly questions. But see [the leads](#leads). |
+| Held | T2, T3, T4, T5, T6, T7, T8 | `open`, `lists`, `keeping.py`, `edges.py` and `stale_hubs.py`. A refused lift undid none of 72 bars. |
+| Held | F1, F3, F4, F5, F6, F7, F8, K1, K5, K6, H2, H3, H4 | `keeping.py`, `edges.py` and `full_disks.py` |
+| Held | U2, U3, U5 | Killed hubs whose disks survived lost none of 2,450 last summaries. Those that lost their disks lost up to 0.32 s, where the docs say 0.1 s and a sync. |
+| Held | G4, G5, L3, L4, Y4, V2, V3, I1, I2, I4 | `open`, `edges.py` and `reporting.py`. `/health/ready` and a killed `node index` were not tried. |
+| Held | X1, X2 | Upgrades from 0.2.0 and `932df4e`, on 10 hospitals, answered all 1,073 and 1,174 questions. What 0.1.0 stored was not tried. |
+| Broken | B1, S1, S2 | They held under every lie and fault here. `test_absence.py`, `test_questions.py`, `test_indexed_cases.py` and `test_reused_ids.py` fail. |
+| Broken | B8, C7, C9 | `test_what_a_hub_forgets.py`. On plain files, `evaluate`'s verdicts matched the record. |
+| Broken | T1, K3, K4 | `test_orders.py` and `test_restores.py`. Each takes the loss or rollback of most disks. |
+| Broken | U1, U4, K2, F2 | `test_power_cut.py`: a power cut, or a kill and then a full disk or a slow clock |
+| Broken | G3 | `test_orders.py` and `test_stuck_work.py` |
+| Broken | L1, L2 | `test_stuck_work.py`, `test_absence.py` and `test_plug_in_threads.py`. In `open`, ordinary questions also got 429. |
+| Broken | V1, V4, I3 | `test_questions.py`, `test_two_snapshots.py` and `test_reading.py` |
+| Broken | Z6 | In *slow_fit_muted*, `calibrate` still stops waiting and mutes the node. It now says so, and the hub takes the node back by itself. |
+| Broken | X3 | New. For a hub that is turned away, the logs name both versions, but `status` names neither. |
+
+| Part | Result |
+|---|---|
+| `open` | 238,629 questions. **36 of 38 checks passed.** Calibrations that had to succeed took 12 to 38 s. |
+| `lists` | 247,357 questions. All 36 passed. Those calibrations took 11 to 46 s. One that may end in any way passed 60 s. |
+| `keeping.py` | 84,911 questions on 40 hospitals. All passed. |
+| `chaos` with `--slack`, with 5 replicas and with answering-only hubs | All passed. The first and last shared their cores with the test suite, and their callers lagged by 1.1 and 1.7 s at p99. |
+| `edges.py`, the refused lift, `sharing.py` and two upgrades | All passed. |
+| `full_disks.py`, `protocol_liars.py` and `stale_hubs.py` | All passed. |
+| `reporting.py` | **34 of 35 passed.** The other is X3. |
+| 17 scripts of fixed bugs | 16 passed. *operator-last-admin-tokens-both-revoked* overlooked a third admin token, and passed once it was mended. |
+
+### The two checks that failed in `open`
+
+- **Ordinary questions got 429 `rate_limited`**, for taking more than their token's share of the hub's time. Seven plain calls failed
+  `p2_errors_are_explicit`, one failed `identifiers_are_refused`, and 148 library calls ended in `RateLimited`. It lasted one second, 4 s after
+  a hub and all 40 nodes had restarted. That refusal comes from `hub/http/turns.py`, which `932df4e` lacks. On 10 hospitals, bursts of 900 after a pause or
+  a restart did not repeat it, even on a starved core.
+- **148 calls timed out at 30 s**, which also failed `p2_errors_are_explicit`. The rig had paused their hub for a whole calibration, which took 33 s. It was
+  slow because the rig stalled an honest node for 1.15 s, which the pace took for a lack of capacity. The rate ended at 53 a second. That arithmetic is as in `932df4e`.
+
+So `operators_get_the_documented_outcome` and `service_goes_on`, which failed on overloaded cores, pass at the full rate when there are cores enough.
+
+### Other finds
+
+None changes a set or loses data.
+
+- A node that dies early in a calibration is missing for 1.5 to over 11 s after it returns, "as the stored cases hold identifiers". None does. The
+  replay check draws 64 questions, and takes it for that cause if the node answered none of them.
+- `calibrate` says that the stored extra cases were dropped when the same ones are given again.
+- A hub needs no restart to log a revoked token as a stranger's. It is enough that it checked no token between the issue and the revocation.
+
+### New recorders
+
+Each has 10 hospitals. `traffic.py` gives the last three a light load, and checks its record.
+
+| Recorder | What it does |
+|---|---|
+| `reporting.py` | Lists of several lengths, `evaluate`'s verdicts, the logs, which hub takes an action, and a node and a hub that claim another protocol |
+| `full_disks.py` | Over HTTPS, it fills the disks of one, two and three hubs, and of every node. It restarts a hub and two nodes on full disks. |
+| `protocol_liars.py` | Two liars forge epochs and orders, reply and send receipts ahead, flap, and feign queues. |
+| `stale_hubs.py` | Liars ignore their pins beside a hub that missed an epoch, an order, or a change of members or budget. With one liar past the budget, O1, T1 and T2 fail, as they must. |
+
+The first draft of `full_disks.py` expected a refusal with two hubs full, but the calibration was saved: hubs delete their tables to make room.
+It now takes that room too, and looks for an acknowledged epoch on the disks.
+
+### The rig is as strict as it was
+
+- `all.sh` asks 300 questions a second again. It runs one part at a time, and its time limit is for each part.
+- The forged audit entry is drawn as on `932df4e` again. A caller's list could hide that forgery, so the check now recomputes about 100 such
+  entries by the rule, and a third forgery is always hidden. On the saved record of `open`, it found no violation and caught all three.
+- `audit_files_hold_every_answer` still excuses the nodes' replies of a hub's last second before a kill, of which 155 and 160 were lost. They have no guarantee.
+
+### Leads
+
+- Under the mixed liars, hubs muted honest nodes for swelling: one in `open`, and three in `lists`. They also muted honest plug-ins for stalling, two and three.
+  Coverage held. Nobody has looked for the cause.
+- Full disks, HTTPS and liars that break the protocol have not met 40 hospitals at 300 a second. Power loss is still not tried from outside.
+
 ## Every promise, on `932df4e`
 
-[PROMISES.md](experiments/independent-check/PROMISES.md) lists the 100 promises. This repeats the check on a checkout that has its `.venv`:
-
-    OLD_PYTHON=OLD/.venv/bin/python journal/experiments/independent-check/all.sh CHECKOUT FOLDER SEED
-
-It runs `open` and `lists`, the scripts in `recorders/`, and `chaos` with `--slack`, with 5 replicas and with answering-only hubs.
+`all.sh` then ran four parts at once: `open` and `lists`, the scripts in `recorders/`, and `chaos` with `--slack`, with 5 replicas and with answering-only hubs.
 With seed 5201 it took 21 minutes on 12 busy cores. To fit, each cluster got **60 questions a second, and not 300**. `RATE` sets that.
 The records hold about 170,000 questions. Under that load, the two last `chaos` runs played only one seeded episode each, so
 they now use 20 hospitals. 37 of the scripts behind the known bugs ran too, through `CASES`, of which one crashed for want of a port. A name in italics below is one of those.
@@ -213,6 +304,8 @@ every one, and it fails if it had nothing to look at.
 | The load was as stated | `load_was_on_time` | Questions leave over 1 s late at p99. |
 
 ## Promises that are not checked
+
+This list is of `open` and `lists` alone. The [recorders](#new-recorders) cover some of it.
 
 - **Power loss.** A killed process keeps its unsynced writes, so a missing fsync would go unseen.
 - **Liars that break the protocol**, by ignoring their pin, forging an activation or posing as another
