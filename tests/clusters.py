@@ -48,20 +48,9 @@ def node_status(cluster, name, hub="hub-0"):
 
 
 def whole_answer(status, ask):
-    """An answer that lacks no node. `status()` must count them all, before every answer.
-
-    The first answer must be whole, unless the hub waited out a receipt timer for it: with a spare
-    place, it rightly passes over a node that a busy machine holds up for so long.
-    """
-    for tries in range(3):
-        view = status()
-        assert {
-            each.name: each.missing for each in view.nodes if each.member and each.missing
-        } == {}
-        began_s = time.monotonic()
-        if not (answer := ask()).missing:
-            return answer
-        timer_s = view.epoch.deadline_ms / 1000 / 40
-        assert tries or time.monotonic() - began_s >= timer_s, f"{answer.missing} got no time"
-        assert (answer.unfinished, answer.liars_tolerated) == ([], view.epoch.budget)
-    raise AssertionError(f"{answer.missing} were passed over again and again")
+    """One answer, which must lack no node. `status()` must count them all before it."""
+    members = [each for each in status().nodes if each.member]
+    assert {each.name: each.missing for each in members if each.missing} == {}
+    answer = ask()
+    assert answer.missing == []
+    return answer

@@ -11,6 +11,6 @@ preparing the catalogue gives that as its reason instead. On one busy core, `sta
 **Other exact checks of `missing`.** With a spare place, a hub rightly passes over a node whose receipt is 50 ms late, so
 `missing == []` asked more than the product promises. `whole_answer` first checks that `status` counts every node, which the
 old checks did not. It then excuses only a node that was passed over at no cost in budget, and at most twice. Clusters with a
-budget of 1 have no spare place, and their checks are unchanged.
+budget of 1 have no spare place, and their checks are unchanged. The excuse was later taken out again (weakened-muting-tests.md).
 
 `test_confirming.py` searched the files of running hubs as they moved. It now reads a folder again if anything changed meanwhile.

@@ -21,3 +21,10 @@ other lies. Muting does not help there, since the cap stays. That costs size and
 
 `whole_answer` had allowed three tries, where `missing == []` had one. The first answer must now be whole, unless the call lasted as long
 as a receipt timer, which is the only thing that lets a hub pass over a node that `status` counts.
+
+## What a second reader changed
+
+That excuse still passed a node that is always 50 ms late for its first question, and no run had been shown to need it. `whole_answer` now asks once.
+
+The new hospitals had replaced the old ones, and a cap of 1 is still a setting. The policy's tests and the simulation now run on both. Three tests
+lower the bar to 4% on the old hospitals only, as they always had.

@@ -119,7 +119,8 @@ def test_a_confirmation_outlives_its_hubs_and_an_erased_one_never_returns(
         erased, erased_text = sampled_answer(first, f"{case.question} {'quokka ' * 2_000}")
     with at(cluster, "hub-2") as third:
         third.confirm(erased.answer_id, erased_text, case.answer)
-    eventually(lambda: holders(cluster, "quokka") == set(cluster.hubs))  # a majority at first
+    assert len(holders(cluster, "quokka")) >= 2  # a majority, before it is acknowledged
+    eventually(lambda: holders(cluster, "quokka") == set(cluster.hubs))
     config = cluster.config_path("hub-0")
     concordance("hub", "backup", config, tmp_path / "before.zip")
 

@@ -215,8 +215,9 @@ async def test_a_killed_hub_whose_clock_is_still_slow_loses_no_summary(a, b, _):
     a.audit.exchange._own_day = lambda: slow_s // DAY_S
     await asyncio.sleep(5)
     del a.audit.exchange._own_day
-    await asyncio.sleep(100)
-    assert await a.held() == await b.held() == given
+    for wait_s in 100, 3_900:  # and past the hourly removal of what is too old
+        await asyncio.sleep(wait_s)
+        assert await a.held() == await b.held() == given
 
 
 @story(1)

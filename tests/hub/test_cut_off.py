@@ -13,29 +13,30 @@ from concordance.lab.first_epoch import first_epoch
 from concordance.merge.scaling import pack
 from concordance.wire.messages import Reply
 
-NODES, BUDGET, CANDIDATES = 16, 5, tuple(f"condition {number:02}" for number in range(20))
-NAMES = [f"node-{number:02}" for number in range(NODES)]
+CANDIDATES = tuple(f"condition {number:02}" for number in range(20))
 
 
-def question(dice):
-    """Six hospitals know the answer, some better than others. Returns all, the best first."""
-    weights, answer = dice.random((NODES, len(CANDIDATES))), int(dice.integers(len(CANDIDATES)))
-    weights[dice.choice(NODES, 6, replace=False), answer] += dice.uniform(0.2, 1, 6) ** 3 * 10
+def question(dice, nodes, knowing):
+    """A few hospitals know the answer, some better than others. Returns all, the best first."""
+    weights, answer = dice.random((nodes, len(CANDIDATES))), int(dice.integers(len(CANDIDATES)))
+    informed = dice.choice(nodes, knowing, replace=False)
+    weights[informed, answer] += dice.uniform(0.2, 1, knowing) ** 3 * 10
     asked = CalibrationQuestion(question="why", candidates=CANDIDATES, answer=answer)
     best = np.argsort(-weights[:, answer] / weights.sum(axis=1)).tolist()
     return ScoredQuestion(asked, tuple(pack(row.tolist()) for row in weights)), best
 
 
-def coverage_when_cut_off(dice, cut, liars):
+def coverage_when_cut_off(dice, cut, liars, nodes=16, budget=5, knowing=6):
     """At 100 questions a second. The first nodes are the liars, and support nothing."""
-    calibration = Calibration(tuple(question(dice)[0] for _ in range(2_000)), ())
-    record = first_epoch(calibration, BUDGET)
-    rule, doubts, covered = EpochRule(record, calibration), Doubts(lambda names: None), 0
-    panel = Panel(1, NAMES, [""] * NODES, BUDGET, 400, spare=record.spare)
+    names = [f"node-{number:02}" for number in range(nodes)]
+    calibration = Calibration(tuple(question(dice, nodes, knowing)[0] for _ in range(2_000)), ())
+    record = first_epoch(calibration, budget)
+    rule, doubts, covered = EpochRule(record, calibration), Doubts(lambda _: None), 0
+    panel = Panel(1, names, [""] * nodes, budget, 400, spare=record.spare)
     for number in range(2_000):
-        (scored, best), now_s = question(dice), number / 100
+        (scored, best), now_s = question(dice, nodes, knowing), number / 100
         gone = [seat for seat in best if seat >= liars][:cut]
-        seats = {name: seat for seat, name in enumerate(NAMES) if seat not in gone}
+        seats = {name: seat for seat, name in enumerate(names) if seat not in gone}
         terms = {1: len(CANDIDATES)}, ReceiptTimers(), seats
         batch = Batch(1, panel, *terms, long_away=doubts.long_away(now_s))
         batch.handle(Moment.DUE, now_s)
@@ -54,3 +55,8 @@ def coverage_when_cut_off(dice, cut, liars):
 @pytest.mark.parametrize(("cut", "liars"), [(5, 0), (3, 2)])
 def test_p1_sets_cover_when_the_best_informed_nodes_are_cut_off_for_each_question(cut, liars):
     assert coverage_when_cut_off(np.random.default_rng(0), cut, liars) >= 0.95
+
+
+def test_p1_sets_cover_when_a_small_consortiums_whole_budget_is_cut_off_for_each_question():
+    dice = np.random.default_rng(0)
+    assert coverage_when_cut_off(dice, cut=3, liars=0, nodes=13, budget=3, knowing=7) >= 0.95

@@ -14,11 +14,11 @@ from tests.hub.test_answering import scenario
 def connect(bench, name, confirmed, in_replies=None):
     """`in_replies(text)` is what it says of itself once it has seen a question."""
     node, soon = bench.connect(name), asyncio.get_running_loop().call_soon
-    node.state, node.probes = SimpleNamespace(epoch=1, echoes=True), set()
+    node.state, node.probes = SimpleNamespace(epoch=1, echoes=True), []
 
     def hear(message):
         if type(message) is Announcement and node.state.echoes:
-            node.probes.add(message.orders_probe)
+            node.probes.append(message.orders_probe)
             pin = OrdersPin(b"", message.orders_probe, node.state.epoch, confirmed)
             soon(bench.links.received, node, [pin])
 
@@ -52,7 +52,9 @@ async def test_p1_a_liar_that_makes_up_the_number_cannot_take_it_back_for_one_qu
     nodes = await two_honest_confirmed(bench, liar_claims=True)
     asked = [bench.ask(text) for text in ("liked", "disliked") * 20]
     assert {await code_of(each) for each in asked} == {"answered"}
-    assert len(nodes[0].probes) <= 2  # they shared one
+    _greeting, *probes = nodes[0].probes
+    assert len(probes) <= 2  # they shared one
+    assert len(set(nodes[0].probes)) <= 2
 
 
 @scenario

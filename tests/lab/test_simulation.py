@@ -4,16 +4,22 @@ import numpy as np
 import pytest
 
 from concordance.lab.liars.band import Band
-from concordance.lab.simulation import SimulatedConsortium, SimulatedTraffic, Simulation
-from tests.hub.muting.stage import heldout, honest_consortium, labelled
-from tests.lab.made_up_scores import BUDGET, LIARS
+from concordance.lab.simulation import SimulatedTraffic, Simulation
+from tests.hub.muting.stage import (
+    calibrated_on,
+    each_setting,  # noqa: F401
+    heldout,
+    honest_consortium,
+    labelled,
+)
+from tests.lab.made_up_scores import LIARS
 
 ADAPTIVE = ["back", "creep", "turns", "frame", "split", "lurk:cliff", "nudge:haze", "feint"]
 
 
 def play(lie, duration_s):
     band = Band(lie, LIARS, labelled())
-    consortium = SimulatedConsortium(band.calibrate(labelled()), BUDGET)
+    consortium = calibrated_on(band.calibrate(labelled()))
     simulation = Simulation(consortium, heldout(), band, SimulatedTraffic(duration_s, 60), seed=0)
     return simulation.run(), consortium
 

@@ -1,12 +1,14 @@
 """A made-up consortium with default settings, and ways to put traffic before its muting policy.
 
 Its hospitals are small, so the cap that a hub chooses does not stop liars, and muting must.
+A module that imports `each_setting` also runs on large hospitals whose operator has set no cap.
 """
 
 import math
 from functools import cache
 
 import numpy as np
+import pytest
 from msgspec.structs import replace
 
 from concordance.hub.muting.policy import REVIEW_EVERY_S, Policy
@@ -21,6 +23,19 @@ LIAR_NAMES = [f"hospital-{node:02}" for node in LIARS]
 HONEST = [node for node in range(NODES) if node not in LIARS]
 HONEST_NAMES = [f"hospital-{node:02}" for node in HONEST]
 STALLING = dict.fromkeys(LIARS, math.inf)
+_has_no_cap = False
+
+
+@pytest.fixture(autouse=True, params=["default", "no cap"])
+def each_setting(request, monkeypatch):
+    monkeypatch.setattr(f"{__name__}._has_no_cap", request.param == "no cap")
+
+
+@pytest.fixture
+def small_flood(each_setting, monkeypatch):
+    """On large hospitals such a flood is not worth an epoch, but its liars must still be found."""
+    if _has_no_cap:
+        monkeypatch.setattr("concordance.hub.muting.policy.CLEAR_SAVING", 0.04)
 
 
 @cache
@@ -33,25 +48,33 @@ def large_heldout():
     return made_up(1000, seed=1)
 
 
-def of_small_hospitals(table, seed):
+@cache
+def of_small_hospitals(large, seed):
     """Each hospital knows nothing of about a third of the questions."""
+    table = large()
     knows = np.random.default_rng(seed).random(table.support.shape[:2]) < 0.65
     return SupportTable(table.questions, table.support * knows[:, :, None])
 
 
-@cache
 def labelled():
-    return of_small_hospitals(large_labelled(), seed=0)
+    return large_labelled() if _has_no_cap else of_small_hospitals(large_labelled, seed=0)
 
 
-@cache
 def heldout():
-    return of_small_hospitals(large_heldout(), seed=1)
+    return large_heldout() if _has_no_cap else of_small_hospitals(large_heldout, seed=1)
+
+
+def calibrated_on(table):
+    return SimulatedConsortium(table, BUDGET, cap=1 if _has_no_cap else None)
 
 
 @cache
+def _honest_consortium(large, _setting):
+    return calibrated_on(large_labelled() if large else labelled())
+
+
 def honest_consortium(large=False):
-    return SimulatedConsortium(large_labelled() if large else labelled(), BUDGET)
+    return _honest_consortium(large, _has_no_cap)
 
 
 def names(mutes):

@@ -12,7 +12,6 @@ from concordance.hub.muting.policy import Proposal
 from concordance.hub.muting.stalling import Holdups
 from concordance.lab.liars.band import Band
 from concordance.lab.liars.flooding import Flood
-from concordance.lab.simulation import SimulatedConsortium
 from concordance.measure.support_table import SupportTable
 from concordance.merge.binomial import binomial_at_most
 from tests.hub.muting.stage import (
@@ -22,10 +21,12 @@ from tests.hub.muting.stage import (
     NOT_ASKED,
     STALLING,
     Stage,
+    calibrated_on,
+    each_setting,  # noqa: F401
     heldout,
     honest_consortium,
     labelled,
-    large_labelled,
+    small_flood,  # noqa: F401
 )
 from tests.lab.made_up_scores import BUDGET, LIARS, NODES
 
@@ -93,7 +94,7 @@ def test_no_muting_takes_the_smallest_cutoff_to_zero():
     support[few[:, None], [*LIARS, *HONEST[:2]], labelled().answers[few, None]] = 1000
     # The first fifth has no such answer, so an estimate made from that part alone is fooled.
     support[:400] = labelled().support[:400]
-    stage = Stage(SimulatedConsortium(SupportTable(labelled().questions, support), BUDGET))
+    stage = Stage(calibrated_on(SupportTable(labelled().questions, support)))
     assert stage.consortium.rule(frozenset(LIARS)).smallest_cutoff == 0
     for _ in range(8):
         stage.review(slow=dict.fromkeys(LIARS, 390))
@@ -105,11 +106,12 @@ def test_no_muting_takes_the_smallest_cutoff_to_zero():
 
 
 @pytest.mark.parametrize("strength", [0.15, 1])
+@pytest.mark.usefixtures("small_flood")
 def test_liars_gain_nothing_by_knowing_which_questions_are_replayed(strength):
     """They behave on a fifth of the labelled questions, and hide the answer on the rest."""
     calibrated = Band("flood:zero", LIARS, labelled()).calibrate(labelled())
     calibrated.support[:400] = labelled().support[:400]
-    stage = Stage(SimulatedConsortium(calibrated, BUDGET))
+    stage = Stage(calibrated_on(calibrated))
     band = stage.band("flood")
     band.switch_to(Flood(strength))
     for _ in range(5):
@@ -241,42 +243,6 @@ def test_a_burst_on_one_topic_does_not_mute_its_slow_specialists(after_others):
     assert stage.epochs_s == []
 
 
-def test_hospitals_that_make_sets_only_a_little_larger_are_not_muted(monkeypatch):
-    def muted():
-        stage = Stage(SimulatedConsortium(large_labelled(), BUDGET, cap=1), large=True)
-        band = stage.band("flood")
-        band.switch_to(Flood(0.4, backs_answer=True, decoys=0.6))
-        stage.review(stage.fresh(700), band)
-        return stage.muted
-
-    assert muted() == []
-    monkeypatch.setattr("concordance.hub.muting.policy.CLEAR_SAVING", 0.04)  # they are suspects
-    assert muted() == LIAR_NAMES
-
-
-@pytest.mark.parametrize("wait_ms", [math.inf, 340])
-def test_p7_where_the_cap_holds_stallers_are_not_awaited_and_cost_no_epoch(wait_ms):
-    stage = Stage(large=True)
-    assert stage.rule(stage.record).useful_bound < 8
-    for _ in range(10):
-        stage.review(slow=dict.fromkeys(LIARS[:2], wait_ms))
-    assert (sorted(stage.policy.not_worth_waiting_for()), stage.epochs_s) == (LIAR_NAMES[:2], [])
-    for _ in range(REVIEWS_REMEMBERED):
-        stage.review(stage.fresh(10))
-    assert not stage.policy.not_worth_waiting_for()
-
-
-def test_p7_no_muting_raises_the_bound():
-    stage = Stage(large=True)
-    framed = stage.consortium.muting(frozenset(HONEST[:BUDGET]))
-    before, after = stage.rule(stage.record), stage.rule(framed)
-    seen = [(each.responses, each.choices) for each in stage.observe()]
-    proposal = Proposal(framed, "", seen, np.ones(len(seen)), may_grow=math.inf)
-    assert before.size_bound < after.size_bound
-    assert proposal.borne_out(before, after) is None
-    assert proposal.borne_out(after, before)
-
-
 def test_where_the_cap_holds_refused_mutings_do_not_keep_a_hub_building_tables():
     stage, proposed_s = Stage(), []
     batch = stage.observe(band=stage.band("flood"))
@@ -305,25 +271,9 @@ def test_no_muting_takes_the_smallest_cutoff_to_zero_while_a_node_is_absent():
     support, few = labelled().support.copy(), np.arange(0, len(labelled()), 10)[:, None]
     support[few, first.budget + first.spare + 1 :, labelled().answers[few]] = 0
     support[few, : first.budget + first.spare + 1, labelled().answers[few]] = 100
-    stage = Stage(SimulatedConsortium(SupportTable(labelled().questions, support), BUDGET))
+    stage = Stage(calibrated_on(SupportTable(labelled().questions, support)))
     draft, seen = stage.consortium.muting(frozenset([0])), stage.observe()[0]
     before, after = stage.rule(stage.record), stage.rule(draft)
     assert after.smallest_cutoff > 0 == after.smallest_with_spare < before.smallest_with_spare
     proposal = Proposal(draft, "", [(seen.responses, seen.choices)], np.ones(1), math.inf)
     assert proposal.borne_out(before, after) is None
-
-
-@pytest.mark.parametrize("large", [False, True])
-@pytest.mark.parametrize(
-    "lie", ["flood", "flood:zero", "flood:sly", "flood:steer", "back:veil", "solo:cliff", "frame"]
-)
-def test_p7_cap_and_muting_together_leave_liars_a_quarter_more_than_muting_them(lie, large):
-    known = large_labelled() if large else labelled()
-    stage = Stage(SimulatedConsortium(Band(lie, LIARS, known).calibrate(known), BUDGET), large)
-    for _ in range(5):
-        stage.review(band=stage.band(lie))
-    rule = stage.rule(stage.record)
-    size = stage.heldout.set_sizes(stage.band(lie).reply(stage.heldout).kept_by(rule)).mean()
-    assert stage.muted in ([], LIAR_NAMES)
-    assert size <= rule.size_bound
-    assert size <= 1.25 * stage.consortium.mean_size(stage.heldout, frozenset(LIARS))

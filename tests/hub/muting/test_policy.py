@@ -14,7 +14,6 @@ from concordance.hub.muting.policy import EPOCH_EVERY_S, EPOCHS_AT_ONCE
 from concordance.hub.muting.terms import FIRST_TERM_S, Mutes
 from concordance.lab.liars.band import Band
 from concordance.lab.liars.flooding import Flood
-from concordance.lab.simulation import SimulatedConsortium
 from concordance.measure.support_table import SupportTable
 from tests.hub.muting.stage import (
     HONEST_NAMES,
@@ -22,9 +21,12 @@ from tests.hub.muting.stage import (
     NOT_ASKED,
     STALLING,
     Stage,
+    calibrated_on,
+    each_setting,  # noqa: F401
     heldout,
     labelled,
     names,
+    small_flood,  # noqa: F401
 )
 from tests.lab.made_up_scores import BUDGET, LIARS, NODES
 
@@ -45,6 +47,7 @@ def test_a_flood_gets_exactly_the_liars_muted_in_a_derived_epoch(stage):
     assert proposal.draft.rank < parent.rank
 
 
+@pytest.mark.usefixtures("small_flood")
 def test_decoys_hide_no_liar_of_a_small_flood(stage):
     band = stage.band("feint")
     band.switch_to(Flood(0.4, backs_answer=True, decoys=0.6))
@@ -53,9 +56,7 @@ def test_decoys_hide_no_liar_of_a_small_flood(stage):
 
 
 def test_liars_that_back_the_answer_are_found_by_how_they_aim_the_rest():
-    stage = Stage(
-        SimulatedConsortium(Band("flood:zero", LIARS, labelled()).calibrate(labelled()), BUDGET)
-    )
+    stage = Stage(calibrated_on(Band("flood:zero", LIARS, labelled()).calibrate(labelled())))
     band = stage.band("flood")
     band.switch_to(Flood(0.2, backs_answer=True))
     stage.review(stage.fresh(500), band)
@@ -78,6 +79,7 @@ def test_a_handful_of_flooded_questions_mutes_nobody_however_often_they_are_aske
     assert stage.epochs_s == []
 
 
+@pytest.mark.usefixtures("small_flood")
 def test_a_flood_of_the_hot_questions_alone_is_seen(stage):
     band, hot = stage.band("flood"), heldout().take(np.arange(40) % 20)
     for _ in range(10):
@@ -110,7 +112,7 @@ def test_callers_who_have_gone_quiet_hide_a_flood_only_for_a_while(stage):
 
 @pytest.mark.parametrize("lie", ["flood:zero", "flood:sly", "back:veil", "solo:cliff"])
 def test_liars_that_prepared_the_calibration_are_muted(lie):
-    stage = Stage(SimulatedConsortium(Band(lie, LIARS, labelled()).calibrate(labelled()), BUDGET))
+    stage = Stage(calibrated_on(Band(lie, LIARS, labelled()).calibrate(labelled())))
     stage.review(stage.fresh(200), stage.band(lie))
     assert stage.muted == LIAR_NAMES
 
@@ -161,9 +163,7 @@ def test_an_operators_muting_is_neither_replaced_nor_released(stage):
 
 
 def test_muted_liars_that_behave_perfectly_do_not_win_their_places_back():
-    stage = Stage(
-        SimulatedConsortium(Band("hide", LIARS, labelled()).calibrate(labelled()), BUDGET)
-    )
+    stage = Stage(calibrated_on(Band("hide", LIARS, labelled()).calibrate(labelled())))
     stage.mute(LIAR_NAMES, "swelling", promised_size=100)
     stage.review(stage.fresh(500))
     assert stage.muted == LIAR_NAMES

@@ -1,0 +1,72 @@
+"""The muting policy where every hospital knows every question, so that the chosen cap holds."""
+
+import math
+
+import numpy as np
+import pytest
+
+from concordance.hub.muting.evidence import REVIEWS_REMEMBERED
+from concordance.hub.muting.policy import Proposal
+from concordance.lab.liars.band import Band
+from concordance.lab.liars.flooding import Flood
+from concordance.lab.simulation import SimulatedConsortium
+from tests.hub.muting.stage import (
+    HONEST,
+    LIAR_NAMES,
+    Stage,
+    labelled,
+    large_labelled,
+)
+from tests.lab.made_up_scores import BUDGET, LIARS
+
+
+def test_hospitals_that_make_sets_only_a_little_larger_are_not_muted(monkeypatch):
+    def muted():
+        stage = Stage(SimulatedConsortium(large_labelled(), BUDGET, cap=1), large=True)
+        band = stage.band("flood")
+        band.switch_to(Flood(0.4, backs_answer=True, decoys=0.6))
+        stage.review(stage.fresh(700), band)
+        return stage.muted
+
+    assert muted() == []
+    monkeypatch.setattr("concordance.hub.muting.policy.CLEAR_SAVING", 0.04)  # they are suspects
+    assert muted() == LIAR_NAMES
+
+
+@pytest.mark.parametrize("wait_ms", [math.inf, 340])
+def test_p7_where_the_cap_holds_stallers_are_not_awaited_and_cost_no_epoch(wait_ms):
+    stage = Stage(large=True)
+    assert stage.rule(stage.record).useful_bound < 8
+    for _ in range(10):
+        stage.review(slow=dict.fromkeys(LIARS[:2], wait_ms))
+    assert (sorted(stage.policy.not_worth_waiting_for()), stage.epochs_s) == (LIAR_NAMES[:2], [])
+    for _ in range(REVIEWS_REMEMBERED):
+        stage.review(stage.fresh(10))
+    assert not stage.policy.not_worth_waiting_for()
+
+
+def test_p7_no_muting_raises_the_bound():
+    stage = Stage(large=True)
+    framed = stage.consortium.muting(frozenset(HONEST[:BUDGET]))
+    before, after = stage.rule(stage.record), stage.rule(framed)
+    seen = [(each.responses, each.choices) for each in stage.observe()]
+    proposal = Proposal(framed, "", seen, np.ones(len(seen)), may_grow=math.inf)
+    assert before.size_bound < after.size_bound
+    assert proposal.borne_out(before, after) is None
+    assert proposal.borne_out(after, before)
+
+
+@pytest.mark.parametrize("large", [False, True])
+@pytest.mark.parametrize(
+    "lie", ["flood", "flood:zero", "flood:sly", "flood:steer", "back:veil", "solo:cliff", "frame"]
+)
+def test_p7_cap_and_muting_together_leave_liars_a_quarter_more_than_muting_them(lie, large):
+    known = large_labelled() if large else labelled()
+    stage = Stage(SimulatedConsortium(Band(lie, LIARS, known).calibrate(known), BUDGET), large)
+    for _ in range(5):
+        stage.review(band=stage.band(lie))
+    rule = stage.rule(stage.record)
+    size = stage.heldout.set_sizes(stage.band(lie).reply(stage.heldout).kept_by(rule)).mean()
+    assert stage.muted in ([], LIAR_NAMES)
+    assert size <= rule.size_bound
+    assert size <= 1.25 * stage.consortium.mean_size(stage.heldout, frozenset(LIARS))
