@@ -62,3 +62,19 @@ question takes 2 µs more. The worst of 27 forms of 20,000 characters took 69 ms
 
 **No fix is possible** for two. `-gout +crystals` has the very layout of `-asthma +gout`. It stays a denial, since a doubtful condition is
 not to count as present, and its known-issue test went. "Winter pressures" above a list has the layout of "Winter vomiting".
+
+## Findings that the checklist rules denied
+
+The tester of the node's fixes found five layouts that the build before them read rightly. A node's best of 5 fell from 20 of 20 to 0 in
+notes, and to chance in questions. Each rule was narrowed.
+
+| Layout | Cause | Now |
+|---|---|---|
+| `Past`, `Current` below `Yes`, `No` in one HTML table | Headings held to the table's end | A row of other names ends them |
+| `Smoker`, `No`, `Yes` below `Now`, `Before` | Any Yes beside a No was a heading, in typed tables too | Not in columns that have just been named |
+| `Active diagnoses`, then `❌ gout` | Only known titles made a cross a bullet | Any title does, but a review of systems. More words in the list would not have closed it. |
+| `-unwell`, `-cough`, `+smoker` on three lines; `● Unwell ○ Cough` | Questions took the rules for notes | They are bullets in a question, outside a review of systems |
+
+The last two have no one reading (`● Gout ○ Asthma` is a choice), so notes keep theirs. **Tests:** the last four of
+`tests/files/test_checklists.py`. **Cost.** `FORM_RULES` changes. A lone cross under a title such as "Symptoms" denies nothing, and a
+`Yes`, `No` heading right below a row of plain words in the same columns is not taken for one, both as before the checklist rules.

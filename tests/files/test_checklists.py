@@ -105,3 +105,51 @@ def test_a_form_in_a_question_is_read_as_in_a_note(tmp_path, question):
     said, denied = map(str.lower, split_denied(question))
     assert "tophi" in said
     assert "wheeze" in denied
+
+
+HABITS = [["Habit", "Yes", "No"], ["Smoker", "", "X"]]
+NOW_BEFORE = [["Condition", "Now", "Before"], ["Smoker", "No", "Yes"]]
+
+
+@pytest.mark.parametrize("layout", LAYOUTS)
+@pytest.mark.parametrize(
+    "grid",
+    [
+        [*HABITS, ["Condition", "Past", "Current"], ["Gout", "", "X"]],
+        [*NOW_BEFORE, ["Gout", "X", ""]],
+        [*NOW_BEFORE, ["Alcohol", "No", "Yes"], ["Gout", "☒", "☐"]],
+        [["", "Now", "Before"], ["Smoker", "No", "Yes"], ["Gout", "X", ""]],
+    ],
+)
+def test_a_mark_under_other_headings_is_no_denial(grid, layout):
+    assert weights(plain_text(LAYOUTS[layout](grid)), "gout") == [1]
+
+
+@pytest.mark.parametrize("layout", LAYOUTS)
+@pytest.mark.parametrize(
+    "above", [[["Item", "Past", "Current"], ["Flu", "X", ""]], [["Seen", "Ward 7", "Bed 2"]]]
+)
+def test_a_checklist_may_follow_other_rows(above, layout):
+    grid = [*above, ["Condition", "No", "Yes"], ["Asthma", "X", ""], ["Gout", "", "X"]]
+    assert weights(plain_text(LAYOUTS[layout](grid)), "asthma", "gout") == [0, 1]
+
+
+@pytest.mark.parametrize(
+    "title", ["Active diagnoses", "Alerts:", "Findings\n\n❌ flu\nSeen twice."]
+)
+def test_a_cross_under_a_title_is_a_bullet(title):
+    assert weights(plain_text(f"Tired.\n{title}\n❌ gout"), "gout") == [1]
+    assert weights(plain_text(f"{title}\nROS\n❌ gout"), "gout") == [0]
+
+
+@pytest.mark.parametrize(
+    "question",
+    [
+        "Alerts\n❌ cough",
+        "-unwell\n-cough\n+smoker",
+        "Symptoms\n-unwell\n-cough\n+smoker",
+        "● Unwell ○ Cough",
+    ],
+)
+def test_bullets_in_a_question_deny_nothing(question):
+    assert "cough" in split_denied(question)[0].lower()

@@ -8,6 +8,7 @@ from collections.abc import Iterator
 
 ANSWER = r"(?i:yes|present|absent|unsure|unknown|not (?:sure|known)|don['’]t know|n/a|no|y|n)"
 MARK = r"[xX✓✔√✗✘☑☒]"
+COLUMN_NAME = rf"(?!(?:{ANSWER}|{MARK})$)[^\W\d][^\d:]*"  # such as "Past" or "Current"
 _PLAIN = dict.fromkeys(("y", "yes", "present"), "Yes") | dict.fromkeys(("n", "no", "absent"), "No")
 _BOX = r"(?:[☐□☑☒○●]|\[[ xX]?\])"
 _EMPTY_BOXES = {"☐", "□", "○", "[]", "[ ]"}
@@ -25,16 +26,19 @@ _LONGEST_LINE = 300
 def with_headed_answers(lines: list[str]) -> Iterator[str]:
     """Rows under `No  Yes` get those words, and so do names over answers."""
     header, others, is_used = "", 0, False
+    named: set[int] = set()  # columns in which a Yes or a No is an answer, and no heading
     for line, below, further in zip(lines, [*lines[1:], ""], [*lines[2:], "", ""], strict=False):
         if is_used:
             is_used = False
         elif len(line) > _LONGEST_LINE or not line.strip(" \t\r|:=+-"):
             yield line
+        elif (answered := _columns(ANSWER, line) if named else set()) and answered <= named:
+            yield line
         elif header and (row := _row(header, line)):
             others = 0
             yield row
         elif _is_header(line):
-            header, others = line, 0
+            header, others, named = line, 0, set()
             yield _RELATIVES.sub(r"\1:\n", line)
         else:
             others += 1
@@ -43,11 +47,19 @@ def with_headed_answers(lines: list[str]) -> Iterator[str]:
             is_over_checklist = len(further) <= _LONGEST_LINE and _heads(below, further)
             fields = "" if is_over_checklist else _fields(line, below)
             is_used = bool(fields)
+            named = set() if header or fields else _columns(COLUMN_NAME, line)
             yield fields or _BORDERED_BOX.sub(r"\1 ", line)
 
 
 def _cells(line: str) -> list[str]:
     return list(filter(None, map(str.strip, _BORDER.split(line))))
+
+
+def _columns(pattern: str, line: str) -> set[int]:
+    """Those whose cells match, if there are several."""
+    cells = enumerate(map(str.strip, _BORDER.split(line)))
+    found = {at for at, cell in cells if re.fullmatch(pattern, cell)}
+    return found if len(found) > 1 else set()
 
 
 def _words(headings: str) -> list[str]:
@@ -102,7 +114,8 @@ def _marked_row(header: str, line: str) -> str:
     marked = [at for at, cell in enumerate(cells[: len(heads)]) if re.fullmatch(MARK, cell)]
     if len(marked) == 1 and re.fullmatch(ANSWER, answer := heads[marked[0]]):
         label, *rest = [cell for at, cell in enumerate(cells) if cell and at != marked[0]] or [""]
-        is_aligned = len(cells) == len(heads) or "\t" not in line  # tabs may only be padding
+        # Tabs may only be padding, and HTML's empty cells leave no dash.
+        is_aligned = len(cells) == len(heads) or "|" in line
         return "; ".join([_field(label, answer), *rest]) if label and is_aligned else ""
     if len(cells) == 1 and (mark := _LAST_MARK.search(line)):
         for head in re.finditer(rf"\b{ANSWER}\b", header):

@@ -11,7 +11,7 @@ from concordance.files.answer_columns import with_headed_answers
 from concordance.files.headings import ASSESSMENT
 
 # Part of fingerprints, since questions are rewritten too. Change it with any change to a result.
-FORM_RULES = "forms-1"
+FORM_RULES = "forms-2"
 
 _BOX = r"(?:[☐□☑☒✓✔]|\[[ xX]?\])"
 _WORD = r"(?i:yes|no|y|n|unsure|unknown)\b"
@@ -76,6 +76,7 @@ _LONGEST_QUESTION, _MOST_QUESTION_LINES = 2000, 40
 
 class _Section(Enum):
     FORM = auto()
+    QUESTION = auto()  # outside a review of systems, where bullets are likelier than in a form
     SUMMARY = auto()  # prose, which a form or bullets may follow
     LIST = auto()  # of the patient's conditions, where what could be a bullet is one
 
@@ -83,10 +84,10 @@ class _Section(Enum):
 def question_with_plain_answers(question: str) -> str:
     """A long one is left as it is."""
     is_short = len(question) <= _LONGEST_QUESTION and question.count("\n") < _MOST_QUESTION_LINES
-    return with_plain_answers(question) if is_short else question
+    return with_plain_answers(question, _Section.QUESTION) if is_short else question
 
 
-def with_plain_answers(note: str) -> str:
+def with_plain_answers(note: str, usual: _Section = _Section.FORM) -> str:
     """A cross, an empty circle or a minus is a denial only beside its opposite."""
     if not (any(each in note for each in _SIGNS) or any(each.search(note) for each in _HINTS)):
         return note
@@ -97,16 +98,16 @@ def with_plain_answers(note: str) -> str:
     crosses_deny = not _EMPTY_BOX.search(note)  # beside one, a cross is a tick
     lines = _ABSENT.sub(r"\1Negative for:", note).split("\n")
     lines = "\n".join(with_headed_answers(lines)).split("\n")
-    sections = list(_sections(lines))
+    sections = list(_sections(lines, usual))
     if crosses_deny:
-        lines = list(map(_with_empty_box, lines, sections))
+        lines = list(_with_empty_boxes(lines, sections))
     rows = zip(["", *lines], lines, [*lines[1:], ""], sections, strict=False)
     return "\n".join(_plain(*row) if len(row[1]) <= _LONGEST_LINE else row[1] for row in rows)
 
 
-def _sections(lines: list[str]) -> Iterator[_Section]:
+def _sections(lines: list[str], usual: _Section) -> Iterator[_Section]:
     """One for each line. A list may have blank lines and subheadings, so those don't end it."""
-    section = _Section.FORM
+    section = usual
     for line in lines:
         headings = 0 if _TITLE.match(line) else len(ASSESSMENT.findall(line))
         if headings == 1 and _SUMMARY.match(line) and section is not _Section.LIST:
@@ -114,15 +115,24 @@ def _sections(lines: list[str]) -> Iterator[_Section]:
         elif headings or _LIST_HEADING.search(line):
             section = _Section.LIST
         elif _FORM_HEADING.search(line):
-            section = _Section.FORM
+            section = _Section.FORM if _REVIEW.search(line) else usual
         yield section
 
 
-def _with_empty_box(line: str, section: _Section) -> str:
-    """A cross that starts a line denies it, except where it may be a bullet."""
-    if section is _Section.LIST or not (found := _LONE_CROSS.match(line)):
-        return line
-    items = re.split("[✗✘❌]", line[found.end() :])
+def _with_empty_boxes(lines: list[str], sections: list[_Section]) -> Iterator[str]:
+    """A cross that starts a line denies it, but may be a bullet below what may be a title."""
+    is_titled = False
+    for line, section in zip(lines, sections, strict=True):
+        if _LONE_CROSS.match(line):
+            yield line if is_titled or section is _Section.LIST else _with_empty_box(line)
+            continue
+        if line.rstrip()[-1:] not in ("", "."):
+            is_titled = not _REVIEW.search(line)
+        yield line
+
+
+def _with_empty_box(line: str) -> str:
+    items = re.split("[✗✘❌]", line)[1:]
     if all(re.fullmatch(r"[\w/' -]+[.,;]?\s*", each) and not _says_more(each) for each in items):
         return re.sub("[✗✘❌]", "☐", line)
     return line
@@ -215,7 +225,8 @@ def _has_signs(above: str, line: str, below: str, section: _Section) -> bool:
     if "+" not in signs and signs[1:] and _REVIEW.search(before or above):
         return all(_ONE_NAME.fullmatch(each.strip()) and not _says_more(each) for each in items)
     pluses = [item for sign, item in zip(signs, items, strict=True) if sign == "+"]
-    if not before and not pluses:
+    is_later_bullet = section is _Section.QUESTION and above.startswith("-")
+    if not before and not pluses and not is_later_bullet:
         pluses = [
             each[1:]
             for each in (above, below)
@@ -226,7 +237,7 @@ def _has_signs(above: str, line: str, below: str, section: _Section) -> bool:
     if signs.count("-") > 1:
         return True
     is_first = before.rstrip()[-1:] in ("", ":", ".")
-    return section is _Section.FORM and is_first and "," not in items[0]
+    return section is not _Section.SUMMARY and is_first and "," not in items[0]
 
 
 def _has_bare_answers(line: str) -> bool:

@@ -3,7 +3,7 @@
 import re
 from typing import NamedTuple
 
-from concordance.files.answer_columns import ANSWER, MARK
+from concordance.files.answer_columns import ANSWER, COLUMN_NAME, MARK
 
 _LABEL_COLUMNS = 3
 _LONGEST_LABEL = 80
@@ -31,7 +31,10 @@ class LabelCells:
         self._first_column = 0  # of the latest cell
         self._answers: dict[int, str] = {}  # by column, in this row
         self._boxes: list[tuple[str, str]] = []  # of this row, each with its heading
-        self._headings: dict[int, str] = {}  # those of the last row with a Yes beside a No
+        self._names: set[int] = set()  # columns with other words, in this row
+        self._named: set[int] = set()  # those of the row above this run of answers
+        self._has_mark = False  # in this row
+        self._headings: dict[int, str] = {}  # a Yes beside a No, until other words replace them
 
     @property
     def starts_later_cell(self) -> bool:
@@ -44,6 +47,9 @@ class LabelCells:
             return words
         if re.fullmatch(ANSWER, words):
             self._answers[self._first_column] = words
+        elif re.fullmatch(COLUMN_NAME, words):
+            self._names.add(self._first_column)
+        self._has_mark |= bool(re.fullmatch(MARK, words))
         if not (heading := self._headings.get(self._first_column)):
             return words
         if words in ("☐", "□", "☑", "☒"):
@@ -71,9 +77,8 @@ class LabelCells:
         if self._is_header:
             self._above = [c if c.last_row > self._row else _Cell([], -1) for c in self._above]
             self._has_heading |= self._cells == 1 and "".join(self._cell.words).endswith(":")
-        answers, self._answers, self._boxes = self._answers, {}, []
-        if any(a[0] != answers.get(column + 1, a)[0] for column, a in answers.items()):
-            self._headings = answers
+        self._follow_headings()
+        self._answers, self._boxes, self._names, self._has_mark = {}, [], set(), False
         self._row, self._cells = self._row + 1, 0
         self._column, self._unwritten, self._due = 0, range(0), []
         self._is_header, self._has_text = True, False
@@ -105,6 +110,19 @@ class LabelCells:
             self._cell.words.append(words[: _LONGEST_LABEL + 1])
         labels, self._due = dict.fromkeys(" ".join(cell.words) for cell in self._due), []
         return [label for label in labels if 0 < len(label) <= _LONGEST_LABEL]
+
+    def _follow_headings(self) -> None:
+        """Under names such as "Past" and "Current", a Yes beside a No heads nothing."""
+        answers = self._answers
+        if answers and answers.keys() <= self._named and not self._is_header:
+            return
+        self._named = set()
+        if any(a[0] != answers.get(column + 1, a)[0] for column, a in answers.items()):
+            self._headings = answers
+        elif self._cells > 1 and not self._has_mark and not answers:
+            self._named = self._names
+            if self._names & self._headings.keys():
+                self._headings = {}
 
     def _replace_labels(self) -> None:
         for column in self._unwritten:

@@ -268,7 +268,8 @@ class _Page(HTMLParser):
         above, self._row_above = self._row_above, row
         if above.stop != row.start or len(above) != len(row):
             return
-        if all(re.fullmatch(ANSWER, self.pieces[at].lstrip("\n -")) for at in row):
+        answers = row[1:] if len(row) > 2 else row  # the first cell may be a label
+        if all(re.fullmatch(ANSWER, self.pieces[at].lstrip("\n -")) for at in answers):
             for at in above[1:]:
                 if self.pieces[at].startswith(_LINE):
                     self.pieces[at] = _CELL + self.pieces[at].lstrip("\n -")
