@@ -52,3 +52,11 @@ whose cores are taken by other processes is not held back: on those cores it ans
 **The overrun fault test could not be judged.** On those cores it failed with the turnstile, as it [did before](flaky-overrun-test.md). Two
 more runs at once, with and without it, both ran out of threads. That showed another bug: a call that got no thread was dropped with a
 traceback. It now waits for the next free one.
+
+## Quick calls made a short hold look like a queue
+
+**Found by** the tester of the node's fixes. A plug-in computed for 3 ms and waited for 200, but 30% of its calls skipped the wait. With 12
+questions at once each second, 49 to 62 of 96 were answered, and all before the turnstile. A hold counted as queueing if it outlasted the
+last call, so after a quick one the node reported a few calls at once for 10 s. It must now outlast each of the last 15, and all 96 are
+answered. Their mean would fail again where most calls are quick. **Cost.** Just after a very slow call, a queue leaves the reported width as it
+was; calls are held back all the same. **Test:** `test_a_short_hold_after_quick_calls_is_not_taken_for_a_queue`.

@@ -12,6 +12,7 @@ import pytest
 from concordance.node.config import ScorerConfig
 from concordance.node.job import Job
 from concordance.node.scorer import OpenScorer
+from concordance.node.turnstile import Turnstile
 from concordance.node.workers import Workers
 
 
@@ -144,3 +145,26 @@ def test_no_question_is_lost_when_the_system_has_no_more_threads(monkeypatch):
             await Node(lambda *_: [1], concurrency=8).ask("why", 8)
 
     asyncio.run(run())
+
+
+@pytest.mark.parametrize("quick_calls", [1, 12])
+def test_a_short_hold_after_quick_calls_is_not_taken_for_a_queue(monkeypatch, quick_calls):
+    """As when a cache's hits skip the wait for a service."""
+    turnstile, now_s = Turnstile(), [0.0]
+    monkeypatch.setattr(time, "monotonic", lambda: now_s[0])
+
+    def call(held_s, took_s):
+        def wait():
+            now_s[0] += held_s
+            return held_s > 0
+
+        monkeypatch.setattr(turnstile, "_wait", wait)
+        with turnstile.passing(0.4):
+            now_s[0] += took_s
+
+    for took_s in [0.2] + [0.003] * quick_calls:
+        call(0, took_s)
+    call(0.03, 0.2)
+    assert turnstile.width is None
+    call(0.3, 0.2)
+    assert turnstile.width == 1

@@ -30,9 +30,7 @@ def with_headed_answers(lines: list[str]) -> Iterator[str]:
     for line, below, further in zip(lines, [*lines[1:], ""], [*lines[2:], "", ""], strict=False):
         if is_used:
             is_used = False
-        elif len(line) > _LONGEST_LINE or not line.strip(" \t\r|:=+-"):
-            yield line
-        elif (answered := _columns(ANSWER, line) if named else set()) and answered <= named:
+        elif len(line) > _LONGEST_LINE or not line.strip(" \t\r|:=+-") or ((answered := _columns(ANSWER, line) if named else set()) and answered <= named):
             yield line
         elif header and (row := _row(header, line)):
             others = 0

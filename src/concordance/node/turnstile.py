@@ -43,7 +43,7 @@ class Turnstile:
         self._computed_s = deque([0.0], maxlen=_CALLS_KEPT)
         self._widths: deque[int] = deque(maxlen=_CALLS_KEPT)
         self._queued_at_s = 0.0
-        self._took_s = 0.0
+        self._took_s = deque([0.0], maxlen=_CALLS_KEPT)
 
     @property
     def width(self) -> int | None:
@@ -65,7 +65,7 @@ class Turnstile:
             was_held = self._wait()
             started_s, computed_s = time.monotonic(), time.thread_time()
             self._inside.add(inside := _Inside(clock, started_s + hold_s))
-            if was_held and started_s - came_s > self._took_s:
+            if was_held and started_s - came_s > max(self._took_s.copy()):
                 self._queued_at_s = started_s
                 self._widths.append(len(self._inside))
             elif len(self._inside) > (self.width or len(self._inside)):
@@ -73,7 +73,7 @@ class Turnstile:
         try:
             yield
         finally:
-            self._took_s = time.monotonic() - started_s
+            self._took_s.append(time.monotonic() - started_s)
             self._computed_s.append(time.thread_time() - computed_s)
             self._inside.remove(inside)
             self._left.set()
