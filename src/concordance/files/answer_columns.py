@@ -30,7 +30,7 @@ def with_headed_answers(lines: list[str]) -> Iterator[str]:
     for line, below, further in zip(lines, [*lines[1:], ""], [*lines[2:], "", ""], strict=False):
         if is_used:
             is_used = False
-        elif len(line) > _LONGEST_LINE or not line.strip(" \t\r|:=+-") or ((answered := _columns(ANSWER, line) if named else set()) and answered <= named):
+        elif len(line) > _LONGEST_LINE or not line.strip(" \t\r|:=+-") or _answers(line, named):
             yield line
         elif header and (row := _row(header, line)):
             others = 0
@@ -58,6 +58,11 @@ def _columns(pattern: str, line: str) -> set[int]:
     cells = enumerate(map(str.strip, _BORDER.split(line)))
     found = {at for at, cell in cells if re.fullmatch(pattern, cell)}
     return found if len(found) > 1 else set()
+
+
+def _answers(line: str, named: set[int]) -> bool:
+    """Whether it answers in columns that have names."""
+    return bool(named and (answered := _columns(ANSWER, line)) and answered <= named)
 
 
 def _words(headings: str) -> list[str]:
