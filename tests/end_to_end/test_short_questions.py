@@ -22,14 +22,17 @@ def terse(question, count):
 
 
 @pytest.mark.long
-def test_p1_drawn_cases_cover_each_length_that_is_answered(make_cluster, tmp_path):
+@pytest.mark.parametrize(("words", "answered"), [(24, 0.8), (None, 0.4)])
+def test_p1_drawn_cases_cover_each_length_that_is_answered(make_cluster, tmp_path, words, answered):
+    """The default length refuses more, since many of these notes are shorter than it."""
+    cut = ("--words", words) if words else ()
     write_workload(tmp_path, hospitals=4, documents=3_000, heldout=10)
     cluster = make_cluster(workload=tmp_path, hubs=1, budget=1, start=False)
     catalogue, lines = tmp_path / "catalogue.jsonl", []
     for node in cluster.nodes[:3]:  # the fourth codes no notes
         arguments = cluster.config_path(node), tmp_path / f"{node}.jsonl"
         options = "--out", (out := tmp_path / f"{node}.cases"), "--catalogue", catalogue
-        concordance("node", "cases", *arguments, *options, "--count", 270, "--words", 24)
+        concordance("node", "cases", *arguments, *options, "--count", 270, *cut)
         concordance("node", "index", *arguments)
         lines += out.read_text().splitlines()
     (file := tmp_path / "cases.jsonl").write_text("\n".join(lines[::4] + lines[1::4] + lines[2::4]))
@@ -56,5 +59,5 @@ def test_p1_drawn_cases_cover_each_length_that_is_answered(make_cluster, tmp_pat
     for count, covered in by_length.items():
         if covered:
             assert binomial_at_most(sum(covered), len(covered), 0.95) > 1e-4, (count, sum(covered))
-    assert len(by_length[None]) > 0.8 * len(kept_back)
-    assert "Questions of under 24 words are refused" in report.stdout
+    assert len(by_length[None]) > answered * len(kept_back)
+    assert f"Questions of under {words or 32} words are refused" in report.stdout
