@@ -42,3 +42,14 @@ never excluded. The filter now keeps the patients that it let through, and check
 then starts again without them, and remembers them, so only the first run reads twice. The filter holds every patient's names while it
 runs, which was not measured. `node cases` excludes those names at once, since a `corpus` is indexed again from its snapshot, which has no
 links. The test is `tests/files/test_other_names.py`.
+
+## A read-only kit, and a shared folder
+
+**Found by** the tester of the node's fixes. The systemd units could not write beside the key, so a node deployed as documented never got a
+spare. With a `corpus`, `node index` also failed though it excluded nobody new, since the ids were compared with the spare and not with the
+node's memory. It now warns. Both units may write in the kit, except `node.toml`. A second state folder would have kept the key
+read-only, but needs a setting on every node and lies on `data_dir`'s disk. systemd itself was not run. A kit that stays read-only, with
+`exclusions` unset, still has no spare.
+
+The tester also suspected that nodes whose keys share a folder share a spare. They did: one took up the other's ids. The spare is now named
+for its node. The tests are the last three of `tests/node/test_spare_exclusions.py`.

@@ -1,10 +1,14 @@
 """A node that loses `data_dir` still knows whom it excludes, or refuses."""
 
+import re
 import shutil
+from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
-from concordance.node import snapshots
+from concordance.files.exclusions import Exclusions, remembered
+from concordance.node import snapshots, spare_exclusions
 from tests.clusters import concordance
 from tests.node.test_excluded_patients import NODE, patients_in
 from tests.node.test_first_cases import write_notes
@@ -14,7 +18,7 @@ class Hospital:
     def __init__(self, cluster, folder):
         self.cluster, self.folder, self.notes = cluster, folder, write_notes(folder)
         self.data_dir = cluster.config(NODE).data_dir
-        self.spare = cluster.config(NODE).tls.key.with_name("exclusions.json")
+        self.spare = cluster.config(NODE).tls.key.with_name(f"{NODE}.exclusions.json")
         cluster.configure(NODE, corpus=self.notes)
 
     def run(self, command, *options, check=True):
@@ -106,3 +110,29 @@ def test_the_spare_follows_a_list_that_is_given_again_as_another_kind(hospital, 
     shutil.rmtree(hospital.data_dir)
     hospital.run("index")
     assert hospital.patients() == 18
+
+
+def test_a_spare_that_cannot_be_kept_stops_no_index_that_excludes_nobody_new(hospital, tmp_path):
+    hospital.draw()
+    hospital.cluster.configure(NODE, exclusions=tmp_path / "unmounted" / "spare.json")
+    assert "can't be kept" in hospital.run("index").stderr
+    assert hospital.patients() == 16
+
+
+def test_nodes_whose_keys_share_a_folder_keep_their_own_spares(hospital, tmp_path):
+    config = hospital.cluster.config(NODE)
+    other = replace(config, name="other", data_dir=tmp_path / "other")
+    hospital.draw()
+    spare_exclusions.recall(other)
+    assert not remembered(other.data_dir).ids
+    spare_exclusions.keep(other, Exclusions())
+    shutil.rmtree(hospital.data_dir)
+    hospital.run("index")
+    assert hospital.patients() == 16
+
+
+@pytest.mark.parametrize("job", ["node", "index"])
+def test_the_systemd_units_may_write_in_the_kit(job):
+    unit = (Path(__file__).parents[2] / "deploy" / f"concordance-{job}.service").read_text()
+    kit = re.search(r"(?m)^ExecStart=.* (\S+)/node\.toml", unit)[1]
+    assert f"ReadWritePaths={kit}" in unit.splitlines()

@@ -68,9 +68,18 @@ def keep(config: NodeConfig, exclusions: Exclusions) -> None:
             f"the exclusions can't be kept in {_path(config)} ({error.strerror}), and would be "
             "lost with `data_dir`; set `exclusions` in node.toml to a file that can be written"
         )
-        if config.corpus or config.exclusions or not exclusions.covers(kept):
+        is_needed = (config.corpus or config.exclusions) and not _is_known(config, exclusions)
+        if is_needed or not exclusions.covers(kept):
             raise ConcordanceError(problem) from None
         log.warning("%s", problem)
+
+
+def _is_known(config: NodeConfig, exclusions: Exclusions) -> bool:
+    """Whether the node remembers them already, so that refusing would protect nobody."""
+    try:
+        return _has_memory(config) and remembered(config.data_dir).covers(exclusions)
+    except UnreadableFile:
+        return False
 
 
 def _has_memory(config: NodeConfig) -> bool:
@@ -78,7 +87,8 @@ def _has_memory(config: NodeConfig) -> bool:
 
 
 def _path(config: NodeConfig) -> Path:
-    return config.exclusions or config.tls.key.with_name("exclusions.json")
+    """Several nodes' keys may share a folder."""
+    return config.exclusions or config.tls.key.with_name(f"{config.name}.exclusions.json")
 
 
 def _read(config: NodeConfig) -> Exclusions | None:
