@@ -52,8 +52,11 @@ _PATTERNS = {
         rf"{_PARTICLES}(?:{_NAME}|[A-Z]{{2,}}|[A-Z]\.)(?:, ?| ){_PARTICLES}[A-ZÀ-Þ]",
         rf"(?i:\b(?:patient|pt|man|woman|male|female|boy|girl|child),? (?:named|called)"
         rf"|\b(?:his|her|my) name is) {_NAME}{_MIDDLE}{_NAME}",
-        rf"{_NAME}{_MIDDLE}{_NAME}[*_]{{0,3}}(?:{_GAP}is|,){_GAP}an?{_GAP}"
-        rf"(?:{_PRAISE},?{_GAP})?{_AGE}",
+        rf"{_NAME}{_MIDDLE}{_NAME}(?: is|,) an? {_AGE}",
+        # Looser wording needs more: a common name, or one that starts a clause and is on one line.
+        rf"(?:\b{_COMMON_NAME}[*_]{{0,3}}(?:,|{_GAP}is)"
+        rf"|(?m:^|[.,:;!?(|-])[ *_]*{_NAME}(?: [A-Z]\.?| {_NAME})? {_PARTICLES}{_NAME}[*_]{{0,3}}"
+        rf"{_GAP}is){_GAP}an?{_GAP}(?:{_PRAISE},?{_GAP})?{_AGE}",
         rf"\b{_COMMON_NAME}(?:,? \(?(?:aged? )?\d"
         rf"|,? \(?(?:DOB|MRN|born)| (?:present|complain|report|came|attend|has |was |is an? ))",
         rf"(?i:\b(?:patient|pt))[:,.]? {_COMMON_NAME}",
