@@ -60,3 +60,8 @@ questions at once each second, 49 to 62 of 96 were answered, and all before the 
 last call, so after a quick one the node reported a few calls at once for 10 s. It must now outlast each of the last 15, and all 96 are
 answered. Their mean would fail again where most calls are quick. **Cost.** Just after a very slow call, a queue leaves the reported width as it
 was; calls are held back all the same. **Test:** `test_a_short_hold_after_quick_calls_is_not_taken_for_a_queue`.
+
+The mean was measured too: with 60% and 90% quick calls it answered 75 and 86 of 96, and the rule that was kept answered all. The review's
+flood script varies too much at a load average of 30 to 60 to rank the rules. The other token's answers, of 300, were 1 and 186 by the last
+call, 113 to 253 in five runs by the mean, and 1, 75, 168, 199 and 202 by the longest. The mean was ahead in three of four pairs run side by
+side, and level in one. So a flood can still starve the other token on busy cores, under the earlier rule too. The cause was not found.
