@@ -234,6 +234,9 @@ class DriftCheck:
         """
         drawn = self._random.sample(subject.questions, min(_DRAWS, len(subject.questions)))
         answered = [each for each in drawn if each.replies[seat] is not None]
+        if len(answered) < _PROBES:  # it was down for most of the calibration
+            answered = [each for each in subject.questions if each.replies[seat] is not None]
+            answered = self._random.sample(answered, min(_DRAWS, len(answered)))
         answered.sort(key=lambda each: not any(each.replies[seat] or b""))
         clean = (e for e in answered if not identifiers_in(e.asked.question, e.asked.candidates))
         standing = subject.standings[seat]
