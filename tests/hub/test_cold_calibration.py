@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from contextlib import suppress
 from random import Random
 
 import pytest
@@ -94,3 +95,28 @@ def test_a_node_that_is_stalled_at_the_start_is_asked_once_it_is_back(tmp_path):
         assert members_of(panel)[-1].fingerprint == "fingerprint"
 
     asyncio.run(run())
+
+
+@pytest.mark.parametrize("gives_way", [False, True])
+def test_the_hubs_own_calibration_pauses_while_live_questions_are_shed(
+    tmp_path, monkeypatch, gives_way
+):
+    async def run():
+        monkeypatch.setattr(time, "monotonic", asyncio.get_running_loop().time)
+        bench, progress = make_bench(tmp_path), Progress(0, 300)
+        for name in NAMES:
+            bench.connect(name)
+        panel, admission = Panel(CALIBRATION, NAMES, [""] * 4, 1, 80), bench.fanout.admission
+        scoring = Scoring(bench.fanout, panel, 25, progress, lambda: False)
+        scored = asyncio.create_task(scoring.run(QUESTIONS, gives_way=gives_way))
+        for _ in range(1000):
+            with suppress(HubRefusal):
+                while True:
+                    admission.enter("ward", time.monotonic(), panel, "fever")
+            await asyncio.sleep(0.01)
+        return progress.done, len(await scored)
+
+    with asyncio.Runner(loop_factory=lambda: SimulatedLoop(Random(0))) as runner:
+        meanwhile, in_the_end = runner.run(run())
+    assert meanwhile <= 10 if gives_way else meanwhile > 200
+    assert in_the_end == len(QUESTIONS)

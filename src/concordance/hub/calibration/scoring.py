@@ -33,6 +33,7 @@ _GIVE_UP_AFTER = 40  # questions in a row that a live hub would have refused
 # questions in under a second.
 _WAIT_FOR_LATE_AFTER = 4
 _WAIT_FOR_LATE_S = 0.25
+_GIVE_WAY_S = 2.0
 _MAX_CATCH_UP_S = 0.01
 _WARMING_PAUSES_S = (0.25, 0.5, 1, 2, 4)
 _LEFT_BEHIND = "left behind"  # a fingerprint that no node has, so that it is asked no more
@@ -91,8 +92,13 @@ class Scoring:
             await asyncio.sleep(pause_s)
             self._check_caller()
 
-    async def run(self, questions: Sequence[CalibrationQuestion]) -> list[ScoredQuestion]:
-        """The questions in their given order, though they are asked in a random one."""
+    async def run(
+        self, questions: Sequence[CalibrationQuestion], *, gives_way: bool = False
+    ) -> list[ScoredQuestion]:
+        """The questions in their given order, though they are asked in a random one.
+
+        With `gives_way`, it pauses whenever the hub has refused a live question for load.
+        """
         replies: dict[int, tuple[bytes | None, ...]] = {}
         waiting: deque[tuple[int, asyncio.Future[Outcome]]] = deque()
 
@@ -101,10 +107,14 @@ class Scoring:
             index, outcome = waiting.popleft()
             replies[index] = (await outcome).replies
 
-        due_s = time.monotonic()
+        admission = self._fanout.admission
+        due_s, shed = time.monotonic(), admission.shed
         for index in random.sample(range(len(questions)), len(questions)):
             await self._limit.room.until(lambda: not self._limit.full)
             await asyncio.sleep(due_s - time.monotonic())
+            if gives_way and admission.shed > shed:
+                await asyncio.sleep(_GIVE_WAY_S)
+                shed = admission.shed
             self._check_progress()
             gap_s = 1 / self._pace.rate_per_s
             due_s = max(due_s, time.monotonic() - _MAX_CATCH_UP_S) + gap_s

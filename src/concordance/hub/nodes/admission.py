@@ -101,6 +101,7 @@ class Admission:
         self._room_is_stale = False
         self.relief = Relief()
         self.admitted = 0
+        self.shed = 0
 
     def check(
         self, token: str, now_s: float, places: int = 1, *, may_be_cheap: bool = True
@@ -112,6 +113,7 @@ class Admission:
             self._places.allows(token, places, is_full=is_full, may_be_cheap=may_be_cheap)
             and self._questions.allows(token, 1, is_full=has_no_room)
         ):
+            self.shed += 1
             raise overloaded()
 
     def enter(
