@@ -233,7 +233,7 @@ class Calibrator:
             new = with_new_scorers(panel, parent)
             for asked in questions.everything[:1]:
                 await scoring.warm_up(asked, new)
-            replies = await scoring.run(questions.everything)
+            replies = await scoring.run(questions.everything, gives_way=awaited is not None)
             calibration = questions.dated(int(time.time() * 1000)).with_replies(replies)
             log.info("scored the questions; choosing the cap and building the table")
             digest = await self._tables.digest(calibration)
