@@ -9,9 +9,11 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
+from concordance.hub.answering.answerer import _refusal
 from concordance.hub.nodes import fanout
 from concordance.hub.nodes.doubts import Doubts
 from concordance.hub.nodes.outcome import Panel
+from concordance.hub.nodes.relief import Relief
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.messages import Capacity, Probe, Question, Receipt, Reply
 
@@ -29,6 +31,7 @@ class World:
         self.now_s, self.finish_s, self.outcomes = 0.0, finish_s, {}
         self.panel, self.absent = Panel(1, NAMES, [""] * 40, 8, 400, spare=3), set()
         self.distance_s = self.capacity = lambda seat: None
+        self.closed, self._links = [], []
         self._events, self._order = [], itertools.count()
         monkeypatch.setattr(fanout, "time", SimpleNamespace(monotonic=lambda: self.now_s))
         monkeypatch.setattr(fanout, "asyncio", SimpleNamespace(get_running_loop=lambda: self))
@@ -50,8 +53,16 @@ class World:
         for number in range(rate_per_s * seconds):
             self.call_later(number / rate_per_s, self._ask, token, question)
 
-    def run(self):
-        while self._events:
+    def drop(self, names):
+        """Their links close. If they had been dropped before, they had dialled in again."""
+        for links, name in itertools.product(self._links, names):
+            links.present(self.panel).pop(name, None)
+            links.on_lost(name)
+
+    def run(self, until_s=math.inf):
+        if until_s < math.inf:
+            self.call_later(until_s - self.now_s, lambda: None)
+        while self._events and self._events[0][0] <= until_s + 1e-6:
             self.now_s, _, call = heapq.heappop(self._events)
             call()
         return self.outcomes
@@ -67,6 +78,7 @@ class World:
         def count(outcome):
             kind = "short" if None in outcome.responses.replies else "whole"
             self.absent |= outcome.absent
+            self.closed.append(outcome)
             counts[kind if outcome.answerable else "refused"] += 1
 
         hub.ask(self.panel, question, ["x"], stay, count)
@@ -75,6 +87,7 @@ class World:
         links = SimpleNamespace(without_plugin=set(NAMES), distrusted=frozenset())
         by_name = {name: self._link(links, seat) for seat, name in enumerate(NAMES)}
         links.present = lambda panel: by_name
+        self._links.append(links)
         return fanout.Fanout(links, Doubts(lambda names: None))
 
     def _link(self, links, seat):
@@ -210,3 +223,40 @@ def test_a_flood_leaves_no_slower_plug_in_out_of_another_tokens_answers(monkeypa
     greedy = beside_a_flood_of_plug_ins(monkeypatch, slower, "greedy")
     assert "refused" not in greedy
     assert greedy["whole"] + greedy["short"] > 0.85 * 10 / 0.018  # so liars can't slow the others
+
+
+@pytest.mark.parametrize("stalled", [1, 3])
+def test_relief_leaves_room_for_nodes_that_stall(monkeypatch, stalled):
+    world = World(
+        monkeypatch, lambda seat, text: None if seat >= 40 - stalled else world.now_s + 0.001
+    )
+    monkeypatch.setattr(Relief, "nodes_for", lambda *terms: tuple(NAMES[:8]))
+    world.offer("greedy", "why", 5, seconds=1)
+    assert world.run()["greedy"] == {"short": 5}
+
+
+def test_r1_a_refusal_that_relief_had_a_part_in_is_for_load(monkeypatch):
+    world = World(monkeypatch, lambda seat, text: None if seat >= 36 else world.now_s + 0.001)
+    monkeypatch.setattr(Relief, "nodes_for", lambda *terms: tuple(NAMES[:5]))
+    world.offer("greedy", "why", 1, seconds=1)
+    world.run()
+    assert _refusal(world.closed[0]).problem.code == "overloaded"
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+@pytest.mark.parametrize("comes_back", [False, True])
+def test_p1_a_quiet_hub_knows_who_came_back_between_two_questions(
+    monkeypatch, is_killed, comes_back
+):
+    world = World(monkeypatch, lambda seat, text: world.now_s + 0.001)
+    world.offer("ward", "why", 10, seconds=1)
+    world.run()
+    for is_second in (False, True):
+        if is_killed and (comes_back or not is_second):
+            world.drop(NAMES[:4])
+        pause_s = 2 if comes_back else 1_000
+        world.distance_s = lambda seat, pause_s=pause_s: pause_s * (seat < 4)
+        world.offer("ward", "why", 1, seconds=1)
+        world.run(until_s=world.now_s + 5)
+    first, second = (bool(each.responses.unfinished) for each in world.closed[-2:])
+    assert (first, second) == (True, comes_back)

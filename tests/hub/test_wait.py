@@ -212,7 +212,7 @@ def test_p1_nodes_get_whole_votes_if_more_have_only_just_gone_than_there_are_spa
         outcome, _ = play(panel, nodes, set(names[:long_away]))
         assert outcome.responses.unfinished == list(unfinished)
         # So liars that keep coming and going are muted as stallers.
-        assert all(outcome.costs_ms()[seat] == NEVER for seat in unfinished)
+        assert panel.seats_of(outcome.went_together) == list(unfinished)
 
 
 def test_an_absent_node_stays_absent_though_its_scores_beat_the_answer():

@@ -202,4 +202,8 @@ def _lineage(record: EpochRecord) -> object:
 def _observation(closed: _Closed) -> Observation:
     _, (caller, question, candidates), served = closed
     scores = candidates, served.candidates, served.with_muted()
-    return Observation(caller, hash(question), *scores, served.costs_ms(), served.answer_ms)
+    seen = Observation(caller, hash(question), *scores, served.costs_ms(), served.answer_ms)
+    seats_of = served.panel.seats_of
+    return seen._replace(
+        went_together=seats_of(served.went_together), relieved=seats_of(served.relieved)
+    )

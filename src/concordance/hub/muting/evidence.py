@@ -41,6 +41,8 @@ class Observation(NamedTuple):
     answer_ms: float = math.inf  # less than the deadline if the hub gave up on a stalled node
     served: Sequence[int] = ()  # the set, without its precautions
     precautions: int = 0
+    went_together: Sequence[int] = ()  # seats, as in `Outcome`
+    relieved: Sequence[int] = ()
 
     def decided_by(self, rule: EpochRule) -> "Observation":
         """With the set that this rule serves."""

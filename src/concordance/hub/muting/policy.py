@@ -129,9 +129,8 @@ class Policy:
 
     def not_worth_waiting_for(self) -> frozenset[str]:
         """The stallers, if it costs little to treat them as unfinished."""
-        return frozenset(
-            self._named(frozenset(self._holdups.stallers() if self._cap_holds else ()))
-        )
+        stallers = self._holdups.stallers(when_asked=True) if self._cap_holds else ()
+        return frozenset(self._named(frozenset(stallers)))
 
     def withdraw(self, now_s: float) -> None:
         """The real rule did not bear the proposal out. That cost a table, as an epoch does.

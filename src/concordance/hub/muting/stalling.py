@@ -5,6 +5,9 @@ bad. So an overloaded hub or a slow network blames nobody. Nor do random straggl
 that some scorers choke on.
 
 A node also has a *debt*, which is slow to drain, so that short pulses of stalling add up.
+
+Nodes that go together have whole votes for a moment. That is an outage, and is held against nobody.
+But liars could fill every set that way, so it counts for a node that does so again and again.
 """
 
 from collections import Counter, deque
@@ -20,6 +23,7 @@ from concordance.hub.muting.evidence import REVIEWS_REMEMBERED, WINDOW, Observat
 
 _FEWEST_HOLDUPS = 8  # distinct questions
 _FEWEST_REVIEWS = 3  # longer than a paused node takes to fail its heartbeats, and not be asked
+_MOST_REVIEWS_GONE = 12  # an outage spans two or three
 _DEBT_LASTS_QUESTIONS = 200_000  # sampled ones, which take half an hour at the least
 _TIMES_ITS_PEERS = 5
 _FEWEST_REMEMBERED = 2 * WINDOW  # questions, so that a few holdups are a small share of them
@@ -33,6 +37,7 @@ class _Holdup(NamedTuple):
     unfinished: Nodes  # among those
     precautions: int
     was_delayed: bool  # the answer itself. A hub soon gives up on a node that is paused.
+    unasked: Nodes  # so waiting less for them would have saved nothing
 
 
 class Holdups:
@@ -43,6 +48,7 @@ class Holdups:
         self._tolerated = record.budget + record.spare
         self._asked: deque[Counter[str]] = deque()
         self._held: deque[list[_Holdup]] = deque()
+        self._gone: deque[set[int]] = deque()
         self._debts = np.zeros(self._members)  # reviews in which it left questions unfinished
 
     def late(self, batch: Sequence[Observation]) -> NDArray[np.bool_]:
@@ -61,11 +67,16 @@ class Holdups:
     def add(self, batch: Sequence[Observation]) -> None:
         """Notes which nodes held up each of one review's questions."""
         holdups = []
+        self._gone.append({node for each in batch for node in each.went_together})
+        reviews_gone = Counter(node for gone in self._gone for node in gone)
         for seen, row, delayed in zip(batch, *self._lateness(batch), strict=True):
-            if nodes := frozenset(np.flatnonzero(row).tolist()):
-                unfinished = nodes.intersection(seen.responses.unfinished), seen.precautions
+            flickering = {n for n in seen.went_together if reviews_gone[n] > _MOST_REVIEWS_GONE}
+            if nodes := frozenset(np.flatnonzero(row).tolist()) | flickering:
+                unfinished = nodes.intersection(seen.responses.unfinished)
+                unfinished = unfinished.difference(seen.went_together) | flickering
                 replies = list(map(hash, seen.responses.replies))
-                holdups.append(_Holdup(seen.caller, seen.key, replies, nodes, *unfinished, delayed))
+                harm = unfinished, seen.precautions, delayed, frozenset(seen.relieved)
+                holdups.append(_Holdup(seen.caller, seen.key, replies, nodes, *harm))
         self._debts = (self._debts - len(batch) / _DEBT_LASTS_QUESTIONS).clip(0)
         self._debts[list(set().union(*(each.unfinished for each in holdups)))] += 1
         self._asked.append(Counter(each.caller for each in batch))
@@ -74,16 +85,16 @@ class Holdups:
             len(self._asked) > REVIEWS_REMEMBERED
             and sum(map(Counter.total, self._asked)) > _FEWEST_REMEMBERED
         ):
-            del self._asked[0], self._held[0]
+            del self._asked[0], self._held[0], self._gone[0]
 
-    def stallers(self) -> list[int]:
-        """The worst first."""
+    def stallers(self, *, when_asked: bool = False) -> list[int]:
+        """The worst first. `when_asked` leaves out the questions that the hub kept from them."""
         questions: list[dict[int, list[int]]] = [{} for _ in range(self._members)]
         reviews = Counter[int]()
         for holdups in self._credible()[0]:
             reviews.update(frozenset[int]().union(*(each.nodes for each in holdups)))
             for each in holdups:
-                for node in each.nodes:
+                for node in each.nodes - each.unasked if when_asked else each.nodes:
                     questions[node][each.key] = each.replies
         worst = sorted(range(self._members), key=lambda node: -len(questions[node]))
         least = _TIMES_ITS_PEERS * len(questions[worst[self._tolerated]])

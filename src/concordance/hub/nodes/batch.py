@@ -28,7 +28,7 @@ keeps every group above, since a whole vote is at least what a node adds to any 
 
     released  All but the tolerated nodes have replied, or it is closed. Its wait shows the load.
     settled   The hub waits no longer, and the responses are frozen.
-    closed    Muted nodes have had their time as well. Later replies are ignored.
+    closed    Muted and unawaited nodes have had their time. Later replies are ignored.
 
 To settle, it waits for every unmuted node that took it, never for the first K - A: eight liars and
 eight honest nodes not waited for would make sixteen. It waits for muted, absent and stalled nodes
@@ -191,7 +191,8 @@ class Batch:
     """`questions` has the number of candidates, by id. `timers` is only read.
 
     For those in `proven`, the nodes have already shown that the epoch is current. The nodes that
-    are `long_away` went too early to have been picked for these questions.
+    are `long_away` went too early to have been picked for these questions. The `relieved`
+    are not asked, and count as busy and unfinished.
     """
 
     def __init__(
@@ -205,6 +206,7 @@ class Batch:
         quarantined: Set[str] = frozenset(),
         proven: Iterable[int] = (),
         long_away: Set[str] = frozenset(),
+        relieved: frozenset[str] = frozenset(),
     ) -> None:
         self.number = number  # that its receipts carry
         self.panel = panel
@@ -213,14 +215,15 @@ class Batch:
         self._timers_s: Mapping[str, float] = {}
         self._asked = set(asked)
         self._long_away = long_away
+        self._relieved = self._busy = relieved
         self._quarantined = panel.seats.keys() & quarantined
         unasked = panel.seats.keys() - self._asked - panel.muted if questions else set()
         places = _places_for_overdue(panel, len(unasked & quarantined))
-        self._roll = Roll(places, self._asked - panel.muted, unasked - quarantined, in_doubt)
+        unreachable = unasked - quarantined - relieved
+        self._roll = Roll(places, self._asked - panel.muted, unreachable, in_doubt)
         self._tallies = {id: _Tally(id, size, panel, self._asked) for id, size in questions.items()}
         for id in proven:
             self._tallies[id].confirmed = len(panel.names)
-        self._busy: frozenset[str] = frozenset()
         self._lost: set[str] = set()
         self._expired = False
         self._restarts = 0
@@ -353,6 +356,7 @@ class Batch:
         """Moves each of these questions past every point that it has reached."""
         released: list[tuple[int, Release]] = []
         settled, closed = [], []
+        watched = self.panel.muted | self.panel.unawaited
         for tally in list(tallies):
             outcome = earlier = tally.outcome
             if earlier is None and self._is_settled(tally):
@@ -361,7 +365,7 @@ class Batch:
             is_closed = outcome is not None and (
                 closes
                 or not tally.pending
-                or (outcome.answerable and tally.pending.isdisjoint(self.panel.muted))
+                or (outcome.answerable and tally.pending.isdisjoint(watched))
             )
             is_nearly_done = tally.replied >= self.panel.nearly_all
             if not tally.is_released and (is_nearly_done or is_closed):
@@ -399,15 +403,15 @@ class Batch:
 
     def _freeze(self, tally: _Tally, now_s: float) -> Outcome:
         panel, roll, replies = self.panel, self._roll, tuple(tally.replies)
-        responses = Responses(replies)
+        responses, just_gone = Responses(replies), roll.absent - self._long_away
+        went_together = frozenset(just_gone if len(just_gone) > panel.spare > 0 else ())
         if tally.replied < len(replies) or roll.absent:
             used = list(replies)
             for seat in self._late_seats(tally)[: max(tally.replied - panel.quorum, 0)]:
                 used[seat] = None
             silent = {name for name, each in zip(panel.names, replies, strict=True) if each is None}
             unfinished = silent - roll.absent - panel.muted - self._quarantined
-            if len(just_gone := roll.absent - self._long_away) > panel.spare > 0:
-                unfinished |= {name for name in just_gone if used[panel.seats[name]] is None}
+            unfinished |= {name for name in went_together if used[panel.seats[name]] is None}
             quarantined = panel.seats_of(self._quarantined)
             responses = Responses(tuple(used), panel.seats_of(unfinished), quarantined)
         return Outcome(
@@ -423,6 +427,8 @@ class Batch:
             unreceipted=frozenset(roll.unreceipted),
             busy=self._busy,
             expired=self._expired,
+            went_together=went_together,
+            relieved=self._relieved,
         )
 
 

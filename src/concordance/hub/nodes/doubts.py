@@ -11,7 +11,7 @@ from collections.abc import Callable, Iterable
 
 from concordance.hub.nodes.outcome import Outcome
 
-# Sets can be full for this long when many nodes go at once. It is too short to get them muted.
+# Sets can be full for this long when many nodes go at once.
 _JUST_GONE_S = 1.0
 
 
@@ -26,6 +26,11 @@ class Doubts:
     def long_away(self, now_s: float) -> set[str]:
         """The nodes that have been absent from every live question for a while."""
         return {name for name, at_s in self._absent_since_s.items() if now_s - at_s > _JUST_GONE_S}
+
+    def came_back(self, names: Iterable[str]) -> None:
+        """If these are absent again, they have only just gone, though no question came between."""
+        for name in names:
+            self._absent_since_s.pop(name, None)
 
     def add(self, names: Iterable[str], now_s: float) -> None:
         """Only scores for a question that is sent after `now_s` will end the doubt."""

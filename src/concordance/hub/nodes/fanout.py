@@ -73,7 +73,7 @@ class Fanout:
         self._timers = ReceiptTimers()
         self._batching = Batching()
         self._ids, self._numbers = itertools.count(1), itertools.count(1)
-        self._unsent: dict[tuple[Panel, frozenset[str]], dict[int, _Asking]] = {}
+        self._unsent: dict[tuple[Panel, tuple[str, ...]], dict[int, _Asking]] = {}
         self._unsent_bytes = 0
         self._send_is_due = False
         self._by_number: dict[int, _Flight] = {}  # oldest first
@@ -98,12 +98,10 @@ class Fanout:
         id, settled = next(self._ids), self._loop.create_future()
         encoded = msgspec.Raw(_encode(Question(id, question, numbers or candidates)))
         asking = _Asking(encoded, panel.choices(candidates), settled, stay, on_closed, is_proven)
-        relieved = frozenset[str]()
+        behind: tuple[str, ...] = ()
         if stay and stay.token and panel.spare:  # with no spare places, a node gets no whole vote
-            relieved = self.admission.relief.nodes_for(
-                stay.token, time.monotonic(), panel.deadline_s
-            )
-        self._unsent.setdefault((panel, relieved), {})[id] = asking
+            behind = self.admission.relief.nodes_for(stay.token, time.monotonic(), panel.deadline_s)
+        self._unsent.setdefault((panel, behind), {})[id] = asking
         self._unsent_bytes += len(encoded)
         wait_s = self._batching.wait_s(time.monotonic(), len(panel.names))
         if not self._send_is_due:
@@ -119,20 +117,21 @@ class Fanout:
 
     def _send_all(self) -> None:
         unsent, self._unsent, self._unsent_bytes = self._unsent, {}, 0
-        for (panel, relieved), questions in unsent.items():
+        for (panel, behind), questions in unsent.items():
             links = self._links.present(panel)
             if panel.epoch > 0:
                 self.admission.keep_reports_of(links.keys() - panel.muted)
+                self._doubts.came_back(links.keys() - self._timers.overdue.keys())
             sizes = {id: each.candidates for id, each in questions.items()}
             in_doubt = self._doubts.since_s.keys() - self._links.without_plugin
-            if relieved and len(others := links.keys() - relieved) >= panel.quorum:
-                in_doubt |= relieved & links.keys()  # so that they are unfinished, and not absent
-                links = {name: links[name] for name in others}
+            most = max(len(links) - panel.quorum - panel.spare, 0)  # others may yet stall
+            if relieved := frozenset([name for name in behind if name in links][:most]):
+                links = {name: link for name, link in links.items() if name not in relieved}
             proven = [id for id, each in questions.items() if each.is_proven]
             long_away = self._doubts.long_away(time.monotonic())
             terms = self._timers, links, in_doubt, self._links.distrusted, proven, long_away
             admitted_before = self.admission.admitted - (len(questions) if panel.epoch > 0 else 0)
-            batch = Batch(next(self._numbers), panel, sizes, *terms)
+            batch = Batch(next(self._numbers), panel, sizes, *terms, relieved)
             self._start(_Flight(batch, links, questions, admitted_before))
 
     def _start(self, flight: _Flight) -> None:
@@ -168,6 +167,8 @@ class Fanout:
         self._handle(flight, Receipted(name, has_left, is_busy), now_s)
 
     def _lose(self, name: str) -> None:
+        if name not in self._timers.overdue:
+            self._doubts.came_back([name])
         self._timers.forget(name)
         self.admission.forget(name)
         for flight in list(self._by_number.values()):

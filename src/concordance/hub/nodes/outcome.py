@@ -85,6 +85,8 @@ class Outcome(Struct, frozen=True):
     unreceipted: frozenset[str] = frozenset()  # they could still send a receipt
     busy: frozenset[str] = frozenset()  # they failed the question for lack of time
     expired: bool = False  # whether the deadline ended the wait
+    went_together: frozenset[str] = frozenset()  # absent, only just, and too many to be spared
+    relieved: frozenset[str] = frozenset()  # the hub did not ask them, as they were behind
 
     @property
     def has_quorum(self) -> bool:
@@ -108,7 +110,8 @@ class Outcome(Struct, frozen=True):
     def costs_ms(self) -> list[float]:
         """By seat, how long each node held the answer up, or would have if it were not muted.
 
-        It is NaN for a node that was not asked, and infinite for one that was served as unfinished.
+        It is NaN for a node that was not asked, and infinite for one that was served as unfinished,
+        unless it was absent or the hub chose not to wait for it.
         """
         panel = self.panel
         costs_ms = [
@@ -120,5 +123,8 @@ class Outcome(Struct, frozen=True):
         for name in self.absent:
             costs_ms[panel.seats[name]] = min(costs_ms[panel.seats[name]], most_ms)
         for seat in self.responses.unfinished if panel.spare else ():
-            costs_ms[seat] = math.inf
+            name = panel.names[seat]
+            was_cut_short = name in panel.unawaited and self.replies[seat] is not None
+            if not (was_cut_short or name in self.absent):
+                costs_ms[seat] = math.inf
         return costs_ms

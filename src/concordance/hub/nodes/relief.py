@@ -37,18 +37,17 @@ class Relief:
         most_per_s, self._pace_per_s = _SLOWER * pace_per_s, pace_per_s
         self._slower = {n: r for n, r in reports.items() if r.capacity.rate_per_s < most_per_s}
 
-    def nodes_for(self, token: str, now_s: float, deadline_s: float) -> frozenset[str]:
-        """Notes a question of this token, and gives the nodes that it should not go to."""
+    def nodes_for(self, token: str, now_s: float, deadline_s: float) -> tuple[str, ...]:
+        """Notes a question of this token. Gives the nodes that it should skip, the worst first."""
         self._recent.append((token, now_s))
-        behind = frozenset(
-            name
+        room = {
+            name: capacity.finishes_by(deadline_s, _BEHIND_SHARE)
+            - (capacity.held + 1 - (now_s - sent_s) * capacity.rate_per_s)
             for name, (capacity, sent_s, _) in self._slower.items()
             if now_s - sent_s < deadline_s  # by then, all that it held has expired
-            and capacity.held + 1 - (now_s - sent_s) * capacity.rate_per_s
-            > capacity.finishes_by(deadline_s, _BEHIND_SHARE)
-        )
-        if not behind:
-            return behind
+        }
+        if not (behind := sorted((name for name in room if room[name] < 0), key=room.__getitem__)):
+            return ()
         since_s = now_s - _RECENT / self._pace_per_s
         is_busy = sum(each == token and at_s >= since_s for each, at_s in self._recent) >= _BUSY
-        return behind if is_busy else frozenset()
+        return tuple(behind) if is_busy else ()
