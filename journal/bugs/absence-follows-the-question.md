@@ -39,6 +39,26 @@ Cells are for the four sets, in the order above. Only the synthetic one has a us
 **Cost.** When 4 or more nodes go at once, sets are as in the third row for a second. A hub that restarts with 4 nodes dead pays that too.
 With 2 of 7 nodes killed under steady questions, 33 answers had them unfinished, the other 447 had them absent, and nobody was muted.
 
+## What the fix broke
+
+**Found by** the tester of the answering path's fixes.
+
+**Restarts branded honest nodes.** Two of 10 nodes, 30 ms further away, were restarted together. After one or two restarts they were stallers, and
+150 s later they were still unfinished in 800 of 800 answers. Their whole votes had counted as holdups, with debt. And a node that the hub
+no longer awaited was charged for being unfinished, so it could never be seen to have stopped.
+
+Going together now costs nothing until a node has done it in over 12 remembered reviews. A question stays open for unawaited nodes, as for
+muted ones, and they are charged their real wait. After three restarts, the tester's script had them unfinished in 0 of 801 answers.
+Never counting it was dropped on paper, since 4 liars could then fill every set for good. The cost is that such liars become stallers after 15 reviews, not 3,
+and may go together in a tenth of the reviews unpunished. `tests/hub/muting/test_outages.py`.
+
+**A quiet hub missed that nodes had come back**, since it looked only when a question settled. Nodes that were cut off again were plainly absent 3 times of 3.
+An absence now also ends if the node is linked and not overdue when a question leaves, or when its link closes. They were then unfinished 4 times of 4.
+Ending it on any receipt would have let the replays of 4 drifted nodes keep sets full. `tests/hub/test_shedding.py`.
+
+**A drift catch was never cleared**, so a mended node owed up to 1,024 replays after every restart of a hub, for as long as that calibration served.
+It now goes once they are repeated. `tests/hub/test_drift.py`.
+
 ## What remains
 
 - Up to 3 nodes that are cut off for each question look like ordinary stalls. Phenopackets then covered 94.2%, or 91.3% beside 5 liars.

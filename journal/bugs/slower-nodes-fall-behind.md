@@ -41,3 +41,14 @@ node was unfinished in 84 of the greedy token's 369 answers and none of the othe
 
 **Cost.** A busy token's burst goes without a slower node from 50% of the deadline, where it was 70%. A flood that is spread over many
 quiet tokens is not relieved. Nor is one in an epoch that is strict or has no spare places.
+
+## Relief spent the whole budget
+
+**Found by** the tester of the answering path's fixes. With 2 slower plug-ins of 10 and one node paused half of the time, 53 of 906 questions
+were refused as `too_many_missing`, naming healthy nodes, and 6 as `overloaded`. Relief skipped nodes down to the quorum, and did not call them busy.
+
+**Fix.** A question skips only as many as leave the spare places free, the furthest behind first, so they take turns. They count as busy.
+The same script then had 5 of 904 refused, all `overloaded`. `tests/hub/test_shedding.py`.
+
+Skipped questions also made the hub stop waiting for the node, for every token. They no longer count toward that. They still count toward
+muting, or liars could fill a busy token's sets by posing as slow. `tests/hub/muting/test_outages.py`.

@@ -210,7 +210,8 @@ def test_p1_a_slow_plug_in_is_soon_tried_further_and_a_catch_outlasts_the_hub(
     first, caught = asyncio.run(run({}, 5))
     assert first is None
     assert asyncio.run(run(caught, 5))[0] == DRIFTED
-    asyncio.run(run(caught, math.inf))  # once mended, it counts again
+    # Once mended, it counts again, and owes nothing at the next restart.
+    assert not asyncio.run(run(caught, math.inf))[1]
 
 
 def test_ties_that_noise_broke_at_calibration_are_no_lean_and_the_reverse_is_one():

@@ -159,9 +159,11 @@ class DriftCheck:
         key, started_s = replay_key(subject.record), time.monotonic()
         verdict = await self._judge(subject, seat, link, link.verdicts.get(key, SILENT) is None)
         took_s = time.monotonic() - started_s
+        name = link.channel.peer.name
+        if verdict is None and name in self.caught and self.caught[name].replay_key == key:
+            del self.caught[name]  # it has repeated all that it owed
         if verdict in (SILENT, UNCHECKABLE):  # says nothing new about drift
             verdict = link.verdicts.get(key, verdict)
-        name = link.channel.peer.name
         if verdict != link.verdicts.get(key) and self._log_limits[name].take(time.monotonic()):
             log.warning("%s: %s", name, verdict or "it passes the replay check")
         if key in self._subjects:
