@@ -8,7 +8,8 @@ minority of replicas have lost writes and not yet recovered. An order goes throu
 
     given          Its version is a ballot that a majority reserved: hub/consensus/ballots.py.
     saved          A map that includes it is on a majority of disks, and so is that map's mark.
-    acknowledged   After that, K - A members echoed a probe, which carried the mark.
+    acknowledged   After that, K - A members echoed a probe, which carried the mark. 2A + 1 of them
+                   were confirmed in this hub's epoch, so no other members had taken over yet.
 
 A hub *confirms* its orders in either of two ways, and each shows that it holds every acknowledged
 one.
@@ -19,6 +20,10 @@ one.
    the hub's. At most A of them missed the order's probe and at most A lie, so an honest one pinned
    its mark. If that node has restarted since, a majority of voters have vouched to it, and one of
    those had the mark. Saved maps form a chain, so a hub with as high a mark has the order.
+
+New members take over in three steps. The earlier ones pin the new epoch, and so can acknowledge no
+more orders. A hub then reads a majority, and has K - A new members echo its mark. Only then is the
+epoch fenced, so that its members count in the second way.
 
 A hub confirms once before it trusts anyone, and again for each admin request. A question needs no
 round of its own: its answer takes 2A + 1 confirmed replies, and each node shows its mark first.
@@ -138,6 +143,7 @@ class Access:
             tasks.create_task(self._exchange.run())
             tasks.create_task(self._follow(self._orders.changes))
             tasks.create_task(self._follow(self._epochs.changes))
+            tasks.create_task(self._brief_new_members())
             await self._stay_current()
 
     async def authorize(
@@ -237,7 +243,7 @@ class Access:
         return silent()
 
     async def after_calibration(self, *, accepts_loss: bool) -> list[str]:
-        """Have any new members pin the orders. Returns notes for the calibration's report."""
+        """Ends a loss of orders, and has the members pin that. Returns notes for the calibration's report."""
         notes = []
         if self._orders.is_loss_slight:
             notes.append(_SLIGHT_LOSS_ACCEPTED)
@@ -273,6 +279,28 @@ class Access:
             await self._catch_up(self._pins.shown)
             self._pins.allow_asking()
 
+    async def _brief_new_members(self) -> None:
+        while True:
+            await self._changes.until(lambda: self._epochs.awaiting_orders)
+            if record := self._epochs.awaiting_orders:
+                await self._brief(record)
+
+    async def _brief(self, record: EpochRecord) -> None:
+        """Fences the epoch once its members have pinned every order that the earlier ones did."""
+
+        async def happens(condition: Callable[[], bool]) -> bool:
+            await self._changes.until(lambda: not is_awaited() or condition())
+            return is_awaited()
+
+        def is_awaited() -> bool:
+            return self._epochs.awaiting_orders is record
+
+        number = self._exchange.start_round()
+        if await happens(lambda: self._exchange.is_answered(number)):
+            probe = self._pins.start_probe()
+            if await happens(lambda: self._members_echo(record, probe)):
+                self._epochs.note_fenced(record)
+
     async def _catch_up(self, shown: bytes) -> None:
         """Wait until this hub confirms its orders, or finds that no replica has those `shown`."""
         number, probe = self._exchange.start_round(), self._pins.start_probe()
@@ -304,6 +332,10 @@ class Access:
     def _nodes_confirm(self, probe: int) -> bool:
         if (record := self._epochs.settled_record) is None or self._pins.is_behind:
             return False
+        return self._is_in_force(record, probe)
+
+    def _is_in_force(self, record: EpochRecord, probe: int) -> bool:
+        """Whether the echoes show that no later epoch was fenced when the probe left."""
         echoes = self._pins.echoes(probe, (member.name for member in record.members))
         confirmed = sum(pin.confirmed and pin.epoch == record.number for pin in echoes)
         return fence.proves_current(confirmed, record.budget)
@@ -356,7 +388,7 @@ class Access:
     def _is_pinned(self, probe: int) -> bool:
         if (record := self._epochs.settled_record) is None:
             return not self._epochs.newest_known  # before the first epoch, nodes confirm nothing
-        return self._members_echo(record, probe)
+        return self._members_echo(record, probe) and self._is_in_force(record, probe)
 
     def _members_echo(self, record: EpochRecord, probe: int) -> bool:
         echoes = self._pins.echoes(probe, (member.name for member in record.members))

@@ -13,7 +13,8 @@ never changes. To change anything, a hub proposes a new one, which goes through 
     stored        A hub that has prepared it has signed its activation.
     settled       The activation is on a majority of disks. Hubs announce it, and nodes pin it.
     fenced        If the members or the budget changed, enough of the earlier members have pinned
-                  it that they can serve no older epoch (P4).
+                  it that they can serve no older epoch (P4). Its own have then pinned the standing
+                  orders, which hub/access.py sees to.
     active        It is prepared, settled and fenced, so this hub answers in it.
     acknowledged  K - A of its members have pinned it, so no hub can answer in an older one.
 
@@ -136,6 +137,8 @@ class Epochs:
     def problem(self) -> str | None:
         """Why this hub does not vote or lags behind, in plain words."""
         unfenced = "too few of the previous members have pinned the newest epoch"
+        if self.awaiting_orders:
+            unfenced = "too few of the new members have pinned the standing orders"
         return self._replication.problem or (unfenced if self._unfenced() else None)
 
     @property
@@ -149,6 +152,15 @@ class Epochs:
         """The record whose members are the fence now. Its table may not be built yet."""
         epoch = self._loaded.get(self._replication.settled)
         return epoch.record if epoch and not self._unfenced() else None
+
+    @property
+    def awaiting_orders(self) -> EpochRecord | None:
+        """The settled record, if its earlier members have pinned it and it is not yet fenced."""
+        if not (earlier := self._unfenced()):
+            return None
+        record = self._loaded[self._replication.settled].record
+        pinned = self._links.pinned(record.number)
+        return record if all(fence.closed(members, pinned) for members in earlier) else None
 
     @property
     def newest_stored(self) -> int | None:
@@ -368,8 +380,13 @@ class Epochs:
 
     # Fenced, active and acknowledged.
 
+    def note_fenced(self, record: EpochRecord) -> None:
+        """Lets every hub serve a record that was `awaiting_orders`, and whose members have them."""
+        self._replication.note_fenced(record.number)
+        self._switch()
+
     async def _follow_pins(self) -> None:
-        """Learn from the nodes of an activation that this hub missed, or of a fence that closed."""
+        """Learn from the nodes of an activation that this hub missed, and pass their news on."""
         while True:
             if self._links.shown is not None:
                 self._replication.hint(self._links.shown)
@@ -384,10 +401,6 @@ class Epochs:
     def _switch(self) -> None:
         """Serve the settled epoch if it is ready, drop older ones, and tell the nodes."""
         replication, settled = self._replication, self._replication.settled
-        if earlier := self._unfenced():
-            pinned = self._links.pinned(settled.number)
-            if all(fence.closed(members, pinned) for members in earlier):
-                replication.note_fenced(settled.number)
         ready = self._prepared.get(settled)
         if ready is not None and ready is not self.active and not self._unfenced():
             self.active = ready

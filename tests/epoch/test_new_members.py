@@ -1,15 +1,12 @@
-"""New members can serve an epoch before they have pinned the standing orders."""
+"""A change of members lets no stale hub act without an acknowledged order."""
 
 import asyncio
-
-import pytest
 
 from tests.epoch.test_membership import use
 from tests.epoch.test_orders import calibrated
 from tests.epoch.world import story
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the old members had the mark")
 @story(nodes=8, liars=1)
 async def test_a_stale_hub_honours_no_revoked_token_after_a_change_of_members(world):
     old, new = world.nodes[:4], world.nodes[4:]
@@ -36,7 +33,6 @@ async def test_a_stale_hub_honours_no_revoked_token_after_a_change_of_members(wo
     assert await c.ask_as("leaked") is None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the old members had the mark")
 @story(nodes=8)
 async def test_a_hub_that_missed_a_change_of_members_acknowledges_no_order_by_the_old_ones(world):
     use(world, range(4))
@@ -56,3 +52,20 @@ async def test_a_hub_that_missed_a_change_of_members_acknowledges_no_order_by_th
     await asyncio.sleep(1)
     is_acknowledged = await a.revoke("leaked")
     assert await c.ask_as("leaked") is None or not is_acknowledged
+
+
+@story(nodes=8, answering=1)
+async def test_a_change_waits_for_the_new_members_and_outlives_its_proposer(world):
+    use(world, range(4))
+    a, b, _ = await calibrated(world)
+    assert await a.revoke("leaked")
+    for node in world.nodes[4:6]:
+        world.cut(node)
+    use(world, range(4, 8))
+    assert not (await a.calibrate("new members")).acknowledged
+    assert b.epochs.problem == "too few of the new members have pinned the standing orders"
+    await a.kill()
+    world.heal()
+    await world.agreed()
+    for hub in world.every_hub[1:]:
+        assert [await hub.ask_as(token) for token in ("leaked", "admin")] == [None, 2]
