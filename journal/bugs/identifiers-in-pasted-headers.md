@@ -42,3 +42,7 @@ flagged if its rows have empty cells, as it already was with full ones.
 The tests are `test_no_other_column_hides_a_row` and `test_no_markup_space_or_accent_hides_an_identifier`, with 19 more clinical and
 redacted texts that must pass. False alarms stayed at 0, and catches at 362 of 494. At a load average near 100, the corpora's texts
 took 5 to 19 µs of processor time each, from 4 to 10. The costliest 20,000 characters found took 80 ms, from 33.
+
+**The empty heading, tried again.** Letting `Name` head its column beside an empty cell found the name, and refused 3 of the tests'
+clinical texts, all forms with the name left blank. `| Name | |` over `| Ada Okafor | 7 |` has the very layout of one over
+`| Heart Rate | 70 |`. It stays open, in `tests/known_issues/test_headings.py`.

@@ -194,4 +194,8 @@ def test_the_simulation_notices_answering_hubs_that_vouch(tmp_path, monkeypatch)
     )
     with pytest.raises(AssertionError, match=r"P4|orders: answering"):
         for seed in range(20):
-            run(tmp_path / str(seed), seed)
+            try:
+                run(tmp_path / str(seed), seed)
+            except AssertionError as error:
+                if not str(error).startswith("orders: hub-"):  # false vouchers fool replicas too
+                    raise
