@@ -46,3 +46,8 @@ took 5 to 19 µs of processor time each, from 4 to 10. The costliest 20,000 char
 **The empty heading, tried again.** Letting `Name` head its column beside an empty cell found the name, and refused 3 of the tests'
 clinical texts, all forms with the name left blank. `| Name | |` over `| Ada Okafor | 7 |` has the very layout of one over
 `| Heart Rate | 70 |`. It stays open, in `tests/known_issues/test_headings.py`.
+
+**Ordinary openings.** The tester of the node's fixes found six questions that the third attempt newly refused, such as "In the Emergency
+Department, a previously healthy 34-year-old". The earlier wording again holds for any two capitalised words. An adjective or a line break
+now needs a common given name, or "is" after a name that starts a clause and is on one line. So "Ada Okafor, a frail 88-year-old" passes
+again, as it has the layout of "Atrial Fibrillation, a frail 88-year-old". The tests are in `tests/wire/test_openings.py`.
