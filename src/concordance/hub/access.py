@@ -243,7 +243,7 @@ class Access:
         return silent()
 
     async def after_calibration(self, *, accepts_loss: bool) -> list[str]:
-        """Ends a loss of orders, and has the members pin that. Returns notes for the calibration's report."""
+        """Ends a loss of orders, and has members pin that. Returns notes for the report."""
         notes = []
         if self._orders.is_loss_slight:
             notes.append(_SLIGHT_LOSS_ACCEPTED)
