@@ -56,6 +56,13 @@ and may go together in a tenth of the reviews unpunished. `tests/hub/muting/test
 An absence now also ends if the node is linked and not overdue when a question leaves, or when its link closes. They were then unfinished 4 times of 4.
 Ending it on any receipt would have let the replays of 4 drifted nodes keep sets full. `tests/hub/test_shedding.py`.
 
+**Liars could pass `size_bound`.** One liar goes while 3 honest nodes stall, and 7 vote for everything, which makes 11 whole votes. On made-up scores at
+40 nodes, with a smallest cutoff of 10.6 votes, the mean set held 20 of 20 candidates where the bound was 1.0. It took even support from all nodes: in 11 other
+made-up epochs, with uneven support, the 11 votes stayed within the bound. Now, with a useful bound, the spare places are filled before any whole vote is given. That
+is 8 votes and 3 absent at most, as the bound supposes, and the same scores gave 1.0. P6's proof holds for any choice of them. An attacker who cuts off 8
+then gains what 3 of those would give, which was open to them anyway. Coverage was not measured again: the one data set with a useful bound had 96.7% with no
+votes at all. Other epochs keep all the votes, since that is where coverage fell. `tests/hub/test_cut_off.py`.
+
 **A drift catch was never cleared**, so a mended node owed up to 1,024 replays after every restart of a hub, for as long as that calibration served.
 It now goes once they are repeated. `tests/hub/test_drift.py`.
 

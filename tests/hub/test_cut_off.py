@@ -5,6 +5,7 @@ import pytest
 
 from concordance.epoch.record import Calibration, CalibrationQuestion, ScoredQuestion
 from concordance.epoch.rule import EpochRule
+from concordance.hub.epochs.prepared import PreparedEpoch
 from concordance.hub.nodes.batch import Batch, Moment, Receipted, Responded
 from concordance.hub.nodes.doubts import Doubts
 from concordance.hub.nodes.outcome import Panel
@@ -60,3 +61,28 @@ def test_p1_sets_cover_when_the_best_informed_nodes_are_cut_off_for_each_questio
 def test_p1_sets_cover_when_a_small_consortiums_whole_budget_is_cut_off_for_each_question():
     dice = np.random.default_rng(0)
     assert coverage_when_cut_off(dice, cut=3, liars=0, nodes=13, budget=3, knowing=7) >= 0.95
+
+
+@pytest.mark.parametrize("flickering", [[0], [3], [0, 1]])
+def test_p7_liars_that_go_with_stalled_nodes_stay_within_the_size_bound(flickering):
+    """Of 20 nodes, the first 4 lie and the last 2 stall. The cutoffs are between 4 and 6 votes."""
+    dice, questions = np.random.default_rng(0), []
+    for answer in dice.integers(len(CANDIDATES), size=1_000).tolist():
+        support = np.zeros((20, len(CANDIDATES)), "<u2")
+        support[:, answer] = dice.integers(10, 14, 20)  # a vote is 32
+        asked = CalibrationQuestion(question="why", candidates=CANDIDATES, answer=answer)
+        questions.append(ScoredQuestion(asked, tuple(row.tobytes() for row in support)))
+    calibration = Calibration(tuple(questions), ())
+    record = first_epoch(calibration, budget=4, cap=1 / 32)
+    epoch = PreparedEpoch(record, calibration, EpochRule(record, calibration))
+    replies = [pack([1.0] * len(CANDIDATES))] * 4 + list(questions[0].replies[4:])
+    seats = {epoch.panel.names[seat]: seat for seat in range(18) if seat not in flickering}
+    batch = Batch(1, epoch.panel, {1: len(CANDIDATES)}, ReceiptTimers(), seats)
+    settled = [*batch.handle(Moment.DUE, 0).settled]
+    for name, seat in seats.items():
+        batch.handle(Receipted(name), 0)
+        settled += batch.handle(Responded(name, [Reply(1, True, replies[seat])]), 0).settled
+    [(_, outcome)] = settled
+    kept = epoch.rule.decision(outcome.responses, len(CANDIDATES)).kept
+    assert [at for at, _ in kept] == [questions[0].asked.answer]
+    assert (epoch.rule.size_bound, len(outcome.responses.unfinished)) == (1, len(flickering))

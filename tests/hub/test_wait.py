@@ -164,6 +164,7 @@ def test_p6_one_honest_group_stays_in_the_rule_whatever_liars_time(size, budget,
         if outcome.answerable:
             assert has_group(panel, outcome, honest_group(panel, honest)), f"seed {seed}"
             long_away = set(random.Random(seed).sample(panel.names, seed % size))
+            panel.has_useful_bound = seed % 3 == 0
             sudden, _ = play(panel, nodes, long_away) if seed < 10_000 else (outcome, None)
             assert has_group(panel, sudden, honest_group(panel, honest)), f"seed {seed}"
             used = outcome.responses.replies

@@ -1,5 +1,6 @@
 """An epoch made ready to answer: its record, its rule and whom it asks."""
 
+import math
 from collections.abc import Sequence
 from functools import cached_property
 from statistics import fmean
@@ -52,6 +53,7 @@ class PreparedEpoch:
             calibration.catalogue,
             0 if record.strict else record.spare,  # a strict rule pays dearly for any missing node
             numbering,
+            math.isfinite(rule.useful_bound),
         )
         # The fewest honest nodes whose support can count, times the support that each has.
         self._assured_unit = UNIT * (len(record.members) - len(record.muted) - record.budget)

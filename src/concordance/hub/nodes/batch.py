@@ -22,7 +22,9 @@ node that is *in doubt* is never marked. It is not awaited past its timer either
 
 An attacker who sees a question first may cut off the nodes that know its answer. So if more nodes
 have only just gone than there are spare places, the rule is told that those are unfinished. That
-keeps every group above, since a whole vote is at least what a node adds to any cutoff.
+keeps every group above, since a whole vote is at least what a node adds to any cutoff. With a
+useful size bound the spare places are filled first, or one liar that went with three stalled nodes
+would get whole votes for all four.
 
 **A question** passes three points, each once, and often the last two together:
 
@@ -411,7 +413,9 @@ class Batch:
                 used[seat] = None
             silent = {name for name, each in zip(panel.names, replies, strict=True) if each is None}
             unfinished = silent - roll.absent - panel.muted - self._quarantined
-            unfinished |= {name for name in went_together if used[panel.seats[name]] is None}
+            gone = sorted(name for name in went_together if used[panel.seats[name]] is None)
+            free = max(panel.spare - len(roll.absent - went_together), 0)
+            unfinished.update(gone[free:] if panel.has_useful_bound else gone)
             quarantined = panel.seats_of(self._quarantined)
             responses = Responses(tuple(used), panel.seats_of(unfinished), quarantined)
         return Outcome(

@@ -28,6 +28,7 @@ class Panel:
     catalogue: Catalogue | None = None  # with one, questions have no list and replies are sparse
     spare: int = 0  # how many overdue nodes a question may go on without
     numbering: Numbering | None = None  # of the usual candidates, if questions have lists
+    has_useful_bound: bool = False  # on the size of sets
     unawaited: frozenset[str] = frozenset()  # habitual stallers. Only this field ever changes.
     seats: dict[str, int] = field(init=False)
 
