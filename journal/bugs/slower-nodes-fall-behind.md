@@ -52,3 +52,8 @@ The same script then had 5 of 904 refused, all `overloaded`. `tests/hub/test_she
 
 Skipped questions also made the hub stop waiting for the node, for every token. They no longer count toward that. They still count toward
 muting, or liars could fill a busy token's sets by posing as slow. `tests/hub/muting/test_outages.py`.
+
+**That was not enough.** The tester's script for it still failed: the node's queue, of up to half the deadline, really holds answers up, so it
+became a staller within seconds. It was unfinished in 49 of the light token's 60 answers, and in 36 of 40 from 20 s after the flood. Coverage held.
+Excusing a relieved node's waits was dropped on paper, since liars could then hold up every answer beside a busy token. Relieving earlier was not tried.
+`tests/known_issues/test_slower_plug_in.py`.
