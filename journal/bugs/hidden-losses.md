@@ -52,3 +52,26 @@ from 40 to 72 bytes. If no node or answering-only hub remembers the lost mark, n
 
 A revocation erased the token's hash, so a restarted hub could not name it. The same write now keeps the hash under
 `revoked-token/`. The test is `test_a_revoked_token_is_logged_by_name_after_a_restart` in `tests/epoch/test_operations.py`.
+
+## An early muting hid lost epochs and mutings
+
+**Found by** the tester of the fixes to orders. The second fix brought it in.
+
+**How it showed.** After a restore, one `mute` was given while the nodes were paused. Questions then got 200 from the backup's
+calibration, with no alert. An acknowledged muting was gone, and the next calibration sent a removed case to the hospitals.
+
+**Cause.** A muting left no receipt, so any later ballot hid its loss. The new muting copied the backup's calibration into an epoch
+above the lost ones. A removal was compared with that epoch's number, so its case seemed to have been added again on purpose.
+
+**Fix.** Mutings leave slight receipts, which a mark counts apart, so that any calibration still ends such a loss. After a restore, no
+epoch carries a calibration over until 2A + 1 members have shown their epoch. A removal is compared with the first epoch that had
+the calibration.
+
+**Tests.** `test_no_early_write_hides_a_lost_muting` and the next in `tests/epoch/test_lost_orders.py`, and
+`test_a_muting_before_the_only_witness_returns_lets_no_removed_case_back` in `tests/end_to_end/test_restoring.py`.
+
+**Not fixed.** If all but one node restart, and another profile calibrates before that one returns, a removed case stays. The hubs can't
+tell it from one that was given again on purpose. No fix was tried. The test is in `tests/known_issues/test_restores.py`.
+
+**Cost.** One more small key for each `mute` or `unmute`, and marks of up to 96 bytes. After a restore, a muting is refused while
+fewer than 2A + 1 members are linked. A quarantine or a calibration is not.

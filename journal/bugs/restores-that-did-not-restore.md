@@ -49,3 +49,10 @@ outlive a fresh start. So if they all restart too, the profile's file is still n
 
 **A removed hub came back with an older backup**, with no sign. `status` now compares the hubs with the ledger for that too. The
 test is `test_status_names_a_removed_hub_that_a_restore_lets_back_in`.
+
+**A late node let a restore undo a fresh calibration after all.** The tester of the fixes to orders paused one node through the loss.
+It later showed the backup's epoch, which the replicas took as settled, and so a restore took the two histories for one. An empty
+replica likewise took up the backup on that node's word. Histories are now compared by the records that a disk holds, and no node's
+word counts. The test is `test_p3_a_late_node_does_not_let_a_restore_undo_a_fresh_calibration`. The cost is that an empty replica
+serves a backup only once another replica has one of its epochs, or all have started. The tester also saw `cases list` show the old
+cases of an answering-only hub that had been down through the loss. That was not looked into.

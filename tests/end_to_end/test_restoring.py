@@ -1,6 +1,7 @@
 """What the operator's own files remember, when they or the hubs come back from a backup."""
 
 import shutil
+import time
 from contextlib import suppress
 
 import pytest
@@ -209,3 +210,34 @@ def test_a_node_that_was_down_at_calibration_is_not_said_to_have_a_new_snapshot(
     cluster.restart(name, wait=False)
     eventually(lambda: node_at_hub(cluster, name).snapshot_made_s)
     assert not node_at_hub(cluster, name).new_snapshot
+
+
+def test_a_muting_before_the_only_witness_returns_lets_no_removed_case_back(make_cluster, tmp_path):
+    cluster = make_cluster(hubs=1)
+    with Client.from_profile(cluster.profile) as client:
+        case = restore_with_one_late_witness(cluster, tmp_path, "mute", cluster.nodes[0])
+        client.calibrate(CalibrationRequest(force=True))
+        assert not ids_of(client, case)
+
+
+def restore_with_one_late_witness(cluster, folder, *command):
+    """Loses the removal of a case, and runs a command before the node that knows returns."""
+    calibrate(cluster, 300)
+    back_up(cluster, folder)
+    with Client.from_profile(cluster.profile) as client:
+        removed = client.cases(1)[0]
+        client.calibrate(CalibrationRequest(remove=[removed.id]))
+    witness, *others = cluster.nodes
+    time.sleep(1)  # for the list of removals to reach it
+    cluster.pause(witness)
+    cluster.kill("hub-0")
+    cluster.restart(*others, wait=False)
+    shutil.rmtree(cluster.processes["hub-0"].data_dir)
+    concordance("hub", "restore", cluster.config_path("hub-0"), folder / "backup.zip")
+    cluster.restart("hub-0", wait=False)
+    eventually(lambda: all(is_linked(cluster, name) for name in others))
+    operate(cluster, *command)
+    cluster.resume(witness)
+    eventually(lambda: is_linked(cluster, witness))
+    time.sleep(1)  # for it to show the list
+    return removed.case

@@ -6,6 +6,7 @@ import pytest
 
 from concordance.hub.consensus.ballots import Attempt
 from concordance.hub.orders.marks import Receipts, summary_of
+from concordance.hub.refusal import HubRefusal
 from concordance.wire.messages import Order
 from tests.epoch.test_orders import calibrated, lose_every_disk
 from tests.epoch.world import simulate, story
@@ -159,3 +160,59 @@ def test_a_mark_misses_a_write_that_was_made_beside_its_last_one():
     assert after.prove_lost(lost, own)
     after.take(beside)
     assert not after.prove_lost(lost, own)
+
+
+@pytest.mark.parametrize("next_write", ["muting", "order"])
+@pytest.mark.parametrize("witness", ["nodes", "answering"])
+def test_no_early_write_hides_a_lost_muting(tmp_path, witness, next_write):
+    async def main(world):
+        a, *_ = await calibrated(world)
+        a.back_up(backup := tmp_path / "backup.zip")
+        await a.access.note({"muting/node-1": "muted"}, Attempt())
+        await asyncio.sleep(1)
+        for late in getattr(world, witness):
+            world.cut(late)
+        for hub in world.hubs:
+            await hub.kill()
+        for node in world.nodes if witness == "answering" else ():
+            node.restart()
+        await lose_every_disk(world, backup)
+        world.clock_us += 5_000_000
+        if next_write == "muting":
+            await a.access.note({"muting/node-2": "muted"}, Attempt())
+        else:
+            await a.give({"member/north": "admin"})
+        await asyncio.sleep(1)
+        world.heal()
+        await asyncio.sleep(5)
+        assert not any([await hub.ask_as("admin") for hub in world.every_hub])
+        assert all("a muting" in hub.access.problem for hub in world.every_hub)
+        await a.access.after_calibration(accepts_loss=False)
+        await asyncio.sleep(5)
+        assert all([await hub.ask_as("admin") for hub in world.every_hub])
+
+    simulate(main, tmp_path, answering=int(witness == "answering"))
+
+
+@pytest.mark.parametrize("is_epoch_lost", [False, True])
+def test_a_muting_after_a_restore_waits_for_the_nodes_to_show_their_epoch(tmp_path, is_epoch_lost):
+    async def main(world):
+        a = world.hubs[0]
+        first = await a.calibrate("first")
+        await asyncio.sleep(1)
+        a.back_up(backup := tmp_path / "backup.zip")
+        if is_epoch_lost:
+            await a.calibrate("second")
+        for node in world.nodes:
+            world.cut(node)
+        await lose_every_disk(world, backup)
+        restored = await a.epochs.newest()
+        with pytest.raises(HubRefusal, match="too few nodes"):
+            await a.derive(restored, strict=True)
+        world.heal()
+        await asyncio.sleep(5)
+        assert await a.ask_as("admin") == (None if is_epoch_lost else first.record.number)
+        if not is_epoch_lost:
+            assert (await a.derive(restored, strict=True)).acknowledged
+
+    simulate(main, tmp_path)

@@ -269,6 +269,41 @@ def test_p3_a_restore_on_a_replica_that_lacks_a_fresh_calibration_leaves_it(tmp_
     simulate(main, tmp_path)
 
 
+@pytest.mark.parametrize("wiped", [False, True])
+def test_p3_a_late_node_does_not_let_a_restore_undo_a_fresh_calibration(tmp_path, wiped):
+    async def main(world):
+        a = world.hubs[0]
+        for index in range(3):
+            await a.calibrate(f"old {index}")
+        await asyncio.sleep(1)
+        a.back_up(backup := tmp_path / "backup.zip")
+        late = next(node for node in world.nodes if not node.lies)
+        world.cut(late)
+        await lose_disks(world.hubs)
+        for node in set(world.nodes) - {late}:
+            node.restart()
+        for known in (world.digests, world.orders, world.acknowledged):
+            known.clear()  # a majority of disks is lost, so the promises start afresh
+        world.highest_seen = 0
+        for hub in world.hubs:
+            hub.start()
+        await asyncio.sleep(5)
+        fresh = await a.calibrate("new")
+        world.heal()
+        await asyncio.sleep(5)
+        await (lose_disks([a]) if wiped else a.kill())
+        a.restore(backup)
+        world.cut(a, world.hubs)  # so that it hears the nodes first
+        a.start()
+        await asyncio.sleep(5)
+        world.heal()
+        await asyncio.sleep(10)
+        for hub in world.hubs:
+            assert (await hub.epochs.newest()).record == fresh.record
+
+    simulate(main, tmp_path)
+
+
 @pytest.mark.parametrize("killed_after_ms", [0, 5, 10, 20, 40, 80])
 def test_p3_a_restore_and_its_pruning_outlast_a_kill_at_the_start(tmp_path, killed_after_ms):
     async def main(world):

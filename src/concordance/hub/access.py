@@ -223,7 +223,8 @@ class Access:
         await self.read_majority()
         ballot = attempt.ballot or await self._reserve(UNCHANGED)
         attempt.require_caller()
-        await self._wait_for_majority(self.ballots.cast(values, ballot))
+        self.ballots.cast(values, ballot)
+        await self._wait_for_majority(self._orders.leave_receipt(is_slight=True))
 
     async def read_majority(self, outcome: str = UNCHANGED) -> None:
         """Waits until this hub holds every saved order. `outcome` ends the refusal's message."""

@@ -144,10 +144,11 @@ class Calibrator:
             questions = await self._tables.compute(removals.wordings, record, stored, ids)
             self._links.pins.removed_cases.note(questions, report.epoch)
 
-    def _cases_from_files(self, epoch: Epoch, request: CalibrationRequest) -> Calibration:
+    async def _cases_from_files(self, epoch: Epoch, request: CalibrationRequest) -> Calibration:
         stored = _without_replies(confirmed_cases.from_files(epoch))
         removed = self._links.pins.removed_cases
-        return removals.less_removed(epoch.record, stored, removed, request.remove)
+        made_in = await self._epochs.first_to_use(epoch.record)
+        return removals.less_removed(epoch.record, stored, made_in, removed, request.remove)
 
     async def _take_back(self, awaited: Awaited, abandoned: Callable[[], bool]) -> None:
         """Calibrates again on the same cases, unless that would do an operator's work."""
@@ -168,9 +169,9 @@ class Calibrator:
         newest: Epoch | None,
     ) -> _Plan:
         previous = newest.record if newest else None
-        asked = asked_at_first = newest and self._cases_from_files(newest, request)
+        asked = asked_at_first = newest and await self._cases_from_files(newest, request)
         if first is not newest:
-            asked_at_first = first and self._cases_from_files(first, request)
+            asked_at_first = first and await self._cases_from_files(first, request)
         checked = previous is not None and previous.format_version > 2
         alpha = self._config.alpha
         if previous and (request.add or request.questions is None):

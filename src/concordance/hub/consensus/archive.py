@@ -130,6 +130,13 @@ class Archive:
                 oldest = entry.number
         return oldest
 
+    async def first_to_use(self, record: EpochRecord) -> int:
+        """The epoch that made this one's calibration, which mutings only carry over."""
+        await self._read_every_record()
+        name = calibration_name(record.calibration_digest)
+        numbers = (entry.number for entry, used in self._calibrations.items() if used == name)
+        return min(numbers, default=record.number)
+
     async def pruned(self, state: State, offered: Iterable[str]) -> set[str]:
         """The calibrations to do without. A replica that lags keeps its own settled epoch's.
 

@@ -176,8 +176,8 @@ class OrderExchange:
         link.held |= message.entries
         link.receipts.take(message.entries)
         ours, report = self._orders.mark, message.report
-        if report.complete and link.receipts.prove_lost(ours, report.mark):
-            self._orders.sound_alarm(ours)
+        if report.complete:
+            self._orders.sound_alarm(link.receipts.alarm_for(ours, report.mark))
 
     def _follow_replicas(self) -> None:
         """An answering-only hub gives up what every replica lacks, or no order could end it.

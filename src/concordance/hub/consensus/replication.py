@@ -350,8 +350,7 @@ class Replication:
             return
 
         def can_tell() -> bool:
-            is_known = not restored.entries.isdisjoint([self.settled, *self.archive.entries()])
-            return is_known or self._is_level()
+            return not restored.entries.isdisjoint(self.archive.entries()) or self._is_level()
 
         await self.changes.until(can_tell)
         if is_other := is_other_history(self.state, self.archive.entries(), restored.entries):

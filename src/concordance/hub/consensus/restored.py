@@ -3,7 +3,8 @@
 If every disk was lost and the operator calibrated afresh, numbers began again at 1. The backup's
 epochs are then older, whatever their numbers, and merging them would undo that calibration at every
 hub. A replica that is empty, or missed it, can't tell. So it shows the backup's epochs to nobody
-until it has met one of them elsewhere, or has copied all that the other replicas hold.
+until it has copied one of them from another replica, or all that the others hold. A node's word is
+not enough, since it may have been away since before the loss.
 
 The backup's pruning names one of its epochs, so that order waits too. Without it the orders would
 seem to have lost something, and so the replica exchanges none meanwhile.
@@ -37,11 +38,13 @@ def epochs_of(names: Iterable[str], state: State) -> set[Entry]:
 def is_other_history(ours: State, on_disk: Iterable[Entry], backed_up: set[Entry]) -> bool:
     """Whether the backup knows nothing of the disk's epoch, though it would if they were kin."""
     settled, held = entry_of(ours.settled), set(on_disk)
+    if settled not in held:  # a node may have shown it, from either history
+        settled = max((each for each in held if each < settled), default=Entry())
     if not settled.number or settled in backed_up:
         return False
     shared = held & backed_up
     in_both = {each.number for each in held} & {each.number for each in backed_up}
-    is_passed = settled in held and any(each > settled for each in backed_up)
+    is_passed = any(each > settled for each in backed_up)
     return bool(in_both - {each.number for each in shared}) or (is_passed and not shared)
 
 

@@ -60,6 +60,9 @@ _TAKEOVER_S = 3.0  # for another hub's proposal to move, before finishing it her
 _SWITCH_WAIT_S = 0.5
 _PRUNE_WAIT_S = 5.0
 _NO_TABLE_WAIT_S = 0.03
+_LINKS_S = 1.5
+
+_RESTORE_JUMP = 60  # more numbers than replicas pass over by contesting them
 
 # Maps the newest epoch, or None before the first, to a draft. It may be called more than once.
 # It returns the epoch that it was given to change nothing, and raises to give up.
@@ -226,6 +229,10 @@ class Epochs:
             raise HubRefusal("not_found", f"the calibration of epoch {number} was pruned")
         raise HubRefusal("not_found", f"no replica within reach has epoch {number}")
 
+    async def first_to_use(self, record: EpochRecord) -> int:
+        """The number of the first epoch with this one's calibration."""
+        return await self._archive.first_to_use(record)
+
     # Draft, written and saved.
 
     def require_majority(self) -> None:
@@ -248,10 +255,8 @@ class Epochs:
             newest = await self.newest()
             repeats_own = own and newest and newest.record == own.record
             draft = own if own and repeats_own else await change(newest)
-            if newest and newest.record.number < known and draft.calibration is newest.calibration:
-                # Only a new calibration may follow a lost epoch. This would revive an older one.
-                detail = f"no replica within reach has epoch {known}; calibrate again"
-                raise HubRefusal("epoch_not_ready", detail)
+            if newest and draft.calibration is newest.calibration:
+                await self._refuse_to_revive(newest.record, known)
             if draft is newest and not repeats_own:
                 if await self._replication.wait_until_saved(written):
                     return draft.record, False
@@ -267,6 +272,22 @@ class Epochs:
             backoff_s = min(_FIRST_BACKOFF_S * 2**attempt, _MAX_BACKOFF_S)
             await asyncio.sleep(self._replication.jitter(backoff_s))
         raise HubRefusal("not_saved", f"other epochs came first {_MAX_ATTEMPTS} times; {outcome}")
+
+    async def _refuse_to_revive(self, newest: EpochRecord, known: int) -> None:
+        """Only a new calibration may follow a lost epoch. After a restore, only nodes can tell."""
+
+        def has_heard_members() -> bool:
+            heard = self._links.pinned(1).intersection(each.name for each in newest.members)
+            return fence.proves_current(len(heard), newest.budget)
+
+        if self._replication.state.promise.number > newest.number + _RESTORE_JUMP:
+            if not await self.changes.until(has_heard_members, _LINKS_S):
+                detail = "too few nodes have shown whether the restore lost an epoch"
+                raise HubRefusal("epoch_not_ready", f"{detail}; wait for them, or calibrate")
+            known = max(known, entry_of(self._links.shown).number)
+        if newest.number < known:
+            detail = f"no replica within reach has epoch {known}; calibrate again"
+            raise HubRefusal("epoch_not_ready", detail)
 
     async def _write(
         self, draft: Epoch, parent: Entry, seen: Epoch | None, outcome: str

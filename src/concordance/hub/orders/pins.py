@@ -102,8 +102,7 @@ class OrderPins:
                 orders.raise_mark(mark)
             if mark <= orders.mark:
                 self._unchecked.remove(mark)
-                if orders.receipts.prove_lost(mark, orders.mark):
-                    orders.sound_alarm(mark)
+                orders.sound_alarm(orders.receipts.alarm_for(mark, orders.mark))
 
     def _seal(self, mark: bytes) -> bytes:
         return mark + hmac.digest(self._key, mark, "sha256")[:_SEAL_BYTES] if mark else b""

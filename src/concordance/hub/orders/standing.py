@@ -156,16 +156,17 @@ class StandingOrders:
         """Whether `has_loss` holds though no order that lets anybody in or out was lost."""
         return self.of("switch").get("era") == _SLIGHT
 
-    def sound_alarm(self, lost: bytes) -> None:
-        """The caller has shown that the replicas lack orders of this mark."""
-        if (alarm := marks.alarm_for(lost)) > self.alarm:
+    def sound_alarm(self, alarm: bytes) -> None:
+        """Takes what `Receipts.alarm_for` gave."""
+        if alarm > self.alarm:
             self.alarm = alarm
             self.changes.notify()
 
     def note_loss(self, mark: bytes) -> None:
         """Starts a new era, in which every summary is higher than the lost one that `mark` is."""
         is_of_this_age = marks.next_age(mark) == marks.next_age(self.summary)
-        if is_of_this_age and self.receipts.cover(mark) and self.is_loss_slight == self.has_loss:
+        is_slight = marks.is_slight_alarm(mark) or self.receipts.cover(mark)
+        if is_of_this_age and is_slight and self.is_loss_slight == self.has_loss:
             self.merge({_ERA: Order(marks.era_of(mark) + 1, _SLIGHT)})
         else:
             self.merge({_ERA: Order(marks.next_age(mark), _UNACCEPTED)})
@@ -202,9 +203,9 @@ class StandingOrders:
         if kinds:
             self.changes.notify()
 
-    def leave_receipt(self) -> int:
+    def leave_receipt(self, *, is_slight: bool = False) -> int:
         """Makes any loss of the writes so far evident. Returns the map's new revision."""
-        self.merge(self.receipts.new())
+        self.merge(self.receipts.new(is_slight=is_slight))
         return len(self.log)
 
     def raise_mark(self, mark: bytes) -> None:
