@@ -78,3 +78,15 @@ notes, and to chance in questions. Each rule was narrowed.
 The last two have no one reading (`● Gout ○ Asthma` is a choice), so notes keep theirs. **Tests:** the last four of
 `tests/files/test_checklists.py`. **Cost.** `FORM_RULES` changes. A lone cross under a title such as "Symptoms" denies nothing, and a
 `Yes`, `No` heading right below a row of plain words in the same columns is not taken for one, both as before the checklist rules.
+
+## Denials that the narrower rules lost
+
+The tester of the late fixes found that this narrowing lost every denial in three layouts, each from 20 of 20 to 0.
+
+| Layout | Now |
+|---|---|
+| A row of words above `Condition`, `Yes`, `No` | A row that starts with `Condition` or the like is always a heading. With another first word, it has the layout of answers, and is read so. |
+| One row answered in a word | Only a row with words in every headed column ends the headings. |
+| Crosses under `General` in a review of systems | The name of a system does not end the review. |
+
+The tests are the last three of `tests/files/test_checklists.py`.

@@ -153,3 +153,22 @@ def test_a_cross_under_a_title_is_a_bullet(title):
 )
 def test_bullets_in_a_question_deny_nothing(question):
     assert "cough" in split_denied(question)[0].lower()
+
+
+@pytest.mark.parametrize("layout", LAYOUTS)
+def test_a_row_of_words_above_a_checklist_hides_no_denial(layout):
+    grid = [["Clinic", "General medicine", "Outpatient"], ["Condition", "Yes", "No"]]
+    grid += [["Asthma", "", "X"], ["Gout", "X", ""]]
+    assert weights(plain_text(LAYOUTS[layout](grid)), "asthma", "gout") == [0, 1]
+
+
+@pytest.mark.parametrize("layout", LAYOUTS)
+def test_an_answer_in_a_word_ends_no_checklist(layout):
+    grid = [["Condition", "Yes", "No"], ["Alcohol", "occasionally", ""]]
+    grid += [["Asthma", "", "X"], ["Gout", "X", ""]]
+    assert weights(plain_text(LAYOUTS[layout](grid)), "asthma", "gout") == [0, 1]
+
+
+def test_crosses_deny_under_a_system_of_a_review_but_not_under_the_next_title():
+    note = "Review of systems\nGeneral\n✗ fever\nRespiratory:\n✗ asthma\nAlerts\n❌ gout"
+    assert weights(plain_text(note), "asthma", "gout") == [0, 1]

@@ -9,6 +9,7 @@ from collections.abc import Iterator
 ANSWER = r"(?i:yes|present|absent|unsure|unknown|not (?:sure|known)|don['’]t know|n/a|no|y|n)"
 MARK = r"[xX✓✔√✗✘☑☒]"
 COLUMN_NAME = rf"(?!(?:{ANSWER}|{MARK})$)[^\W\d][^\d:]*"  # such as "Past" or "Current"
+ROW_KIND = r"(?i:(?:condition|symptom|item|question|problem|finding)s?|diagnos[ie]s|history)"
 _PLAIN = dict.fromkeys(("y", "yes", "present"), "Yes") | dict.fromkeys(("n", "no", "absent"), "No")
 _BOX = r"(?:[☐□☑☒○●]|\[[ xX]?\])"
 _EMPTY_BOXES = {"☐", "□", "○", "[]", "[ ]"}
@@ -35,6 +36,8 @@ def with_headed_answers(lines: list[str]) -> Iterator[str]:
         elif header and (row := _row(header, line)):
             others = 0
             yield row
+        elif header and _answers_in_words(header, line):
+            yield line
         elif _is_header(line):
             header, others, named = line, 0, set()
             yield _RELATIVES.sub(r"\1:\n", line)
@@ -61,8 +64,17 @@ def _columns(pattern: str, line: str) -> set[int]:
 
 
 def _answers(line: str, named: set[int]) -> bool:
-    """Whether it answers in columns that have names."""
-    return bool(named and (answered := _columns(ANSWER, line)) and answered <= named)
+    """Whether it answers in columns that have names, and is not headed "Condition" or the like."""
+    answered = _columns(ANSWER, line) if named else set()
+    return bool(answered) and answered <= named and not re.fullmatch(ROW_KIND, _cells(line)[0])
+
+
+def _answers_in_words(header: str, line: str) -> bool:
+    """Whether it is a row of the checklist with words in just one of the headed columns."""
+    cells, headed = _BORDER.split(line), _columns(ANSWER, header)
+    if len(cells) != len(_BORDER.split(header)):
+        return False
+    return sum(bool(cells[at].strip()) for at in headed) == 1
 
 
 def _words(headings: str) -> list[str]:

@@ -71,6 +71,10 @@ _HINTS = [
 _SIGNS = "☐□☑☒✓✔○✗✘❌"
 _LONGEST_LINE = 1000
 # A node reads a question on its event loop, and a form can take microseconds a character.
+_SYSTEM = re.compile(  # a subheading in a review of systems
+    r"(?i)(?:general|constitutional|denies|eyes?|h?e?ent|skin|gi|gu|msk|cvs?|endocrine|allergic"
+    r"|(?:cardi|resp|pulmon|gastro|genito|uro|musculo|neuro|psych|ha?emat|derm)[a-z]*):?"
+)
 _LONGEST_QUESTION, _MOST_QUESTION_LINES = 2000, 40
 
 
@@ -121,13 +125,15 @@ def _sections(lines: list[str], usual: _Section) -> Iterator[_Section]:
 
 def _with_empty_boxes(lines: list[str], sections: list[_Section]) -> Iterator[str]:
     """A cross that starts a line denies it, but may be a bullet below what may be a title."""
-    is_titled = False
+    is_titled = is_review = False
     for line, section in zip(lines, sections, strict=True):
         if _LONE_CROSS.match(line):
             yield line if is_titled or section is _Section.LIST else _with_empty_box(line)
             continue
         if line.rstrip()[-1:] not in ("", "."):
-            is_titled = not _REVIEW.search(line)
+            is_system = is_review and _SYSTEM.fullmatch(line.strip())
+            is_review = bool(is_system or _REVIEW.search(line))
+            is_titled = not is_review
         yield line
 
 

@@ -3,7 +3,7 @@
 import re
 from typing import NamedTuple
 
-from concordance.files.answer_columns import ANSWER, COLUMN_NAME, MARK
+from concordance.files.answer_columns import ANSWER, COLUMN_NAME, MARK, ROW_KIND
 
 _LABEL_COLUMNS = 3
 _LONGEST_LABEL = 80
@@ -49,6 +49,8 @@ class LabelCells:
             self._answers[self._first_column] = words
         elif re.fullmatch(COLUMN_NAME, words):
             self._names.add(self._first_column)
+            if self._first_column == 0 and re.fullmatch(ROW_KIND, words):
+                self._named = set()  # this row is a heading, whatever is above it
         self._has_mark |= bool(re.fullmatch(MARK, words))
         if not (heading := self._headings.get(self._first_column)):
             return words
@@ -121,7 +123,7 @@ class LabelCells:
             self._headings = answers
         elif self._cells > 1 and not self._has_mark and not answers:
             self._named = self._names
-            if self._names & self._headings.keys():
+            if self._names >= self._headings.keys():
                 self._headings = {}
 
     def _replace_labels(self) -> None:
