@@ -18,3 +18,18 @@ The tests are in `tests/hub/test_later_editions.py` and `tests/end_to_end/test_c
 
 **Cost.** Where an edition has reused an id, a file with the new edition's ids is refused too.
 Nothing in a file tells the two apart. `evaluate` and `bench` wait for a hub that hangs. There is one new endpoint, and no new format.
+
+## An id that two conditions had given up
+
+Found by the tester of the fixes to cases, with row numbers that an edition changed and a third edition replaced by codes. Four confirmed cases and
+three exported ones were read as other conditions, and `evaluate` gave 65.9% by the first edition's numbers and 98.6% by texts.
+
+Hubs remembered only an id's last owner, and doubted the id only while the catalogue had it. Now `former` holds an empty text for an id that
+several conditions have given up. A file with one is refused, confirmed and lacking cases go by their texts, and an export gives the text.
+
+The tester's fuzz also showed that a condition which is reworded as a map merges another into it lost its cases at no cost in rank, since
+nothing seemed to be added. Such an edition now counts as adding conditions. **Cost:** so does one that renames a condition by a map, without keeping its code,
+and retires another, since the two look alike.
+
+Over the fuzz's 1,500 histories, wrong readings fell from 627 to 0 for a file's ids, from 74 to 0 for exports and from 10 to 0 for confirmed cases. Editions that left
+cases out uncharged fell from 13 to 0. The tests are in `tests/hub/test_later_editions.py`.

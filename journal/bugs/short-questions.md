@@ -38,3 +38,15 @@ questions that give one finding. **Wrong guess:** it first cut questions to thei
 After a calibration on drawn cases of the default length, half of these typed questions are refused, though those of 24 to 31 words were covered 95.0 to 97.2%. Where short questions are easy, as in `synth`'s
 workload, they are refused all the same, until cases are drawn with fewer `--words`. Cases that were drawn before have no mark, and set no limit.
 A case, a draw, `unasked` and an epoch's summary each have one more optional field.
+
+## The limit was raised, kept or lost
+
+Found by the tester of the fixes to cases.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| Adding 10 longer cases to 709 took the limit from 32 to between 36 and 40 | The quartile was of the added cases alone | Stored cases count by their lengths. Counting each as the stored limit was rejected, since many small additions would then never raise it. |
+| A typed file left the limit at 32, if typed extra cases were stored | Nothing said whether extra cases were drawn | `unasked` has the optional field `has_typed_extras` |
+| The last release's `calibrate` dropped `fewest_words`, and questions with one finding were covered 71.5 and 82.3% | That command doesn't know the field, so a hub sees a typed file | None in the code. An upgrade step has the operator upgrade their own machine. |
+
+The tests of the first two are in `tests/hub/test_fewest_words.py`.

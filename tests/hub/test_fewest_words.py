@@ -13,6 +13,7 @@ from concordance.hub.answering.confirmations import Sample
 from concordance.hub.answering.spot_checks import unseen
 from concordance.hub.orders.standing import StandingOrders
 from concordance.wire.api import LAST_MS, LabelledQuestion
+from concordance.wire.catalogue import Condition
 from tests.hub.test_editions import reopened, with_confirmed
 from tests.hub.test_stored_cases import OLD, after, cases_in, labelled
 
@@ -55,8 +56,34 @@ def test_it_survives_a_review_in_a_spreadsheet(tmp_path):
         read_questions(path, None)
 
 
-def test_a_calibration_on_drawn_cases_opens_and_keeps_its_bytes():
-    (path,) = (Path(__file__).parents[1] / "samples/calibration-2-drawn").iterdir()
+@pytest.mark.parametrize("sample", ["drawn", "typed-extras"])
+def test_a_calibration_on_drawn_cases_opens_and_keeps_its_bytes(sample):
+    (path,) = (Path(__file__).parents[1] / f"samples/calibration-2-{sample}").iterdir()
     stored = decode_calibration(path.read_bytes())
     assert path.name.endswith(hashlib.sha256(b"".join(encode_calibration(stored))).hexdigest())
     assert stored.unasked.fewest_words == 24
+    assert stored.unasked.has_typed_extras == (sample == "typed-extras")
+
+
+def notes_of(words, numbers):
+    texts = (" ".join(f"w{n}x{at}" for at in range(words)) for n in numbers)
+    return [LabelledQuestion(text, "gout", fewest_words=words) for text in texts]
+
+
+def test_longer_cases_raise_it_once_they_are_a_quarter_however_they_are_added():
+    stored, limits = after(None, questions=notes_of(8, range(20)), catalogue=OLD), []
+    for first in 20, 23, 26:
+        stored = after(stored, questions=notes_of(16, range(first, first + 3)), add=True)
+        limits.append(stored.unasked.fewest_words)
+    assert limits == [8, 8, 16]
+
+
+@pytest.mark.parametrize("words", [0, 8])
+def test_extra_cases_keep_it_only_if_they_were_drawn(words):
+    catalogue = [*OLD, Condition("pox", stratum="rare")]
+    extra = [LabelledQuestion("spots all over", "pox", fewest_words=words)]
+    stored = after(
+        None, questions=notes_of(8, range(4)), catalogue=catalogue, extra_questions=extra
+    )
+    typed = after(reopened(after(stored)), questions=labelled("flu"))
+    assert (len(typed.extra), typed.unasked.fewest_words) == (1, words)

@@ -13,6 +13,7 @@ from concordance.hub.answering import spot_checks
 from concordance.hub.answering.confirmations import Drawn
 from concordance.hub.calibration.confirmed_cases import paid_for, period_for
 from concordance.hub.calibration.questions import questions_for
+from concordance.hub.epochs.editions import Edition
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import CalibrationRequest, LabelledQuestion
 from concordance.wire.catalogue import Condition
@@ -243,3 +244,48 @@ def test_an_answer_may_be_a_synonym_unless_conditions_share_it():
     assert answers(after(waiting, catalogue=named)) == ["flu", "gout"]
     with pytest.raises(HubRefusal, match="'fever' is a synonym of both"):
         after(None, questions=labelled("flu", "fever"), catalogue=named)
+
+
+def in_rows(*texts):
+    return [Condition(text, str(row)) for row, text in enumerate(texts, 1)]
+
+
+def renumbered_and_then_coded():
+    """Row 2 is flu, which is merged, and then pox. Row 3 is the retired dropsy, and then ague."""
+    first = in_rows("gout", "flu", "dropsy", "ague")
+    stored = after(None, questions=labelled(*(e.text for e in first)), catalogue=first)
+    stored = after(stored, catalogue=in_rows("gout", "pox", "ague"), successors={"2": "gout"})
+    coded = [Condition("gout", "M10"), Condition("pox", "B03"), Condition("ague", "B54")]
+    return reopened(after(after(stored, catalogue=coded), catalogue=coded))
+
+
+def test_a_map_by_number_does_not_take_the_cases_of_the_next_condition_in_that_row():
+    stored = renumbered_and_then_coded()
+    edition = Edition(stored.catalogue, stored, {})
+    places = [edition.place_of("2", text) for text in ("flu", "pox")]
+    assert [stored.catalogue.texts[place] for place in places] == ["gout", "pox"]
+
+
+@pytest.mark.parametrize("row", ["2", "3"])
+def test_an_id_that_two_conditions_have_had_is_refused_when_it_has_left_the_catalogue(row):
+    stored = renumbered_and_then_coded()
+    with pytest.raises(HubRefusal, match="give the answers as texts"):
+        plan_for(stored, questions=labelled("gout", row))
+    assert answers(after(stored, questions=labelled("1", "4"))) == ["ague", "gout"]
+
+
+def test_an_export_does_not_name_a_retired_condition_by_a_number_that_another_has_had():
+    stored = renumbered_and_then_coded()
+    again = after(stored, questions=[each.case for each in cases_in(stored)])
+    assert answers(again) == answers(stored)
+    assert [each.candidates[0] for each in again.unasked.lacking] == ["dropsy"]
+
+
+def test_cases_of_a_condition_that_is_reworded_as_it_takes_in_another_cost_a_rank_each():
+    old = [Condition(text) for text in ("gout", "flu", "ague")]
+    stored = after(None, questions=labelled("gout", "gout", "flu", "ague"), catalogue=old)
+    edition = {"catalogue": [old[0], Condition("grippe")], "successors": {"ague": "grippe"}}
+    assert plan_for(stored, **edition).too_broad == 1
+    assert plan_for(saved_at(5, stored, **edition)).too_broad == 1
+    merged = plan_for(stored, catalogue=[old[0]], successors={"ague": "gout"})
+    assert (merged.lacking, merged.too_broad) == (1, 0)

@@ -55,6 +55,7 @@ class Unasked(msgspec.Struct, frozen=True, omit_defaults=True):
     widened_ms: int = 0  # Unix time of the last edition that added conditions
     split_ms: tuple[tuple[str, int], ...] = ()  # by its text, when a condition was last split
     fewest_words: int = 0  # of the questions that the cases stand for, if their length was chosen
+    has_typed_extras: bool = False  # no extra case needs that limit
 
 
 class Calibration(msgspec.Struct, frozen=True):

@@ -207,12 +207,13 @@ class LabelledQuestion(Struct, omit_defaults=True):
     fewest_words: Annotated[int, Meta(ge=0, le=MAX_QUESTION_CHARACTERS)] = 0
 
 
-class StoredCase(Struct):
+class StoredCase(Struct, omit_defaults=True):
     """One of GET /v1/epochs/N/cases. Cases with the same wording and answer share an id."""
 
     id: str
     kind: Literal["file", "extra", "confirmed"]
     case: LabelledQuestion
+    is_removed: bool = False  # by a later epoch, which a restore may have lost
 
 
 class ConfirmedRequest(Struct, forbid_unknown_fields=True, omit_defaults=True):

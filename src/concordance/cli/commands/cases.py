@@ -48,9 +48,13 @@ def export(
 
     check_new_file(out)
     cases = _stored(epoch, profile)
-    wanted = [each.case for each in cases if each.kind == ("extra" if extra else "file")]
+    of_kind = [each for each in cases if each.kind == ("extra" if extra else "file")]
+    back = _brought_back(cases, epoch, profile)
+    wanted = [each.case for each in of_kind if each.id not in back]
     write_durably(out, msgspec.json.Encoder().encode_lines(wanted), private=True)
     say(f"Wrote {len(wanted):,} of the {len(cases):,} stored cases to {out}")
+    if left_out := len(of_kind) - len(wanted):
+        say(f"{left_out:,} removed cases had been restored, and were left out")
     if not extra and any(each.kind == "extra" for each in cases):
         say("--extra writes the extra cases.")
     if any(each.kind == "confirmed" for each in cases):
@@ -79,6 +83,18 @@ def _stored(epoch: int | None, profile: Path | None) -> "list[StoredCase]":
 
     with Client.from_profile(profile) as client:
         return client.cases(epoch or _newest_epoch(client))
+
+
+def _brought_back(cases: "list[StoredCase]", epoch: int | None, profile: Path | None) -> set[str]:
+    """The ids of removed cases that the newest epoch holds. An earlier one is given as it was."""
+    from concordance.cli import removed_cases
+    from concordance.client.blocking import Client
+
+    with Client.from_profile(profile) as client:
+        if epoch and epoch < (client.status().stored_epoch or 0):
+            return set()
+        noted = removed_cases.brought_back(client, profile)
+    return {each.id for each in cases if each.is_removed}.union(noted)
 
 
 def _newest_epoch(client: "Client") -> int:

@@ -14,7 +14,7 @@ from concordance.epoch.record import (
     ScoredQuestion,
     Unasked,
 )
-from concordance.files.copies import also_in
+from concordance.files.copies import also_in, word_count
 from concordance.files.giveaways import objection_to_giveaways
 from concordance.hub.calibration import stored_cases
 from concordance.hub.calibration.choices import Choices, cases_of, checked_list, not_in, was_scored
@@ -154,6 +154,11 @@ def questions_for(
             f"answers, such as {commonest}. The {1 - alpha:.0%} does not cover such patients"
         )
     edition, bands = choices.edition, () if catalogue else _bands(questions, default, alpha)
+    past = stored.unasked
+    keeps_drawn_extras = bool(kept_extra and past.fewest_words and not past.has_typed_extras)
+    kept_limit = past.fewest_words if adds or old or keeps_drawn_extras else 0
+    fewest_words = _fewest_words(request, kept_limit, kept + kept_extra)
+    has_drawn_extras = any(each.fewest_words for each in request.extra_questions or ())
     unasked = Unasked(
         tuple(choices.lacking(cases)),
         bool(catalogue) and (stored.unasked.is_whole or not adds),
@@ -162,7 +167,8 @@ def questions_for(
         tuple(sorted(edition.former.items())) if edition else (),
         stored.unasked.widened_ms,
         tuple(sorted(edition.split_ms.items())) if edition else stored.unasked.split_ms,
-        _fewest_words(request, stored.unasked.fewest_words if adds or old or kept_extra else 0),
+        fewest_words,
+        bool(fewest_words and extras and not (keeps_drawn_extras or has_drawn_extras)),
     )
     if broad := edition.may_be_answerable(unasked.lacking) if edition else []:
         notes.append(
@@ -171,7 +177,7 @@ def questions_for(
         )
     plan = CalibrationPlan(questions, extras, default, catalogue, bands, repeats, notes)
     split = edition.split_names if edition else frozenset()
-    is_wider = bool(edition and stored.catalogue and edition.added)
+    is_wider = bool(edition and edition.may_be_wider)
     return plan._replace(
         lacking=len(lacking),
         unasked=unasked,
@@ -181,11 +187,18 @@ def questions_for(
     )
 
 
-def _fewest_words(request: CalibrationRequest, stored: int) -> int:
-    """The upper quartile of the drawn cases, since hospitals may have cut them differently."""
+def _fewest_words(
+    request: CalibrationRequest, stored: int, kept: Sequence[CalibrationQuestion]
+) -> int:
+    """The upper quartile of the drawn cases, since hospitals may have cut them differently.
+
+    Nothing says which of the kept cases were drawn, so they all count, but can't raise it.
+    """
     given = [*(request.questions or ()), *(request.extra_questions or ())]
-    lengths = sorted(each.fewest_words for each in given if each.fewest_words)
-    return max(stored, lengths[3 * len(lengths) // 4] if lengths else 0)
+    if not (lengths := [each.fewest_words for each in given if each.fewest_words]):
+        return stored
+    joined = lengths + [word_count(each.question) for each in kept if stored]
+    return max(stored, min(sorted(each)[3 * len(each) // 4] for each in (lengths, joined)))
 
 
 def _identifies(asked: CalibrationQuestion) -> bool:

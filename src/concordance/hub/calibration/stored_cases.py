@@ -27,8 +27,10 @@ def listed(record: EpochRecord, stored: Calibration) -> list[StoredCase]:
             seen[id := _id_of(asked, stored)] += 1
             candidates = None if stored.catalogue else [*asked.candidates]
             answer = _name_of_answer(asked, stored)
-            if not asked.candidates and fold(answer) in former:
-                answer = stored.answer_text(asked)
+            text = stored.answer_text(asked)
+            is_lacking = stored.catalogue and asked.candidates
+            if fold(answer) in former and not (is_lacking and former[fold(answer)] == text):
+                answer = text
             case = LabelledQuestion(asked.question, answer, candidates, occurrence=seen[id])
             case.fewest_words = stored.unasked.fewest_words
             cases.append(StoredCase(id, kind, case))

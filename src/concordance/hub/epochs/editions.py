@@ -13,6 +13,8 @@ from concordance.hub.epochs import lineage
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.catalogue import MAX_CONDITIONS, Catalogue, CatalogueEdition, Condition, fold
 
+_SEVERAL = ""  # in `former`, for an id that more than one condition has given up
+
 
 class Edition:
     """What the names of earlier catalogues mean in this one."""
@@ -59,15 +61,18 @@ class Edition:
             for name in map(fold, _names(back)):
                 if former.get(name) == went_to:  # or the id was another condition's
                     del former[name]
+        earlier = dict(former)
         # A later map corrects an earlier one.
         corrected = (name for name in self._given.keys() & former if not self._is_current(name))
-        former |= {name: self._given[name] for name in corrected}
+        former |= {name: self._given[name] for name in corrected if former[name] != _SEVERAL}
         now = {name: each for each in self._catalogue.conditions for name in _names(each)}
         for was, place in zip(self._old.conditions if self._old else (), self._places, strict=True):
             text = was.text if place is None else self._catalogue.texts[place]
             for name in _names(was):
                 if name not in now or now[name].text not in (text, was.text):
-                    former[fold(name)] = text
+                    is_id = fold(name) != fold(was.text)
+                    is_shared = is_id and earlier.get(fold(name), text) != text
+                    former[fold(name)] = _SEVERAL if is_shared else text
         return former
 
     @property
@@ -87,6 +92,13 @@ class Edition:
                     f"{answer[:80]!r} is a synonym of both {texts[sharing[0]][:80]!r} and "
                     f"{texts[sharing[1]][:80]!r}. Give each such case the text of its condition"
                 )
+            is_text = place is not None and fold(answer) == fold(texts[place])
+            if self.former.get(fold(answer)) == _SEVERAL and not is_text:
+                doubts[answer] = (
+                    f"editions have given the id {answer[:80]!r} to several conditions. A file "
+                    "doesn't say which edition its ids are from, so give the answers as texts"
+                )
+                continue
             if place is None or (was := self.former.get(name := fold(answer))) is None:
                 continue
             now = texts[place]
@@ -142,7 +154,7 @@ class Edition:
 
         With no codes, a condition that is split looks like one that is retired while others come.
         """
-        has_grown = self._past.widened_ms or (self._old and self.added)
+        has_grown = self._past.widened_ms or self.may_be_wider
         retired = self.former if has_grown else {}
         broad = set(lineage.too_broad(lacking, self._catalogue))
         return [
@@ -164,8 +176,15 @@ class Edition:
         later = self.former.get(fold(text)) if place is None else None
         if later and (place := self._catalogue.place_of(later)) is not None:
             return place
-        if later and _is_row(id) and id not in self.successors:
+        if (
+            later
+            and id
+            and _is_row(id)
+            and (id not in self.successors or self.former.get(id) == later)
+        ):
             id = None  # it has left the catalogue, and the next row to come takes its number
+        if id and self.former.get(fold(id)) == _SEVERAL:
+            id = None  # a map of it may be about another condition
         return self._find(id, text, self.successors)
 
     def carried(self, asked: CalibrationQuestion) -> CalibrationQuestion:
@@ -185,6 +204,22 @@ class Edition:
         """The conditions that are no stored condition's successor."""
         reached = set(self._places)
         return [each for at, each in enumerate(self._catalogue.conditions) if at not in reached]
+
+    @cached_property
+    def may_be_wider(self) -> bool:
+        """Whether patients whom the stored catalogue lacks, or has just lost, may have an answer.
+
+        A map's new successor may also be the new wording of a condition that seems to have left.
+        """
+        if (old := self._old) is None:
+            return False
+        successors = set(self._given.values()) if None in self._places else set()
+        return bool(self.added) or any(
+            old.place_of(each.text) is None
+            and (not each.id or _is_row(each.id) or not old.find(each.id))
+            for each in self._catalogue.conditions
+            if each.text in successors
+        )
 
     @cached_property
     def split(self) -> dict[int, Condition]:

@@ -10,6 +10,7 @@ from weakref import WeakValueDictionary
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from concordance.epoch.record import Calibration, EpochRecord, encode_record
 from concordance.epoch.rule import support_for_answers
@@ -108,8 +109,12 @@ class Operating:
 
     async def cases(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """GET /v1/epochs/N/cases: the labelled cases, with the ids that remove them."""
-        epoch = await self._epoch(request)
-        return as_json(await self._hub.epochs.tables.study(stored_cases.listed, *epoch))
+        record, calibration = await self._epoch(request)
+        cases = await self._hub.epochs.tables.study(stored_cases.listed, record, calibration)
+        if (removed := self._hub.links.pins.removed_cases).has_any_after(record.number):
+            gone = removed.among((each.case.question for each in cases), record.number)
+            cases = [replace(each, is_removed=each.case.question in gone) for each in cases]
+        return as_json(cases)
 
     async def audit_entry(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """GET /v1/answers/ID. Only the hub that gave the answer has it."""

@@ -1,0 +1,42 @@
+"""An export has no case that was removed, and that a restore has brought back."""
+
+import json
+
+import pytest
+from msgspec.structs import replace
+
+from concordance import Client
+from concordance.wire.api import CalibrationRequest
+from tests.clusters import eventually
+from tests.end_to_end.test_restoring import (
+    lose_the_disk_and_restore,
+    operate,
+    remove_a_relabelled_case,
+)
+
+pytestmark = pytest.mark.long
+
+
+@pytest.mark.parametrize("who_remembers", ["nodes", "profile"])
+def test_a_removed_case_is_left_out_until_it_is_added_again(make_cluster, tmp_path, who_remembers):
+    cluster = make_cluster(hubs=1)
+    case = remove_a_relabelled_case(cluster, tmp_path)
+
+    def exported(name, *options):
+        operate(cluster, "cases", "export", "--out", out := tmp_path / f"{name}.jsonl", *options)
+        return [json.loads(line)["question"] for line in out.read_text().splitlines()]
+
+    others = exported("others")
+    assert case.question in exported("earlier", "--epoch", "1")
+    if who_remembers == "nodes":
+        cluster.profile.with_suffix(".removed-cases.json").unlink()
+    else:
+        cluster.kill("hub-0")
+        cluster.restart(*cluster.nodes, wait=False)
+    lose_the_disk_and_restore(cluster, tmp_path)
+    assert sorted(exported("restored")) == sorted(exported("one", "--epoch", "1")) == sorted(others)
+    with Client.from_profile(cluster.profile) as client:
+        eventually(lambda: not any(node.missing for node in client.status().nodes))
+        operate(cluster, "calibrate")
+        client.calibrate(CalibrationRequest(questions=[replace(case, candidates=None)], add=True))
+    assert case.question in exported("added")
