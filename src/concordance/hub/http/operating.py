@@ -222,12 +222,13 @@ class Operating:
         serial = request.path_params["serial"]
         if not re.fullmatch(r"[0-9a-fA-F]{1,40}", serial):
             raise HubRefusal("invalid_request", "a serial number is up to 40 hexadecimal digits")
+        before_s = request.query_params.get("before_s")
+        if before_s is not None and not re.fullmatch(r"[0-9]{1,11}", before_s):
+            raise HubRefusal("invalid_request", "`before_s` is a Unix time in seconds")
         keys = [key_of("revocation", f"{int(serial, 16):x}")]
         if (member := request.query_params.get("member")) is not None:
             keys.append(key_of("revoked-member", _checked_name(member)))
-            if (before_s := request.query_params.get("before_s")) is not None:
-                if not re.fullmatch(r"[0-9]{1,11}", before_s):
-                    raise HubRefusal("invalid_request", "`before_s` is a Unix time in seconds")
+            if before_s is not None:
                 keys.append(key_of("revoked-before", f"{member}/{int(before_s)}"))
         remark = await self._access.restrict(dict.fromkeys(keys, caller.name), attempt_of(request))
         return done(caller, f"certificate {serial} is revoked", remark)
