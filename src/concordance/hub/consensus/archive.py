@@ -131,11 +131,18 @@ class Archive:
         return oldest
 
     async def first_to_use(self, record: EpochRecord) -> int:
-        """The epoch that made this one's calibration, which mutings only carry over."""
+        """The epoch that made this one's calibration, which mutings only carry over.
+
+        The same calibration may have been made once before, with another in between.
+        """
         await self._read_every_record()
-        name = calibration_name(record.calibration_digest)
-        numbers = (entry.number for entry, used in self._calibrations.items() if used == name)
-        return min(numbers, default=record.number)
+        name, first = calibration_name(record.calibration_digest), record.number
+        for entry, used in sorted(self._calibrations.items(), reverse=True):
+            if entry.number < record.number:
+                if used != name:
+                    break
+                first = entry.number
+        return first
 
     async def pruned(self, state: State, offered: Iterable[str]) -> set[str]:
         """The calibrations to do without. A replica that lags keeps its own settled epoch's.

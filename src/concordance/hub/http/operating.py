@@ -111,8 +111,9 @@ class Operating:
         """GET /v1/epochs/N/cases: the labelled cases, with the ids that remove them."""
         record, calibration = await self._epoch(request)
         cases = await self._hub.epochs.tables.study(stored_cases.listed, record, calibration)
-        if (removed := self._hub.links.pins.removed_cases).has_any_after(record.number):
-            gone = removed.among((each.case.question for each in cases), record.number)
+        made_in = await self._hub.epochs.first_to_use(record)
+        if (removed := self._hub.links.pins.removed_cases).has_any_after(made_in):
+            gone = removed.among((each.case.question for each in cases), made_in)
             cases = [replace(each, is_removed=each.case.question in gone) for each in cases]
         return as_json(cases)
 
