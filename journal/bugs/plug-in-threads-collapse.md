@@ -65,3 +65,9 @@ The mean was measured too: with 60% and 90% quick calls it answered 75 and 86 of
 flood script varies too much at a load average of 30 to 60 to rank the rules. The other token's answers, of 300, were 1 and 186 by the last
 call, 113 to 253 in five runs by the mean, and 1, 75, 168, 199 and 202 by the longest. The mean was ahead in three of four pairs run side by
 side, and level in one. So a flood can still starve the other token on busy cores, under the earlier rule too. The cause was not found.
+
+## On quiet cores, after the second attempt
+
+The review's script ran three times on `932df4e` and on `55734ed` in turn, in a sandbox that ran nothing else. The other token got 40, 106 and 0 of 300
+answers on the release, and 31, 0 and 0 now. It wants 240. So taking turns **did not fix the case that first showed the bug**, though it passes its own
+test with a plug-in that computes only in Python. The cause is not known. `tests/known_issues/test_floods.py` shows it.

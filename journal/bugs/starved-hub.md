@@ -39,3 +39,9 @@ here are not in `refusals_total`, and are not drawn: the hub has read nothing of
 Clinicians behind one address share its turns at having sign-on tokens verified. But turns only order the waiting, and a lone address gets the whole half of
 the hub that they share. A token is verified once. With the real turns and RS256, 300 new tokens a second from one address waited at most 0.06 s, and 300 at once
 0.11 s. Of 1,000 at once, on overloaded cores, 50 got `rate_limited`. A flood from that same address can't be told from them before verifying, and api.md says so.
+
+## On quiet cores
+
+`starved_hub.py` ran three times on `932df4e` and on `55734ed` in turn, in a sandbox that ran nothing else. Its p99 was 10.7, 11.7 and 27.4 s on the
+release, and is 2.0, 2.3 and 2.1 s. It wants 1 s, so it still fails. Of 10,800 questions, the release answered 1,044, 1,329 and 3,126, however late,
+and this code 1,076, 392 and 809. `tests/known_issues/test_floods.py` shows what is left.
