@@ -14,11 +14,41 @@ It needs Linux, a C compiler and curl. `check.py RUN` checks a saved record agai
 `JOBS` modes run at once, and each needs about 13 cores and 15 GB. With four at once on 32 cores, calibrations ran
 past the check's limit of 60 s. On 18 cores of their own, `open` took 25 minutes, `lists` 20 and `general` 6.
 
-[The next section](#every-promise-on-fe13a63) has the newest verdicts. The sections after it are about earlier commits.
+[The next section](#three-parts-on-1c7bdcc) has the newest run, and [the one after it](#every-promise-on-fe13a63) the newest verdict on every promise. The rest are about earlier commits.
 
 **No earlier run broke P1, P3 to P7 or the guarantee for orders, or answered with 9 nodes missing.** On `6438e90`, `lists` passed all
 35 checks, and `open` 36 of 37. `general` kept its coverage, but **a muting filled every set that had 3 nodes absent**.
 No full upgrade run has passed on this version. See [the runs](#runs).
+
+## Three parts, on `1c7bdcc`
+
+`all.sh` ran `open`, `upgrading` and `keeping` once each, with seed 8401, at 300 questions a second on 14 cores. The last two began when the load of `open` had ended,
+and shared the cores with its last steps.
+
+| Part | Result |
+|---|---|
+| `open` | 238,586 questions. **36 of 38 checks passed as they stood, and 38 of 39 once one was replaced.** Coverage was over 97% in each epoch and under each lie. No set came with 9 nodes silent. |
+| `keeping.py` | 57,452 questions. All passed. |
+| `upgrading.py` | From `932df4e`, on 10 hospitals. All passed, and all 1,217 questions were answered. |
+
+**`p2_errors_are_explicit` still fails.** 357 calls timed out at 30 s, all at the hub that the rig pauses for a whole calibration. That one took 37 s. It was slowed twice, each time
+as an honest node came back from a stall of 0.6 or 1.1 s. This is the cause that was found on `fe13a63`, and the check is unchanged. Calibrations that had to succeed took 8 to 50 s, of the 60 allowed.
+
+**`silence_is_named_truly` failed on 1,471 answers, because it held the earlier rule**: a node that never got the question is not unfinished. [Nodes that go together](../docs/silence.md#nodes-that-go-together)
+now are. That clause gave way to `together.py`, and the rest of the check keeps both its forgeries. The new check, written before the record was read, fails an answer if:
+
+- such a node is unfinished when no more than 3 nodes are, or is quarantined or revoked;
+- a fault has kept it away since an answer that its hub gave over a second before;
+- in a trace, more than 3 nodes that the hub counted within the last second are absent, or any is while others went together.
+
+On the saved record it found the same number of such answers, 1,471, and no violation. It caught 5 of 5 forgeries. It times the second from answers, starting a deadline after the fault,
+so a hub that ran up to about 0.4 s over would pass. It has not run in the other modes. No question was refused with `not_saved`, so the allowed refusals are unchanged.
+
+**No verdict changes.** Those that held in these three parts held again. L1 and L2 lose one piece of evidence, since no ordinary question got 429. The slowest recovery grew from 7.8 to 21.4 s,
+of the 30 allowed. It followed the restore of every disk, where the replicas voted after 14.5 s.
+
+**Not looked at:** `lists`, `chaos`, `edges.py`, the refused lift, `sharing.py`, `reporting.py`, `protocol_liars.py`, `stale_hubs.py`, `full_disks.py`, the upgrade from 0.2.0, the scripts of fixed bugs and the
+known issues' tests. So none of the 21 broken verdicts was tried again, though fixes for many have landed, and neither was any verdict that rests on those parts alone. No disk was full, so the new `not_saved` is unchecked.
 
 ## Every promise, on `fe13a63`
 

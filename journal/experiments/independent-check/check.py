@@ -7,6 +7,7 @@ from pathlib import Path
 
 import checks
 import rule
+import together
 from history import History, statuses, texts
 from rig import NODES
 
@@ -232,6 +233,41 @@ def episode_forgeries(history):
     }
 
 
+def together_forgeries(history):
+    """Nodes that are unfinished and must not be, and then nodes that are absent and must not be."""
+    departures = together.Departures(history)
+
+    def cut_off(call):
+        out = call["silent"] - call["plug-in"] - call["quarantined"] - call["revoked"]
+        return sorted(out & set(call["answer"]["missing"]))
+
+    def all_unfinished(call):
+        return [(call["answer"], "unfinished", call["answer"]["missing"])]
+
+    def is_lone(call):
+        return len(call["answer"]["missing"]) == len(cut_off(call)) == 1
+
+    def is_long_gone(call):
+        return len(names := cut_off(call)) > 3 and departures.is_long_gone(names[0], call)
+
+    def is_quarantined(call):
+        return len(call["quarantined"] & set(call["answer"]["missing"])) > 3
+
+    kinds = [is_lone] if history.is_upgrade else [is_lone, is_long_gone, is_quarantined]
+    forgeries = [all_unfinished(next(filter(kind, history.answered))) for kind in kinds]
+    for call in [] if history.is_upgrade else history.traced:
+        names = sorted(together.cut_off_and_unfinished(call))
+        edits = [(statuses(call), name, "absent") for name in names]
+        rest = sorted(set(call["answer"]["unfinished"]) - set(names))
+        with doctored(edits):
+            is_clear = len(names) > 3 and departures.just_gone_and_absent(call) >= set(names)
+        if is_clear:
+            forgeries.append([*edits, (call["answer"], "unfinished", rest)])
+            forgeries.append([edits[0], (call["answer"], "unfinished", rest + names[1:])])
+            break
+    return {together.only_nodes_that_go_together_are_unfinished: forgeries}
+
+
 @contextlib.contextmanager
 def doctored(edits):
     originals = [(place, dict(place)) for place, _, _ in edits]
@@ -251,6 +287,7 @@ def main(folder):
     print(rule.compare_with_every_group(), checks.totals(history), sep="\n")
     doctorings = set_forgeries(history) | order_forgeries(history) | other_forgeries(history)
     doctorings |= size_forgeries(history) | keeping_forgeries(history)
+    doctorings |= together_forgeries(history)
     doctorings |= {} if history.is_upgrade else episode_forgeries(history)
     for check, forgeries in doctorings.items():
         seen, caught = Counter(), 0

@@ -158,16 +158,13 @@ def p2_missing_is_true(history, seen):
 
 
 def silence_is_named_truly(history, seen):
-    """A node that a fault kept the question from is not unfinished, and the fields agree.
-
-    Only a node that runs a plug-in, or is too old to say, may be held in doubt.
-    """
+    """The fields agree. `together.py` checks which silent nodes may be unfinished."""
     for call in history.answered:
         answer = call["answer"]
         if "unfinished" in answer and history.spare(answer["epoch"]):
             unfinished = set(answer["unfinished"])
             seen[f"{min(len(unfinished), 2)} unfinished"] += 1
-            wrong = not unfinished <= set(answer["missing"]) - (call["silent"] - call["plug-in"])
+            wrong = not unfinished <= set(answer["missing"])
             wrong = wrong or (not unfinished and any(a["precaution"] for a in answer["answers"]))
             if answer.get("trace"):
                 named = {name for name, status in statuses(call).items() if status == "unfinished"}
