@@ -87,3 +87,14 @@ the longer waits, but it was not timed alone.
 |---|---|---|---|---|---|
 | 932df4e | 9.6, 10.0, 7.7 | 32.5, 35.4, 27.3 | 7.1 to 8.1 | 98.4% | 1.80 |
 | 1c122a7 | 19.8, 19.0, 18.3 | 68.6, 62.4, 60.1 | 7.7 to 7.9 | 98.4% | 1.64 |
+
+## The cost with the sync
+
+`932df4e` and `efdcf43` ran in turn, three times each, in a sandbox of 32 cores that ran nothing else. The job was
+`benchmarks/cluster.py WORKLOAD open honest --seconds 20 --seed 1 --slow`, on 40 hospitals of 50,000 notes at 300 questions a second.
+The difference is that of all the round's fixes, and the sync's own share was not measured.
+
+| | p50, ms | p99, ms | Cores | Answered | Coverage | Mean size |
+|---|---|---|---|---|---|---|
+| `932df4e` | 9.1, 9.8, 8.0 | 32, 37, 28 | 7.7, 7.9, 7.2 | All | 98.4% | 1.80 |
+| `efdcf43` | 28.4, 22.7, 25.9 | 91, 69, 78 | 8.3, 8.0, 8.1 | All | 98.3% | 1.64 |
