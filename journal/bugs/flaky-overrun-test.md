@@ -23,3 +23,11 @@ not measure that again. The other two tests then passed, on cores that were a li
 
 **`test_stalling_hub.py`** passed all three cases in one run, side by side on 6 cores. I did not reproduce its failure, and so have no cause.
 `test_costly_candidates.py` also passed its one run.
+
+## More of the kind
+
+In the second session's last CI run, other tests shared the machine, among them a whole `make test` pinned to 2 cores. Four tests failed that allow no
+node to be late: `..._fingerprint_hides_a_change_...`, `..._rolls_over_..._under_load[40-None]` and both cases of `..._six_fast_liars_...`.
+The first then failed 3 of 11 runs, all while that `make test` ran. In the one that was traced, an honest node stood still for 180 ms, and two hubs
+rightly went on without it. Side by side, `fe13a63` and the new code each passed 4 of 4. Why the node stood still is not known, nor what the other three met.
+No limit was changed.
