@@ -47,10 +47,10 @@ def test_cases_that_an_edition_lacks_wait_for_one_that_has_them():
     stored = reopened(after(stored, questions=labelled(*ALL), add=True))
     stored = reopened(after(stored, catalogue=OLD[1:]))
     assert sorted(each.case.answer.lower() for each in cases_in(stored)) == sorted(ALL)
-    wider = [Condition("podagra", "GOUT"), *OLD[1:], POX]
-    assert answers(after(stored, catalogue=wider)) == sorted(["podagra", *ALL[1:]])
+    wider = {"catalogue": [Condition("podagra", "GOUT"), *OLD[1:], POX], "no_splits": True}
+    assert answers(after(stored, **wider)) == sorted(["podagra", *ALL[1:]])
     gone = next(each.id for each in cases_in(stored) if each.case.answer == "pox")
-    assert "pox" not in answers(after(after(stored, remove=[gone]), catalogue=wider))
+    assert "pox" not in answers(after(after(stored, remove=[gone]), **wider))
 
 
 def test_a_wider_edition_is_refused_where_the_cases_for_it_were_never_stored():
@@ -86,7 +86,7 @@ def test_an_edition_that_splits_a_condition_or_widens_a_stratum_needs_new_cases(
     rare = [replace(each, stratum="rare") for each in OLD]
     extra = [LabelledQuestion("a swollen toe", "gout")]
     stored = after(None, catalogue=rare[:1] + OLD[1:], extra_questions=extra, **request)
-    assert len(after(stored, catalogue=[*rare[:1], *OLD[1:], POX]).extra) == 1
+    assert len(after(stored, catalogue=[*rare[:1], *OLD[1:], POX], no_splits=True).extra) == 1
     with pytest.raises(HubRefusal, match="give them again with --extra"):
         after(stored, catalogue=rare)
     assert len(after(stored, catalogue=rare, extra_questions=labelled("gout", "ague")).extra) == 1
@@ -144,7 +144,7 @@ def test_ids_that_are_row_numbers_relabel_no_case():
 
     stored = after(None, questions=labelled(*ALL[:4]), catalogue=numbered(*ALL[:4]))
     sampled = [drawn("toe", "gout", "0"), drawn("shivers", "flu", "1")]
-    for request in {"catalogue": numbered("pox", "dropsy", "gout", "ague")}, {}:
+    for request in {"catalogue": numbered("pox", "dropsy", "gout", "ague"), "no_splits": True}, {}:
         plan, period = with_confirmed(stored, sampled, **request)
         found = [answer for _, answer in cases_of(plan.cutoff, plan.catalogue)]
         assert (found, period.unconfirmed) == (["gout", "gout", "dropsy", "ague"], 1)
@@ -174,7 +174,7 @@ def test_the_operators_word_excuses_only_diagnoses_that_could_have_arrived():
     stored = after(None, questions=labelled("gout"), catalogue=OLD)
     sampled = [Drawn(0, None), Drawn(0, None, True), drawn("Mrs Okafor has a cough", "flu")]
     assert with_confirmed(stored, sampled, True)[1].unconfirmed == 2
-    _, period = with_confirmed(stored, sampled, True, catalogue=[*OLD, POX])
+    _, period = with_confirmed(stored, sampled, True, catalogue=[*OLD, POX], no_splits=True)
     assert (period.unconfirmed, period.arrive_regardless) == (3, False)
 
 
@@ -203,4 +203,4 @@ def test_a_calibration_with_unasked_cases_opens_and_keeps_its_bytes():
     stored = decode_calibration(path.read_bytes())
     assert path.name.endswith(hashlib.sha256(b"".join(encode_calibration(stored))).hexdigest())
     assert (stored.unasked.withheld, stored.unasked.successors) == (1, (("ague", "flu"),))
-    assert "pox" in answers(after(stored, catalogue=[*OLD[:3], POX]))
+    assert "pox" in answers(after(stored, catalogue=[*OLD[:3], POX], no_splits=True))

@@ -127,7 +127,7 @@ def test_a_file_replaces_no_confirmed_period_that_was_given_while_it_ran():
 def test_confirmed_cases_from_before_a_split_are_refused_ever_after():
     file = labelled("gout", "I50.1")
     stored = after(None, questions=file, catalogue=[HEART, *OLD])
-    stored = saved_at(100, stored, questions=file, catalogue=[HEART, LEFT, *OLD])
+    stored = saved_at(100, stored, questions=file, catalogue=[HEART, LEFT, *OLD], no_splits=True)
     case = drawn("puffy", HEART.text, HEART.id)
     for request in {}, {"catalogue": [Condition("weak heart", "I50"), LEFT, *OLD]}:
         stored = saved_at(200, stored, **request)
@@ -140,7 +140,8 @@ def test_confirmed_cases_from_before_a_split_are_refused_ever_after():
 
 def test_the_operators_word_never_excuses_draws_from_before_a_wider_edition():
     stored = after(None, questions=labelled("gout"), catalogue=OLD)
-    stored = saved_at(200, saved_at(100, stored, catalogue=[*OLD, POX]), questions=labelled("flu"))
+    stored = saved_at(100, stored, catalogue=[*OLD, POX], no_splits=True)
+    stored = saved_at(200, stored, questions=labelled("flu"))
     sampled = [Drawn(98, None), Drawn(99, None), Drawn(100, None)]
     assert with_confirmed(stored, sampled, True)[1].unconfirmed == 2
 
@@ -163,7 +164,7 @@ def test_cases_with_a_parent_of_the_catalogues_codes_cost_a_rank_each():
     retired = after(after(None, questions=file, catalogue=[HEART, *OLD]), catalogue=OLD)
     whole = record_for(after(None, questions=labelled(*["gout"] * 1_000), catalogue=OLD))
     for plan in (
-        plan_for(retired, catalogue=[LEFT, *OLD]),
+        plan_for(retired, catalogue=[LEFT, *OLD], no_splits=True),
         plan_for(None, questions=file, catalogue=[LEFT, *OLD]),
     ):
         assert rank_in(paid_for(whole, plan, None), 997) == rank_in(whole, 1_000) - 3
@@ -172,7 +173,7 @@ def test_cases_with_a_parent_of_the_catalogues_codes_cost_a_rank_each():
     )
     with pytest.raises(HubRefusal, match="100 cases have broader codes"):
         paid_for(whole, many, None)
-    assert answers(after(retired, catalogue=[HEART, *OLD])).count(HEART.text) == 3
+    assert answers(after(retired, catalogue=[HEART, *OLD], no_splits=True)).count(HEART.text) == 3
     with pytest.raises(HubRefusal, match="'heart failure' have 'left failure'"):
         after(retired, catalogue=[HEART, LEFT, *OLD])
 
@@ -193,7 +194,7 @@ def test_row_numbers_that_shift_relabel_no_exported_case_and_refuse_no_new_row()
     second = reopened(after(first, catalogue=numbered(*"bc")))
     export = [each.case for each in cases_in(second)]
     assert answers(after(second, questions=export)) == [*"bcc"]
-    assert answers(after(second, catalogue=numbered(*"bcd"))) == [*"bcc"]
+    assert answers(after(second, catalogue=numbered(*"bcd"), no_splits=True)) == [*"bcc"]
 
 
 def test_a_merged_condition_that_returns_reworded_under_its_id_needs_the_file():
@@ -220,7 +221,7 @@ def test_a_new_row_takes_no_case_of_the_retired_one_whose_number_it_has(editions
 
     stored = after(None, questions=labelled(*"aabc"), catalogue=numbered("abc"))
     for texts in editions:
-        stored = reopened(after(stored, catalogue=numbered(texts)))
+        stored = reopened(after(stored, catalogue=numbered(texts), no_splits=True))
     assert answers(stored) == answers(after(stored, questions=labelled(*"aabc"))) == [*"aab"]
     assert with_confirmed(stored, [drawn("puffy", "c", "3")])[1].cases == 0
 
@@ -231,8 +232,8 @@ def test_cases_of_a_condition_that_is_split_with_no_codes_cost_a_rank_each():
     retired = saved_at(100, first, catalogue=OLD[:1])
     assert plan_for(retired).too_broad == 0
     for stored in first, retired:
-        assert plan_for(stored, catalogue=[OLD[0], *parts]).too_broad == 3
-        split = saved_at(200, stored, catalogue=[OLD[0], *parts])
+        assert plan_for(stored, catalogue=[OLD[0], *parts], no_splits=True).too_broad == 3
+        split = saved_at(200, stored, catalogue=[OLD[0], *parts], no_splits=True)
         assert plan_for(split).too_broad == plan_for(split, questions=file).too_broad == 3
 
 
@@ -254,7 +255,8 @@ def renumbered_and_then_coded():
     """Row 2 is flu, which is merged, and then pox. Row 3 is the retired dropsy, and then ague."""
     first = in_rows("gout", "flu", "dropsy", "ague")
     stored = after(None, questions=labelled(*(e.text for e in first)), catalogue=first)
-    stored = after(stored, catalogue=in_rows("gout", "pox", "ague"), successors={"2": "gout"})
+    second = in_rows("gout", "pox", "ague")
+    stored = after(stored, catalogue=second, successors={"2": "gout"}, no_splits=True)
     coded = [Condition("gout", "M10"), Condition("pox", "B03"), Condition("ague", "B54")]
     return reopened(after(after(stored, catalogue=coded), catalogue=coded))
 

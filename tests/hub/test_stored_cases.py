@@ -54,7 +54,7 @@ def test_a_new_edition_goes_by_the_map_then_the_id_then_the_text_and_counts_the_
     stored = after(None, questions=labelled("gout", "flu", "dropsy", "ague"), catalogue=OLD)
     new = [Condition("podagra", "GOUT"), Condition("flu", "J11"), Condition("oedema", "R60")]
     request = CalibrationRequest(
-        catalogue=[*new, Condition("other", "DROPSY")], successors={"dropsy": "R60"}
+        catalogue=[*new, Condition("other", "DROPSY")], successors={"dropsy": "R60"}, no_splits=True
     )
     plan = questions_for(request, stored, 0.05)
     assert [answer for _, answer in cases_of(plan.cutoff, plan.catalogue)] == [e.text for e in new]

@@ -243,6 +243,9 @@ class CalibrationRequest(Struct, forbid_unknown_fields=True, omit_defaults=True)
     add: bool = False  # `questions` join the stored ones, and win where they repeat one
     remove: list[str] = []  # the ids of stored cases
     successors: dict[str, str] = {}  # of stored cases' answers in a new `catalogue`, by id or text
+    # The operator's word that no earlier condition covered one that a new `catalogue` adds. Codes
+    # that show a split still refuse it. Off because only a person can know.
+    no_splits: bool = False
     # At most one of the next three. With none, the newest epoch's list or catalogue stays.
     default_candidates: CandidateTexts | None = None
     catalogue: Annotated[list[Condition], Meta(max_length=MAX_CONDITIONS)] | None = None

@@ -75,6 +75,13 @@ def calibrate(
             "--map", metavar="FILE", help="With --catalogue: the cases' old and new answers."
         ),
     ] = None,
+    no_splits: Annotated[
+        bool,
+        typer.Option(
+            "--no-splits",
+            help="With --catalogue: state that no earlier condition covered one that it adds.",
+        ),
+    ] = False,
     own_lists: Annotated[
         bool, typer.Option("--own-lists", help="Drop the stored catalogue or default list.")
     ] = False,
@@ -134,6 +141,7 @@ def calibrate(
         default_candidates=read_candidates(candidates) if candidates else None,
         catalogue=read_catalogue(catalogue) if catalogue else None,
         successors=read_successors(successors) if successors else {},
+        no_splits=no_splits,
         own_lists=own_lists,
         confirmed=period if confirmed else None,
         budget=budget,

@@ -59,10 +59,12 @@ class Choices:
         )
         return carried
 
-    def require_cases(self) -> None:
+    def require_cases(self, *, no_splits: bool) -> None:
         """Refuses unless the stored cases are a fair sample for the new list or catalogue."""
         if self.edition:
             self.edition.require_cases(self._stored)
+            if not no_splits and (self._stored.cutoff or self._stored.set_aside):
+                self.edition.require_no_parts()
         else:
             require_cases_for_list(self._default, self._stored)
 

@@ -25,7 +25,7 @@ from concordance.hub.answering.confirmations import Draws
 from concordance.hub.calibration.choices import cases_of, not_in, without_copies
 from concordance.hub.calibration.questions import CalibrationPlan
 from concordance.hub.consensus.archive import Epoch
-from concordance.hub.epochs.editions import Edition
+from concordance.hub.epochs.editions import ANY_CONDITION, Edition
 from concordance.hub.muting.caps import costliest, fewest_to_choose
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import MAX_CALIBRATION_QUESTIONS, CalibrationRequest
@@ -83,6 +83,7 @@ def joined(
         detail = f"the catalogue splits {split[0]!r}, which {len(split):,} confirmed cases have; "
         raise HubRefusal("invalid_request", detail + "give a file of cases, without --confirmed")
     _refuse_earlier_splits(plan, edition, sampled)
+    _refuse_possible_splits(plan, sampled)
     fewer = _with_at_most(plan, newest - len(sampled)) if newest else plan
     patients = without_copies(known, catalogue)
     # A file's loss is for good, and an estimate would take more each night. So these bear that.
@@ -174,12 +175,33 @@ def _refuse_earlier_splits(plan: CalibrationPlan, edition: Edition, sampled: Dra
     )
     if early := [split for time_ms, split in found if split and time_ms < split[0]]:
         time_ms, text = max(early)
-        day = datetime.fromtimestamp(time_ms / 1000, UTC).date()
         raise HubRefusal(
             "invalid_request",
-            f"an edition split {text!r} on {day} (UTC), and {len(early):,} confirmed cases from "
-            "before a split have the broader answer; give --since a later day",
+            f"an edition split {text!r} on {_day(time_ms)}, and {len(early):,} confirmed cases "
+            "from before a split have the broader answer; give --since a later day",
         )
+
+
+def _refuse_possible_splits(plan: CalibrationPlan, sampled: Draws) -> None:
+    """Where codes can't say which conditions were split, any earlier diagnosis may be too broad."""
+    times_ms = [time_ms for time_ms, each, *_ in sampled if each and each.question]
+    if times_ms and ANY_CONDITION in plan.split:
+        raise HubRefusal(
+            "invalid_request",
+            "the catalogue adds conditions that codes can't place. If no earlier condition covered "
+            "any of them, give --no-splits. Otherwise give a file of cases, without --confirmed",
+        )
+    split_ms = dict(plan.unasked.split_ms).get(ANY_CONDITION, 0)
+    if early := sum(time_ms < split_ms for time_ms in times_ms):
+        raise HubRefusal(
+            "invalid_request",
+            f"an edition may have split conditions on {_day(split_ms)}, and {early:,} confirmed "
+            "cases from before then may have the broader answer; give --since a later day",
+        )
+
+
+def _day(time_ms: int) -> str:
+    return f"{datetime.fromtimestamp(time_ms / 1000, UTC).date()} (UTC)"
 
 
 def _with_at_most(plan: CalibrationPlan, count: int) -> CalibrationPlan:

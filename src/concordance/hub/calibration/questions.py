@@ -18,6 +18,7 @@ from concordance.files.copies import also_in, word_count
 from concordance.files.giveaways import objection_to_giveaways
 from concordance.hub.calibration import stored_cases
 from concordance.hub.calibration.choices import Choices, cases_of, checked_list, not_in, was_scored
+from concordance.hub.epochs.editions import ANY_CONDITION
 from concordance.hub.muting.caps import fewest_to_choose
 from concordance.hub.refusal import HubRefusal, refuse_identifiers
 from concordance.merge.rank import fewest_questions
@@ -122,7 +123,7 @@ def questions_for(
     clean = [[e for e in part if not _identifies(e)] for part in (old, old_extra)]
     kept, kept_extra = map(choices.carried, clean)
     if adds:
-        choices.require_cases()
+        choices.require_cases(no_splits=request.no_splits)
     identifying = len(old) + len(old_extra) - sum(map(len, clean))
     kept_extra = choices.still_fair(kept_extra, has_new=has_extra)
     newer, older = (given, kept) if adds else (kept, given)
@@ -177,6 +178,12 @@ def questions_for(
         )
     plan = CalibrationPlan(questions, extras, default, catalogue, bands, repeats, notes)
     split = edition.split_names if edition else frozenset()
+    if edition and edition.possible_parts and not request.no_splits:
+        split |= {ANY_CONDITION}
+        notes.append(
+            "Answers that were confirmed until now can join no calibration, as the catalogue may "
+            "split their conditions. If it splits none, saving it with --no-splits avoids that"
+        )
     is_wider = bool(edition and edition.may_be_wider)
     return plan._replace(
         lacking=len(lacking),

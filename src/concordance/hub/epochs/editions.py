@@ -14,6 +14,7 @@ from concordance.hub.refusal import HubRefusal
 from concordance.wire.catalogue import MAX_CONDITIONS, Catalogue, CatalogueEdition, Condition, fold
 
 _SEVERAL = ""  # in `former`, for an id that more than one condition has given up
+ANY_CONDITION = ""  # among those that were split, for an edition that may have split any
 
 
 class Edition:
@@ -227,6 +228,11 @@ class Edition:
         now = ((self._places[was], each) for was, each in self._subdivided().items())
         return {place: each for place, each in now if place is not None} | self._back_in_parts()
 
+    @cached_property
+    def possible_parts(self) -> list[Condition]:
+        """The added conditions that, for all that codes show, an earlier one may have covered."""
+        return lineage.unrelatable(self.added, self._old.conditions) if self._old else []
+
     @property
     def split_names(self) -> frozenset[str]:
         """The texts of those. One that is gone has all its names, which a later map may use."""
@@ -294,6 +300,19 @@ class Edition:
             if not each.candidates and each.answer in split:
                 broad, narrow = self._catalogue.texts[each.answer], split[each.answer].text
                 raise _needs_the_file(f"which patients with {broad!r} have {narrow!r}")
+
+    def require_no_parts(self) -> None:
+        """Refuses a condition that stored cases may have under a broader name.
+
+        Lacking cases that have it prove nothing, since others may be labelled less finely.
+        """
+        if parts := self.possible_parts:
+            raise HubRefusal(
+                "invalid_request",
+                f"the catalogue adds {len(parts):,} conditions that codes can't place, such as "
+                f"{parts[0].text[:80]!r}. If no earlier condition covered any of them, give "
+                "--no-splits. Otherwise give a file of relabelled cases, from `cases export`",
+            )
 
     def _waiting(self) -> list[CalibrationQuestion]:
         """The unscored cases that bear a retired condition's name, and not their file's answer."""

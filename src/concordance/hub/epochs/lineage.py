@@ -4,7 +4,7 @@ from collections.abc import Iterable, Mapping, Sequence
 
 from concordance.epoch.record import CalibrationQuestion
 from concordance.wire.catalogue import Catalogue, Condition, codes_of
-from concordance.wire.codes import read_diagnosis
+from concordance.wire.codes import ICD_9, ICD_10, READ, read_diagnosis
 
 
 def keys_of(condition: Condition) -> set[str]:
@@ -47,6 +47,18 @@ def too_broad(lacking: Sequence[CalibrationQuestion], catalogue: Catalogue | Non
 def is_narrower(condition: Condition, names: Iterable[str]) -> bool:
     """Whether its code is filed under one of these."""
     return bool(keys_above(condition) & _keys_in(names))
+
+
+def unrelatable(added: Iterable[Condition], earlier: Iterable[Condition]) -> list[Condition]:
+    """The added conditions whose codes can't show whether each earlier one held their patients."""
+    systems = {_nested_systems(each) for each in earlier}
+    return [each for each in added if not all(_nested_systems(each) & of for of in systems)]
+
+
+def _nested_systems(condition: Condition) -> frozenset[str]:
+    """Those of its codes' systems in which a code shows what it is a part of."""
+    codes = codes_of(condition.id, (condition.text, *condition.synonyms))
+    return frozenset(code.likely_system for code in codes) & {ICD_10, ICD_9, READ}
 
 
 def _keys_in(names: Iterable[str]) -> set[str]:

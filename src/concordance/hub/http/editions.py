@@ -33,7 +33,7 @@ class Editions:
                 list(catalogue.conditions) if catalogue else [],
                 dict(past.successors),
                 dict(past.former),
-                [text for text, _ in past.split_ms],
+                [text for text, _ in past.split_ms if text],
             )
             self._body = msgspec.json.encode(edition)
             self._calibration = epoch.record.calibration_digest

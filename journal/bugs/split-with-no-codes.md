@@ -1,0 +1,19 @@
+# A split with no codes left stored cases with the broad answer
+
+**Found by** the tester of operators' tasks, and listed as a known issue.
+
+**How it showed.** An edition added thalassaemia beside anaemia. All 100 of 1,000 stored cases that had it stayed under anaemia, at no cost in rank.
+
+**Cause.** Only nested codes linked a part to its whole. Any other added condition was taken to be new.
+
+**Fix.** Nothing in the two catalogues can tell, so the operator must. Unless the added condition and every earlier one share a nested code system,
+stored cases are refused without `--no-splits`. A file is taken instead. That leaves earlier confirmed cases with the broad answer, so such
+an edition is remembered as a split of any condition, and they are refused as after a coded split.
+
+**Dropped.** The lead was to refuse only a condition for which no case is stored. But one `--add` of finely labelled cases gives it a waiting case,
+while the older files still have the broad answer. The test has that sequence.
+
+**Tests.** `tests/hub/test_splits.py`. Tests of other matters that add an uncoded condition now give `no_splits`.
+
+**Cost.** Each edition that adds conditions to a catalogue of texts, row numbers or SNOMED ids needs the option or a file. A file without the option
+gives up the earlier confirmed answers. The request has one more optional field. `split_ms` may hold an empty text, which is no new format.

@@ -1,0 +1,59 @@
+"""With no codes, a part that is split from a condition looks like any other new condition."""
+
+import pytest
+
+from concordance.hub.refusal import HubRefusal
+from concordance.wire.api import LabelledQuestion
+from concordance.wire.catalogue import Condition
+from tests.hub.test_editions import answers, drawn, with_confirmed
+from tests.hub.test_later_editions import HEART, LEFT, plan_for, saved_at
+from tests.hub.test_stored_cases import after, labelled
+
+TEXTS = "gout", "anaemia", "thalassaemia"
+*BROAD, PART = map(Condition, TEXTS)
+FILE = labelled("gout", "gout", "anaemia")
+
+
+@pytest.mark.parametrize(
+    "ids",
+    [
+        (None, None, None),
+        ("1", "2", "3"),
+        ("SNOMED|90560007", "SNOMED|271737000", "SNOMED|40108008"),
+        ("M10", None, "D56"),
+        ("M10", "D64", None),
+        ("274.9", "285.9", "D56"),
+    ],
+)
+def test_p1_stored_cases_are_refused_where_an_added_condition_may_be_a_part(ids):
+    edition = list(map(Condition, TEXTS, ids))
+    stored = after(None, questions=FILE, catalogue=edition[:2])
+    finer = {"questions": [LabelledQuestion("pale since birth", "thalassaemia")], "add": True}
+    with_one_waiting = after(stored, questions=[*FILE, *finer["questions"]])
+    for before, request in (stored, {}), (stored, finer), (with_one_waiting, {}):
+        with pytest.raises(HubRefusal, match=r"'thalassaemia'.* --no-splits"):
+            plan_for(before, catalogue=edition, **request)
+    assert answers(after(stored, catalogue=edition, no_splits=True)) == answers(stored)
+    assert answers(after(stored, catalogue=edition, questions=labelled(*TEXTS))) == sorted(TEXTS)
+
+
+def test_codes_that_nest_need_no_word_from_the_operator_and_overrule_it():
+    first = [Condition("gout", "M10"), HEART]
+    stored = after(None, questions=labelled("gout", "I50"), catalogue=first)
+    assert not plan_for(stored, catalogue=[*first, Condition("thalassaemia", "D56")]).split
+    with pytest.raises(HubRefusal, match="'heart failure' have 'left failure'"):
+        plan_for(stored, catalogue=[*first, LEFT], no_splits=True)
+
+
+def test_p1_a_relabelled_file_does_not_vouch_for_cases_that_were_confirmed_before_it():
+    first, case = after(None, questions=FILE, catalogue=BROAD), drawn("pale", "anaemia")
+    edition = {"catalogue": [*BROAD, PART], "questions": labelled(*TEXTS)}
+    with pytest.raises(HubRefusal, match="--no-splits"):
+        with_confirmed(first, [case], **edition)
+    assert with_confirmed(saved_at(100, first, no_splits=True, **edition), [case])[1].cases == 1
+    stored = saved_at(100, first, **edition)
+    for request in {}, {"catalogue": [*BROAD, PART, Condition("pox")], "no_splits": True}:
+        stored = saved_at(200, stored, **request)
+        with pytest.raises(HubRefusal, match="give --since a later day"):
+            with_confirmed(stored, [case._replace(time_ms=99)])
+        assert with_confirmed(stored, [case._replace(time_ms=100)])[1].cases == 1
