@@ -50,3 +50,12 @@ Found by the tester of the fixes to cases.
 | The last release's `calibrate` dropped `fewest_words`, and questions with one finding were covered 71.5 and 82.3% | That command doesn't know the field, so a hub sees a typed file | None in the code. An upgrade step has the operator upgrade their own machine. |
 
 The tests of the first two are in `tests/hub/test_fewest_words.py`.
+
+## The last release's command
+
+That command still dropped the limit, and stood as a known issue. It passes a case's `group` on, so a drawn or exported case now repeats its number there,
+as `cut at 32 words`, and hubs read either. With the real 0.3.0, `calibrate`, `cases export` and `calibrate` on that export all kept the limit.
+The test is `test_a_command_that_drops_the_field_keeps_the_limit`.
+
+A field that the old command refuses would have stopped its `evaluate` too. **Cost:** 0.3.0's `evaluate` shows those marks as groups.
+Files that 0.3.0 drew have no mark, and need the upgrade step as before.

@@ -1,19 +1,22 @@
 """The length below which drawn cases vouch for no question lasts as long as they have effect."""
 
 import hashlib
+import json
 from pathlib import Path
 
 import msgspec
 import pytest
 
 from concordance.epoch.codec import decode_calibration, encode_calibration
+from concordance.files.documents import ReadOptions
 from concordance.files.questions import read_questions
 from concordance.files.streams import UnreadableFile
 from concordance.hub.answering.confirmations import Sample
 from concordance.hub.answering.spot_checks import unseen
 from concordance.hub.orders.standing import StandingOrders
+from concordance.node.first_cases import write_cases
 from concordance.wire.api import LAST_MS, LabelledQuestion
-from concordance.wire.catalogue import Condition
+from concordance.wire.catalogue import Catalogue, Condition
 from tests.hub.test_editions import reopened, with_confirmed
 from tests.hub.test_stored_cases import OLD, after, cases_in, labelled
 
@@ -38,6 +41,35 @@ def test_it_stays_until_a_file_of_typed_questions_replaces_the_cases(tmp_path):
     assert after(stored, questions=labelled("flu")).unasked.fewest_words == 0
     checks = [LabelledQuestion("hot " * words, "flu") for words in (23, 24)]
     assert unseen(None, stored, checks) == checks[1:]
+
+
+def as_version_0_3_sends(lines):
+    """It knows these fields of a case, and drops the rest."""
+    known = "question", "answer", "candidates", "group", "occurrence"
+    rows = map(json.loads, lines.splitlines())
+    return [LabelledQuestion(**{name: row[name] for name in known if name in row}) for row in rows]
+
+
+def test_a_command_that_drops_the_field_keeps_the_limit(tmp_path):
+    note = "He has had a red and swollen toe since Monday, and can not walk on it. Assessment: gout"
+    rows = (
+        {
+            "id": f"n{n}",
+            "patient": f"p{n}",
+            "text": f"Aged {30 + n}. {note}",
+            "diagnoses": ["gout"],
+        }
+        for n in range(20)
+    )
+    (notes := tmp_path / "notes.jsonl").write_text("\n".join(map(json.dumps, rows)))
+    out = tmp_path / "cases.jsonl"
+    write_cases(tmp_path / "node", [notes], out, ReadOptions(), Catalogue(OLD), 5, print, words=12)
+    stored = after(None, questions=as_version_0_3_sends(out.read_bytes()), catalogue=OLD)
+    assert stored.unasked.fewest_words == 12
+    export = msgspec.json.Encoder().encode_lines(each.case for each in cases_in(stored))
+    assert after(stored, questions=as_version_0_3_sends(export)).unasked.fewest_words == 12
+    out.write_bytes(msgspec.json.Encoder().encode_lines(as_version_0_3_sends(export)))
+    assert {(e.group, e.fewest_words) for e in read_questions(out, None).questions} == {(None, 12)}
 
 
 def test_confirmed_cases_keep_the_limit_under_which_they_were_drawn(tmp_path):

@@ -12,6 +12,7 @@ import msgspec
 from concordance.errors import ConcordanceError
 from concordance.files.catalogue import read_conditions
 from concordance.files.copies import originals
+from concordance.files.drawn_mark import words_in
 from concordance.files.rows import NULLS, CsvRows, is_json, json_objects, split_cell
 from concordance.files.streams import UnreadableFile, error_at, read_text
 from concordance.wire.api import (
@@ -191,8 +192,9 @@ def _checked(
         answer = listed[_fold(answer)]
     group = "" if row.group is None else str(row.group).strip()
     candidates = list(own.values()) if own else None
-    named = None if group in _BLANKS else group
-    return LabelledQuestion(question, answer, candidates, named, row.occurrence, _fewest_words(row))
+    named = None if group in _BLANKS or words_in(group) else group
+    fewest_words = _fewest_words(row) or words_in(group)
+    return LabelledQuestion(question, answer, candidates, named, row.occurrence, fewest_words)
 
 
 def _fewest_words(row: _Row) -> int:

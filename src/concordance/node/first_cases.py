@@ -17,6 +17,7 @@ from concordance.durable import replacing
 from concordance.errors import ConcordanceError
 from concordance.files.copies import word_count
 from concordance.files.documents import Document, ReadOptions, read_documents
+from concordance.files.drawn_mark import marked
 from concordance.files.exclusions import (
     ExclusionFilter,
     Exclusions,
@@ -258,7 +259,8 @@ class CaseCutter:
             ),
         }
         self.remarks.update(remark for remark, holds in remarks.items() if holds)
-        return LabelledQuestion(question, answer, fewest_words=word_count(question))
+        words = word_count(question)
+        return LabelledQuestion(question, answer, group=marked(words), fewest_words=words)
 
     def _main(self, visit: Document) -> _Spellings:
         """The first, unless the assessment opens by affirming another, and no part by the first."""

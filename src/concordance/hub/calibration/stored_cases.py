@@ -8,6 +8,7 @@ from typing import Literal
 from msgspec.structs import replace
 
 from concordance.epoch.record import Calibration, CalibrationQuestion, EpochRecord, ScoredQuestion
+from concordance.files.drawn_mark import marked
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import LabelledQuestion, StoredCase
 from concordance.wire.catalogue import fold
@@ -33,6 +34,7 @@ def listed(record: EpochRecord, stored: Calibration) -> list[StoredCase]:
                 answer = text
             case = LabelledQuestion(asked.question, answer, candidates, occurrence=seen[id])
             case.fewest_words = stored.unasked.fewest_words
+            case.group = marked(case.fewest_words)
             cases.append(StoredCase(id, kind, case))
     return cases
 
