@@ -98,8 +98,10 @@ def test_what_only_looks_like_one_denies_nothing(note):
 
 
 @pytest.mark.parametrize("question", ["-wheeze +tophi", "○ Wheeze ● Tophi", "Wheeze No Tophi Yes"])
-def test_a_form_in_a_question_is_read_as_in_a_note(tmp_path, question):
-    scorer = scorer_of(tmp_path, ["wheeze. asthma."] * 30 + ["tophi. gout."] * 30)
+@pytest.mark.parametrize("floor", [1, 5])
+def test_a_form_in_a_question_is_read_as_in_a_note(tmp_path, question, floor):
+    notes = ["wheeze. asthma."] * 30 + ["tophi. gout."] * 30
+    scorer = scorer_of(tmp_path, notes, min_patients=floor)
     names = ["asthma", "gout"]
     assert scorer.score(question, names) == scorer.score("No wheeze. Tophi.", names)
     said, denied = map(str.lower, split_denied(question))
@@ -172,3 +174,34 @@ def test_an_answer_in_a_word_ends_no_checklist(layout):
 def test_crosses_deny_under_a_system_of_a_review_but_not_under_the_next_title():
     note = "Review of systems\nGeneral\n✗ fever\nRespiratory:\n✗ asthma\nAlerts\n❌ gout"
     assert weights(plain_text(note), "asthma", "gout") == [0, 1]
+
+
+@pytest.mark.parametrize(
+    "items", ["✗ flu\n✗ asthma", "❌ Flu\r\n\r\n❌ Asthma\r", "- flu\n- asthma", "• Flu\n• Asthma"]
+)
+@pytest.mark.parametrize(
+    "heading", ["Denies", "## Patient denies", "Denies the following:", "Absent:", "Negatives:"]
+)
+def test_a_list_under_a_denial_is_denied_and_what_follows_is_not(heading, items):
+    note = f"Tired.\n{heading}\n{items}\n\nHas gout."
+    assert weights(plain_text(note), "flu", "asthma", "gout") == [0, 0, 1]
+    assert "asthma" in split_denied(note)[1].lower()
+
+
+@pytest.mark.parametrize(
+    "note",
+    [
+        "Denies\n✗ flu\nAlerts\n❌ gout",
+        "Denies\n- flu\n+ gout",
+        "Denies\n- flu\n\n- gout",
+        "Denies\n- flu\n- Reports:\n- gout",
+        "Denies\n- flu\n- has asthma\n- gout",
+        "Denies\n  - flu\n- gout",
+        "Denies\n- flu\n- gout - yes",
+        "Smoking\nDenies\n- gout",
+        "* Denies\n* gout",
+        "Problems\n❌ flu\nRuled out\n❌ gout",
+    ],
+)
+def test_a_denial_reaches_only_its_own_list(note):
+    assert weights(plain_text(note), "gout") == [1]

@@ -280,10 +280,10 @@ def test_a_deleted_snapshots_model_stays_out_of_one_with_its_name(tmp_path, monk
 
 
 def test_every_machine_fits_these_bits(tmp_path):
-    """If a change alters them, it must alter `_GUARDED` or `_METHOD` too."""
+    """If a change alters them, it must alter `_METHOD` too."""
     ranker = scorer_of(tmp_path, hospital()).for_catalogue(CATALOGUE)
     replies = json.dumps([ranker.best(told(place, random.Random(2)), 6) for place in range(6)])
-    assert hashlib.sha256(replies.encode()).hexdigest()[:16] == "c8bf6d36366a9023"
+    assert hashlib.sha256(replies.encode()).hexdigest()[:16] == "8ccc0a57045ea243"
 
 
 @pytest.mark.parametrize("conditions", [[], [Condition("kuru")], CATALOGUE[:1], [Condition("?")]])

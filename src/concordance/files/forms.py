@@ -8,10 +8,11 @@ from collections.abc import Iterator
 from enum import Enum, auto
 
 from concordance.files.answer_columns import with_headed_answers
+from concordance.files.denial_lists import with_denied_items
 from concordance.files.headings import ASSESSMENT
 
 # Part of fingerprints, since questions are rewritten too. Change it with any change to a result.
-FORM_RULES = "forms-2"
+FORM_RULES = "forms-3"
 
 _BOX = r"(?:[☐□☑☒✓✔]|\[[ xX]?\])"
 _WORD = r"(?i:yes|no|y|n|unsure|unknown)\b"
@@ -92,6 +93,11 @@ def question_with_plain_answers(question: str) -> str:
 
 
 def with_plain_answers(note: str, usual: _Section = _Section.FORM) -> str:
+    """The note, with each answer in a form that the reader knows."""
+    return with_denied_items(_with_plain_signs(note, usual), _is_name)
+
+
+def _with_plain_signs(note: str, usual: _Section) -> str:
     """A cross, an empty circle or a minus is a denial only beside its opposite."""
     if not (any(each in note for each in _SIGNS) or any(each.search(note) for each in _HINTS)):
         return note
@@ -139,9 +145,11 @@ def _with_empty_boxes(lines: list[str], sections: list[_Section]) -> Iterator[st
 
 def _with_empty_box(line: str) -> str:
     items = re.split("[✗✘❌]", line)[1:]
-    if all(re.fullmatch(r"[\w/' -]+[.,;]?\s*", each) and not _says_more(each) for each in items):
-        return re.sub("[✗✘❌]", "☐", line)
-    return line
+    return re.sub("[✗✘❌]", "☐", line) if all(map(_is_name, items)) else line
+
+
+def _is_name(item: str) -> bool:
+    return bool(re.fullmatch(r"[\w/' -]+[.,;]?\s*", item)) and not _says_more(item)
 
 
 def _says_more(item: str) -> bool:

@@ -12,7 +12,6 @@ from concordance.node.reading import RULES, Reader
 from concordance.node.search import _scoring
 from concordance.node.search.candidates import CandidateReader
 from concordance.node.search.familiar import FamiliarCandidates
-from concordance.node.search.fitting import is_worth_fitting
 from concordance.node.search.index import Index
 from concordance.node.search.layout import term_of
 from concordance.node.search.manifest import Manifest, read_manifest
@@ -25,8 +24,7 @@ from concordance.node.search.weighing import SCALE
 from concordance.wire.catalogue import Condition
 
 # Part of the fingerprint. Change it with any change that could alter a score.
-_METHOD = "fitted-3"
-_GUARDED = "fit-5"  # the same, for one that shows only with a privacy floor or a fitted model
+_METHOD = "fitted-3 fit-5"
 
 
 class ProfileScorer:
@@ -40,10 +38,7 @@ class ProfileScorer:
 
     def __init__(self, snapshot: Path, manifest: Manifest, min_patients: int) -> None:
         self._index = index = Index(snapshot, manifest)
-        is_guarded = min_patients > 1 or is_worth_fitting(index)
-        method = f"{_METHOD} {_GUARDED} {FORM_RULES}" if is_guarded else _METHOD
-        self._reads_forms = is_guarded  # which keeps the others' fingerprints
-        identity = f"{method} {RULES} {manifest.digest} {min_patients}"
+        identity = f"{_METHOD} {FORM_RULES} {RULES} {manifest.digest} {min_patients}"
         self.fingerprint = hashlib.sha256(identity.encode()).hexdigest()[:32]
         self._reader, self._rarities = Reader(term_of), Rarities(index, min_patients)
         self._read = CandidateReader(index, self._reader, min_patients).read
@@ -72,8 +67,7 @@ class ProfileScorer:
         return ranker
 
     def _read_question(self, question: str) -> tuple[bytes, bytes]:
-        plain = question_with_plain_answers(question) if self._reads_forms else question
-        return self._reader.read_question(plain)
+        return self._reader.read_question(question_with_plain_answers(question))
 
 
 def open_scorer(name: str, options: Mapping[str, object]) -> ProfileScorer:
