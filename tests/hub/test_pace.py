@@ -92,13 +92,41 @@ def test_a_stall_of_a_second_costs_a_node_few_of_its_replies(questions):
         assert calibrate([node], questions, usual_highest_per_s(questions))[0][0] > 0.85
 
 
+def stalling(begin_s, lengths_s):
+    """It gets a few late replies out between one stall and the next."""
+    stalls = []
+    for length_s in lengths_s:
+        stalls.append((begin_s, begin_s + length_s))
+        begin_s += length_s + 0.002
+    return Queueing(5000, stalls)
+
+
+@pytest.mark.parametrize("lengths_s", [(0.2, 0.6), (1.2, 1.1), (0.2, 0.3, 0.3)])
+def test_a_stall_among_late_replies_does_not_slow_the_rest(lengths_s):
+    def took_s(node):
+        return calibrate([node, Queueing(5000), lambda sent_s: None], 1450, 500)[1]
+
+    assert took_s(stalling(1, lengths_s)) < took_s(Queueing(5000)) + 5
+
+
+def test_a_node_that_was_slow_for_a_while_does_not_slow_the_rest():
+    slow, quick = Queueing(40), Queueing(5000)
+    pace = Pace(1, 400, FASTEST_PER_S)
+    shares, took_s = calibrate(
+        [lambda at_s: (slow if at_s < 5 else quick)(at_s)], 25_000, pace=pace
+    )
+    assert shares[0] > 0.99 and took_s < 35
+    assert pace.slowest_seat is None
+
+
 def test_a_liar_that_feigns_a_queue_cannot_go_below_the_lowest_rate():
     assert calibrate([lambda sent_s: 0.39 if sent_s else 0.001])[1] < 2500 / 25 + 1
 
 
-def impatient(nodes, questions):
+def impatient(nodes, questions, highest_per_s=None):
     """The seats that were left behind, the others' least share, and the time taken."""
-    pace = Pace(len(nodes), 400, usual_highest_per_s(questions), usual_floor_per_s(questions), 8)
+    highest_per_s = highest_per_s or usual_highest_per_s(questions)
+    pace = Pace(len(nodes), 400, highest_per_s, usual_floor_per_s(questions), 8)
     shares, took_s = calibrate(nodes, questions, pace=pace)
     kept = [each for seat, each in enumerate(shares) if seat not in pace.left_behind]
     return sorted(pace.left_behind), min(kept), took_s
@@ -111,6 +139,19 @@ def test_liars_that_feign_a_queue_cannot_stretch_a_calibration_to_minutes(liars,
     left, share, took_s = impatient(slow + [Queueing(5000) for _ in range(9)], 10_000)
     assert set(left) <= set(range(liars)) and share > 0.97
     assert took_s < 65
+
+
+def test_a_node_is_not_left_behind_for_one_stall():
+    assert impatient([stalling(16, (0.2, 0.6)), Queueing(5000)], 25_000, 1000)[0] == []
+
+
+def test_liars_that_take_turns_at_stalling_cannot_stretch_a_calibration_to_minutes():
+    def liar(first_s):
+        begins_s = range(first_s, 400, 16)
+        return Queueing(5000, [s for at in begins_s for s in stalling(at, (0.3, 0.6)).stalls])
+
+    liars = [liar(1 + 2 * number) for number in range(8)]
+    assert impatient(liars + [Queueing(5000) for _ in range(9)], 10_000)[2] < 65
 
 
 def test_nobody_is_left_behind_if_all_are_slow_or_the_budget_has_no_room():

@@ -5,6 +5,10 @@ replies that all waited in its queue, and how fast they came is its capacity. Th
 below that. A node that stalls and catches up replies in a burst, which shows no lack of capacity,
 and a silent one shows nothing. Liars can feign a queue, but only down to the lowest rate.
 
+A stall among late replies can still look like a queue. So the rate climbs slowly only while that
+node's replies keep queueing. It has *fallen behind* if questions that were sent after its first
+queue show one too. Only then is the caution long, and only then may it be left behind.
+
 A pace with a `floor_per_s` is patient only at first. After that, a node that would take it below
 the floor is left behind, if the budget has room for every node that is about as slow.
 """
@@ -17,11 +21,14 @@ from typing import NamedTuple
 _LOWEST_PER_S = 25.0
 _FIRST_PER_S = 100.0
 # Added for each closed question. The rate doubles in half a second up to `_BRISK_PER_S`. Then it
-# takes a second, since news of a queue may come a deadline late, and ten once a node fell behind.
+# takes a second, since news of a queue may come a deadline late, and ten while a node queues.
 _FIRST_RISE_PER_S = 1.5
 _BRISK_PER_S = 300.0
 _BRISK_RISE_PER_S = 0.7
 _LATER_RISE_PER_S = 0.07
+# For so long after its last queued reply, the node that lowered the rate keeps the rise slow.
+_FIRST_CAUTION_S = 1.0
+_CAUTION_S = 8.0  # once it has fallen behind. A slow node has a queue again within about 6 s.
 _QUEUEING_SHARE = 0.25  # of the deadline
 _RUN = 12
 _RUN_S = 0.08  # of sending. Replies come a batch at a time, so a run must span several batches.
@@ -58,39 +65,56 @@ class Pace:
         self._floor_per_s = min(floor_per_s, highest_per_s)
         self._budget = budget
         self._started_s = math.inf
-        self._sustained_per_s: dict[int, float] = {}  # by seat, when it last had a queue
+        self._sustained_per_s: dict[int, float] = {}  # by seat, for those that fell behind
         self.left_behind: list[int] = []
         self._highest_per_s = highest_per_s
+        self._deadline_s = deadline_ms / 1000
+        self._first_queue_known_s: dict[int, float] = {}  # by seat
+        self._cautious_until_s = 0.0
         self._queueing_ms = _QUEUEING_SHARE * deadline_ms
         self._least_waits_ms = [math.inf] * nodes
         self._queued = [deque[_Reply]() for _ in range(nodes)]
         self.rate_per_s = min(_FIRST_PER_S, highest_per_s)
-        self.slowest_seat: int | None = None  # the last node that lowered the rate
+        self.slowest_seat: int | None = None  # the node that holds the rate down
 
     def observe(self, sent_s: float, waits_ms: Sequence[float | None]) -> None:
         """Take a closed question's waits, by seat. None is a node that gave no response."""
         self.rate_per_s = min(self.rate_per_s + self._rise_per_s(), self._highest_per_s)
         self._started_s = min(self._started_s, sent_s)
+        if (slowest := self.slowest_seat) is not None and self._queued[slowest]:
+            caution_s = _CAUTION_S if slowest in self._sustained_per_s else _FIRST_CAUTION_S
+            self._cautious_until_s = sent_s + caution_s
+        elif sent_s > self._cautious_until_s:
+            self.slowest_seat = None
         for seat, wait_ms in enumerate(waits_ms):
             if wait_ms is None or seat in self.left_behind:
                 continue
-            self._least_waits_ms[seat] = min(self._least_waits_ms[seat], wait_ms)
-            run = self._queued[seat]
-            if wait_ms - self._least_waits_ms[seat] <= self._queueing_ms:
-                run.clear()
+            if (sustained_per_s := self._capacity_shown(seat, sent_s, wait_ms)) is None:
                 continue
-            run.append(_Reply(sent_s, sent_s + wait_ms / 1000))
-            while len(run) > _RUN and sent_s - run[1].sent_s >= _RUN_S:
-                run.popleft()
-            is_long = len(run) >= _RUN and sent_s - run[0].sent_s >= _RUN_S
-            if is_long and (took_s := run[-1].came_s - run[0].came_s) > 0:
-                sustained_per_s = max(_SHARE_OF_CAPACITY * (len(run) - 1) / took_s, _LOWEST_PER_S)
+            known_s = self._first_queue_known_s.setdefault(seat, sent_s + self._deadline_s)
+            if self._queued[seat][0].sent_s > known_s:
                 self._sustained_per_s[seat] = sustained_per_s
                 if sent_s > self._started_s + _PATIENCE_S and self._can_leave(seat, waits_ms):
                     self.left_behind.append(seat)
                     self.slowest_seat = None
-                elif sustained_per_s < self.rate_per_s:
-                    self.rate_per_s, self.slowest_seat = sustained_per_s, seat
+                    continue
+            if sustained_per_s < self.rate_per_s:
+                self.rate_per_s, self.slowest_seat = sustained_per_s, seat
+
+    def _capacity_shown(self, seat: int, sent_s: float, wait_ms: float) -> float | None:
+        """The rate that the node can sustain, if this reply ends a run that all queued."""
+        self._least_waits_ms[seat] = min(self._least_waits_ms[seat], wait_ms)
+        run, reply = self._queued[seat], _Reply(sent_s, sent_s + wait_ms / 1000)
+        if wait_ms - self._least_waits_ms[seat] <= self._queueing_ms:
+            run.clear()
+            return None
+        run.append(reply)
+        while len(run) > _RUN and sent_s - run[1].sent_s >= _RUN_S:
+            run.popleft()
+        is_long = len(run) >= _RUN and sent_s - run[0].sent_s >= _RUN_S
+        if not is_long or (took_s := run[-1].came_s - run[0].came_s) <= 0:
+            return None
+        return max(_SHARE_OF_CAPACITY * (len(run) - 1) / took_s, _LOWEST_PER_S)
 
     def _can_leave(self, seat: int, waits_ms: Sequence[float | None]) -> bool:
         missing = {at for at, each in enumerate(waits_ms) if each is None} | {*self.left_behind}
@@ -102,4 +126,5 @@ class Pace:
     def _rise_per_s(self) -> float:
         if self.slowest_seat is not None:
             return _LATER_RISE_PER_S
-        return _FIRST_RISE_PER_S if self.rate_per_s < _BRISK_PER_S else _BRISK_RISE_PER_S
+        is_first = self.rate_per_s < _BRISK_PER_S and not self._first_queue_known_s
+        return _FIRST_RISE_PER_S if is_first else _BRISK_RISE_PER_S
