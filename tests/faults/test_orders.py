@@ -150,8 +150,7 @@ def test_an_order_that_too_few_nodes_have_heard_of_fails_its_command_with_a_rema
         assert call(cluster, C, cluster.admin_token, "DELETE", "/v1/tokens/new") == 503
         assert call(cluster, C, "") == 401
         fails(("token", "revoke", "new"))
-        done = concordance("quarantine", first, "--force", "--profile", profile)
-        assert "too few nodes have heard" in done.stdout
+        assert "too few nodes have heard" in fails(("quarantine", first, "--force"))
     eventually(lambda: [call(cluster, hub, token) for hub in cluster.hubs] == [401] * 3)
 
 

@@ -48,8 +48,7 @@ def quarantine(
     for url, outcome in outcomes.items():
         if url not in done:
             warn(f"warning: not done on {url} ({outcome})")
-    # A quarantine has done its urgent work once it acts. For a lift, one hub's word is enough.
-    succeeds = not (lift and all(each.remark for each in done.values()))
+    succeeds = not all(each.remark for each in done.values())  # one hub's word is enough
     say_orders(
         Done(f"{url}: {each.message}", None if succeeds else each.remark)
         for url, each in done.items()
