@@ -15,9 +15,6 @@
 **Dropped.** Refusing a plain `calibrate` after a restore would have broken the documented step 3, and the operator
 still would not have known which cases to remove. A list of ids with no epochs would have undone a deliberate re-adding.
 
-**Not fixed.** Hubs that serve the
-backup's epoch may also replay a removed case to nodes until step 3.
-
 **Cost.** A status has two new fields, `revocations` and `stored_epoch`. While the newest epoch is lost, an order takes
 1.5 s. After any restore, even on one replica of a sound consortium, the next `calibrate --if-changed` runs.
 
@@ -45,7 +42,8 @@ a removal is now an order too, and hubs give the nodes a sealed list of those, w
 by a keyed hash of their wording: from a case's id, a node that has seen the question could have worked out its answer. The tests are
 `test_a_removed_case_stays_out_whoever_calibrates_after_a_restore` and `tests/hub/test_removed_cases.py`. It costs two optional
 fields on a node's link, of up to 32 KiB once. Nodes keep the list only in memory, since on their disks its epoch numbers would
-outlive a fresh start. So if they all restart too, the profile's file is still needed.
+outlive a fresh start. So if they all restarted too, the profile's file was still needed,
+until [a later fix](removed-cases-returned.md).
 
 **A removed hub came back with an older backup**, with no sign. `status` now compares the hubs with the ledger for that too. The
 test is `test_status_names_a_removed_hub_that_a_restore_lets_back_in`.

@@ -49,6 +49,17 @@ def lose_the_disk_and_restore(cluster, folder):
     eventually(lambda: all(is_linked(cluster, name) for name in cluster.nodes))
 
 
+def list_at(cluster, name):
+    return cluster.processes[name].data_dir / "removed-cases"
+
+
+def forget_removals(cluster, names):
+    cluster.kill(*names)
+    for name in names:
+        list_at(cluster, name).unlink(missing_ok=True)
+    cluster.restart(*names, wait=False)
+
+
 def test_a_revocation_reaches_certificates_that_the_folder_has_lost(make_cluster, tmp_path):
     cluster = make_cluster(hubs=1)
     renewed, rekeyed = cluster.nodes[:2]
@@ -190,7 +201,7 @@ def test_a_profile_keeps_a_removed_case_out_when_the_nodes_have_forgotten_it(
     cluster = make_cluster(hubs=1)
     case = remove_a_relabelled_case(cluster, tmp_path)
     cluster.kill("hub-0")
-    cluster.restart(*cluster.nodes, wait=False)
+    forget_removals(cluster, cluster.nodes)
     lose_the_disk_and_restore(cluster, tmp_path)
     with Client.from_profile(cluster.profile) as client:
         eventually(lambda: not any(node.missing for node in client.status().nodes))
@@ -212,10 +223,29 @@ def test_a_node_that_was_down_at_calibration_is_not_said_to_have_a_new_snapshot(
     assert not node_at_hub(cluster, name).new_snapshot
 
 
-def test_a_muting_before_the_only_witness_returns_lets_no_removed_case_back(make_cluster, tmp_path):
+def test_a_removed_case_stays_out_after_a_restore_and_a_restart_of_every_node(
+    make_cluster, tmp_path
+):
+    cluster = make_cluster(hubs=1)
+    calibrate(cluster, 300)
+    back_up(cluster, tmp_path)
+    with Client.from_profile(cluster.profile) as client:
+        removed = client.cases(1)[0]
+    operate(cluster, "cases", "remove", removed.id)
+    cluster.kill("hub-0")
+    cluster.restart(*cluster.nodes, wait=False)
+    lose_the_disk_and_restore(cluster, tmp_path)
+    with Client.from_profile(cluster.profile) as client:
+        eventually(lambda: not any(node.missing for node in client.status().nodes))
+        client.calibrate(CalibrationRequest())  # which reads no profile's list of removals
+        assert not ids_of(client, removed.case)
+
+
+@pytest.mark.parametrize("first", [("mute", "hospital-00"), ("calibrate", "--force")])
+def test_a_removed_case_goes_once_the_only_witness_returns(make_cluster, tmp_path, first):
     cluster = make_cluster(hubs=1)
     with Client.from_profile(cluster.profile) as client:
-        case = restore_with_one_late_witness(cluster, tmp_path, "mute", cluster.nodes[0])
+        case = restore_with_one_late_witness(cluster, tmp_path, *first)
         client.calibrate(CalibrationRequest(force=True))
         assert not ids_of(client, case)
 
@@ -228,10 +258,10 @@ def restore_with_one_late_witness(cluster, folder, *command):
         removed = client.cases(1)[0]
         client.calibrate(CalibrationRequest(remove=[removed.id]))
     witness, *others = cluster.nodes
-    time.sleep(1)  # for the list of removals to reach it
+    eventually(lambda: all(list_at(cluster, name).exists() for name in cluster.nodes))
     cluster.pause(witness)
     cluster.kill("hub-0")
-    cluster.restart(*others, wait=False)
+    forget_removals(cluster, others)
     shutil.rmtree(cluster.processes["hub-0"].data_dir)
     concordance("hub", "restore", cluster.config_path("hub-0"), folder / "backup.zip")
     cluster.restart("hub-0", wait=False)

@@ -11,7 +11,16 @@ from concordance.hub.nodes.fanout import Fanout
 from concordance.hub.nodes.links import NodeLinks
 from concordance.hub.orders.pins import OrderPins
 from concordance.hub.orders.standing import StandingOrders
-from concordance.wire.messages import Decline, Probe, Question, Questions, Receipt, Reply, Standing
+from concordance.wire.messages import (
+    Decline,
+    OrdersPin,
+    Probe,
+    Question,
+    Questions,
+    Receipt,
+    Reply,
+    Standing,
+)
 from concordance.wire.tls import Identity
 from tests.epoch.builders import make_consortium
 
@@ -80,6 +89,7 @@ def make_bench(folder):
         node = PlayedNode(links, name, support)
         links.opened(node)
         links.received(node, [Standing(None, True, ("fingerprint",))])
+        pins.take(name, OrdersPin(b"", 0, 0, True))
         return node
 
     return SimpleNamespace(

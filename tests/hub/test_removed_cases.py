@@ -1,10 +1,25 @@
 """The list of removed cases that nodes keep for the hubs."""
 
-import msgspec
+import asyncio
+import hashlib
+from pathlib import Path
 
+import msgspec
+import pytest
+
+from concordance.epoch.codec import decode_calibration, encode_calibration
+from concordance.hub.calibration import removals
+from concordance.hub.nodes.drift import DriftCheck, replay_key
+from concordance.hub.nodes.outcome import Panel
 from concordance.hub.orders.removed_cases import RemovedCases
 from concordance.hub.orders.standing import StandingOrders
+from concordance.hub.refusal import HubRefusal
+from concordance.node.removals import FILE_NAME, KeptRemovals
 from concordance.wire.messages import OrdersPin
+from tests.hub.benches import NAMES, make_bench, until
+from tests.hub.test_drift import faithful, make_epoch
+
+SAMPLES = Path(__file__).parents[1] / "samples"
 
 
 def test_only_a_list_with_the_hubs_seal_is_taken(tmp_path):
@@ -29,3 +44,59 @@ def test_a_list_rises_with_each_removal_and_keeps_the_newest_that_fit_a_pin(tmp_
     sent = msgspec.msgpack.encode(OrdersPin(b"", 1, 1, True, removed.sealed))
     restored.take(msgspec.msgpack.decode(sent, type=OrdersPin).removals)
     assert restored.among(["case 6 1 0", "case 3 1 0"], 0) == {"case 6 1 0"}
+
+
+def test_the_saved_samples_open(tmp_path):
+    removed = RemovedCases(StandingOrders(tmp_path), b"sample")
+    removed.take(KeptRemovals(SAMPLES / "removed-cases-1").sealed)
+    (path,) = (SAMPLES / "calibration-2-heeded").iterdir()
+    stored = decode_calibration(path.read_bytes())
+    assert path.name.endswith(hashlib.sha256(b"".join(encode_calibration(stored))).hexdigest())
+    assert removed.among(["fever", "rash", "cough"], 1) == {"fever", "rash"}
+    assert removed.among(["fever", "rash", "cough"], 1, stored.unasked.heeded) == {"rash"}
+
+
+def test_a_node_keeps_its_highest_list_unless_that_is_damaged(tmp_path):
+    kept = KeptRemovals(tmp_path / "later")
+    kept.take(b"b")  # which it can't write
+    (tmp_path / "later").mkdir()
+    kept.take(b"a")
+    assert KeptRemovals(tmp_path / "later").sealed == b"b"
+    path = tmp_path / "later" / FILE_NAME
+    path.write_bytes(path.read_bytes()[:-1])
+    assert KeptRemovals(tmp_path / "later").sealed == b""
+
+
+def test_a_calibration_waits_for_the_lists_of_all_but_the_budget(tmp_path, monkeypatch):
+    async def run():
+        bench, panel = make_bench(tmp_path), Panel(0, NAMES, [""] * len(NAMES), 1, 100)
+        for name in NAMES[2:]:
+            bench.connect(name)
+        with pytest.raises(HubRefusal, match="2 of"):
+            await removals.hear_witnesses(bench.links, panel)
+        bench.connect(NAMES[0])
+        await removals.hear_witnesses(bench.links, panel)
+
+    monkeypatch.setattr(removals, "_PINS_S", 0.01)
+    asyncio.run(run())
+
+
+def test_no_removed_case_is_replayed_from_a_restored_epoch(tmp_path):
+    async def run():
+        bench, (record, calibration) = make_bench(tmp_path), make_epoch(1, "first")
+        kept, *gone = (each.asked.question for each in calibration.cutoff)
+        lost = RemovedCases(StandingOrders(tmp_path), b"secret")
+        lost.note(gone, lost.new_stamp())
+        node = bench.connect("a", faithful)
+        bench.pins.forget("a")
+        replays = DriftCheck(bench.links, bench.fanout)
+        running = asyncio.create_task(replays.run())
+        including = asyncio.create_task(replays.include(record, calibration))
+        await asyncio.sleep(0.2)
+        bench.links.received(node, [OrdersPin(b"", 1, 1, True, lost.sealed)])
+        await until(lambda: bench.links.absence("a", "fingerprint", replay_key(record)) is None)
+        assert gone and set(node.asked) == {kept}
+        await including
+        running.cancel()
+
+    asyncio.run(run())

@@ -5,10 +5,6 @@ import shutil
 
 import pytest
 
-from concordance import Client
-from concordance.wire.api import CalibrationRequest
-from tests.clusters import calibrate, eventually
-from tests.end_to_end.test_restoring import back_up, ids_of, lose_the_disk_and_restore, operate
 from tests.hub.test_audit_journal import ask
 from tests.hub.test_audit_summaries import story
 from tests.node.test_spare_exclusions import Hospital
@@ -16,27 +12,6 @@ from tests.node.test_spare_exclusions import Hospital
 
 class CameBack(AssertionError):
     """Tells the bug from a failure to set the cluster up."""
-
-
-@pytest.mark.long
-@pytest.mark.xfail(strict=True, raises=CameBack, reason="nodes keep removals only in memory")
-def test_a_removed_case_stays_out_after_a_restore_and_a_restart_of_every_node(
-    make_cluster, tmp_path
-):
-    cluster = make_cluster(hubs=1)
-    calibrate(cluster, 300)
-    back_up(cluster, tmp_path)
-    with Client.from_profile(cluster.profile) as client:
-        removed = client.cases(1)[0]
-    operate(cluster, "cases", "remove", removed.id)
-    cluster.kill("hub-0")
-    cluster.restart(*cluster.nodes, wait=False)
-    lose_the_disk_and_restore(cluster, tmp_path)
-    with Client.from_profile(cluster.profile) as client:
-        eventually(lambda: not any(node.missing for node in client.status().nodes))
-        client.calibrate(CalibrationRequest())  # which reads no profile's list of removals
-        if ids_of(client, removed.case):
-            raise CameBack("the new epoch has the removed case")
 
 
 @pytest.mark.xfail(strict=True, raises=CameBack, reason="such a node is the same as a new one")

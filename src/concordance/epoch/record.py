@@ -56,6 +56,7 @@ class Unasked(msgspec.Struct, frozen=True, omit_defaults=True):
     split_ms: tuple[tuple[str, int], ...] = ()  # by its text, when a condition was last split
     fewest_words: int = 0  # of the questions that the cases stand for, if their length was chosen
     has_typed_extras: bool = False  # no extra case needs that limit
+    heeded: tuple[int, ...] = ()  # the stamps of the removals that it was made in knowledge of
 
 
 class Calibration(msgspec.Struct, frozen=True):

@@ -12,6 +12,7 @@ from concordance.node.catalogues import Catalogues
 from concordance.node.config import BUILT_IN_SCORER
 from concordance.node.job import Job
 from concordance.node.pin import Pin
+from concordance.node.removals import KeptRemovals
 from concordance.node.scorer import OpenScorer
 from concordance.node.versions import ScorerVersions
 from concordance.wire.activation import verify
@@ -92,6 +93,7 @@ class HubLinks:
         versions: ScorerVersions,
         consider: Consider,
         handle: Callable[[Job], None],
+        removals: KeptRemovals | None = None,
     ) -> None:
         self._consortium = consortium
         self._addresses = addresses
@@ -99,7 +101,7 @@ class HubLinks:
         self._consider = consider
         self._handle = handle
         self._is_leaving = False
-        self._removals = b""  # kept for the hubs, which alone can read them
+        self._removals = removals or KeptRemovals()
         self._catalogues = Catalogues(versions.find, self._tell_standing)
         self._pin = Pin(len(consortium.hubs))
         self._links: dict[Channel, _Link] = {}
@@ -183,7 +185,8 @@ class HubLinks:
         if link.orders_probe:
             pin = self._pin.show_orders(link.orders_probe)
             if pin != link.orders_shown:
-                channel.send(pin if link.orders_shown else replace(pin, removals=self._removals))
+                removals = b"" if link.orders_shown else self._removals.sealed
+                channel.send(replace(pin, removals=removals))
                 link.orders_shown = pin
 
     def _take_announcement(self, channel: Channel, announcement: Announcement) -> None:
@@ -197,7 +200,8 @@ class HubLinks:
         name = channel.peer.name
         vouches = announcement.vouches and self._consortium.has_replica(name)
         self._pin.take(name, activation, vouches, announcement.orders_mark)
-        self._removals = max(self._removals, announcement.removals)
+        if announcement.removals and self._consortium.has_replica(name):
+            self._removals.take(announcement.removals)
         self._links[channel].orders_probe = announcement.orders_probe
         self._links[channel].digest = activation.digest if activation else None
         if announcement.fingerprint and self._agrees(channel):

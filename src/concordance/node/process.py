@@ -8,6 +8,7 @@ from concordance.node import running, spare_exclusions
 from concordance.node.config import NodeConfig
 from concordance.node.job import Job
 from concordance.node.links import HubLinks
+from concordance.node.removals import KeptRemovals
 from concordance.node.scorer import OpenScorer
 from concordance.node.versions import ScorerVersions
 from concordance.node.workers import Workers
@@ -53,7 +54,8 @@ class Node:
         sys.setswitchinterval(_SWITCH_INTERVAL_S)
         config = self._config
         book = AddressBook(config.consortium, config.tls.authority, config.data_dir)
-        links = HubLinks(config.consortium, book, self._versions, self.consider, self.handle)
+        kept = KeptRemovals(config.data_dir)
+        links = HubLinks(config.consortium, book, self._versions, self.consider, self.handle, kept)
         with self._metrics(links):
             await self._serve(links, book, stopping)
 

@@ -76,11 +76,13 @@ class _Plan(NamedTuple):
     questions: CalibrationPlan
     panel: Panel
     outline: EpochRecord
+    heeded: frozenset[int]  # the stamps of the removals that are known, its own included
+    stamp: int  # its own, if it removes any case
     awaited: Awaited | None = None  # if it is only to take back latecomers
 
 
 class _Outdated(Exception):
-    """Another hub has changed something that a plan took from its parent."""
+    """Another hub has changed what a plan took from its parent, or a removal has come to light."""
 
 
 class Calibrator:
@@ -130,7 +132,7 @@ class Calibrator:
                     await self._note_removals(plan, report)
                     return report
                 except _Outdated:
-                    log.info("another hub has calibrated meanwhile; starting again from its epoch")
+                    log.info("the cases or settings have changed meanwhile; starting again")
                     newest = await self._epochs.newest()
             raise HubRefusal("not_saved", "other calibrations kept coming first; try again")
         except RuleError as error:
@@ -142,7 +144,7 @@ class Calibrator:
         if (ids := plan.request.remove) and plan.parent and report.epoch:
             record, stored = plan.parent.record, _without_replies(plan.parent.calibration)
             questions = await self._tables.compute(removals.wordings, record, stored, ids)
-            self._links.pins.removed_cases.note(questions, report.epoch)
+            self._links.pins.removed_cases.note(questions, plan.stamp)
 
     async def _cases_from_files(self, epoch: Epoch, request: CalibrationRequest) -> Calibration:
         stored = _without_replies(confirmed_cases.from_files(epoch))
@@ -169,6 +171,12 @@ class Calibrator:
         newest: Epoch | None,
     ) -> _Plan:
         previous = newest.record if newest else None
+        removed = self._links.pins.removed_cases
+        heeded = frozenset(removed.stamps).union(
+            newest.calibration.unasked.heeded if newest else ()
+        )
+        if stamp := removed.new_stamp() if request.remove else 0:
+            heeded |= {stamp}
         asked = asked_at_first = newest and await self._cases_from_files(newest, request)
         if first is not newest:
             asked_at_first = first and await self._cases_from_files(first, request)
@@ -190,7 +198,7 @@ class Calibrator:
         cap = _fixed_cap(request, first.record if first else None, previous)
         outline = self._outline(request, previous, questions, panel, cap, alpha)
         outline = confirmed_cases.paid_for(outline, questions, period)
-        return _Plan(request, read, first, newest, questions, panel, outline)
+        return _Plan(request, read, first, newest, questions, panel, outline, heeded, stamp)
 
     async def _require_current(self, plan: _Plan, newest: Epoch | None) -> None:
         """Raises `_Outdated` unless the request would have given the same plan from `newest`."""
@@ -209,7 +217,10 @@ class Calibrator:
     async def _calibrate(
         self, plan: _Plan, progress: Progress, abandoned: Callable[[], bool]
     ) -> CalibrationReport:
-        request, _, _, parent, questions, panel, outline, awaited = plan
+        request, _, _, parent, questions, panel, outline, heeded, _, awaited = plan
+        await removals.hear_witnesses(self._links, panel)
+        if not self._links.pins.removed_cases.stamps <= heeded:
+            raise _Outdated
         previous, stored = parent or (None, None)
         if (
             request.if_changed
@@ -219,7 +230,7 @@ class Calibrator:
             and (outline.strict, outline.confirmed) == (previous.strict, previous.confirmed)
             and request.spare in (None, previous.spare)
             and request.cap in (None, previous.cap)
-            and questions.are_those_of(stored)
+            and questions.are_those_of(removals.heeding(stored, ()))
             and not differs_from(panel, previous)
         ):
             return CalibrationReport(outcome="unchanged", epoch=previous.number)
@@ -236,6 +247,7 @@ class Calibrator:
                 await scoring.warm_up(asked, new)
             replies = await scoring.run(questions.everything, gives_way=awaited is not None)
             calibration = questions.dated(int(time.time() * 1000)).with_replies(replies)
+            calibration = removals.heeding(calibration, heeded)
             log.info("scored the questions; choosing the cap and building the table")
             digest = await self._tables.digest(calibration)
             scored = Epoch(replace(outline, calibration_digest=digest), calibration)

@@ -112,8 +112,8 @@ class Operating:
         record, calibration = await self._epoch(request)
         cases = await self._hub.epochs.tables.study(stored_cases.listed, record, calibration)
         made_in = await self._hub.epochs.first_to_use(record)
-        if (removed := self._hub.links.pins.removed_cases).has_any_after(made_in):
-            gone = removed.among((each.case.question for each in cases), made_in)
+        removed, questions = self._hub.links.pins.removed_cases, (e.case.question for e in cases)
+        if gone := removed.among(questions, made_in, calibration.unasked.heeded):
             cases = [replace(each, is_removed=each.case.question in gone) for each in cases]
         return as_json(cases)
 

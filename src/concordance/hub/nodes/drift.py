@@ -76,6 +76,7 @@ class _Subject:
     record: EpochRecord
     questions: tuple[ScoredQuestion, ...]
     catalogue: Catalogue | None
+    heeded: tuple[int, ...] = ()  # the removals that it knew of
     due_s: dict[Link, float] = field(default_factory=dict)
     repeated: WeakKeyDictionary[Link, int] = field(default_factory=WeakKeyDictionary)  # probes
     standings: dict[int, _Standing] = field(
@@ -106,7 +107,8 @@ class DriftCheck:
         key = replay_key(record)
         if key in self._subjects:
             return
-        subject = _Subject(record, calibration.cutoff, calibration.catalogue)
+        heeded = calibration.unasked.heeded
+        subject = _Subject(record, calibration.cutoff, calibration.catalogue, heeded)
         self._subjects[key] = subject
         for seat, member in enumerate(record.members):
             if (catch := self.caught.get(member.name)) and catch.replay_key == key:
@@ -151,7 +153,12 @@ class DriftCheck:
         subject.due_s = {
             link: due_s for link, due_s in subject.due_s.items() if not link.channel.close_reason
         }
-        due = [pair for pair in self._reachable(subject) if subject.due_s.get(pair[1], 0) <= now_s]
+        due = [
+            (seat, link)
+            for seat, link in self._reachable(subject)
+            if subject.due_s.get(link, 0) <= now_s
+            and self._links.pins.has_heard(link.channel.peer.name)  # it may know of a removed case
+        ]
         subject.due_s.update((link, float("inf")) for _, link in due)
         return due
 
@@ -232,13 +239,16 @@ class DriftCheck:
     def _probes(self, subject: _Subject, seat: int) -> list[ScoredQuestion]:
         """A few questions that the node answered, preferring those that it found evidence for.
 
-        An older calibration may hold identifiers, and those are not sent again.
+        Cases with identifiers, and removed ones that a restore brought back, are not sent again.
         """
         drawn = self._random.sample(subject.questions, min(_DRAWS, len(subject.questions)))
         answered = [each for each in drawn if each.replies[seat] is not None]
         if len(answered) < _PROBES:  # it was down for most of the calibration
             answered = [each for each in subject.questions if each.replies[seat] is not None]
             answered = self._random.sample(answered, min(_DRAWS, len(answered)))
+        removed, texts = self._links.pins.removed_cases, (e.asked.question for e in answered)
+        gone = removed.among(texts, subject.record.number, subject.heeded)
+        answered = [each for each in answered if each.asked.question not in gone]
         answered.sort(key=lambda each: not any(each.replies[seat] or b""))
         clean = (e for e in answered if not identifiers_in(e.asked.question, e.asked.candidates))
         standing = subject.standings[seat]

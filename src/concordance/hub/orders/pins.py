@@ -86,6 +86,10 @@ class OrderPins:
         self._orders.changes.notify()
         return before is None
 
+    def has_heard(self, name: str) -> bool:
+        """Whether the node has shown its mark and its list of removed cases, on this link."""
+        return name in self._pins
+
     def forget(self, name: str) -> None:
         """Drops the pin of a node whose link has ended."""
         self._pins.pop(name, None)

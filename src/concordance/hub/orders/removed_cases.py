@@ -1,22 +1,28 @@
 """The cases that an operator has removed, which the nodes remember in case the hubs' disks go.
 
 A restore brings back any case that was removed after the backup. So each removal is also an order,
-whose version is the first epoch without the case. Hubs pass a sealed list of them to the nodes, and
-a node shows the highest list that it has whenever it links. No calibration then takes such a case
-from an epoch before its removal. In a later epoch it has been added again on purpose.
+whose version is the removal's *stamp*. Hubs pass a sealed list of them to the nodes, and a node
+stores the highest list that it is given, and shows it whenever it links.
+
+A calibration records the stamps that it *heeded*. If it has such a case all the same, that was
+given again on purpose. Any other removal is carried out, however late it comes to light.
+
+A stamp is a time in microseconds, since epochs' numbers start again after a loss of every disk. An
+older one is the number of the first epoch without the case, and every later epoch has heeded it.
 
 A case is named by a keyed hash of its wording, which no edition changes and no node can test.
 """
 
 import hmac
 import struct
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 
+from concordance.hub.consensus.ballots import clock_us
 from concordance.hub.orders.standing import StandingOrders, key_of
 from concordance.wire.catalogue import fold
 from concordance.wire.messages import MAX_REMOVALS_BYTES, Order
 
-_REMOVAL = struct.Struct(">Q8s")  # an epoch and a case
+_REMOVAL = struct.Struct(">Q8s")  # a stamp and a case
 _END = bytes(_REMOVAL.size)  # so that a list compares as higher than any part of it
 _SEAL_BYTES = 16
 _MOST = (MAX_REMOVALS_BYTES - len(_END) - _SEAL_BYTES) // _REMOVAL.size
@@ -42,9 +48,18 @@ class RemovedCases:
         self._orders_read = len(log)
         return self._sealed
 
-    def note(self, questions: Iterable[str], epoch: int) -> None:
-        """This epoch is the first without the cases of these wordings."""
-        self._merge((epoch, self._name(question)) for question in questions)
+    @property
+    def stamps(self) -> set[int]:
+        """Those of all the removals that this hub knows of."""
+        return {stamp for stamp, _ in self._since(0)}
+
+    def new_stamp(self) -> int:
+        """For a removal that is about to be made."""
+        return max(clock_us(), max(self.stamps, default=0) + 1)
+
+    def note(self, questions: Iterable[str], stamp: int) -> None:
+        """The cases of these wordings are removed, in an epoch that has heeded this stamp."""
+        self._merge((stamp, self._name(question)) for question in questions)
 
     def take(self, sealed: bytes) -> None:
         """Takes the list that a node has shown, if it has the hubs' seal."""
@@ -52,14 +67,20 @@ class RemovedCases:
         if sealed != self.sealed and hmac.compare_digest(sealed, self._seal(body)):
             self._merge(_REMOVAL.iter_unpack(body.removesuffix(_END)))
 
-    def has_any_after(self, epoch: int) -> bool:
-        """Only an epoch that a later one has replaced can hold a removed case."""
-        return bool(self._since(epoch))
+    def has_any_after(self, made_in: int, heeded: Collection[int] = ()) -> bool:
+        """Whether the calibration that was made in this epoch can hold a removed case."""
+        return bool(self._unheeded(made_in, heeded))
 
-    def among(self, questions: Iterable[str], epoch: int) -> set[str]:
-        """Those of an epoch's questions that were removed after it."""
-        names = {name for _, name in self._since(epoch)}
-        return {each for each in questions if self._name(each) in names}
+    def among(
+        self, questions: Iterable[str], made_in: int, heeded: Collection[int] = ()
+    ) -> set[str]:
+        """Those of that calibration's questions that were removed without its knowledge."""
+        names = self._unheeded(made_in, heeded)
+        return {each for each in questions if self._name(each) in names} if names else set()
+
+    def _unheeded(self, made_in: int, heeded: Collection[int]) -> set[bytes]:
+        known = set(heeded)
+        return {name for stamp, name in self._since(made_in) if stamp not in known}
 
     def _since(self, epoch: int) -> list[tuple[int, bytes]]:
         entries, names = self._orders.entries, self._orders.of("removed-case")
@@ -67,7 +88,7 @@ class RemovedCases:
         return [each for each in removals if each[0] > epoch]
 
     def _merge(self, removals: Iterable[tuple[int, bytes]]) -> None:
-        self._orders.merge({_PREFIX + name.hex(): Order(epoch, None) for epoch, name in removals})
+        self._orders.merge({_PREFIX + name.hex(): Order(stamp, None) for stamp, name in removals})
 
     def _name(self, question: str) -> bytes:
         return hmac.digest(self._key, b"case " + fold(question).encode(), "sha256")[:8]
