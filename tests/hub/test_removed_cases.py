@@ -86,7 +86,7 @@ def test_no_removed_case_is_replayed_from_a_restored_epoch(tmp_path):
         bench, (record, calibration) = make_bench(tmp_path), make_epoch(1, "first")
         kept, *gone = (each.asked.question for each in calibration.cutoff)
         lost = RemovedCases(StandingOrders(tmp_path), b"secret")
-        lost.note(gone, lost.new_stamp())
+        lost.note(gone, lost.new_stamp(1 << 50))
         node = bench.connect("a", faithful)
         bench.pins.forget("a")
         replays = DriftCheck(bench.links, bench.fanout)

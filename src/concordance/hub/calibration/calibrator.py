@@ -38,6 +38,7 @@ from concordance.hub.calibration.scoring import Scoring, answered_shares, requir
 from concordance.hub.calibration.zero_cutoff import explain_zero_cutoff, may_have_zero_cutoff
 from concordance.hub.config import HubConfig
 from concordance.hub.consensus.archive import Epoch
+from concordance.hub.consensus.ballots import clock_us
 from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.muting.tuning import tuned
 from concordance.hub.nodes.fanout import Fanout
@@ -175,7 +176,7 @@ class Calibrator:
         heeded = frozenset(removed.stamps).union(
             newest.calibration.unasked.heeded if newest else ()
         )
-        if stamp := removed.new_stamp() if request.remove else 0:
+        if stamp := removed.new_stamp(clock_us()) if request.remove else 0:
             heeded |= {stamp}
         asked = asked_at_first = newest and await self._cases_from_files(newest, request)
         if first is not newest:

@@ -17,7 +17,6 @@ import hmac
 import struct
 from collections.abc import Collection, Iterable
 
-from concordance.hub.consensus.ballots import clock_us
 from concordance.hub.orders.standing import StandingOrders, key_of
 from concordance.wire.catalogue import fold
 from concordance.wire.messages import MAX_REMOVALS_BYTES, Order
@@ -53,9 +52,9 @@ class RemovedCases:
         """Those of all the removals that this hub knows of."""
         return {stamp for stamp, _ in self._since(0)}
 
-    def new_stamp(self) -> int:
+    def new_stamp(self, now_us: int) -> int:
         """For a removal that is about to be made."""
-        return max(clock_us(), max(self.stamps, default=0) + 1)
+        return max(now_us, max(self.stamps, default=0) + 1)
 
     def note(self, questions: Iterable[str], stamp: int) -> None:
         """The cases of these wordings are removed, in an epoch that has heeded this stamp."""
