@@ -31,3 +31,9 @@ node to be late: `..._fingerprint_hides_a_change_...`, `..._rolls_over_..._under
 The first then failed 3 of 11 runs, all while that `make test` ran. In the one that was traced, an honest node stood still for 180 ms, and two hubs
 rightly went on without it. Side by side, `fe13a63` and the new code each passed 4 of 4. Why the node stood still is not known, nor what the other three met.
 No limit was changed.
+
+In the third session, `..._fingerprint_hides_a_change_...` ran nine times on `932df4e` and on `513d878`, each pair side by side on 18 cores that
+others were loading. One run failed on `932df4e`, at a load of 62,
+and two on `513d878`, at 37 and 52. In all three, every question was answered, the checker found no violation, and one honest plug-in node at a time
+was unfinished for a moment, as [the wait](../../docs/silence.md#the-wait) prescribes for a node that stalls. So the failure is older than the round's rules.
+Nine pairs can't show whether it became likelier. The test is unchanged, and CI passed it on cores of its own.
