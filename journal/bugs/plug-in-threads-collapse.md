@@ -70,4 +70,30 @@ side, and level in one. So a flood can still starve the other token on busy core
 
 The review's script ran three times on `932df4e` and on `55734ed` in turn, in a sandbox that ran nothing else. The other token got 40, 106 and 0 of 300
 answers on the release, and 31, 0 and 0 now. It wants 240. So taking turns **did not fix the case that first showed the bug**, though it passes its own
-test with a plug-in that computes only in Python. The cause is not known. `tests/known_issues/test_floods.py` shows it.
+test with a plug-in that computes only in Python.
+
+## The cause, and the third attempt
+
+Printing each node's state every second showed it. In a failing run, 31 calls were inside the turnstile at once. Handing the GIL round made a call of 25 ms
+take 300 ms of processor time, and 6 s in all. Two things let them in:
+
+- The turnstile looked only if the calls that had *ended* were costly. A flood follows cheap questions, and none of its calls had ended.
+- A call held others back for a quarter of its time limit by the wall clock. So the slower the calls, the more were let in.
+
+**Fix.** Running calls count too, and a hold is measured in the call's own processor time. The test is `test_a_call_holds_others_back_by_what_it_has_computed`.
+
+**Measured** at a load average of 50 to 75 on 18 cores, with the known issue's test, which wanted 240 of the other token's 300.
+
+| | Answers |
+|---|---|
+| Before | 1, 37, 204, 239 and one pass |
+| After | 236, 249, 261 and three passes |
+| After, with `concurrency = 1` | 256 and 275 |
+
+The review's three scripts gave 258 of 300, 348 of 450 and 418 of 450. The last two want more, and ran at a load average of 70 to 110. The scripts for two endless calls
+and for cached calls gave 120 of 120, and 95 or 96 of 96. The native case could not be judged: side by side, the release answered 4 of 192 and this code 2.
+
+The test on a cluster was removed, since on shared cores even `concurrency = 1` is near its limit. The new test has no real clock.
+
+**Cost.** Each call reads the processor clock of every running call, at about 1 µs each. The first second of such a flood is still lost: the other token got
+1 and 5 of its first 30 answers, against 15 and 22 with one thread, since hubs go by the width that the node last reported.

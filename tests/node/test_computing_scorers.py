@@ -168,3 +168,39 @@ def test_a_short_hold_after_quick_calls_is_not_taken_for_a_queue(monkeypatch, qu
     assert turnstile.width is None
     call(0.3, 0.2)
     assert turnstile.width == 1
+
+
+@pytest.mark.parametrize(
+    ("earlier_calls_s", "computed_s", "ran_s", "is_held"),
+    [
+        (0, 0.005, 0.005, True),
+        (0.02, 0.05, 3, True),
+        (0.02, 0.2, 0.2, False),
+        (0, 0.0002, 3, False),
+    ],
+    ids=["a flood begins", "slowed by others", "endless", "cheap"],
+)
+def test_a_call_holds_others_back_by_what_it_has_computed(
+    monkeypatch, earlier_calls_s, computed_s, ran_s, is_held
+):
+    clocks = SimpleNamespace(wall_s=0.0, processor_s=0.0, naps=0)
+
+    def gil_is_taken():
+        clocks.naps += 1
+        clocks.processor_s += 0.0001
+        return clocks.naps < 3
+
+    monkeypatch.setattr(time, "monotonic", lambda: clocks.wall_s)
+    monkeypatch.setattr(time, "thread_time", lambda: clocks.processor_s)
+    monkeypatch.setattr(time, "clock_gettime", lambda _: clocks.processor_s)
+    monkeypatch.setattr("os.sched_getaffinity", lambda _: range(64))
+    monkeypatch.setattr("concordance.node.turnstile._gil_is_taken", gil_is_taken)
+    turnstile = Turnstile()
+    for _ in range(20):
+        with turnstile.passing(0.4):
+            clocks.processor_s += earlier_calls_s
+    with turnstile.passing(0.4):
+        clocks.wall_s += ran_s
+        clocks.processor_s += computed_s
+        with turnstile.passing(0.4):
+            assert clocks.naps == (3 if is_held else 0)

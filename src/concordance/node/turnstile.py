@@ -2,8 +2,9 @@
 
 Calls that compute by turns all end late, and the event loop waits among them. So a call starts
 only if it would be of use. That is looked at afresh for each call, so a scorer that waits, or
-computes outside the GIL on cores to spare, keeps all its threads. A call that has run for long
-holds nobody back. Only Linux shows all this.
+computes outside the GIL on cores to spare, keeps all its threads. A call that has computed for
+long holds nobody back. That is by its processor time, since calls that slow each other down would
+otherwise let ever more in. Only Linux shows all this.
 """
 
 import os
@@ -30,7 +31,11 @@ class _Inside(NamedTuple):
     """A running call."""
 
     clock: int  # of its thread's processor time
-    holds_until_s: float
+    began_s: float  # by that clock
+    hold_s: float
+
+    def computed_s(self) -> float:
+        return time.clock_gettime(self.clock) - self.began_s
 
 
 class Turnstile:
@@ -64,7 +69,7 @@ class Turnstile:
         with self._front:
             was_held = self._wait()
             started_s, computed_s = time.monotonic(), time.thread_time()
-            self._inside.add(inside := _Inside(clock, started_s + hold_s))
+            self._inside.add(inside := _Inside(clock, computed_s, hold_s))
             if was_held and started_s - came_s > max(self._took_s.copy()):
                 self._queued_at_s = started_s
                 self._widths.append(len(self._inside))
@@ -80,8 +85,6 @@ class Turnstile:
 
     def _wait(self) -> bool:
         """Whether it had to."""
-        if statistics.fmean(self._computed_s.copy()) < _LEAST_COMPUTING_S:
-            return False
         was_held = False
         while True:
             self._left.clear()
@@ -92,13 +95,18 @@ class Turnstile:
 
     def _is_in_use(self) -> bool:
         """Whether calls that may hold others back are computing, and the GIL or cores are taken."""
-        now_s = time.monotonic()
-        recent = [each for each in self._inside.copy() if now_s < each.holds_until_s]
-        before_s = {each: time.clock_gettime(each.clock) for each in recent}
-        if not recent:
+        before_s = {
+            each: computed_s
+            for each in self._inside.copy()
+            if (computed_s := each.computed_s()) < each.hold_s
+        }
+        if not before_s:
+            return False
+        # Running calls count too. At the start of a flood, none of its calls has ended.
+        if max(statistics.fmean(self._computed_s.copy()), *before_s.values()) < _LEAST_COMPUTING_S:
             return False
         most = 1 if _gil_is_taken() else len(os.sched_getaffinity(0))
-        return sum(time.clock_gettime(each.clock) > before_s[each] for each in recent) >= most
+        return sum(each.computed_s() > before_s[each] for each in before_s) >= most
 
 
 def _gil_is_taken() -> bool:
