@@ -55,5 +55,28 @@ muting, or liars could fill a busy token's sets by posing as slow. `tests/hub/mu
 
 **That was not enough.** The tester's script for it still failed: the node's queue, of up to half the deadline, really holds answers up, so it
 became a staller within seconds. It was unfinished in 49 of the light token's 60 answers, and in 36 of 40 from 20 s after the flood. Coverage held.
-Excusing a relieved node's waits was dropped on paper, since liars could then hold up every answer beside a busy token. Relieving earlier was not tried.
-`tests/known_issues/test_slower_plug_in.py`.
+Excusing a relieved node's waits was dropped on paper, since liars could then hold up every answer beside a busy token.
+
+## Relief now begins before a queue holds answers up
+
+**Cause.** Relief began at a fixed half of the deadline. But a holdup is judged against the other nodes, and beside quick ones it begins at 122 ms.
+
+**Fix.** Relief works out the usual wait from the nodes' reports, and takes the leeway from the function that judges holdups. A busy token skips a slower
+node at 40% of that leeway. The tester's script then had the node in all 59 and all 40 of the light token's answers; that run was at 70%, with one hub.
+`tests/hub/muting/test_slower_plug_in.py` has one and three hubs.
+
+These are from its simulation, with even arrivals for 10 s and 18 ms on the other nodes. A cell is the questions that the node held up, of those that it scored. Eight make a staller.
+
+| | 30 ms, 40 a second, 1 hub | The same, 3 hubs | 60 ms, 30 a second, 1 hub | The same, 3 hubs |
+|---|---|---|---|---|
+| At half of the deadline | 320 of 339 | 321 of 340 | 167 of 170 | 168 of 171 |
+| At 70% of the leeway | 0 of 334 | 54 of 337 | 1 of 150 | 111 of 168 |
+| At 40%, shipped | 0 of 268 | 0 of 334 | 1 of 150 | 31 of 162 |
+| At 30% | 0 of 268 | 0 of 334 | 1 of 150 | 31 of 162 |
+| At 70%, less what other hubs were lately seen to add | 0 of 316 | 0 of 304 | 1 of 148 | 12 of 147 |
+
+**Still open: the last column.** Three calls in a row of such a node are a holdup, and no hub knows of the others' latest. Learning what they add did not get
+under eight, and one stall would have taught it a large margin, so it was dropped. `tests/known_issues/test_slower_plug_in.py`.
+
+**Cost.** A busy token goes without a slower node more often: in the first column, in 33% of its answers, where it was 15%. With eight nodes that are 11% slower,
+and random arrivals at 45 a second, 5% of its answers lacked one.

@@ -20,6 +20,7 @@ from numpy.typing import NDArray
 from concordance.epoch.record import EpochRecord
 from concordance.hub.muting.estimate import Nodes
 from concordance.hub.muting.evidence import REVIEWS_REMEMBERED, WINDOW, Observation
+from concordance.hub.nodes.relief import leeway
 
 _FEWEST_HOLDUPS = 8  # distinct questions
 _FEWEST_REVIEWS = 3  # longer than a paused node takes to fail its heartbeats, and not be asked
@@ -60,8 +61,7 @@ class Holdups:
         waits = np.nan_to_num(np.clip([e.waits_ms for e in batch], 0, self._deadline_ms))
         answers = np.minimum([each.answer_ms for each in batch], self._deadline_ms)
         usual = np.sort(waits, axis=1)[:, [-self._tolerated - 1]]
-        # A far node takes twice as long as a usual one, and twice that again to resend a packet.
-        most = usual + self._deadline_ms / 8 + (3 * usual).clip(0, self._deadline_ms / 3)
+        most = usual + leeway(usual, self._deadline_ms)
         return waits > most, (answers > most[:, 0]).tolist()
 
     def add(self, batch: Sequence[Observation]) -> None:

@@ -203,7 +203,7 @@ class Admission:
             panel.names, release.replies, release.waits_ms, strict=True
         ):
             wait_s = took_s if reply is None or wait_ms is None else wait_ms / 1000
-            call_s = report.capacity.call_us / 1e6 if (report := self._reports.get(name)) else 0
+            call_s = report.call_s if (report := self._reports.get(name)) else 0
             queued_s.append(wait_s - self._round_trips_s.get(name, 0) - call_s)
         return max(sorted(queued_s)[: panel.nearly_all], default=took_s)
 
@@ -229,7 +229,7 @@ class Admission:
         that is far slower than the rest would then set it. Spare places leave those out as well.
         """
         if len(self._reports) <= panel.tolerated:
-            self.relief.follow({}, 0)
+            self.relief.follow({}, 0, panel, now_s)
             return None
         rates_per_s, when_idle, left = [], [], []
         for capacity, sent_s, admitted_before in self._reports.values():
@@ -241,5 +241,5 @@ class Admission:
         usual_per_s = sorted(rates_per_s)[panel.tolerated]
         far_slower = sum(2 * rate_per_s < usual_per_s for rate_per_s in rates_per_s)
         left_out = panel.budget + min(far_slower, panel.spare)
-        self.relief.follow(self._reports, sorted(rates_per_s)[left_out])
+        self.relief.follow(self._reports, sorted(rates_per_s)[left_out], panel, now_s)
         return Bucket(*(sorted(each)[left_out] for each in (rates_per_s, when_idle, left)))

@@ -1,0 +1,53 @@
+"""A slower node is relieved before its queue is long enough to make it a staller."""
+
+import math
+from types import SimpleNamespace
+
+import pytest
+
+from concordance.epoch.rule import Responses
+from concordance.hub.muting.driver import _Closed, _observation
+from concordance.hub.muting.stalling import Holdups
+from concordance.hub.nodes.outcome import Asked
+from concordance.wire.messages import Capacity
+from tests.hub.test_shedding import NAMES, World
+
+
+def beside_a_busy_token(monkeypatch, hubs, usual_s, slower_s, slower, rate_per_s):
+    """The stallers, and how many answers had every node."""
+    free_s, costs_s = [0.0] * 40, [slower_s] * slower + [usual_s] * (40 - slower)
+
+    def finish_s(seat, question):
+        free_s[seat] = max(free_s[seat], world.now_s) + costs_s[seat]
+        return free_s[seat]
+
+    def capacity(seat):
+        held = math.ceil(max(free_s[seat] - world.now_s, 0) / costs_s[seat])
+        return Capacity(held, 1, int(costs_s[seat] * 1e6))
+
+    world = World(monkeypatch, finish_s, hubs)
+    world.capacity = capacity
+    world.offer("busy", "why", rate_per_s)
+    counts = world.run()["busy"]
+    seen = []
+    for number, outcome in enumerate(world.closed):
+        each = _observation(_Closed(1, Asked("busy", str(number), ["x"]), outcome))
+        replies = [reply and number.to_bytes(2) for reply in each.responses.replies]  # all distinct
+        seen.append(each._replace(responses=Responses(replies, each.responses.unfinished)))
+    holdups = Holdups(SimpleNamespace(members=NAMES, deadline_ms=400, budget=8, spare=3))
+    for start in range(0, len(seen), 40):
+        holdups.add(seen[start : start + 40])
+    return holdups.stallers(when_asked=True), counts["whole"]
+
+
+@pytest.mark.parametrize("hubs", [1, 3])
+@pytest.mark.parametrize(
+    ("usual_s", "slower_s", "slower", "rate_per_s"),
+    [(0.018, 0.03, 1, 40), (0.018, 0.03, 3, 50), (0.018, 0.03, 1, 167), (0.004, 0.008, 1, 200)],
+)
+def test_a_busy_token_does_not_make_a_hub_stop_waiting_for_a_slower_plug_in(
+    monkeypatch, hubs, usual_s, slower_s, slower, rate_per_s
+):
+    stallers, whole = beside_a_busy_token(monkeypatch, hubs, usual_s, slower_s, slower, rate_per_s)
+    assert stallers == []
+    assert whole > 0.75 * 10 / slower_s  # it still scores most of what it can
