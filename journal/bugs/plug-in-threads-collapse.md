@@ -95,5 +95,5 @@ and for cached calls gave 120 of 120, and 95 or 96 of 96. The native case could 
 
 The test on a cluster was removed, since on shared cores even `concurrency = 1` is near its limit. The new test has no real clock.
 
-**Cost.** Each call reads the processor clock of every running call, at about 1 µs each. The first second of such a flood is still lost: the other token got
+**Cost.** Each call reads the processor clocks of up to 64 running calls, at about 1 µs each. The first second of such a flood is still lost: the other token got
 1 and 5 of its first 30 answers, against 15 and 22 with one thread, since hubs go by the width that the node last reported.

@@ -19,6 +19,7 @@ from contextlib import contextmanager
 from typing import NamedTuple
 
 _CALLS_KEPT = 15
+_CALLS_WATCHED = 64  # the latest, since a scorer that waits may have thousands running
 _LEAST_COMPUTING_S = 0.001  # for each call. Below it, looking would cost more than it saves.
 _SHARE_OF_TIME_LEFT = 0.25  # for which a call may hold others back
 _LONGEST_HOLD_S = 1.0
@@ -44,7 +45,7 @@ class Turnstile:
     def __init__(self) -> None:
         self._front = threading.Lock()  # held by the call that is next
         self._left = threading.Event()
-        self._inside: set[_Inside] = set()
+        self._inside: dict[_Inside, None] = {}  # in order
         self._computed_s = deque([0.0], maxlen=_CALLS_KEPT)
         self._widths: deque[int] = deque(maxlen=_CALLS_KEPT)
         self._queued_at_s = 0.0
@@ -69,7 +70,7 @@ class Turnstile:
         with self._front:
             was_held = self._wait()
             started_s, computed_s = time.monotonic(), time.thread_time()
-            self._inside.add(inside := _Inside(clock, computed_s, hold_s))
+            self._inside[inside := _Inside(clock, computed_s, hold_s)] = None
             if was_held and started_s - came_s > max(self._took_s.copy()):
                 self._queued_at_s = started_s
                 self._widths.append(len(self._inside))
@@ -80,7 +81,7 @@ class Turnstile:
         finally:
             self._took_s.append(time.monotonic() - started_s)
             self._computed_s.append(time.thread_time() - computed_s)
-            self._inside.remove(inside)
+            del self._inside[inside]
             self._left.set()
 
     def _wait(self) -> bool:
@@ -97,7 +98,7 @@ class Turnstile:
         """Whether calls that may hold others back are computing, and the GIL or cores are taken."""
         before_s = {
             each: computed_s
-            for each in self._inside.copy()
+            for each in list(self._inside)[-_CALLS_WATCHED:]
             if (computed_s := each.computed_s()) < each.hold_s
         }
         if not before_s:
