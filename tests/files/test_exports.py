@@ -452,6 +452,14 @@ def listed(id, rank=0, use=""):
     return {"condition": condition, "rank": rank, "use": {"coding": [{"code": use}]}}
 
 
+@pytest.mark.parametrize("others", [[], [listed("y", 0, "AD")], [listed("y", 2, "DD")]])
+@pytest.mark.parametrize("rank", [0, 1])
+def test_a_comorbidity_never_goes_before_the_visits_other_conditions(read_fhir, rank, others):
+    visit = encounter("v1", listed("x", rank, "CM"), *others)
+    (found,), _ = read_fhir(note("a"), coded("x", "X"), coded("y", "Y"), visit)
+    assert found.diagnoses == ("Y", "X")
+
+
 def test_an_encounter_lists_and_ranks_its_diagnoses(read_fhir):
     in_r5 = {
         "condition": [{"concept": {"text": "Gout"}}, {"reference": {"reference": "Condition/y"}}]

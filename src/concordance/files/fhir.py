@@ -43,7 +43,7 @@ _WITHDRAWN_NOTE = frozenset({"entered-in-error", "cancelled", "deprecated"})
 _NOT_A_DIAGNOSIS = frozenset({"entered-in-error", "refuted", "differential"})
 _UNCERTAIN = frozenset({"provisional", "unconfirmed"})
 _FINAL_USES = frozenset({"DD", "final", "post-op"})
-_LESSER_USES = frozenset({"AD", "CM", "pre-op", "working"})
+_LESSER_USES = frozenset({"AD", "pre-op", "working"})
 _SNOMED_TAG = re.compile(r" \((disorder|finding|situation|event|morphologic abnormality)\)$")
 
 
@@ -276,6 +276,8 @@ def _listed_diagnoses(visit: fhir.Encounter) -> Iterator[tuple[fhir.Reference, m
         is_final = bool(uses & _FINAL_USES)
         importance = diagnosis.rank if 0 < diagnosis.rank < 1000 else 1 if is_final else 1000
         rank = rank_of(importance, is_final, bool(uses & _LESSER_USES))
+        if "CM" in uses and not is_final:  # a comorbidity follows even those that are not listed
+            rank += UNRANKED
         if isinstance(diagnosis.condition, fhir.Reference):
             yield diagnosis.condition, fhir.Condition().code, rank
         else:
