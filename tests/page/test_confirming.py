@@ -93,3 +93,44 @@ def test_a_late_copy_of_a_save_does_not_undo_its_correction(browser, cluster):
         late = sent.value
         page.request.post(late.url, data=late.post_data, headers=late.headers)
         assert client.audit_summary(answer_id).diagnosis.text == second.answer
+
+
+def test_a_save_that_fails_while_the_next_question_is_typed_is_still_reported(browser, cluster):
+    first, second = labelled(cluster)[:2]
+    with visit(browser, cluster) as page:
+        ask(page, first.question)
+        page.get_by_role("button", name="Confirm the diagnosis").click()
+        answer_id = page.locator("#answer-id").input_value()
+        page.route("**/v1/confirmations?*", lambda route: route.abort())
+        expect(confirm(page, first.answer)).to_contain_text("may not have been saved")
+        expect(page.locator("#unsaved")).to_be_hidden()
+        ask(page, second.question)
+        expect(page.locator("#unsaved")).to_contain_text(answer_id)
+        page.get_by_role("button", name="Show it again").click()
+        expect(page.locator("#diagnosis")).to_have_value(first.answer)
+
+
+def test_the_page_gives_the_word_limit_and_the_hubs_reason_for_a_refusal(browser, cluster):
+    reason = "the question is too short: it has 3 words"
+
+    def with_limit(route):
+        status = route.fetch().json()
+        status["epoch"]["fewest_words"] = 32
+        route.fulfill(json=status)
+
+    with visit(browser, cluster) as page:
+        expect(page.locator("#question-hint")).not_to_contain_text("words")
+        page.route("**/v1/status", with_limit)
+        reply_with(page, {"code": "invalid_request", "detail": reason}, 400)
+        ask(page, "a swollen toe")
+        expect(page.locator("#outcome .alarm")).to_contain_text(reason[1:])
+        expect(page.locator("#question-hint")).to_contain_text("32 words")
+
+
+def test_a_save_waits_for_hubs_that_are_not_ready(browser, cluster):
+    case, unready = labelled(cluster)[0], {"status": 503, "json": {"code": "epoch_not_ready"}}
+    with visit(browser, cluster) as page:
+        ask(page, case.question)
+        page.get_by_role("button", name="Confirm the diagnosis").click()
+        page.route("**/v1/confirmations?*", lambda route: route.fulfill(**unready), times=3)
+        expect(confirm(page, case.answer)).to_contain_text(f"Saved: {case.answer}")

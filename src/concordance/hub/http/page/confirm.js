@@ -21,21 +21,24 @@ export function startConfirming(send, search) {
     const found = target.value.trim() ? search(target.value).slice(0, SUGGESTIONS) : [];
     byId("diagnoses").replaceChildren(...found.map(({ text }) => element("option", { value: text })));
   });
-  byId("confirm").addEventListener("input", leaveSave);
+  byId("confirm").addEventListener("input", () => {
+    if (shown?.hasFailed) newest.delete(shown.id); // the clinician is at the form, and has seen why
+    leaveSave();
+  });
   byId("confirm").addEventListener("submit", async (event) => {
     event.preventDefault();
     const fields = FIELDS.map((id) => byId(id).value.trim());
     const [answer_id, question, answer] = fields;
     if (!fields.every(Boolean)) return show("confirmed", "Not saved: fill in all three fields.");
-    const save = (shown = { fields });
+    const save = (shown = { id: answer_id, fields });
     newest.set(answer_id, save);
     showUnsaved();
     show("confirmed", "Saving…");
     const reply = await send({ answer_id, question, answer });
     if (newest.get(answer_id) !== save) return;
     if (shown === save) show("confirmed", outcome(reply));
-    if (shown === save || !reply.code) newest.delete(answer_id);
-    else save.hasFailed = true;
+    if (reply.code) save.hasFailed = true;
+    else newest.delete(answer_id);
     showUnsaved();
   });
 }
@@ -43,9 +46,10 @@ export function startConfirming(send, search) {
 function leaveSave() {
   shown = null;
   show("confirmed", "");
+  showUnsaved();
 }
 
-// A save that fails after the clinician has moved on is reported apart from the form.
+// A failed save is reported apart once the form has left it, since the form may have been off screen.
 function showUnsaved() {
   const notice = ([id, { fields }]) => {
     const dismiss = () => (newest.delete(id), showUnsaved());
@@ -58,7 +62,7 @@ function showUnsaved() {
       button(dismiss, { className: "link" }, "Dismiss"),
     );
   };
-  const failed = [...newest].filter(([, { hasFailed }]) => hasFailed);
+  const failed = [...newest].filter(([, save]) => save.hasFailed && save !== shown);
   byId("unsaved").replaceChildren(...failed.map(notice));
   byId("unsaved").hidden = !failed.length;
 }

@@ -41,25 +41,30 @@ export class Hubs {
   }
 
   // It stops trying further hubs once `isWanted()` is false.
-  async ask(request, deadlineMs, isWanted) {
-    const untilMs = performance.now() + PATIENCE_MS;
-    for (;;) {
+  ask(request, deadlineMs, isWanted) {
+    return this.#onceReady(() => {
       const body = JSON.stringify({ ...request, min_epoch: this.#highestEpoch });
-      const send = () => this.#race("v1/answers", body, deadlineMs, isWanted);
-      const reply = await this.#withinRate(send);
-      if (reply.code !== "epoch_not_ready" || performance.now() > untilMs) return reply;
-      await pause(NOT_READY_PAUSE_MS);
-    }
+      return this.#race("v1/answers", body, deadlineMs, isWanted);
+    });
   }
 
   // Every copy of one save carries one ballot, so a late copy can't undo a later save. Ballots are
   // taken one after another. Saving takes a majority of hubs, so each hub is given longer.
   async confirm(confirmation) {
-    const post = (path, body) => this.#withinRate(() => this.#race(path, body, PATIENCE_MS));
+    const post = (path, body) => this.#onceReady(() => this.#race(path, body, PATIENCE_MS));
     const taken = await (this.#lastBallot = this.#lastBallot.then(() => post(BALLOTS, "{}")));
     if (taken.code && taken.code !== "not_found") return taken;
     const query = taken.code ? "" : `?ballot=${taken.ballot}`; // the hubs may not be upgraded yet
     return post(`v1/confirmations${query}`, JSON.stringify(confirmation));
+  }
+
+  async #onceReady(call) {
+    const untilMs = performance.now() + PATIENCE_MS;
+    for (;;) {
+      const reply = await this.#withinRate(call);
+      if (reply.code !== "epoch_not_ready" || performance.now() > untilMs) return reply;
+      await pause(NOT_READY_PAUSE_MS);
+    }
   }
 
   // The page makes calls in pairs, and a token may be allowed only one at a time.

@@ -32,6 +32,7 @@ async function refresh(through) {
   if (!isSignedIn() || epoch.number < status?.epoch.number) return null;
   if (isNew || !epoch.conditions) list.follow(epoch, conditions);
   status = fresh;
+  show("fewest-words", epoch.fewest_words ? `Write ${number(epoch.fewest_words)} words or more.` : "");
   return null;
 }
 
