@@ -5,7 +5,7 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from concordance.client.errors import NotSaved
+from concordance.client.errors import ConnectionBroke, NotSaved
 from concordance.wire import api
 from tests.client.scripted_hub import problem, scripted, status
 
@@ -83,3 +83,32 @@ async def test_a_write_that_may_have_acted_is_never_said_to_have_changed_nothing
         replies = [not_saved("it is in force"), *[not_saved(api.UNCHANGED)] * 2]
         with pytest.raises(NotSaved, match="in force"):
             await write()
+
+
+def confirm_at_one_address(*replies):
+    """None drops the connection. Gives the outcome, and each copy's query."""
+
+    async def run():
+        async with scripted(count=1) as (client, (hub,)):
+            left = list(replies)
+
+            async def reply(_):
+                if (each := left.pop(0)) is None:
+                    raise asyncio.CancelledError
+                return each
+
+            hub.reply = reply
+            return await client.confirm("id", "q", "a"), hub.queries
+
+    return asyncio.run(run())
+
+
+def test_a_confirmation_outlasts_an_unready_hub_and_a_broken_connection_under_one_ballot():
+    unready = problem("epoch_not_ready")
+    outcome = confirm_at_one_address(unready, None, unready, CONFIRMED)
+    assert outcome == (CONFIRMED, ["ballot=18"] * 4)
+
+
+def test_a_second_copys_refusal_does_not_hide_that_the_first_may_have_been_saved():
+    with pytest.raises(ConnectionBroke):
+        confirm_at_one_address(None, problem("not_saved"))

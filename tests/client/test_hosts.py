@@ -112,3 +112,28 @@ def test_closing_a_client_gives_calls_in_flight_an_error_of_its_own():
                 asking.result(60)
 
     beside_hubs(work)
+
+
+def test_y2_a_second_loop_leaves_the_calls_of_a_stopped_one_their_way_to_the_hubs():
+    def work(client, hubs, their_loop):
+        async def start():
+            calls = []
+            for _ in range(9):  # the later ones wait behind a probe that hangs
+                calls.append(asyncio.create_task(client.ask("q")))
+                await asyncio.sleep(0.05)
+            return asyncio.gather(*calls)
+
+        with asyncio.Runner() as first:
+            calls = first.run(start())
+            for hub in hubs:
+                their_loop.call_soon_threadsafe(hub.running.set)
+            assert asyncio.run(client.ask("q")) == answer()
+            return first.run(asyncio.wait_for(calls, 30))
+
+    async def run():
+        async with scripted() as (client, hubs):
+            for hub in hubs:
+                hub.running.clear()
+            return await asyncio.to_thread(work, client, hubs, asyncio.get_running_loop())
+
+    assert asyncio.run(run()) == [answer()] * 9

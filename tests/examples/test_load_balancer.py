@@ -129,6 +129,15 @@ def test_it_gets_past_failing_hubs_and_passes_refusals_on(balanced):
     asyncio.run(run())
 
 
+def test_it_takes_a_ballot_from_another_hub_if_one_refuses(balanced):
+    async def run():
+        async with balanced() as (hubs, send):
+            hubs[0].ballot = problem("not_saved")
+            assert [(await send(path="/v1/confirmation-ballots"))[0] for _ in range(6)] == [200] * 6
+
+    asyncio.run(run())
+
+
 def test_it_passes_the_page_and_confirmations_but_never_repeats_a_write(balanced):
     async def run():
         async with balanced() as (hubs, send):

@@ -20,6 +20,7 @@ from concordance.client.errors import (
     Forbidden,
     NotFound,
     NotSaved,
+    NotSent,
     Refusal,
     Unreachable,
 )
@@ -41,6 +42,7 @@ Body = TypeVar("Body")
 Candidates = Iterable[str | api.Candidate | Mapping[str, str]]
 
 _EPOCH_WAIT_S = 10.0  # for some hub to build the table of an epoch that the nodes have pinned
+_UNREADY_PAUSE_S = 0.25
 _MOST_UNREADY_HUBS = 3  # that a question asks before it joins the queue
 _PROGRESS_EVERY_S = 0.5
 _URGENT_BALLOT_S = 1.0  # an order that takes trust away then goes without one
@@ -151,8 +153,8 @@ class AsyncClient:
         body = _encode(api.ConfirmationRequest(answer_id, question, answer))
         request = Request("POST", "/v1/confirmations", self._any_token, body)
         reserving = Request("POST", "/v1/confirmation-ballots", self._any_token, reply=api.Ballot)
-        request = await _with_ballot(request, self._hubs.any(reserving))
-        return await self._as_asker(request, api.Confirmed)
+        request = await _with_ballot(request, _patiently(lambda: self._hubs.any(reserving)))
+        return await _patiently(lambda: self._as_asker(request, api.Confirmed))
 
     async def erase_confirmation(self, answer_id: str) -> api.Done:
         """Erases the question and its diagnosis from every hub. It can't be confirmed again."""
@@ -170,8 +172,16 @@ class AsyncClient:
         return decode(await self._hubs.any(replace(request, token=self._admin_token)), kind)
 
     async def status(self) -> api.Status:
-        """One hub's view."""
-        return await self._read("/v1/status", self._any_token, api.Status)
+        """One hub's view. A hub whose epoch is below `highest_epoch` is passed over."""
+        return await _patiently(self._status_unless_behind)
+
+    async def _status_unless_behind(self) -> api.Status:
+        status = await self._read("/v1/status", self._any_token, api.Status)
+        if status.epoch and (own := status.epoch.number) < self.highest_epoch:
+            code = "epoch_not_ready"
+            detail = f"{status.hub} is in epoch {own}, but {self.highest_epoch} has been served"
+            raise EpochNotReady(api.Problem("about:blank", code, api.STATUSES[code], code, detail))
+        return status
 
     async def statuses(self) -> dict[str, api.Status | Failure]:
         """Every hub's view, or why it gave none, by URL."""
@@ -441,6 +451,27 @@ class AsyncClient:
             except Unreachable as failure:
                 outcomes[url] = failure
         return outcomes
+
+
+async def _patiently(call: Callable[[], Awaitable[Body]]) -> Body:
+    """For a call that is safe to repeat. Behind a load balancer, that is how it finds another hub.
+
+    As a question does, it waits for an epoch, and gets past one broken connection.
+    """
+    give_up_s, broken = time.monotonic() + _EPOCH_WAIT_S, None
+    while True:
+        try:
+            return await call()
+        except ConnectionBroke as error:
+            if broken:
+                raise
+            broken = error
+        except EpochNotReady as refusal:
+            if time.monotonic() > give_up_s:
+                raise broken or refusal from None
+            await asyncio.sleep(_UNREADY_PAUSE_S)
+        except (NotSaved, NotSent) as failure:  # but the copy that broke may have acted
+            raise broken or failure from None
 
 
 async def _with_ballot(request: Request, reserving: Awaitable[bytes]) -> Request:

@@ -16,11 +16,19 @@ class Lane:
         self.hubs = Hubs(profile)
         self.epoch_queue = EpochQueue()
         self.loop: asyncio.AbstractEventLoop | None = None
+        self.callers: weakref.WeakSet[asyncio.Task[object]] = weakref.WeakSet()
         weakref.finalize(self, self.hubs.transport.close_soon)
+
+    @property
+    def is_free(self) -> bool:
+        """A loop that has stopped may run again, and its unfinished calls then need their lane."""
+        if self.loop is None or self.loop.is_closed():
+            return True
+        return not self.loop.is_running() and all(each.done() for each in self.callers)
 
 
 class Lanes:
-    """A new loop takes over from one that has stopped, so lanes are as many as run at once."""
+    """A new loop takes over from one that is done, so lanes are as many as are in use at once."""
 
     def __init__(self, profile: Profile) -> None:
         self._profile = profile
@@ -32,10 +40,14 @@ class Lanes:
         loop = asyncio.get_running_loop()
         with self._lock:
             own = (each for each in self._all if each.loop is loop)
-            free = (each for each in self._all if not (each.loop and each.loop.is_running()))
+            free = (each for each in self._all if each.is_free)
             if (lane := next(own, None) or next(free, None)) is None:
                 self._all.append(lane := Lane(self._profile))
-            lane.loop = loop
+            if lane.loop is not loop:
+                lane.loop = loop
+                lane.callers.clear()
+            if task := asyncio.current_task():
+                lane.callers.add(task)
             return lane
 
     async def close(self) -> None:
