@@ -101,7 +101,7 @@ every other node already was. The test is `test_a_form_in_a_question_is_read_as_
 `Not present:`, `Negatives:` or `Denies the following:`, nor after a blank line, and bullets mostly fared the same. `files/denial_lists.py` now gives
 each such item an empty box. Adding the colon was rejected, since its reach goes on to a blank line, over a heading such as `Reports`.
 
-**Comparison.** Of 43,801 texts from the public data sets, synthetic notes and the earlier tests and scripts, one was rewritten differently, and
+**Comparison.** Of about 45,000 texts from the public data sets, synthetic notes and the earlier tests and scripts, one was rewritten differently, and
 it read the same. 150,000 random stacks of 2 to 5 lines lost no denial. They showed two wrong ones in the first draft: `Negative for` ran on past
 its list, and `- gout - yes` was denied. Both are now left alone. **Tests:** the last two of `tests/files/test_checklists.py`.
 **Cost.** `FORM_RULES` changes, and with it the seed of every fit. Names with no mark under a `Denies` with no colon are still present in plain text.

@@ -51,3 +51,23 @@ clinical texts, all forms with the name left blank. `| Name | |` over `| Ada Oka
 Department, a previously healthy 34-year-old". The earlier wording again holds for any two capitalised words. An adjective or a line break
 now needs a common given name, or "is" after a name that starts a clause and is on one line. So "Ada Okafor, a frail 88-year-old" passes
 again, as it has the layout of "Atrial Fibrillation, a frail 88-year-old". The tests are in `tests/wire/test_openings.py`.
+
+**The empty heading, a second attempt.** A form's keys and values take turns. So `Name` beside an empty cell now heads its column if a word such as `DOB`
+or `Problem` stands where a value would. Of 2,000 random tables with such a heading and 0 to 4 more columns, 1,024 are refused, from 492. Of 2,000 random
+forms with a blank name, 183 are refused before and after, and of 45,051 other texts, 155. Both kinds of layout are model-written. A first rule, that two
+fields stand side by side, refused 29 more of the forms, since `Ward` and `Bed` are values too. The test is
+`test_a_name_is_found_though_the_next_column_has_no_heading`. A table with no such heading still has a form's very layout, and stays a known issue.
+
+## Bare names, tried
+
+Three rules were added in turn to today's check, outside the product. The names are the benchmark's 78 with no title. The clean texts are every second one of its
+corpora, and the second rule learnt ordinary words from the other NegEx sentences and cases. The 20 phrases are model-written, such as "Back from Sri Lanka".
+
+| Also refuses | Names found | NegEx, of 594 | Cases, of 4,616 | Synthea, of 607 | Phrases, of 20 |
+|---|---|---|---|---|---|
+| Nothing | 26 | 0 | 0 | 0 | 0 |
+| Any two capitalised words | 62 | 33 | 106 | 607 | 20 |
+| Unless one is an ordinary word, or "syndrome" or the like follows | 59 | 13 | 44 | 9 | 6 |
+| A common given name and another word anywhere, with the same exception for eponyms | 26 | 0 | 0 | 0 | 3 |
+
+The best refuses 1 to 2% of clean texts, with no way round it, and so would refuse nearly every file of cases. None was kept. A trained recogniser was not tried.

@@ -24,3 +24,15 @@ strictly. A list with a speciality or an organ on a line of its own is refused. 
 **Forms.** 56 of the 67 notes in `experiments/reading/unseen_layouts.py` were read rightly, and now all are. They are no longer unseen.
 The fixes rewrite a note when it is indexed and leave the reader alone, so they change no fingerprint of an existing snapshot, and don't
 apply to questions. One pattern to find candidates took 23 µs a note, and several with fixed first characters take 2.5.
+
+## A list's unusual title, tried
+
+Two rules were added in turn to today's, outside the product. There were 600 lists of 30 conditions, from the rare diseases, the FHIR sample and the synthetic
+catalogue, each with and without one of 20 model-written titles that today's rules miss, such as "Red flags".
+
+| The first line is refused if | Titles found | Lists with no title refused |
+|---|---|---|
+| It shares no word with the rest | 584 | 184 |
+| Its last word is in no other line, and not in the NegEx sentences or the rare cases | 450 | 80 |
+
+Each refuses 13% or more of sound lists that the release reads, to keep out one condition that no case has as its answer. Neither was kept.

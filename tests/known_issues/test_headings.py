@@ -7,6 +7,6 @@ from tests.wire.test_identifiers import TABLES
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it could be a form's next key")
-def test_a_name_is_found_though_the_next_column_has_no_heading():
-    rows = [["Name", "", "Ward", "Problem"], ["Ada Okafor", "7", "East", "fever"]]
+def test_a_name_is_found_though_no_heading_shows_a_table():
+    rows = [["Name", ""], ["Ada Okafor", "7"]]
     assert identifiers_in(TABLES["markdown"](rows)) == ["a name"]

@@ -170,10 +170,22 @@ def test_no_other_column_hides_a_row(layout, title, place, heading, cell):
     rows[0].insert(place, heading)
     rows[1].insert(place, cell)
     found = identifiers_in(TABLES[layout](title + rows))
-    assert {"a birth date", "a record number"} <= set(found)
-    assert "a name" in found or (place, heading) == (1, "")  # which is a form's blanked name
+    assert {"a name", "a birth date", "a record number"} <= set(found)
     rows[1] = [each if at == place else "[removed]" for at, each in enumerate(rows[1])]
     assert identifiers_in(TABLES[layout](title + rows)) == []
+
+
+@pytest.mark.parametrize("layout", TABLES)
+def test_a_name_is_found_though_the_next_column_has_no_heading(layout):
+    rows = [["Name", "", "Ward", "Problem"], ["Ada Okafor", "7", "East", "fever"]]
+    assert identifiers_in(TABLES[layout](rows)) == ["a name"]
+
+
+@pytest.mark.parametrize("layout", ["tabs", "commas", "markdown", "html"])
+@pytest.mark.parametrize("field", [["Sex", "Female"], ["Ward", ""], ["Seen in", "Ward"]])
+def test_a_form_whose_name_is_blank_passes(layout, field):
+    rows = [["Name", "", *field], ["Blood Pressure", "120/80", "Pulse", "70"]]
+    assert identifiers_in(TABLES[layout](rows)) == []
 
 
 @pytest.mark.parametrize("beside", ["", "\nDrug name: aspirin"])

@@ -13,6 +13,10 @@ _LABEL = re.compile(
 _LONGEST_LABEL = 32
 _OF_A_PERSON = re.compile(r"(?i)(?:name|\b(?:patient|pt|mrs?|ms))\.?$")
 _BLANKED = re.compile(r"(?i)$|[^\w#]|[\d_]|xx|n/a|anon|unknown|re(?:dact|mov)ed|withheld")
+_FIELD = re.compile(  # and never a field's value
+    r"(?i)dob|date of birth|mrn|nhs n\w+|ssn|age|sex|gender|address|admitted|problems?|complaint"
+    r"|diagnos[ie]s|plan"
+)
 _SIGN_OF_VALUES = re.compile(r"\d\d|:")
 _ALIGNED_CELL = re.compile(r"[^ ]+(?: [^ ]+)*")
 _LONGEST_ROW = 100_000  # under the longest field that `csv` reads
@@ -112,17 +116,22 @@ def _labels(row: list[str], *, is_plainly_a_head: bool) -> list[str]:
     """What the row says of each column, if it is their heading.
 
     Any two capitalised words pass for a name. So `Name` heads nothing where it seems to be the key
-    of the cell beside it, as in a form whose next key is `Blood Pressure`.
+    of the cell beside it, as in a form whose next key is `Blood Pressure`. A form's keys and
+    values take turns, so a row with a field where a value would stand is not a form's.
     """
     is_wide = sum(map(bool, row)) > 2
+    has_field_at = [any(map(_FIELD.fullmatch, row[first::2])) for first in (0, 1)]
 
-    def heads(cell: str, beside: str) -> bool:
+    def heads(at: int, cell: str, beside: str) -> bool:
         if ":" in cell or not is_label(cell):
             return False
         if not _OF_A_PERSON.search(cell):
             return True
+        if not beside:
+            return "name" in cell.lower() and has_field_at[(at + 1) % 2]
         if _BLANKED.match(beside):
             return False
         return is_plainly_a_head or ("name" in cell.lower() and (is_wide or is_label(beside)))
 
-    return [cell if heads(cell, beside) else "" for cell, beside in pairwise([*row, "end"])]
+    cells = enumerate(pairwise([*row, "end"]))
+    return [cell if heads(at, cell, beside) else "" for at, (cell, beside) in cells]
