@@ -53,3 +53,22 @@ read-only, but needs a setting on every node and lies on `data_dir`'s disk. syst
 
 The tester also suspected that nodes whose keys share a folder share a spare. They did: one took up the other's ids. The spare is now named
 for its node. The tests are the last three of `tests/node/test_spare_exclusions.py`.
+
+## A kit from a backup, third attempt
+
+**Cause.** A restored kit looked like a new node's if it had no spare, and like a current one if it had an outdated spare.
+**Fix.** A node that indexes leaves a mark beside its key, holding the `ctime` of the key's file, which no copy keeps. With an empty `data_dir` and a mark
+that is no longer right, it refuses to start, index or draw. A node that still has its data writes the mark again, so a kit may move with its data.
+**Tests:** the last three of `tests/node/test_spare_exclusions.py`. Before the fix, the restored node indexed the drawn patients again.
+**Cost.** A node whose `data_dir` is emptied and whose key is also copied or `chown`ed needs an operator, even if it excludes nobody, unless `exclusions` is set.
+
+**What no fix can reach.** A backup from before the first index is the very kit that a new hospital has, and in the known issue's test no hub has
+heard of the node. Any rule treats the two alike. These were weighed, and not built:
+
+| Design | Why not |
+|---|---|
+| Every first index needs a statement that there are no exclusions | A list is no such statement, since an operator may give an old one. So it refuses a new hospital at all 6 commands in the released docs, in the nightly unit, and at any `corpus`. |
+| The mark is made with the key | It refuses a new hospital that moves or `chown`s its kit before indexing. |
+| The node notices that the epoch names a fingerprint that it lacks | An epoch names none for a node that was down at its calibration, as one with a lost disk will often be. Nor does it know of a draw since. |
+
+A `data_dir` that is rolled back together with the kit looks like a node that was moved to another machine, and is not noticed either.

@@ -136,3 +136,37 @@ def test_the_systemd_units_may_write_in_the_kit(job):
     unit = (Path(__file__).parents[2] / "deploy" / f"concordance-{job}.service").read_text()
     kit = re.search(r"(?m)^ExecStart=.* (\S+)/node\.toml", unit)[1]
     assert f"ReadWritePaths={kit}" in unit.splitlines()
+
+
+@pytest.mark.parametrize("has_spare", [False, True])
+def test_a_kit_from_a_backup_indexes_nothing_until_it_is_told(hospital, tmp_path, has_spare):
+    (ids := tmp_path / "ids.txt").write_text("q1\n" * has_spare)
+    hospital.run("index", "--exclude-patients", ids)
+    backup = shutil.copytree(kit := hospital.spare.parent, tmp_path / "backup")
+    hospital.draw()
+    shutil.rmtree(hospital.data_dir)
+    shutil.rmtree(kit)
+    shutil.copytree(backup, kit)
+    started = concordance("node", "run", hospital.cluster.config_path(NODE), check=False)
+    for done in (started, hospital.run("index", check=False), hospital.draw(check=False)):
+        assert "cannot tell whom this node excludes" in done.stderr
+    assert not snapshots.listed(hospital.data_dir)
+    (kit / f"{NODE}.indexed").unlink()
+    hospital.run("index", "--exclude", tmp_path / "cases.jsonl.exclusions.json")
+    assert hospital.patients() == 16
+
+
+def test_a_kit_that_moves_with_its_data_can_still_lose_that(hospital, tmp_path):
+    hospital.draw()
+    (kit := hospital.spare.parent).rename(tmp_path / "before")
+    shutil.copytree(tmp_path / "before", kit)
+    hospital.run("index")
+    shutil.rmtree(hospital.data_dir)
+    hospital.run("index")
+    assert hospital.patients() == 16
+
+
+def test_a_saved_mark_shows_that_the_node_is_not_new(hospital):
+    sample = Path(__file__).parents[1] / "samples" / "kit-mark-1"
+    shutil.copy(sample, hospital.spare.with_name(f"{NODE}.indexed"))
+    assert "may be from a backup" in hospital.run("index", check=False).stderr

@@ -18,7 +18,7 @@ from concordance.files.exclusions import (
     write_exclusions,
 )
 from concordance.files.streams import UnreadableFile
-from concordance.node import snapshots
+from concordance.node import kit_mark, snapshots
 from concordance.node.config import NodeConfig
 
 log = logging.getLogger(__name__)
@@ -26,6 +26,11 @@ log = logging.getLogger(__name__)
 
 def recall(config: NodeConfig) -> None:
     """Gives the node's memory and the copy all that either has. It refuses if both are lost."""
+    is_empty = not (_has_memory(config) or snapshots.listed(config.data_dir))
+    if is_empty and not config.exclusions:
+        kit_mark.refuse_a_copy(config)
+    if config.corpus or not is_empty:
+        kit_mark.leave(config)
     try:
         known = remembered(config.data_dir)
     except UnreadableFile:
@@ -57,6 +62,7 @@ def recall(config: NodeConfig) -> None:
 def keep(config: NodeConfig, exclusions: Exclusions) -> None:
     """Replaces the copy. The caller holds the lock on the node's snapshots."""
     spare = _read(config)
+    kit_mark.leave(config)
     kept = spare or Exclusions()
     is_same = kept.covers(exclusions) and exclusions.covers(kept)
     if is_same and (spare or not config.exclusions):
