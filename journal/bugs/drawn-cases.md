@@ -23,3 +23,15 @@ first diagnosis stays if any such heading names it. The test is `test_what_anoth
 
 **Surnames such as Rash or Stone** were a lead, and needed no change. The word may be the name, so it can't stay. The case loses that word or its
 sentence, which makes it harder, and no other finding changes. Both are in `test_taking_out_a_name_changes_no_finding`.
+
+## The pilot's steps on a small hospital
+
+Both were a tester's leads.
+
+**`node index` refused after a default `node cases`**, in 3 of 6 runs on the sample FHIR export. Notes are drawn evenly, and one of its 13 patients has over half of
+them, so the next index looked like a failed export. If it looks so, it is now compared with the last snapshot less what the node had excluded before the run. That
+indexes the old notes once more, only then. None of 10 runs is refused, and 6 of them lost 60% or more, which `node cases` now reports. Passing over
+patients with many notes was rejected, since it would bias the cases. The test is `test_notes_that_a_draw_took_are_no_sign_of_a_failed_export`.
+
+**`evaluate` refused 76 of 170 kept-back cases as too short.** That is right: 212 of the 527 notes had under 32 words before their assessment, and hubs answer
+no such question, so the figure must be of the rest. But nothing had warned of it. `node cases` now counts those cases, and the pilot's guide says to keep more back.

@@ -7,7 +7,7 @@ import pytest
 
 from concordance.errors import ConcordanceError
 from concordance.files.documents import Document, ReadOptions
-from concordance.files.exclusions import remembered
+from concordance.files.exclusions import Exclusions, remembered
 from concordance.files.omissions import Omissions
 from concordance.files.questions import read_questions
 from concordance.node import first_cases, snapshots
@@ -217,3 +217,19 @@ def test_by_default_a_case_is_no_longer_than_a_typed_question(tmp_path, make_clu
     notes.write_text(json.dumps(note))
     concordance("node", "cases", config, notes, "--out", tmp_path / "cases.jsonl")
     assert len(json.loads((tmp_path / "cases.jsonl").read_text())["question"].split()) == 32
+
+
+def test_notes_that_a_draw_took_are_no_sign_of_a_failed_export(tmp_path):
+    notes, said = write_notes(tmp_path), []
+    snapshots.build(tmp_path, [notes])
+    write_cases(tmp_path, [notes], tmp_path / "c.jsonl", ReadOptions(), None, 15, said.append, 32)
+    assert "Their patients have 75% of the notes, which the index loses." in said
+    assert any(each.startswith("Cases that have under 32 words: 15.") for each in said)
+
+    (part := tmp_path / "part.jsonl").write_text("\n".join(notes.read_text().splitlines()[:20]))
+    with pytest.raises(snapshots.Collapse, match=r"only 5 documents, where .* has 15"):
+        snapshots.build(tmp_path, [part])
+    with pytest.raises(snapshots.Collapse):
+        kept = sorted({f"p{n}" for n in range(20)} - remembered(tmp_path).patients)
+        snapshots.build(tmp_path, [notes], Exclusions(patients=frozenset(kept[1:])))
+    assert len(list(stored_documents(snapshots.build(tmp_path, [notes])))) == 15

@@ -114,18 +114,25 @@ def write_cases(
             tell(line)
         if not cases:
             raise ConcordanceError("no visit gave a case, so nothing was written or excluded")
-        excluded = earlier.plus(people.of(list(cases)))
+        excluded = earlier.plus(newly := people.of(list(cases)))
         keep(excluded)
         remember(data_dir, excluded)
         write_exclusions(listing, excluded)
         file.write(msgspec.json.Encoder().encode_lines(cases.values()))
     tell(f"Wrote {len(cases):,} cases to {out}, from {len(drawn):,} visits drawn at random.")
+    share = people.share_of_notes(newly)
+    tell(f"Their patients have {share:.0%} of the notes, which the index loses.")
     tell(
         f"{listing} names the excluded patients. Keep it in the hospital, off the node's disk, "
         "and give it to `node index --exclude` if that disk is lost."
     )
     for remark, cases_with_it in cutter.remarks.items():
         tell(f"Cases that {remark}: {cases_with_it:,}.")
+    if short := sum(each.fewest_words < (words or 0) for each in cases.values()):
+        tell(
+            f"Cases that have under {words} words: {short:,}. Send them too. `calibrate` uses "
+            "them, but `evaluate` leaves out any that the hubs refuse as too short."
+        )
     if len(cases) < len(drawn):
         tell("The visits that were left out may differ from the rest, and no case stands for them.")
 
@@ -136,8 +143,8 @@ class _People:
     def __init__(self, known_as: KnownAs) -> None:
         self._tell = known_as
         self._records: dict[str, list[str]] = defaultdict(list)  # other names, by an export's id
-        self._patients: set[str] = set()
-        self._lone_notes: set[str] = set()
+        self._patients: Counter[str] = Counter()  # their notes
+        self._lone_notes: Counter[str] = Counter()
 
     def known_as(self, patient: str, names: list[str]) -> None:
         self._records[patient] += names
@@ -145,8 +152,14 @@ class _People:
 
     def meeting(self, documents: Iterable[Document]) -> Iterator[Document]:
         for each in documents:
-            (self._patients if each.patient else self._lone_notes).add(each.patient or each.id)
+            (self._patients if each.patient else self._lone_notes)[each.patient or each.id] += 1
             yield each
+
+    def share_of_notes(self, drawn: Exclusions) -> float:
+        """That which the index loses with those whom `of` gave."""
+        patients = {*drawn.patients, *(id.removeprefix("Patient/") for id in drawn.patients)}
+        notes = sum(self._patients[id] for id in patients) + len(drawn.notes)
+        return notes / (self._patients.total() + self._lone_notes.total())
 
     def _other_names(self, drawn: set[str]) -> set[str]:
         """Those under which another source has their notes. A record's id is that record's."""

@@ -12,6 +12,7 @@ import shutil
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
+from tempfile import TemporaryDirectory
 
 import msgspec
 import numpy as np
@@ -101,7 +102,7 @@ def build(
         if not allow_shrink:
             if not sizes["documents"] and omissions.counts:
                 raise Collapse("no document is left to index; --allow-shrink accepts that")
-            _check_sizes(data_dir, sizes)
+            _check_sizes(data_dir, sizes, earlier)
         exclusions = exclusions.plus(
             Exclusions(patients=frozenset(excluding.records), notes=frozenset(excluding.versions))
         )
@@ -234,8 +235,11 @@ def _check_intact(snapshot: Path) -> None:
         raise unusable(snapshot, "its files are damaged")
 
 
-def _check_sizes(data_dir: Path, sizes: dict[str, int]) -> None:
-    """A failed export looks like a small one, and the next epoch would delete the good snapshot."""
+def _check_sizes(data_dir: Path, sizes: dict[str, int], excluded: Exclusions) -> None:
+    """A failed export looks like a small one, and the next epoch would delete the good snapshot.
+
+    What the node had `excluded` before this run, as `node cases` does, is no sign of a failure.
+    """
     for snapshot in reversed(listed(data_dir)):
         try:
             _check_intact(snapshot)
@@ -243,13 +247,26 @@ def _check_sizes(data_dir: Path, sizes: dict[str, int]) -> None:
         except (ConcordanceError, OSError) as error:
             log.warning("the new snapshot's size is not compared with a damaged one's: %s", error)
             continue
-        for things, count in before.items():
-            if (now := sizes.get(things, count)) < _LEAST_SHARE * count:
-                raise Collapse(
-                    f"there are only {now:,} {things}, where snapshot {snapshot.name} has "
-                    f"{count:,}; if that is right, run `node index` with --allow-shrink"
-                )
+        if _shrunk(sizes, before):
+            with suppress(ConcordanceError):  # format 2 keeps no notes
+                before = _sizes_without(snapshot, excluded) if excluded.ids else before
+        for things in _shrunk(sizes, before):
+            raise Collapse(
+                f"there are only {sizes[things]:,} {things}, where snapshot {snapshot.name} has "
+                f"{before[things]:,}; if that is right, run `node index` with --allow-shrink"
+            )
         return
+
+
+def _shrunk(sizes: dict[str, int], before: dict[str, int]) -> list[str]:
+    return [each for each, was in before.items() if sizes.get(each, was) < _LEAST_SHARE * was]
+
+
+def _sizes_without(snapshot: Path, excluded: Exclusions) -> dict[str, int]:
+    with TemporaryDirectory(prefix=".", dir=snapshot.parent) as folder:
+        kept = ExclusionFilter(excluded).apply(stored_documents(snapshot), Omissions())
+        write_snapshot(Path(folder), kept)
+        return _sizes(Path(folder))
 
 
 def _adopt(data_dir: Path, snapshot: Path, needs_patients: bool) -> None:
@@ -258,7 +275,7 @@ def _adopt(data_dir: Path, snapshot: Path, needs_patients: bool) -> None:
         check_patients(snapshot)
     with _new_snapshot(data_dir) as directory:
         _check_intact(snapshot)
-        _check_sizes(data_dir, _sizes(snapshot))
+        _check_sizes(data_dir, _sizes(snapshot), remembered(data_dir))
         if holds_excluded(snapshot, remembered(data_dir)):
             raise ConcordanceError(
                 f"{snapshot} holds notes that this node excludes; build it again without them"
