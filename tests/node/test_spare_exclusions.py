@@ -147,9 +147,10 @@ def test_a_kit_from_a_backup_indexes_nothing_until_it_is_told(hospital, tmp_path
     shutil.rmtree(hospital.data_dir)
     shutil.rmtree(kit)
     shutil.copytree(backup, kit)
-    started = concordance("node", "run", hospital.cluster.config_path(NODE), check=False)
-    for done in (started, hospital.run("index", check=False), hospital.draw(check=False)):
-        assert "cannot tell whom this node excludes" in done.stderr
+    refusal, config = "cannot tell whom this node excludes", hospital.cluster.config_path(NODE)
+    assert refusal in hospital.run("index", check=False).stderr
+    assert refusal in hospital.draw(check=False).stderr
+    assert refusal in concordance("node", "run", config, check=False).stderr
     assert not snapshots.listed(hospital.data_dir)
     (kit / f"{NODE}.indexed").unlink()
     hospital.run("index", "--exclude", tmp_path / "cases.jsonl.exclusions.json")
