@@ -45,3 +45,15 @@ the hub that they share. A token is verified once. With the real turns and RS256
 `starved_hub.py` ran three times on `932df4e` and on `55734ed` in turn, in a sandbox that ran nothing else. Its p99 was 10.7, 11.7 and 27.4 s on the
 release, and is 2.0, 2.3 and 2.1 s. It wants 1 s, so it still fails. Of 10,800 questions, the release answered 1,044, 1,329 and 3,126, however late,
 and this code 1,076, 392 and 809. `tests/known_issues/test_floods.py` shows what is left.
+
+## Tried: refusing on connections that are already open
+
+The door does not see those. So a request was refused, and its connection closed, as soon as its head was read, if eight others were in progress and the oldest
+had begun over 0.25 s before. The known issue's test ran three times with and without that, in turn, at a load average of 140 to 190 on 18 cores, which starved its sender too.
+
+| | p99 of any reply | Answers, of 10,800 |
+|---|---|---|
+| Without | 16.3, 8.4 and 10.4 s | 1,400, 820 and 701 |
+| With | 3.2, 5.5 and 13.0 s | 485, 725 and 1,065 |
+
+That is too noisy to rank them, and none was near 1 s. It was not kept. It also refuses before it knows the token, so one caller's slow requests could shut out the others.
