@@ -1,11 +1,10 @@
 """What goes with a disk when nothing else remembers it."""
 
-import asyncio
 import shutil
 
 import pytest
 
-from tests.hub.test_audit_journal import ask
+from tests.hub.test_audit_copies import lost_with_the_disk
 from tests.hub.test_audit_summaries import story
 from tests.node.test_spare_exclusions import Hospital
 
@@ -29,13 +28,8 @@ def test_patients_stay_excluded_when_the_key_comes_from_an_older_backup(make_clu
         raise CameBack(f"{patients - 16} excluded patients are indexed")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an answer waits for only one disk")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a lone hub must go on answering")
 @story()
-async def test_a_running_hub_that_loses_its_disk_loses_no_summary(a, b, c):
-    given = set()
-    for _ in range(30):
-        await asyncio.sleep(0.011)
-        given |= await ask(a)
-    await a.restart(wipe=True)
-    await asyncio.sleep(100)
-    assert given - (await a.held() | await b.held() | await c.held()) == set()
+async def test_a_cut_off_hub_that_loses_its_disk_loses_no_summary(a, b, c):
+    a.is_linked = False
+    assert await lost_with_the_disk(a, b, c) == set()

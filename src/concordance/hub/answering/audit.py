@@ -8,6 +8,9 @@ A summary takes two paths at once. It is synced to the journal, which is quick. 
 into the next block, which goes to the store and to the other replicas, neither waiting for the
 other. Its answer leaves once any of those disks has it. If none has it in time, the answer is
 refused, and so is every question until one does. A start packs whatever only the journal holds.
+
+The answer also waits for another replica's disk, so that the loss of this one costs nothing. But a
+lone hub must go on answering. So once a copy is late, no answer waits until that copy is made.
 """
 
 import asyncio
@@ -33,7 +36,7 @@ from concordance.hub.consensus.summary_exchange import SummaryExchange
 from concordance.hub.consensus.summary_journal import Pending, blocks_from, journal_files
 from concordance.hub.consensus.summary_store import Counts, SummaryStore
 from concordance.hub.refusal import HubRefusal
-from concordance.wire.api import UNCHANGED, AuditEntry, AuditPage
+from concordance.wire.api import UNCHANGED, AuditEntry, AuditPage, AuditSummary
 from concordance.wire.catalogue import Catalogue
 from concordance.wire.messages import AuditBlock
 
@@ -44,6 +47,10 @@ _COPY_AT_STOP_S = 1.0
 _JOURNAL_FILE_S = 30.0
 # An answer waits 2 s for a disk, in steps, so that a pause of the hub is not taken for the disk's.
 _WAIT_STEPS, _WAIT_STEP_S = 20, 0.1
+_COPY_S = 0.25  # an answer's wait for another replica, once some disk has its summary
+_COPY_TO_CONFIRM_S = 3.0  # another hub's summary may take a second to be passed on
+_GATHER_S = 0.02  # so that overlapping answers share a block, which takes less room
+_FEW_UNSAVED_BLOCKS = 100  # with more, the store is failing, and small blocks would fill memory
 
 
 @dataclass
@@ -78,6 +85,8 @@ class Audit:
         self._lot = _Lot()
         self._newest: _Paths | None = None
         self._overdue: _Paths | None = None  # of the last answer that was refused
+        self._uncopied: _Lot | None = None  # of the last answer that left without its copy
+        self._answers_waiting = 0
         self._added, self._packed = asyncio.Event(), asyncio.Event()
         self._packing, self._saving = asyncio.Lock(), asyncio.Lock()
         self._error: DiskError | None = None
@@ -114,9 +123,34 @@ class Audit:
         self._added.set()
 
     async def written(self) -> None:
-        """Call straight after `add`. Returns once a disk has the summary, or raises `not_saved`."""
-        paths, changes = self._newest, self.exchange.changes
+        """Call straight after `add`. Returns once the answer may leave, or raises `not_saved`."""
+        paths = self._newest
         assert paths is not None
+        self._answers_waiting += 1
+        try:
+            await self._first_disk(paths)
+            if not await self.exchange.changes.until(
+                lambda: self._is_copied(paths.lot) or not self._expects_copies(), _COPY_S
+            ):
+                self._uncopied = paths.lot
+        finally:
+            self._answers_waiting -= 1
+
+    async def copied(self, summary: AuditSummary) -> None:
+        """Returns once another replica has this summary too, or raises `not_saved`."""
+        if self._peers.keeping_audit.isdisjoint(self._peers.names):
+            return
+        try:
+            counts = await asyncio.to_thread(self.summaries.counts_to, summary)
+        except DiskError as error:
+            raise HubRefusal("internal_error", str(error)) from error
+        is_copied = partial(self.exchange.are_copied, counts)
+        if not await self.exchange.changes.until(is_copied, _COPY_TO_CONFIRM_S):
+            detail = f"no other replica has copied the answer's record yet; {UNCHANGED}"
+            raise HubRefusal("not_saved", detail, retry_after_s=1)
+
+    async def _first_disk(self, paths: _Paths) -> None:
+        changes = self.exchange.changes
         await asyncio.wait([paths.synced], timeout=_WAIT_STEP_S)
         if self._is_safe(paths):
             return
@@ -173,6 +207,14 @@ class Audit:
             return True
         return paths.lot.counts is not None and self._are_stored(paths.lot.counts)
 
+    def _is_copied(self, lot: _Lot) -> bool:
+        return lot.counts is not None and self.exchange.are_copied(lot.counts)
+
+    def _expects_copies(self) -> bool:
+        if self._uncopied is not None and self._is_copied(self._uncopied):
+            self._uncopied = None
+        return self._uncopied is None and self.exchange.has_copier
+
     def _are_stored(self, counts: Counts) -> bool:
         """Whether each of this hub's blocks, up to these, is in its store or in another's."""
         unsaved = {b.volume for b in self.summaries.unsaved if b.number < counts.get(b.volume, 0)}
@@ -187,8 +229,15 @@ class Audit:
             if not self._new:
                 self._added.clear()
                 await self._added.wait()
-            await asyncio.sleep(FLUSH_S)
+            await asyncio.sleep(self._gathering_s())
             await asyncio.shield(self._pack_new())
+
+    def _gathering_s(self) -> float:
+        """How long the next block waits for more summaries."""
+        is_awaited = self._answers_waiting and self._expects_copies()
+        if not is_awaited or len(self.summaries.unsaved) >= _FEW_UNSAVED_BLOCKS:
+            return FLUSH_S
+        return _GATHER_S if self._answers_waiting > 1 else 0
 
     async def _keep_saving(self) -> None:
         while True:

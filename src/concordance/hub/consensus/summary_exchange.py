@@ -97,6 +97,11 @@ class SummaryExchange:
         is_alone = self._peers.names and not self.are_copied(self._counts_by_second[0])
         return self.lag or ("some answers are on record at no other replica" if is_alone else None)
 
+    @property
+    def has_copier(self) -> bool:
+        """Whether a replica that keeps an audit record is in reach."""
+        return not self._peers.keeping_audit.isdisjoint(self._peers.linked())
+
     def offer(self, blocks: tuple[AuditBlock, ...]) -> None:
         """Takes this hub's new blocks, which others may copy before this disk has them."""
         self._store.unsaved += blocks

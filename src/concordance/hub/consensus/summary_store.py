@@ -242,6 +242,13 @@ class SummaryStore:
             for each in summaries_in(block)
         )
 
+    def counts_to(self, summary: AuditSummary) -> Counts:
+        """The blocks up to one that holds this summary, which a search has found."""
+        for block in self._between(summary.time_ms, summary.time_ms + 1):
+            if any(each.answer_id == summary.answer_id for each in summaries_in(block)):
+                return {block.volume: block.number + 1}
+        return {}
+
     def lacking(self, summaries: list[StoredSummary]) -> list[StoredSummary]:
         """Those of the summaries that are not on record here, oldest first."""
         ordered = sorted(summaries, key=attrgetter("time_ms"))

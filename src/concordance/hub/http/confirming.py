@@ -76,6 +76,7 @@ class Confirming:
         is_repeat = is_sampled and await self._is_repeat(audit, summary)
         kept = given.question if is_sampled else None
         confirmation = Confirmation(summary.caller, diagnosis, covered, kept, is_repeat)
+        await audit.copied(summary)  # without which nobody could list or correct it
         await self._store.confirm(summary.answer_id, confirmation, attempt_of(request))
         log.info("%s: answer %s is confirmed", caller.name, summary.answer_id)
         return as_json(Confirmed(summary.answer_id, diagnosis, covered, is_sampled))
