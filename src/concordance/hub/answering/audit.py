@@ -50,6 +50,7 @@ _WAIT_STEPS, _WAIT_STEP_S = 20, 0.1
 _COPY_S = 0.25  # an answer's wait for another replica, once some disk has its summary
 _COPY_TO_CONFIRM_S = 3.0  # another hub's summary may take a second to be passed on
 _GATHER_S = 0.02  # so that overlapping answers share a block, which takes less room
+_FEW_SUMMARIES = 16  # which take less time to pack than to hand to a thread
 _FEW_UNSAVED_BLOCKS = 100  # with more, the store is failing, and small blocks would fill memory
 
 
@@ -288,7 +289,11 @@ class Audit:
             if new := self._new[:]:
                 # Nothing is taken until it is packed, so that after a crash `close` finds it.
                 lot, self._lot, packer = self._lot, _Lot(), copy(self._packer)
-                blocks = await asyncio.to_thread(_pack, packer, self.exchange.today, new)
+                day = self.exchange.today
+                if len(new) <= _FEW_SUMMARIES and all(packer.continues(day, c) for c, _ in new):
+                    blocks = _pack(packer, day, new)
+                else:
+                    blocks = await asyncio.to_thread(_pack, packer, day, new)
                 self._new, self._packer = self._new[len(new) :], packer
                 lot.counts = {block.volume: block.number + 1 for block in blocks}
                 self._offer(blocks)

@@ -96,11 +96,15 @@ class Packer:
         self._volume = _Volume(-1, None)
         self._blocks = 0
 
+    def continues(self, day: int, catalogue: Catalogue | None) -> bool:
+        """Whether such summaries go into the present volume, and need no blocks of names."""
+        return (day_of(self._volume.name), self._volume.catalogue) == (day, catalogue)
+
     def pack(
         self, day: int, catalogue: Catalogue | None, summaries: Iterable[StoredSummary]
     ) -> Iterator[AuditBlock]:
         """The blocks that hold the summaries. `day` is the one from which they are kept."""
-        if (day_of(self._volume.name), self._volume.catalogue) != (day, catalogue):
+        if not self.continues(day, catalogue):
             self._volume = _Volume(day << _RANDOM_BITS | secrets.randbits(_RANDOM_BITS), catalogue)
             self._blocks = 0
             conditions = catalogue.conditions if catalogue else ()

@@ -27,6 +27,7 @@ from concordance.wire.messages import AuditBlock, AuditBlocks, AuditHeld
 log = logging.getLogger(__name__)
 
 _PAGE_BYTES = 256 << 10
+_RECENT_BLOCKS = 16
 _ASK_AGAIN_S = 1.0
 _STALLED_S = 1.0  # for one page to be written
 _LATE_S = 10  # for a block to be copied, before that raises an alert
@@ -46,6 +47,7 @@ class SummaryExchange:
         self._replies: dict[str, AuditBlocks] = {}
         self._copying_since_s: dict[str, float] = {}  # by sender
         self._own: dict[int, int] = {}  # the counts of the volumes that this run has written
+        self._recent: deque[AuditBlock] = deque(maxlen=_RECENT_BLOCKS)  # this run's newest
         self._counts_by_second: deque[Counts] = deque([{}, {}], maxlen=_LATE_S)
         self._errors: dict[str, DiskError] = {}  # by what was being done
 
@@ -105,6 +107,7 @@ class SummaryExchange:
     def offer(self, blocks: tuple[AuditBlock, ...]) -> None:
         """Takes this hub's new blocks, which others may copy before this disk has them."""
         self._store.unsaved += blocks
+        self._recent += blocks
         self._own |= {block.volume: block.number + 1 for block in blocks}
         self.changes.notify()
 
@@ -191,12 +194,20 @@ class SummaryExchange:
 
         while True:
             await self.changes.until(wanted)
-            page: list[AuditBlock] = []
             firsts = wanted()
             self._unanswered.remove(peer)
-            await self._try(f"supply {peer}", self._fill, page, firsts)
+            if page := self._recent_page(firsts):
+                self._errors.pop(f"supply {peer}", None)
+            else:
+                await self._try(f"supply {peer}", self._fill, page, firsts)
             if page:
                 self._peers.send_audit(peer, AuditBlocks(page))
+
+    def _recent_page(self, firsts: Counts) -> list[AuditBlock]:
+        """The page if it is all at hand, or else nothing. Answers wait for it."""
+        page = [b for b in self._recent if b.volume in firsts and b.number >= firsts[b.volume]]
+        is_whole = firsts.items() <= {(block.volume, block.number) for block in page}
+        return page if is_whole and sum(len(b.data) for b in page) <= _PAGE_BYTES else []
 
     def _fill(self, page: list[AuditBlock], firsts: Counts) -> None:
         """The volumes that lack least go first, so that no backlog holds up new answers."""
