@@ -1,6 +1,7 @@
 """A hub that is cut off shows an old epoch. Commands on cases must not act on it."""
 
 import json
+import shutil
 
 import pytest
 
@@ -14,7 +15,7 @@ from concordance.files.catalogue import read_catalogue
 from concordance.measure.asked_questions import read_for_epoch
 from concordance.wire.api import CalibrationRequest
 from concordance.wire.catalogue import Condition
-from tests.clusters import calibrate, eventually
+from tests.clusters import calibrate, concordance, eventually
 
 
 def test_an_old_view_changes_no_label_and_no_export(make_cluster, monkeypatch, tmp_path):
@@ -39,6 +40,26 @@ def test_an_old_view_changes_no_label_and_no_export(make_cluster, monkeypatch, t
     eventually(lambda: sum(each.connected for each in cluster.status("hub-0").replicas) == 1)
     with pytest.raises(ConcordanceError, match="may be outdated"):
         export(tmp_path / "later.jsonl", profile=cluster.profile)
+
+
+@pytest.mark.long
+def test_an_answering_hub_from_before_a_fresh_start_lists_none_of_its_cases(make_cluster):
+    cluster = make_cluster(hubs=1, answering_hubs=1)
+    for _ in range(2):
+        calibrate(cluster, 200)
+    eventually(lambda: cluster.status(cluster.hubs[-1]).stored_epoch == 2)
+    cluster.kill(*cluster.hubs, *cluster.nodes)
+    shutil.rmtree(data_dir := cluster.processes["hub-0"].data_dir)
+    data_dir.mkdir()
+    shutil.copy(cluster.directory / "authority" / "addresses.json", data_dir)
+    cluster.restart("hub-0", *cluster.nodes)
+    assert calibrate(cluster, 250).epoch == 1
+    cluster.restart(cluster.hubs[-1], wait=False)
+    eventually(lambda: all(each.connected for each in cluster.status("hub-0").answering_hubs))
+    eventually(lambda: cluster.status(cluster.hubs[-1]).stored_epoch == 2)
+    for options in [], ["--epoch", 1]:
+        listed = concordance("cases", "list", "--json", *options, "--profile", cluster.profile)
+        assert len(json.loads(listed.stdout)["cases"]) == 250
 
 
 def test_evaluate_reads_answers_as_a_calibration_does(make_cluster, monkeypatch, tmp_path):

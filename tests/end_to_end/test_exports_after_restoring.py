@@ -9,6 +9,7 @@ from concordance import Client
 from concordance.wire.api import CalibrationRequest
 from tests.clusters import eventually
 from tests.end_to_end.test_restoring import (
+    forget_removals,
     lose_the_disk_and_restore,
     operate,
     remove_a_relabelled_case,
@@ -28,15 +29,20 @@ def test_a_removed_case_is_left_out_until_it_is_added_again(make_cluster, tmp_pa
 
     others = exported("others")
     assert case.question in exported("earlier", "--epoch", "1")
+    cluster.kill("hub-0")
     if who_remembers == "nodes":
         cluster.profile.with_suffix(".removed-cases.json").unlink()
-    else:
-        cluster.kill("hub-0")
         cluster.restart(*cluster.nodes, wait=False)
+    else:
+        forget_removals(cluster, cluster.nodes)
     lose_the_disk_and_restore(cluster, tmp_path)
     assert sorted(exported("restored")) == sorted(exported("one", "--epoch", "1")) == sorted(others)
     with Client.from_profile(cluster.profile) as client:
         eventually(lambda: not any(node.missing for node in client.status().nodes))
+        operate(cluster, "mute", cluster.nodes[0])
+        assert sorted(exported("muted")) == sorted(others)
         operate(cluster, "calibrate")
         client.calibrate(CalibrationRequest(questions=[replace(case, candidates=None)], add=True))
     assert case.question in exported("added")
+    operate(cluster, "mute", cluster.nodes[0], "--lift")
+    assert case.question in exported("lifted")

@@ -69,3 +69,18 @@ async def test_a_change_waits_for_the_new_members_and_outlives_its_proposer(worl
     await world.agreed()
     for hub in world.every_hub[1:]:
         assert [await hub.ask_as(token) for token in ("leaked", "admin")] == [None, 2]
+
+
+@story(nodes=8)
+async def test_a_lone_replica_says_that_a_change_waits_for_the_other_replicas(world):
+    use(world, range(4))
+    a, b, c = await calibrated(world)
+    for node in world.nodes[:2]:
+        world.cut(node)
+    use(world, range(4, 8))
+    assert not (await a.calibrate("new members")).acknowledged
+    await a.kill()
+    await c.kill()
+    world.heal()
+    await asyncio.sleep(10)
+    assert b.epochs.problem == "a change of members waits for a majority of hub replicas to vote"

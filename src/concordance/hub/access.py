@@ -296,8 +296,9 @@ class Access:
         def is_awaited() -> bool:
             return self._epochs.awaiting_orders is record
 
-        number = self._exchange.start_round()
+        number, self._epochs.has_read_orders = self._exchange.start_round(), False
         if await happens(lambda: self._exchange.is_answered(number)):
+            self._epochs.has_read_orders = True
             probe = self._pins.start_probe()
             if await happens(lambda: self._members_echo(record, probe)):
                 self._epochs.note_fenced(record)

@@ -1,5 +1,7 @@
 """`concordance cases`, for the labelled cases that hubs store."""
 
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -12,7 +14,7 @@ from concordance.errors import ConcordanceError
 
 if TYPE_CHECKING:
     from concordance.client.blocking import Client
-    from concordance.wire.api import StoredCase
+    from concordance.wire.api import Status, StoredCase
 
 cases_app = group("cases", "List, export and remove the stored labelled cases.")
 
@@ -24,7 +26,8 @@ def list_cases(
     epoch: EpochOption = None, as_json: JsonOption = False, profile: ProfileOption = None
 ) -> None:
     """Show each stored case, with the id that `cases remove` takes."""
-    cases = _stored(epoch, profile)
+    with _reading(epoch, profile) as (client, number):
+        cases = client.cases(number)
     if as_json:
         return say_json({"cases": cases})
     rows = [(each.id, each.kind, each.case.answer, each.case.question) for each in cases]
@@ -47,9 +50,11 @@ def export(
     from concordance.files.questions import check_new_file
 
     check_new_file(out)
-    cases = _stored(epoch, profile)
+    with _reading(epoch, profile) as (client, number):
+        cases = client.cases(number)
+        is_earlier = epoch and epoch < (client.status().stored_epoch or 0)  # it is given as it was
+        back = set() if is_earlier else _brought_back(client, cases, profile)
     of_kind = [each for each in cases if each.kind == ("extra" if extra else "file")]
-    back = _brought_back(cases, epoch, profile)
     wanted = [each.case for each in of_kind if each.id not in back]
     write_durably(out, msgspec.json.Encoder().encode_lines(wanted), private=True)
     say(f"Wrote {len(wanted):,} of the {len(cases):,} stored cases to {out}")
@@ -78,31 +83,34 @@ def remove(
         run_calibration(client, CalibrationRequest(remove=ids, force=force), profile)
 
 
-def _stored(epoch: int | None, profile: Path | None) -> "list[StoredCase]":
+@contextmanager
+def _reading(epoch: int | None, profile: Path | None) -> "Iterator[tuple[Client, int]]":
+    """A client, and the epoch to read. Replicas alone are asked if any replies.
+
+    An answering-only hub may hold the epochs from before a fresh start, under the same numbers.
+    """
+    from msgspec.structs import replace
+
     from concordance.client.blocking import Client
+    from concordance.client.hubs import successes
 
     with Client.from_profile(profile) as client:
-        return client.cases(epoch or _newest_epoch(client))
+        views = successes(client.statuses())
+    views = {url: each for url, each in views.items() if not each.answering_only} or views
+    with Client(replace(client.profile, hubs=list(views))) as client:
+        yield client, epoch or _newest_epoch(list(views.values()))
 
 
-def _brought_back(cases: "list[StoredCase]", epoch: int | None, profile: Path | None) -> set[str]:
-    """The ids of removed cases that the newest epoch holds. An earlier one is given as it was."""
+def _brought_back(client: "Client", cases: "list[StoredCase]", profile: Path | None) -> set[str]:
+    """The ids of the removed cases among the newest epoch's."""
     from concordance.cli import removed_cases
-    from concordance.client.blocking import Client
 
-    with Client.from_profile(profile) as client:
-        if epoch and epoch < (client.status().stored_epoch or 0):
-            return set()
-        noted = removed_cases.brought_back(client, profile)
+    noted = removed_cases.brought_back(client, profile)
     return {each.id for each in cases if each.is_removed}.union(noted)
 
 
-def _newest_epoch(client: "Client") -> int:
-    """A hub that is cut off still shows its old epoch, so every hub is asked."""
-    from concordance.wire.api import Status
-
-    views = [each for each in client.statuses().values() if isinstance(each, Status)]
-    views = views or [client.status()]  # which says why none answers
+def _newest_epoch(views: "list[Status]") -> int:
+    """A hub that is cut off still shows its old epoch, so every hub's view is needed."""
     newest = max(each.epoch.number if each.epoch else each.stored_epoch or 0 for each in views)
     if not newest:
         raise ConcordanceError("no epoch is active; run `concordance calibrate`")

@@ -100,6 +100,7 @@ class Epochs:
 
     def __init__(self, replication: Replication, links: NodeLinks, tables: Tables) -> None:
         self.active: PreparedEpoch | None = None
+        self.has_read_orders = False  # from a majority, for the record that is `awaiting_orders`
         self.tables = tables
         self._replication = replication
         self._archive = replication.archive
@@ -140,7 +141,9 @@ class Epochs:
     def problem(self) -> str | None:
         """Why this hub does not vote or lags behind, in plain words."""
         unfenced = "too few of the previous members have pinned the newest epoch"
-        if self.awaiting_orders:
+        if self.awaiting_orders and not self.has_read_orders:
+            unfenced = "a change of members waits for a majority of hub replicas to vote"
+        elif self.awaiting_orders:
             unfenced = "too few of the new members have pinned the standing orders"
         return self._replication.problem or (unfenced if self._unfenced() else None)
 
