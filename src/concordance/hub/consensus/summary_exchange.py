@@ -47,7 +47,7 @@ class SummaryExchange:
         self._replies: dict[str, AuditBlocks] = {}
         self._copying_since_s: dict[str, float] = {}  # by sender
         self._own: dict[int, int] = {}  # the counts of the volumes that this run has written
-        self._recent: deque[AuditBlock] = deque(maxlen=_RECENT_BLOCKS)  # this run's newest
+        self._recent: deque[AuditBlock] = deque(maxlen=_RECENT_BLOCKS)  # from this second
         self._counts_by_second: deque[Counts] = deque([{}, {}], maxlen=_LATE_S)
         self._errors: dict[str, DiskError] = {}  # by what was being done
 
@@ -124,6 +124,7 @@ class SummaryExchange:
                 tasks.create_task(self._supply(peer))
             while True:
                 await asyncio.sleep(1)
+                self._recent.clear()
                 self._counts_by_second.append(self._store.counts)
                 self.changes.notify()
                 await self._try("expire", self._store.expire, self._first_day())
