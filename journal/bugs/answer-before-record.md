@@ -59,7 +59,7 @@ what can't be replaced.
 
 **Cost.** A hub that reaches no working disk refuses, and so do all hubs if all their disks are full. No change of protocol. The journal's
 format is the same, and 0.3.0 ignores it. A backup taken under load may count a few summaries twice. A running hub that loses its *disk* still
-loses its last 0.1 s: waiting for a second replica each time would stop answers with two hubs down.
+loses its last 0.1 s: waiting for a second replica each time would stop answers with two hubs down. [A later fix](second-copy.md) waits when it can.
 
 If the store can't even be read at a start, up to a minute of summaries is stored twice. Searches list each once, and a backup counts both.
 

@@ -22,3 +22,7 @@ but not acknowledged while too few nodes are confirmed to answer a question. A 0
 **A changed test.** `test_the_simulation_notices_answering_hubs_that_vouch` breaks the protocol on purpose. The new messages shifted its
 random run, so that seed 0 caught a replica, and not an answering-only hub. It now goes on to the next seed in that case, and demands
 the same violation as before.
+
+**A lone replica blamed the nodes.** The tester of the late fixes killed two replicas during a change of members. The survivor said that too few
+new members had pinned the orders, though it had asked none, since it must first read a majority. It now names that majority. The test is
+`test_a_lone_replica_says_that_a_change_waits_for_the_other_replicas`.

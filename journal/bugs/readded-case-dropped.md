@@ -8,7 +8,7 @@
 and the same file had given the very same calibration before the removal.
 
 **Fix.** It is the first of the unbroken run of epochs with that digest. `cases export` now compares with that epoch too, which the tester
-suspected it should. That part has no test of its own, and nobody else has tried either change.
+suspected it should. `test_exports_after_restoring.py` now exports after a muting too.
 
 **Test.** `tests/end_to_end/test_readded_cases.py`.
 

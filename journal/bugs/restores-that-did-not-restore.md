@@ -53,4 +53,6 @@ It later showed the backup's epoch, which the replicas took as settled, and so a
 replica likewise took up the backup on that node's word. Histories are now compared by the records that a disk holds, and no node's
 word counts. The test is `test_p3_a_late_node_does_not_let_a_restore_undo_a_fresh_calibration`. The cost is that an empty replica
 serves a backup only once another replica has one of its epochs, or all have started. The tester also saw `cases list` show the old
-cases of an answering-only hub that had been down through the loss. That was not looked into.
+cases of an answering-only hub that had been down through the loss. That was real: it listed 300 old cases where the replicas had 400 new ones,
+since the command took the highest epoch of any hub. `cases list` and `export` now ask only replicas, if any replies. They therefore read every hub's
+status even with `--epoch`. The test is `test_an_answering_hub_from_before_a_fresh_start_lists_none_of_its_cases`.

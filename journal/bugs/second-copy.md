@@ -1,0 +1,34 @@
+# A running hub that lost its disk lost its last summaries
+
+**Found by** the review that opened the round, and left by [the first fix](answer-before-record.md), whose answers wait for one disk.
+
+**How it showed.** At 300 questions a second, killing and wiping the hub lost 10 to 33 summaries in each of six trials. By reading, a
+confirmation at the answering hub could also be acknowledged while only that hub had the summary. It would outlive the disk, but `audit` would not list it and
+nobody could correct it.
+
+**What can't be had.** A hub that reaches no other must go on answering. Its summary is then on one disk when the answer leaves, and is lost with that disk.
+A hub can't tell a cut link from a slow peer, so the same holds for any bounded wait. `test_a_cut_off_hub_that_loses_its_disk_loses_no_summary` shows it.
+
+**Fix.** While a replica is linked, an answer waits until any one of them has the summary's block on disk, so one paused peer holds nothing up.
+After 0.25 s it leaves, and no answer waits until that block is copied. A block is packed at once for a lone answer, and after 20 ms for overlapping ones.
+A confirmation needs a majority anyway, so it always waits for the copy, and is refused with `not_saved` after 3 s. No format or message changed.
+
+**Measured** with `benchmarks/audit.py live`, cut to 15 s and spread over three hubs, on 7 hospitals of 2,000 notes. It had 18 shared cores, at a load average
+of 50 to 70, so the waits are mostly the scheduler's.
+
+| | Median, ms | p99, ms | Bytes an answer | One at a time, ms | Lost in a wipe |
+|---|---|---|---|---|---|
+| Before, six runs | 9 to 65 | 65 to 257 | 88 to 92 | 9, 21 | 16, 10, 24, 32, 32, 33 |
+| After, four runs | 120 to 188 | 256 to 446 | 96 to 103 | 12, 15 | 0 in all six |
+
+Each hand-over to a thread took 13 to 30 ms at a load of 108, and a copy had three. Two were then removed for small blocks. The only pair of runs after that was at a load
+of 139, with medians of 101 ms before and 441 ms after. So it is not known what that saved, and a starved hub does pay the whole 0.25 s.
+
+**Wrong guess.** The disk was not the cost: on a memory file system the medians were 9 and 120 ms.
+
+**Not tried.** Sending summaries to the peer's journal would keep blocks large, but needs a new message. Resting for some seconds after a late
+copy would spare a starved hub the wait, and lose summaries just when hubs are in trouble.
+
+**Cost.** The waits above, and about twice as many blocks at that rate.
+
+**Tests.** `tests/hub/test_audit_copies.py`.
