@@ -41,7 +41,7 @@ excluded patients' letters were indexed. Plain notes are read before the export 
 never excluded. The filter now keeps the patients that it let through, and checks them against those names at the end. `node index`
 then starts again without them, and remembers them, so only the first run reads twice. The filter holds every patient's names while it
 runs, which was not measured. `node cases` excludes those names at once, since a `corpus` is indexed again from its snapshot, which has no
-links. The test is `tests/files/test_other_names.py`.
+links. That mechanism was later [replaced](one-person-counted-twice.md).
 
 ## A read-only kit, and a shared folder
 

@@ -1,23 +1,37 @@
-"""An excluded patient stays out of a table that calls them by another of an export's names."""
+"""A table's patient is the same person as an export's, under any of the export's names."""
+
+import json
+import os
+from pathlib import Path
 
 import pytest
 
-from concordance.files.documents import ReadOptions
-from concordance.files.exclusions import Exclusions
+from concordance.files.documents import ReadOptions, read_documents
+from concordance.files.exclusions import Exclusions, remembered
 from concordance.files.omissions import Omissions
+from concordance.files.streams import UnreadableFile
 from concordance.node import snapshots
 from concordance.node.first_cases import write_cases
 from concordance.node.search.documents import stored_documents
 from tests.files.test_exports import ndjson, note, patient
 
 
-def indexed(folder, numbers, in_table, listed):
-    export, table, omissions = folder / "export.ndjson", folder / "letters.csv", Omissions()
+def sources(folder, numbers, in_table):
+    export, table = folder / "export.ndjson", folder / "letters.csv"
     records = [patient(f"p{n}", f"mrn|{number}") for n, number in enumerate(numbers)]
     export.write_text(ndjson(*records, *(note(f"d{n}", f"p{n}") for n in range(2))))
     table.write_text(
         "id,patient,text\n" + "".join(f"l{n},{p},Gout\n" for n, p in enumerate(in_table))
     )
+    return [export, table]
+
+
+def people(paths):
+    return [each.patient for each in read_documents(paths)]
+
+
+def indexed(folder, numbers, in_table, listed):
+    (export, table), omissions = sources(folder, numbers, in_table), Omissions()
     exclusions = Exclusions(patients=frozenset([listed]))
     snapshot = snapshots.build(folder / "data", [export, table], exclusions, omissions=omissions)
     assert omissions.counts == {"notes of excluded patients": 2}
@@ -32,6 +46,73 @@ def test_their_letters_are_left_out_with_their_notes(tmp_path, listed, in_table)
 
 def test_a_record_whose_id_is_their_number_is_somebody_else(tmp_path):
     assert indexed(tmp_path, ["p1", "M1"], ["p0", "p1"], "Patient/p0") == {"d1", "l1"}
+
+
+def test_their_number_is_excluded_although_it_is_another_records_id(tmp_path):
+    assert indexed(tmp_path, ["p1", "M1"], ["p1", "M1"], "Patient/p0") == {"d1", "l1"}
+    assert remembered(tmp_path / "data").ids == {"Patient/p0"}
+
+
+def test_their_number_stays_excluded_when_the_table_comes_alone(tmp_path):
+    indexed(tmp_path, ["M0", "M1"], ["M0", "M1"], "Patient/p0")
+    alone = snapshots.build(tmp_path / "data", [tmp_path / "letters.csv"], allow_shrink=True)
+    assert [each.id for each in stored_documents(alone)] == ["l1"]
+
+
+@pytest.mark.parametrize(
+    ("numbers", "in_table"),
+    [
+        (["M0", "M1"], ["M0", "M1"]),
+        (["M0", "M1"], ["M0", "p1"]),
+        (["007", "008"], ["7", "8"]),
+        (["m0", "M0"], ["m0", "M0"]),
+        (["p1", "p0"], ["mrn|p1", "Patient/p1"]),
+    ],
+)
+def test_v4_a_person_is_one_patient_in_both_sources(tmp_path, numbers, in_table):
+    paths = sources(tmp_path, numbers, [*in_table, "stranger"])
+    assert people(paths) == people(paths[::-1]) == ["p0", "p1", "stranger", "p0", "p1"]
+
+
+def test_v4_so_they_are_in_an_omop_table_and_in_a_pipe(tmp_path):
+    export, table = sources(tmp_path, ["70", "71"], [])
+    table.write_text("note_id,person_id,note_text\n1,71,Gout\n")
+    reading, writing = os.pipe()
+    os.write(writing, export.read_bytes())
+    os.close(writing)
+    with os.fdopen(reading):
+        assert people([table, Path(f"/dev/fd/{reading}")]) == ["p1", "p0", "p1"]
+
+
+@pytest.mark.parametrize(
+    ("numbers", "in_table"),
+    [(["p1", "M1"], ["p1"]), (["p1", "M1"], ["p0", "p1", "M1"]), (["M0", "M0"], ["M0"])],
+)
+def test_a_name_that_could_be_either_of_two_people_is_refused(tmp_path, numbers, in_table):
+    export, table = sources(tmp_path, numbers, in_table)
+    export.write_text(export.read_text().replace('"id": "p0"', '"birthDate": "1950", "id": "p0"'))
+    with pytest.raises(UnreadableFile, match="Patient/p0 or its Patient/p1"):
+        people([export, table])
+
+
+def test_a_case_from_the_table_loses_the_name_that_the_record_gives(tmp_path):
+    export, table = sources(tmp_path, ["M0"], [])
+    export.write_text(ndjson(patient("p0", "mrn|M0") | {"name": [{"family": "Okonjo"}]}))
+    table.write_text("id,patient,text,diagnoses\nl0,M0,Okonjo has a hot toe. Plan: rest.,gout\n")
+    out = tmp_path / "cases.jsonl"
+    write_cases(tmp_path / "data", [export, table], out, ReadOptions(), None, 1, print)
+    assert json.loads(out.read_text())["question"].lower() == "has a hot toe."
+
+
+def test_a_drawn_patient_stays_out_after_a_merge_that_drops_their_record(tmp_path):
+    data, (export, table) = tmp_path / "data", sources(tmp_path, [], [])
+    table.write_text("id,patient,text,diagnoses\nl0,old,Hot toe. Plan: rest.,gout\n")
+    other = patient("other", "plan|shared"), note("d1", "other")
+    export.write_text(ndjson(patient("old", "mrn|M0", "plan|shared", birthDate="1950"), *other))
+    write_cases(data, [export, table], tmp_path / "cases.jsonl", ReadOptions(), None, 1, print)
+    assert "M0" not in str(remembered(data))
+    export.write_text(ndjson(patient("new", "mrn|M9", "mrn|M0"), note("d0", "new"), *other))
+    assert [each.id for each in stored_documents(snapshots.build(data, [export]))] == ["d1"]
 
 
 def test_a_corpus_loses_a_drawn_patient_under_both_names(tmp_path):

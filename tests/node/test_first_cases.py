@@ -56,6 +56,21 @@ def test_nothing_from_the_assessment_on_is_kept(rest):
 
 
 @pytest.mark.parametrize(
+    "title",
+    ["Discharge Summary\n", "General Medicine\nDISCHARGE SUMMARY\n\n", "Clinical summary:\r\n"],
+)
+def test_a_notes_title_is_not_its_assessment(title):
+    findings = "Breathless for 3 days. Pain assessment: 3/10. Ankles swollen."
+    assert case_of(f"{title}{findings}\nAssessment: overload.")[0] == findings
+    assert (
+        case_of(f"Breathless.\n{title.splitlines()[-1] or 'Summary'}\n{findings}")[0]
+        == "Breathless."
+    )
+    with pytest.raises(first_cases._Unusable):
+        case_of(f"{title}Discharge diagnosis: overload. {findings}")
+
+
+@pytest.mark.parametrize(
     ("sentence", "remark"),
     [
         ("PMH: CHF, asthma.", "named their diagnosis"),

@@ -7,7 +7,7 @@ from collections.abc import Iterable, Iterator
 from contextlib import ExitStack
 from dataclasses import dataclass, field
 from functools import cached_property
-from itertools import chain
+from itertools import chain, islice
 from pathlib import Path
 from typing import IO, TYPE_CHECKING, Literal
 
@@ -18,6 +18,7 @@ from concordance.files.diagnoses import BareCodes, Note
 from concordance.files.ids import is_rounded
 from concordance.files.markup import NoText, plain_text
 from concordance.files.omissions import Omissions
+from concordance.files.other_names import OtherNames
 from concordance.files.parquet import ParquetRows
 from concordance.files.plain import MAX_DOCUMENT_CHARACTERS as MAX_DOCUMENT_CHARACTERS
 from concordance.files.plain import Columns, KnownAs, Table
@@ -37,6 +38,7 @@ if TYPE_CHECKING:
     from concordance.files.fhir_details import DescribedAs
     from concordance.files.omop import OmopExport
 
+_FHIR, _OMOP = "the FHIR export", "the OMOP export"
 _OMOP_NOTE = ("note_id", "note_text")
 _OMOP_CONDITIONS = [  # CONDITION_ERA has a concept too, but neither of these occasions
     ("person_id", diagnosis, occasion)
@@ -79,7 +81,7 @@ def read_documents(
 
     Plain notes come in their order. Those of exports follow, having waited in the folder `scratch`.
     Before them, `known_as` hears of the other names that an export has for its patients, and
-    `described_as` of who they are.
+    `described_as` of who they are. Beside a FHIR export the others wait too, and get its ids.
     """
     options, omissions = options or ReadOptions(), omissions or Omissions()
     listed = [(source, source_files(source, omissions)) for source in sources]
@@ -174,8 +176,33 @@ class _Reader:
 
     def read(
         self, listed: list[tuple[Path, list[Path]]]
-    ) -> Iterator[tuple[object, Iterator[Note]]]:
+    ) -> Iterator[tuple[object, Iterable[Note]]]:
         """Runs of notes, each with where it comes from."""
+        files = [path for _, paths in listed for path in paths]
+        if len(files) < 2 or not any(map(self._may_be_fhir, files)):
+            yield from ((origin, notes) for _, origin, notes in self._plain_runs(listed))
+            yield from ((name, self._exported(name)) for name in self._exports)
+            return
+        others = OtherNames(self._spool(), self._known_as)
+        self._known_as = others.known_as
+        for run in self._plain_runs(listed):
+            others.hold(*run)
+        others.hold(_OMOP, _OMOP, self._exported(_OMOP))
+        rest = self._exported(_FHIR)
+        first = list(islice(rest, 1))  # the export says who is who before it gives a note
+        yield from ((origin, [note]) for origin, note in others.notes())
+        yield _FHIR, chain(first, rest)
+
+    def _exported(self, name: str) -> Iterator[Note]:
+        if export := self._exports.get(name):
+            codes = BareCodes()
+            yield from codes.named(name, export.notes())
+            codes.check()
+
+    def _plain_runs(
+        self, listed: list[tuple[Path, list[Path]]]
+    ) -> Iterator[tuple[Path, Path, Iterator[Note]]]:
+        """Each file's source, path and plain notes. An export's files are taken in meanwhile."""
         for source, files in listed:
             is_folder = files != [source]
             folder = source if is_folder else source.parent
@@ -185,7 +212,7 @@ class _Reader:
             by_patient, codes = self._options.folders_are_patients, BareCodes()
             for path in files:
                 if path in texts:
-                    yield path, plain.read_text_file(path, folder, by_patient)
+                    yield source, path, plain.read_text_file(path, folder, by_patient)
                     continue
                 try:
                     opened = self._open(path)
@@ -196,11 +223,7 @@ class _Reader:
                 if opened is None or (is_export and _is_log(opened)):
                     self._omissions.add("files that hold neither notes nor conditions", path)
                 else:
-                    yield path, codes.named(path, self._take(path, opened))
-            codes.check()
-        for name, export in self._exports.items():
-            codes = BareCodes()
-            yield name, codes.named(name, export.notes())
+                    yield source, path, codes.named(path, self._take(path, opened))
             codes.check()
 
     def _is_data(self, path: Path, folder: Path) -> bool:
@@ -232,11 +255,21 @@ class _Reader:
             self._omop.add_concepts(opened)
         return iter(())
 
-    def _belongs_to_export(self, path: Path) -> bool:
+    def _tried(self, path: Path) -> _JsonLines | Table | None:
+        """For a look ahead. A file's fault is reported when its turn comes."""
         try:
-            opened = None if format_suffix(path) == ".txt" else self._open(path)
+            return None if format_suffix(path) == ".txt" else self._open(path)
         except UnreadableFile:
-            return False
+            return None
+
+    def _may_be_fhir(self, path: Path) -> bool:
+        if path is STANDARD_INPUT or not path.is_file():
+            return True  # a pipe can be read only once
+        opened = None if format_suffix(path) == ".parquet" else self._tried(path)
+        return isinstance(opened, _JsonLines) and opened.is_fhir
+
+    def _belongs_to_export(self, path: Path) -> bool:
+        opened = self._tried(path)
         if isinstance(opened, _JsonLines):
             return opened.is_fhir
         return opened is not None and opened.layout != self._options.columns.layout
@@ -277,14 +310,14 @@ class _Reader:
         from concordance.files.fhir import FhirExport
 
         export = FhirExport(self._spool, self._omissions, self._known_as, self._described_as)
-        self._exports["the FHIR export"] = export
+        self._exports[_FHIR] = export
         return export
 
     @cached_property
     def _omop(self) -> "OmopExport":
         from concordance.files.omop import OmopExport
 
-        export = self._exports["the OMOP export"] = OmopExport(self._spool(), self._omissions)
+        export = self._exports[_OMOP] = OmopExport(self._spool(), self._omissions)
         return export
 
     def _spool(self) -> IO[bytes]:

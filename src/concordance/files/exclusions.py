@@ -1,5 +1,6 @@
 """The notes and patients that the operator keeps out of an index, and a node's memory of them."""
 
+import hashlib
 import re
 from collections.abc import Iterable, Iterator
 from pathlib import Path
@@ -17,6 +18,7 @@ from concordance.files.streams import UnreadableFile, read_text
 
 _FILE_NAME = "exclusions.json"
 _PATIENT, _NOTE = "Patient/", "DocumentReference/"
+_DIGEST = "identifier-sha256:"
 
 
 class Exclusions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -61,6 +63,11 @@ def write_exclusions(path: Path, exclusions: Exclusions) -> None:
     write_durably(path, content + b"\n", private=True)
 
 
+def digest_of(identifier: str) -> str:
+    """Stands for `SYSTEM|VALUE` in a list, which should not spell out a national number."""
+    return _DIGEST + hashlib.sha256(identifier.encode()).hexdigest()
+
+
 def memory_files(data_dir: Path) -> tuple[Path, Path]:
     """A node keeps two copies, since nothing can replace them."""
     return data_dir / _FILE_NAME, data_dir / "snapshots" / _FILE_NAME
@@ -101,17 +108,6 @@ def _decoded(path: Path, text: str) -> Exclusions:
         raise UnreadableFile(f"{path}: {error}") from None
 
 
-class Overlooked(ConcordanceError):
-    """Notes were let through under names that an export, read later, gives to excluded patients."""
-
-    def __init__(self, names: set[str]) -> None:
-        self.exclusions = Exclusions(patients=frozenset(_PATIENT + name for name in names))
-        super().__init__(
-            f"{min(names)!r} is another name of an excluded patient (there are {len(names):,} such "
-            "names); run `node index` on these sources as files, and it will exclude them too"
-        )
-
-
 class ExclusionFilter:
     """Takes what is excluded out of one run's documents.
 
@@ -134,9 +130,8 @@ class ExclusionFilter:
         self._near_other_names: list[tuple[str, str, str]] = []  # listed, spelt, and whose it is
         # `Patient/7` is a record's id, so no identifier is a spelling of it.
         self._loose_names = {loosely(e): e for e in self._patients.values() if _PATIENT not in e}
-        self._names: list[tuple[str, list[str]]] = []  # of the exports' patients
-        self._let_through: set[str] = set()  # patients
-        self.unmatched = set(self._listed)
+        self._digests = {id for id in patients if id.startswith(_DIGEST)}
+        self.unmatched = set(self._listed) - self._digests
         self.records: set[str] = set()  # of excluded patients; a later export may not link them
         self.versions: set[str] = set()  # of excluded notes, likewise
 
@@ -145,8 +140,6 @@ class ExclusionFilter:
         if patient.startswith(_NOTE):
             self._exclude_together([patient.removeprefix(_NOTE), *names])
             return
-        if self._patients:
-            self._names.append((patient, names))
         for name in names if self._patients else ():
             loose = self._loose_patients if name.startswith(_PATIENT) else self._loose_names
             if name in self._listed and name in self._patients:
@@ -154,6 +147,8 @@ class ExclusionFilter:
                 self._as_patient.add(name)
                 if name != patient:
                     self.records.add(f"Patient/{patient}")
+            elif self._digests and "|" in name and digest_of(name) in self._digests:
+                self._patients.setdefault(patient, digest_of(name))
             elif listed := loose.get(loosely(name)):
                 self._near_other_names.append((listed, name, patient))
         if patient in self._patients:
@@ -185,22 +180,11 @@ class ExclusionFilter:
                     self._near[listed] = document.patient
                 if self._notes and (listed := self._loose_notes.get(loosely(document.id))):
                     self._near[listed] = document.id
-                self._let_through.add(document.patient)
                 yield document
             if note is not None and note != patient:
                 self._as_note.add(note)
         self.unmatched -= self._as_patient | self._as_note
         self._refuse_doubts()
-        if overlooked := self._overlooked():
-            raise Overlooked(overlooked)
-
-    def _overlooked(self) -> set[str]:
-        """A name that is another record's id stands for that record."""
-        excluded = [[who, *names] for who, names in self._names if who in self._patients]
-        loose = {loosely(name) for names in excluded for name in names}
-        others = {who for who, _ in self._names if who not in self._patients}
-        passed = self._let_through - others - {""} if loose else ()
-        return {each for each in passed if loosely(each) in loose}
 
     def _refuse_doubts(self) -> None:
         if both := self._as_patient & self._as_note & self._ambiguous:

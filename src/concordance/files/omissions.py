@@ -16,11 +16,6 @@ class Omissions:
             self.counts[reason] += count
             self._examples.setdefault(reason, str(example))
 
-    def clear(self) -> None:
-        """For a run that starts again."""
-        self.counts.clear()
-        self._examples.clear()
-
     def lines(self) -> list[str]:
         """One sentence for each reason, to show to the operator."""
         return [

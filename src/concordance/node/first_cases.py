@@ -21,6 +21,7 @@ from concordance.files.drawn_mark import marked
 from concordance.files.exclusions import (
     ExclusionFilter,
     Exclusions,
+    digest_of,
     read_exclusions,
     remember,
     remembered,
@@ -28,7 +29,7 @@ from concordance.files.exclusions import (
 )
 from concordance.files.fhir_details import Details
 from concordance.files.giveaways import names_of, words_of
-from concordance.files.headings import ASSESSMENT
+from concordance.files.headings import assessments, without_title
 from concordance.files.ids import loosely
 from concordance.files.omissions import Omissions
 from concordance.files.plain import KnownAs
@@ -162,22 +163,25 @@ class _People:
         return notes / (self._patients.total() + self._lone_notes.total())
 
     def _other_names(self, drawn: set[str]) -> set[str]:
-        """Those under which another source has their notes. A record's id is that record's."""
-        records, found = set(map(loosely, self._records)), set[str]()
-        for id, names in self._records.items():
-            own = {loosely(id)} | {each for each in map(loosely, names) if each not in records}
-            if not own.isdisjoint(drawn):
-                found |= own
-        return found
+        """Their linked records and tables' names, and the identifiers that nobody else has.
+
+        A later export may have only an identifier, after a merge that drops the record.
+        """
+        names = {name for id in drawn for name in self._records.get(id, ())}
+        identifiers = {name for name in names if name.find("|") > 0}
+        for id, others in self._records.items():
+            if id not in drawn:
+                identifiers.difference_update(others)
+        return {*(e for e in names if e.startswith("Patient/")), *map(digest_of, identifiers)}
 
     def of(self, visits: Sequence[Document]) -> Exclusions:
         """In every spelling. A record's bare id could be someone else's record number too."""
         patients = {loosely(each.patient) for each in visits if each.patient}
-        patients |= self._other_names(patients)
         notes = {loosely(each.id) for each in visits if not each.patient}
-        spelt = (each for each in self._patients if loosely(each) in patients)
+        spelt = {each for each in self._patients if loosely(each) in patients}
+        ids = (f"Patient/{id}" if id in self._records else id for id in spelt)
         return Exclusions(
-            patients=frozenset(f"Patient/{id}" if id in self._records else id for id in spelt),
+            patients=frozenset((*ids, *self._other_names(spelt))),
             notes=frozenset(each for each in self._lone_notes if loosely(each) in notes),
         )
 
@@ -278,7 +282,7 @@ class CaseCutter:
     def _main(self, visit: Document) -> _Spellings:
         """The first, unless the assessment opens by affirming another, and no part by the first."""
         first, *others = [e for e in _conditions(visit.diagnoses) if read_diagnosis(e[0]).certain]
-        openings = _openings(visit.text) if others else []
+        openings = _openings(without_title(visit.text)) if others else []
         undenied = (self._reader.split_denied(each)[0] for each in openings)
         if not openings or any(_is_named(self._names(first), each) for each in undenied):
             return first
@@ -321,7 +325,8 @@ class CaseCutter:
 
 def _parts(text: str) -> tuple[str, str | None]:
     """All before the first heading and, if there is one, the sentence that gives the verdict."""
-    if (heading := ASSESSMENT.search(text)) is None:
+    text = without_title(text)
+    if (heading := next(assessments(text), None)) is None:
         return text, None
     return text[: heading.start()], next(iter(_openings(text)), "")
 
@@ -329,7 +334,7 @@ def _parts(text: str) -> tuple[str, str | None]:
 def _openings(text: str) -> list[str]:
     """The sentence after each heading, but for those such as "Past diagnoses:" and "DDx:"."""
     openings = []
-    for heading in ASSESSMENT.finditer(text):
+    for heading in assessments(text):
         lead = _HEADING_LEAD.search(text[max(0, heading.start() - 40) : heading.start()])
         if not (lead or _OTHER_HEADING.search(heading[0])):
             after = excerpts.sentences_of(excerpts.unwrapped(text[heading.end() :]))

@@ -23,7 +23,6 @@ from concordance.files.documents import ReadOptions, read_documents, source_file
 from concordance.files.exclusions import (
     ExclusionFilter,
     Exclusions,
-    Overlooked,
     remember,
     remembered,
 )
@@ -83,20 +82,9 @@ def build(
     with _new_snapshot(data_dir) as directory:
         earlier = Exclusions() if forget_exclusions else remembered(data_dir)
         exclusions = earlier.plus(exclusions or Exclusions())
-        while True:
-            excluding = ExclusionFilter(exclusions)
-            documents = read_documents(sources, options, omissions, directory, excluding.known_as)
-            try:
-                write_snapshot(directory, excluding.apply(documents, omissions), progress)
-                break
-            except Overlooked as error:
-                if not all(each.is_file() or each.is_dir() for each in sources):
-                    raise  # a pipe can't be read again
-                tell("Some notes have other names for excluded patients, so all are read again.")
-                exclusions = exclusions.plus(error.exclusions)
-                omissions.clear()
-                shutil.rmtree(directory)
-                directory.mkdir()
+        excluding = ExclusionFilter(exclusions)
+        documents = read_documents(sources, options, omissions, directory, excluding.known_as)
+        write_snapshot(directory, excluding.apply(documents, omissions), progress)
         sizes = _sizes(directory)
         tell(f"Documents with coded diagnoses: {sizes[_CODED]:,}.")
         if not allow_shrink:

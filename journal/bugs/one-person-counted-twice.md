@@ -1,0 +1,28 @@
+# One person counted twice, in a FHIR export and a table
+
+**Found by** the tester of clients. Beside an export, a table of letters named patients by their record numbers.
+
+- Three people passed the privacy floor of 5: a word of theirs gave their diagnosis a support of 1,007, against 145 with the export's ids.
+- Of 100 drawn cases, about half kept the name that the Patient resource gives, and 11 to 14 people were drawn twice.
+- Where a record number was also another record's id, 10 of 10 excluded patients' letters were indexed.
+
+**Cause.** Only the exclusions heard the export's names, and they took a doubtful name for the id.
+
+**Fix.** `files/other_names.py` holds the other sources' notes until the export is read, and gives them the export's ids. The floor, the draw
+and the exclusions then see one person. The second reading and its bookkeeping are gone, and a pipe works. A doubtful name is read by the
+scheme that has all the source's other known names, or else refused. Joining both readings was not built: in two overlapping ranges of
+numbers it chains many people into one. The tests are in `tests/files/test_other_names.py`, and both of the tester's scripts pass.
+
+**Cost.** Beside an export, plain notes take their own size on disk during the run. The time was not measured. A source that was indexed
+before may now be refused.
+
+**What remains.** A record number that is another record's id is not remembered, since that would exclude the other record. So such a
+table must be indexed with its export. A table by record numbers is misread if every number is also an id, and some are missing from the
+export's identifiers.
+
+## A merge that drops the drawn record
+
+Suspected by the same tester, and reproduced. `node cases` remembered only `Patient/old`. A later export with no such record and no link
+had the notes under a new record, which carried the old record number. The draw now also remembers linked records, and a SHA-256 of each
+identifier that nobody else has. The digest keeps national numbers out of sight, though a short one can be found by trial. Earlier
+versions report the digests as ids that match nothing. Patients drawn earlier, and operators' lists, have only the names that they had.
