@@ -78,3 +78,16 @@ def test_a_map_gives_each_condition_one_successor(tmp_path):
     path.write_text("old,new\ndropsy,R60\ndropsy,I50\n")
     with pytest.raises(UnreadableFile, match=r"line 3.*two successors"):
         read_successors(path)
+
+
+@pytest.mark.parametrize("how", ["a map", "a map, numbered for each answer", "by hand"])
+def test_an_export_keeps_every_patient_when_conditions_are_merged(tmp_path, how):
+    terse = [LabelledQuestion("Fever", a, occurrence=n) for a in ("flu", "ague") for n in (1, 2, 3)]
+    stored = after(None, questions=terse, catalogue=OLD)
+    rows = terse if how.endswith("answer") else [each.case for each in cases_in(stored)]
+    if how == "by hand":
+        rows = [msgspec.structs.replace(each, answer="flu") for each in rows]
+    (path := tmp_path / "cases.jsonl").write_bytes(msgspec.json.Encoder().encode_lines(rows * 2))
+    for given in read_questions(path, None).questions, rows * 2:
+        merged = after(stored, questions=given, catalogue=OLD[:3], successors={"ague": "flu"})
+        assert [merged.answer_text(each.asked) for each in merged.cutoff] == ["flu"] * 6

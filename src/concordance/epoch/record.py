@@ -57,6 +57,7 @@ class Unasked(msgspec.Struct, frozen=True, omit_defaults=True):
     fewest_words: int = 0  # of the questions that the cases stand for, if their length was chosen
     has_typed_extras: bool = False  # no extra case needs that limit
     heeded: tuple[int, ...] = ()  # the stamps of the removals that it was made in knowledge of
+    withheld_extra: int = 0  # those of `withheld` that the stored extra cases are short of
 
 
 class Calibration(msgspec.Struct, frozen=True):

@@ -41,7 +41,12 @@ class Choices:
         if self.edition:
             self.edition.require_clear(each.answer for each in labelled)
         asked = self._as_asked(labelled, noun)
-        return without_copies(asked, self._catalogue, [each.occurrence for each in labelled])
+        occurrences = [each.occurrence for each in labelled]
+        if not all(occurrences):
+            return without_copies(asked, self._catalogue)
+        # An export's numbers go with its own answers, which a later edition may have merged.
+        found = originals([(each.question, each.answer) for each in labelled], occurrences)
+        return [asked[at] for at in dict.fromkeys(found)]
 
     def carried(self, old: Sequence[CalibrationQuestion]) -> list[CalibrationQuestion]:
         """Stored cases, on the new list or catalogue."""
@@ -149,12 +154,10 @@ def cases_of(
 
 
 def without_copies(
-    questions: Sequence[CalibrationQuestion],
-    catalogue: Catalogue | None,
-    occurrences: Sequence[int | None] = (),
+    questions: Sequence[CalibrationQuestion], catalogue: Catalogue | None
 ) -> list[CalibrationQuestion]:
     """Each patient's case, once."""
-    found = originals(cases_of(questions, catalogue), occurrences)
+    found = originals(cases_of(questions, catalogue))
     return [questions[at] for at in dict.fromkeys(found)]
 
 

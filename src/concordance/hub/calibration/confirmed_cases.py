@@ -139,8 +139,10 @@ def paid_for(
             "sampled answers are unconfirmed, refused or unusable (confirm more, or give --since "
             "and --until)": period.unconfirmed,
             "cases were removed (give a file of the others, if they are still a fair sample)": (
-                plan.unasked.withheld
+                plan.unasked.withheld - plan.unasked.withheld_extra
             ),
+            "extra cases were removed (give a file of cases, with --extra for a fair sample of "
+            "extra ones)": plan.unasked.withheld_extra,
             "cases have broader codes than the catalogue's, or conditions that it has retired (in "
             "a file, give them this edition's answers, and leave out those that have none)": (
                 plan.too_broad
@@ -211,6 +213,7 @@ def _with_at_most(plan: CalibrationPlan, count: int) -> CalibrationPlan:
     dice, share, unasked = random.Random(0), count / len(plan.cutoff), plan.unasked
     cutoff = dice.sample(plan.cutoff, count)
     lacking = dice.sample(unasked.lacking, math.ceil(share * len(unasked.lacking)))
-    unasked = replace(unasked, lacking=tuple(lacking), withheld=unasked.withheld if count else 0)
+    withheld = unasked.withheld if count else unasked.withheld_extra
+    unasked = replace(unasked, lacking=tuple(lacking), withheld=withheld)
     too_broad = math.ceil(share * plan.too_broad)
     return plan._replace(cutoff=cutoff, unasked=unasked, too_broad=too_broad)

@@ -116,11 +116,15 @@ def questions_for(
     given = choices.once_each(request.questions or (), "question")
     given_extra = choices.once_each(request.extra_questions or (), "extra case")
 
-    old = _from_files(stored) if adds else _added(first or stored, stored)
+    first = first or stored
+    old = _from_files(stored) if adds else _added(first, stored)
     old_extra = [each.asked for each in stored.extra]
     has_extra = request.extra_questions is not None
-    if not has_strata or (has_extra and not (adds and request.extra_questions)):
+    replaces_extra = has_extra and not (adds and request.extra_questions)
+    if not has_strata:
         old_extra = []
+    elif replaces_extra:
+        old_extra = _added_extra(first, stored)
     clean = [[e for e in part if not _identifies(e)] for part in (old, old_extra)]
     kept, kept_extra = map(choices.carried, clean)
     if adds:
@@ -144,8 +148,20 @@ def questions_for(
         notes.append(f"{identifying:,} stored cases were left out, as they identify patients")
         if len(questions) < fewest_questions(alpha):
             raise HubRefusal("invalid_request", f"{notes[-1]}; give a file of cases that don't")
-    if withheld := identifying + (stored.unasked.withheld if adds else 0):
-        notes.append(f"{withheld:,} removed cases each lower the rank by one, until a new file")
+    # Removals are paid for while any of the cases stay that they were taken from.
+    past, replaced = stored.unasked, first.unasked
+    withheld_extra = 0
+    if kept_extra:
+        settled = replaced.withheld_extra if replaces_extra else 0
+        withheld_extra = max(0, past.withheld_extra - settled) + len(old_extra) - len(clean[1])
+    if adds:
+        withheld = identifying + past.withheld
+    else:
+        since = past.withheld - past.withheld_extra - replaced.withheld + replaced.withheld_extra
+        withheld = withheld_extra + (max(0, since) + len(old) - len(kept) if kept else 0)
+    if withheld:
+        until = "a new file with --extra" if withheld_extra else "a new file"
+        notes.append(f"{withheld:,} removed cases each lower the rank by one, until {until}")
     offered = request.questions or (), request.extra_questions or (), kept, kept_extra
     repeats = sum(map(len, offered)) - len(cases) - len(extra_cases)
     if lacking := [each.candidates[0] for each in choices.lacking(cases + extra_cases)]:
@@ -156,7 +172,6 @@ def questions_for(
             f"answers, such as {commonest}. The {1 - alpha:.0%} does not cover such patients"
         )
     edition, bands = choices.edition, () if catalogue else _bands(questions, default, alpha)
-    past = stored.unasked
     keeps_drawn_extras = bool(kept_extra and past.fewest_words and not past.has_typed_extras)
     kept_limit = past.fewest_words if adds or old or keeps_drawn_extras else 0
     fewest_words = _fewest_words(request, kept_limit, kept + kept_extra)
@@ -171,6 +186,7 @@ def questions_for(
         tuple(sorted(edition.split_ms.items())) if edition else stored.unasked.split_ms,
         fewest_words,
         bool(fewest_words and extras and not (keeps_drawn_extras or has_drawn_extras)),
+        withheld_extra=withheld_extra,
     )
     if broad := edition.may_be_answerable(unasked.lacking) if edition else []:
         notes.append(
@@ -229,6 +245,13 @@ def _added(first: Calibration, stored: Calibration) -> list[CalibrationQuestion]
         return []
     found = zip(_from_files(stored), also_in(now, before), strict=True)
     return [each for each, is_old in found if not is_old]
+
+
+def _added_extra(first: Calibration, stored: Calibration) -> list[CalibrationQuestion]:
+    """The extra cases that `stored` has beyond those of `first`."""
+    before, now = (cases_of((e.asked for e in c.extra), c.catalogue) for c in (first, stored))
+    found = zip(stored.extra, also_in(now, before), strict=True)
+    return [each.asked for each, is_old in found if not is_old]
 
 
 def _bands(

@@ -25,17 +25,17 @@ def listed(record: EpochRecord, stored: Calibration) -> list[StoredCase]:
     cases, seen, former = [], Counter[str](), dict(stored.unasked.former)
     for kind, part in parts.items():
         for asked in (each.asked for each in part):
-            seen[id := _id_of(asked, stored)] += 1
+            seen[wording := fold(asked.question)] += 1  # so that no relabelling makes two alike
             candidates = None if stored.catalogue else [*asked.candidates]
             answer = _name_of_answer(asked, stored)
             text = stored.answer_text(asked)
             is_lacking = stored.catalogue and asked.candidates
             if fold(answer) in former and not (is_lacking and former[fold(answer)] == text):
                 answer = text
-            case = LabelledQuestion(asked.question, answer, candidates, occurrence=seen[id])
+            case = LabelledQuestion(asked.question, answer, candidates, occurrence=seen[wording])
             case.fewest_words = stored.unasked.fewest_words
             case.group = marked(case.fewest_words)
-            cases.append(StoredCase(id, kind, case))
+            cases.append(StoredCase(_id_of(asked, stored), kind, case))
     return cases
 
 
@@ -56,8 +56,12 @@ def without(stored: Calibration, ids: Sequence[str]) -> Calibration:
         )
     kept = [tuple(e for e in part if _id_of(e.asked, stored) not in unwanted) for part in parts]
     cutoff, set_aside, extra, lacking = kept
-    withheld = stored.unasked.withheld + sum(map(len, parts)) - sum(map(len, kept))
-    unasked = replace(stored.unasked, lacking=tuple(e.asked for e in lacking), withheld=withheld)
+    unasked = replace(
+        stored.unasked,
+        lacking=tuple(each.asked for each in lacking),
+        withheld=stored.unasked.withheld + sum(map(len, parts)) - sum(map(len, kept)),
+        withheld_extra=stored.unasked.withheld_extra + len(stored.extra) - len(extra),
+    )
     return replace(stored, cutoff=cutoff, set_aside=set_aside, extra=extra, unasked=unasked)
 
 
