@@ -202,7 +202,7 @@ class LabelledQuestion(Struct, omit_defaults=True):
     answer: CandidateText  # with a catalogue, a condition's id or text
     candidates: CandidateTexts | None = None  # None: the default list. A catalogue overrides it.
     group: str | None = None
-    occurrence: int | None = None  # numbers the patients whose cases read alike, from 1
+    occurrence: int | None = None  # numbers the patients whose questions read alike, from 1
     # Only for a case that was cut from a note, and so stands for no question with fewer words.
     fewest_words: Annotated[int, Meta(ge=0, le=MAX_QUESTION_CHARACTERS)] = 0
 
