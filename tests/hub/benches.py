@@ -85,10 +85,10 @@ def make_bench(folder):
     pins.allow_asking()
     links = NodeLinks(consortium, orders, pins)
 
-    def connect(name, support=lambda question: bytes(2 * len(question.candidates))):
+    def connect(name, support=lambda question: bytes(2 * len(question.candidates)), **standing):
         node = PlayedNode(links, name, support)
         links.opened(node)
-        links.received(node, [Standing(None, True, ("fingerprint",))])
+        links.received(node, [Standing(None, True, ("fingerprint",), **standing)])
         pins.take(name, OrdersPin(b"", 0, 0, True))
         return node
 

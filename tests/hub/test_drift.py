@@ -21,8 +21,8 @@ from tests.epoch.builders import make_calibration, make_draft
 from tests.hub.benches import NAMES, make_bench, until
 
 
-def make_epoch(number, label):
-    calibration = make_calibration(label)
+def make_epoch(number, label, questions=3):
+    calibration = make_calibration(label, questions)
     return replace(make_draft(calibration, NAMES, 1), number=number), calibration
 
 
@@ -105,7 +105,7 @@ def test_identifiers_in_a_stored_calibration_are_not_sent_again(tmp_path):
         node, replays = bench.connect("a", faithful), DriftCheck(bench.links, bench.fanout)
         running = asyncio.create_task(replays.run())
         await replays.include(record, replace(calibration, cutoff=(clean, *[named, listed] * 20)))
-        assert len(node.asked) == 1
+        assert set(node.asked) == {clean.asked.question}
         assert Numbering([listed.asked.candidates]).texts == ["flu"]
         running.cancel()
 
@@ -187,7 +187,7 @@ def test_p1_a_restarted_hub_counts_no_node_that_is_wrong_on_one_call_in_five(tmp
     assert verdicts_after(tmp_path, [sometimes_reversed], 0, 1) == [DRIFTED]
 
 
-def test_p1_a_slow_plug_in_is_soon_tried_further_and_a_catch_outlasts_the_hub(
+def test_p1_a_cleared_plug_in_is_soon_tried_further_and_a_catch_outlasts_the_hub(
     tmp_path, monkeypatch
 ):
     monkeypatch.setattr(drift, "_FIRST_CHECK_S", 0)  # so its first four replays take too long
@@ -196,9 +196,13 @@ def test_p1_a_slow_plug_in_is_soon_tried_further_and_a_catch_outlasts_the_hub(
 
     async def run(caught, wrong_every):
         bench, calls = make_bench(tmp_path), count(1)
-        replays = DriftCheck(bench.links, bench.fanout, caught)
+        replays = DriftCheck(bench.links, bench.fanout, caught, {"a": b"cleared"})
         running = asyncio.create_task(replays.run())
-        bench.connect("a", lambda q: faithful(q) if next(calls) % wrong_every else b"\0\2\0\0")
+        bench.connect(
+            "a",
+            lambda q: faithful(q) if next(calls) % wrong_every else b"\0\2\0\0",
+            process=b"cleared",
+        )
         await replays.include(record, calibration)
         absence = partial(bench.links.absence, "a", "fingerprint", replay_key(record))
         await until(lambda: absence() != UNCHECKED)
@@ -274,7 +278,9 @@ def test_a_node_that_answered_few_cases_is_checked_on_those(tmp_path, support, v
         await replays.include(
             record, replace(calibration, cutoff=(answered, *[unanswered] * 50_000))
         )
-        assert bench.links.absence("a", "fingerprint", replay_key(record)) == verdict
+        absence = partial(bench.links.absence, "a", "fingerprint", replay_key(record))
+        await until(lambda: absence() != UNCHECKED)
+        assert absence() == verdict
         running.cancel()
 
     asyncio.run(run())

@@ -23,6 +23,12 @@ def test_the_first_format_opens(tmp_path):
     assert read_suspects(tmp_path) == SAMPLE
 
 
+def test_a_file_with_cleared_processes_opens(tmp_path):
+    sample = Path(__file__).parents[1] / "samples/suspects-1-cleared.json"
+    shutil.copy(sample, tmp_path / SUSPECTS_FILE)
+    assert read_suspects(tmp_path) == Suspects(cleared={"hospital-07": b"\1\2\3"})
+
+
 @pytest.mark.parametrize("content", [b"", bytes(99), b'{"in_doubt":["\xff"]}', b'{"caught":7}'])
 def test_a_damaged_file_stops_no_hub(tmp_path, caplog, content):
     (tmp_path / SUSPECTS_FILE).write_bytes(content)

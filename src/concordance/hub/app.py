@@ -81,7 +81,7 @@ class Hub:
         saved = read_suspects(config.data_dir)
         doubts.add(saved.in_doubt, time.monotonic())
         peers.in_doubt = lambda: sorted(doubts.since_s.keys() - links.without_plugin)
-        drift = DriftCheck(links, fanout, saved.caught)
+        drift = DriftCheck(links, fanout, saved.caught, saved.cleared)
         signing_key = read_signing_key(config)
         replication = Replication(config.consortium, signing_key, config.data_dir, peers, orders)
         tables = Tables(drift, TableFiles(config.data_dir, secret))
@@ -137,7 +137,7 @@ class Hub:
                 keep_suspects,
                 config.data_dir,
                 saved,
-                lambda: Suspects(list(peers.in_doubt()), dict(drift.caught)),
+                lambda: Suspects(list(peers.in_doubt()), dict(drift.caught), dict(drift.cleared)),
             ),
             muting.run,
             self.services.calibrator.latecomers.run,

@@ -1,6 +1,7 @@
 """The node's end of its links: it pins activations, and turns admitted questions into jobs."""
 
 import logging
+import secrets
 import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -100,6 +101,7 @@ class HubLinks:
         self._versions = versions
         self._consider = consider
         self._handle = handle
+        self._process = secrets.token_bytes(16)
         self._is_leaving = False
         self._removals = removals or KeptRemovals()
         self._catalogues = Catalogues(versions.find, self._tell_standing)
@@ -173,6 +175,7 @@ class HubLinks:
             self._catalogues.prepared,
             snapshots=versions.snapshots,
             runs_plugin=any(each.config.factory != BUILT_IN_SCORER for each in scorers),
+            process=self._process,
         )
 
     def _tell_standing(self) -> None:

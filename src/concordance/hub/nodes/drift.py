@@ -19,7 +19,7 @@ import msgspec
 
 from concordance.epoch.record import Calibration, EpochRecord, ScoredQuestion
 from concordance.hub.nodes.fanout import Fanout
-from concordance.hub.nodes.links import Link, NodeLinks
+from concordance.hub.nodes.links import UNCHECKED, Link, NodeLinks
 from concordance.hub.nodes.outcome import Panel
 from concordance.hub.nodes.repeats import Lean, differs
 from concordance.hub.nodes.suspects import Catch
@@ -39,11 +39,12 @@ _MOST_ROUNDS = 16  # of probes in one check, while a node's replies are near but
 # A node that was caught must repeat this many in a row, and twice as many after each relapse.
 _FEWEST_OWED, _MOST_OWED = 64, 1_024
 # A plug-in may be wrong on only some calls from the start, so each link is asked that many too.
-# A slow one counts after the first of these times, and then rests for so many times as long.
+# It counts only after them, unless its process has passed as many before. A slow one then counts
+# after the first of these times, and rests for so many times as long.
 _FIRST_CHECK_S, _REST_RATIO = 0.25, 10
 _SHORTEST_DEADLINE_MS = 1_500
 _TICK_S = 0.1  # checks fall due with time, and heartbeats come back without notice
-_AGAIN_AFTER_S = {None: 30.0, DRIFTED: 1.0, SILENT: 0.25, UNCHECKABLE: 1.0}
+_AGAIN_AFTER_S = {None: 30.0, DRIFTED: 1.0, SILENT: 0.25, UNCHECKED: 0.25, UNCHECKABLE: 1.0}
 
 
 def replay_key(record: EpochRecord) -> bytes:
@@ -92,9 +93,14 @@ class DriftCheck:
     """Keeps a verdict on each link for every calibration that is in use or about to be."""
 
     def __init__(
-        self, links: NodeLinks, fanout: Fanout, caught: Mapping[str, Catch] | None = None
+        self,
+        links: NodeLinks,
+        fanout: Fanout,
+        caught: Mapping[str, Catch] | None = None,
+        cleared: Mapping[str, bytes] | None = None,
     ) -> None:
         self.caught = dict(caught or {})  # by name
+        self.cleared = dict(cleared or {})  # by name: the process that passed its first replays
         self._links = links
         self._fanout = fanout
         self._subjects: dict[bytes, _Subject] = {}
@@ -123,6 +129,15 @@ class DriftCheck:
             lambda: all(key in link.verdicts for _, link in self._reachable(subject)),
             subject.deadline_ms / 1000 + _TICK_S,
         )
+
+        def can_serve_or_is_checked() -> bool:
+            verdicts = [link.verdicts.get(key, UNCHECKED) for _, link in self._reachable(subject)]
+            passed, needed = verdicts.count(None), len(record.members) - record.budget
+            return not passed < needed <= passed + verdicts.count(UNCHECKED)
+
+        # Slow plug-ins that have just started need longer, and no question could do without them.
+        longest_s = _MOST_ROUNDS * record.deadline_ms / 1000
+        await self._links.changes.until(can_serve_or_is_checked, longest_s)
 
     def keep_only(self, records: Iterable[EpochRecord]) -> None:
         """Stops checking nodes against any calibration but these epochs'."""
@@ -169,14 +184,16 @@ class DriftCheck:
         name = link.channel.peer.name
         if verdict is None and name in self.caught and self.caught[name].replay_key == key:
             del self.caught[name]  # it has repeated all that it owed
-        if verdict in (SILENT, UNCHECKABLE):  # says nothing new about drift
+        if verdict == DRIFTED:
+            self.cleared.pop(name, None)
+        if verdict in (SILENT, UNCHECKABLE, UNCHECKED):  # says nothing new about drift
             verdict = link.verdicts.get(key, verdict)
         if verdict != link.verdicts.get(key) and self._log_limits[name].take(time.monotonic()):
             log.warning("%s: %s", name, verdict or "it passes the replay check")
         if key in self._subjects:
             self._links.record_verdict(link, key, verdict)
         wait_s = _AGAIN_AFTER_S[verdict] * self._random.uniform(0.5, 1)
-        if verdict is None and self._is_untried(subject, link):
+        if verdict is None and subject.repeated[link] and self._is_untried(subject, link):
             wait_s = min(wait_s, _REST_RATIO * max(took_s, _TICK_S))
         subject.due_s[link] = time.monotonic() + wait_s
 
@@ -189,14 +206,17 @@ class DriftCheck:
     ) -> str | None:
         """Asks on while there is doubt. Until a link has passed, any difference is cause for it."""
         standing, until_s = subject.standings[seat], time.monotonic() + _FIRST_CHECK_S
+        name, must_go_on = link.channel.peer.name, False
         for _ in range(_MOST_ROUNDS):
             probes = self._probes(subject, seat)
             if not probes and any(each.replies[seat] is not None for each in subject.questions):
                 return UNCHECKABLE
             replies = await self._replay(subject, seat, probes)
-            subject.repeated[link] = subject.repeated.get(link, 0) + _PROBES - replies.count(None)
-            has_time = not has_passed and time.monotonic() < until_s
-            is_in_doubt = has_time and len(probes) == _PROBES and self._is_untried(subject, link)
+            repeated = subject.repeated.get(link, 0) + len(replies) - replies.count(None)
+            subject.repeated[link] = repeated
+            has_more = bool(probes) and self._is_untried(subject, link)
+            must_go_on = has_more and self.cleared.get(name) != link.process
+            is_in_doubt = must_go_on or (has_more and not has_passed and time.monotonic() < until_s)
             for probe, reply in zip(probes, replies, strict=True):
                 if reply is None:
                     continue
@@ -204,7 +224,7 @@ class DriftCheck:
                 if differs(reply, recorded, probe.asked):
                     standing.caught(probe)
                     catch = Catch(replay_key(subject.record), standing.run_length)
-                    self.caught[link.channel.peer.name] = catch
+                    self.caught[name] = catch
                     return DRIFTED
                 standing.owed = max(standing.owed - 1, 0)
                 is_in_doubt |= standing.lean.note(reply, recorded, probe)
@@ -215,9 +235,11 @@ class DriftCheck:
             standing.failed = None
             if standing.lean.suspects():
                 return DRIFTED
+            if repeated >= _FEWEST_OWED and not standing.owed:
+                self.cleared[name] = link.process
             if not (is_in_doubt or standing.owed):
                 break
-        return DRIFTED if standing.owed else None
+        return DRIFTED if standing.owed else UNCHECKED if must_go_on else None
 
     async def _replay(
         self, subject: _Subject, seat: int, probes: list[ScoredQuestion]

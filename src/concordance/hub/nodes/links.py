@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import secrets
 import time
 from collections import defaultdict, deque
 from collections.abc import Callable, Mapping
@@ -59,6 +60,8 @@ class Link:
     snapshots: tuple[SnapshotFacts, ...] = ()  # oldest first
     prepared: frozenset[tuple[str, bytes]] = frozenset()  # fingerprints, with catalogues' digests
     wanted: tuple[Preparation, ...] = ()  # as it was last told
+    # Names the node's process. If the node doesn't, each link may be another's.
+    process: bytes = field(default_factory=lambda: secrets.token_bytes(16))
     # By replay key: why the node failed the replay check, or None if it passed.
     verdicts: dict[bytes, str | None] = field(default_factory=dict)
 
@@ -321,7 +324,7 @@ class NodeLinks:
             if self.shown is None or activation.number > self.shown.number:
                 self.shown = activation
         link.confirmed, link.fingerprints = standing.confirmed, standing.fingerprints
-        link.snapshots = standing.snapshots
+        link.snapshots, link.process = standing.snapshots, standing.process or link.process
         link.prepared = frozenset((each.fingerprint, each.catalogue) for each in standing.prepared)
         name = link.channel.peer.name
         (self.without_plugin.discard if standing.runs_plugin else self.without_plugin.add)(name)

@@ -29,6 +29,7 @@ class Suspects(msgspec.Struct, frozen=True):
 
     in_doubt: list[str] = []
     caught: dict[str, Catch] = {}
+    cleared: dict[str, bytes] = {}  # each node's process, once it has passed its first replays
     format_version: Literal[1] = 1
 
 
