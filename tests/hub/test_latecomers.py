@@ -5,6 +5,7 @@ import os
 import signal
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
@@ -21,10 +22,11 @@ from tests.faults.scorers import FACTORY, script
 
 
 class Late:
-    """Its fit ends once `gate` exists. Until its first list is scored, each call delays all."""
+    """Its fit succeeds once `gate` exists. Until its first list is scored, each call delays all."""
 
     def __init__(self, name, options):
         self._scorer, self._gate = open_scorer(name, options), options.get("gate")
+        self._fails = options.get("fails")
         self._turn, self._is_warm = threading.Lock(), False
         self.fingerprint = self._scorer.fingerprint
 
@@ -37,6 +39,8 @@ class Late:
 
     def for_catalogue(self, conditions):
         while not Path(self._gate).exists():
+            if self._fails:
+                raise ConnectionRefusedError
             time.sleep(0.05)
         return self._scorer.for_catalogue(conditions)
 
@@ -53,16 +57,37 @@ def test_a_scorer_whose_first_calls_are_slow_loses_no_replies(make_cluster):
 
 
 @pytest.mark.long
-def test_a_node_that_is_still_fitting_is_taken_back_once_it_is_ready(make_cluster, tmp_path):
+def test_a_calibration_waits_for_a_node_that_is_still_fitting(make_cluster, tmp_path):
     cluster = make_cluster(start=False, hubs=1, scorer=FACTORY)
     scorer = ScorerConfig(f"{__name__}:Late", options={"gate": str(tmp_path / "gate")})
     cluster.configure(cluster.nodes[0], scorer=scorer)
     cluster.up()
+    catalogue, log = (
+        read_catalogue(cluster.workload / "catalogue.jsonl"),
+        cluster.processes["hub-0"].log,
+    )
+    with ThreadPoolExecutor(1) as thread:
+        report = thread.submit(calibrate, cluster, 200, catalogue=catalogue)
+        try:
+            waiting = f"waiting for {cluster.nodes[0]}"
+            eventually(lambda: report.done() or waiting in log.read_text(), limit_s=120)
+        finally:
+            (tmp_path / "gate").touch()
+    assert [each.name for each in report.result().nodes if each.muted] == []
+
+
+@pytest.mark.long
+def test_a_node_whose_fit_fails_holds_up_nobody_and_is_taken_back(make_cluster, tmp_path):
+    cluster = make_cluster(start=False, hubs=1, scorer=FACTORY)
+    options = {"gate": str(tmp_path / "gate"), "fails": True}
+    cluster.configure(cluster.nodes[0], scorer=ScorerConfig(f"{__name__}:Late", options=options))
+    cluster.up()
     report = calibrate(cluster, 200, catalogue=read_catalogue(cluster.workload / "catalogue.jsonl"))
     assert "still preparing" in report.nodes[0].muted
     assert "calibrate again by itself" in report.notes[-1]
+    assert "waiting for" not in cluster.processes["hub-0"].log.read_text()
     (tmp_path / "gate").touch()
-    eventually(lambda: muted(cluster) == [], limit_s=60)
+    eventually(lambda: muted(cluster) == [], limit_s=120)
 
 
 @pytest.mark.long

@@ -52,7 +52,7 @@ class _Work(NamedTuple):
 
 
 class Catalogues:
-    """`find` gives the scorer for a fingerprint, and `changed` hears when `prepared` has."""
+    """`find` gives the scorer for a fingerprint, and `changed` hears when readiness has."""
 
     def __init__(
         self, find: Callable[[str], OpenScorer | None], changed: Callable[[], None]
@@ -64,11 +64,17 @@ class Catalogues:
         self._downloads = _Downloads()
         self._work: dict[Preparation, _Work] = {}
         self._ready: dict[Preparation, OpenScorer] = {}
+        self._failed: set[Preparation] = set()
 
     @property
     def prepared(self) -> tuple[Preparation, ...]:
         """The pairs of a scorer and a catalogue that are ready for questions."""
         return tuple(self._ready)
+
+    @property
+    def is_preparing(self) -> bool:
+        """Whether a hub does well to wait. What has failed once may fail for ever."""
+        return bool(self._work.keys() - self._ready.keys() - self._failed)
 
     def scorer_for(self, preparation: Preparation) -> OpenScorer | None:
         """The scorer that is ready for this catalogue, or None."""
@@ -97,6 +103,7 @@ class Catalogues:
 
     def reconcile(self) -> None:
         """Start what is wanted and drop what is not. Call it when the scorers have changed."""
+        before = self.prepared, self.is_preparing
         wanted = list(chain(filter(None, [self._in_use]), *reversed(self._wanted.values())))
         if newest := self._find(""):  # the next calibration will want it, and may not wait for it
             wanted += [Preparation(newest.fingerprint, each.catalogue) for each in wanted]
@@ -107,14 +114,15 @@ class Catalogues:
             # The old one then serves until the new one is prepared.
             if scorers.get(preparation) is not work.scorer:
                 self._work.pop(preparation).task.cancel()
+                self._failed.discard(preparation)
         for preparation, scorer in scorers.items():
             if preparation not in self._work:
                 task = asyncio.create_task(self._prepare(preparation, scorer))
                 self._work[preparation] = _Work(scorer, task)
         self._downloads.keep_only({each.catalogue for each in scorers})
-        if unwanted := self._ready.keys() - scorers.keys():
-            for preparation in unwanted:
-                del self._ready[preparation]
+        for preparation in self._ready.keys() - scorers.keys():
+            del self._ready[preparation]
+        if (self.prepared, self.is_preparing) != before:
             self._changed()
 
     async def _prepare(self, preparation: Preparation, scorer: OpenScorer) -> None:
@@ -125,6 +133,9 @@ class Catalogues:
                 self._ready[preparation] = await _prepared(scorer, catalogue)
             except Exception as error:  # a plug-in may raise anything
                 log.error("the scorer could not prepare for a catalogue: %r", error)
+                if preparation not in self._failed:
+                    self._failed.add(preparation)
+                    self._changed()
                 await asyncio.sleep(wait_s)
                 wait_s = min(2 * wait_s, _LONGEST_RETRY_S)
             else:

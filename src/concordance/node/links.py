@@ -176,6 +176,7 @@ class HubLinks:
             snapshots=versions.snapshots,
             runs_plugin=any(each.config.factory != BUILT_IN_SCORER for each in scorers),
             process=self._process,
+            is_preparing=self._catalogues.is_preparing,
         )
 
     def _tell_standing(self) -> None:

@@ -119,9 +119,8 @@ class Standing(Message, tag=3):
     snapshots: Annotated[tuple[SnapshotFacts, ...], Meta(max_length=MAX_FINGERPRINTS)] = ()
     takes_numbers: bool = True  # likewise
     runs_plugin: bool = True  # or is too old to say. A question may then crash or block it.
-    process: Annotated[bytes, Meta(max_length=16)] = (
-        b""  # drawn at each start, unless it is too old
-    )
+    process: Annotated[bytes, Meta(max_length=16)] = b""  # drawn at each start
+    is_preparing: bool = False  # it is at work on a catalogue, and has not yet failed at it
 
 
 class Reply(Message, tag=4):

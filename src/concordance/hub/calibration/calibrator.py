@@ -20,8 +20,10 @@ from concordance.hub.calibration import confirmed_cases, removals
 from concordance.hub.calibration.latecomers import Awaited, Latecomers
 from concordance.hub.calibration.pace import usual_floor_per_s, usual_highest_per_s
 from concordance.hub.calibration.panel import (
+    FITTING,
     catalogue_prepared,
     differs_from,
+    given_up_on,
     members_of,
     panel_of,
     with_new_scorers,
@@ -62,7 +64,6 @@ log = logging.getLogger(__name__)
 
 _MAX_STARTS = 5
 _TOO_SLOW = "it was too slow for the calibration"
-_FITTING = "it was still preparing the catalogue"
 
 ReadRequest = Callable[[], CalibrationRequest]  # slow, so only the child process calls it
 
@@ -241,7 +242,8 @@ class Calibrator:
         highest_per_s = request.rate_per_s or usual_highest_per_s(progress.total)
         floor_per_s = 0 if awaited else usual_floor_per_s(progress.total)
         scoring = Scoring(self._fanout, panel, highest_per_s, progress, abandoned, floor_per_s)
-        async with catalogue_prepared(self._links, panel, abandoned) as fitting:
+        given_up = panel.names if awaited else given_up_on(previous)
+        async with catalogue_prepared(self._links, panel, abandoned, given_up) as fitting:
             scoring.leave_behind(fitting)
             new = with_new_scorers(panel, parent)
             for asked in questions.everything[:1]:
@@ -257,7 +259,7 @@ class Calibrator:
             # A new scorer has nothing cached, and may fall behind before the pace can tell.
             behind = {panel.names[seat] for seat in down if shares[seat]}.intersection(new, present)
             slow = [*scoring.left_behind, *sorted(behind)]
-            late = {name: _FITTING if name in fitting else _TOO_SLOW for name in slow}
+            late = {name: FITTING if name in fitting else _TOO_SLOW for name in slow}
             if awaited and previous:
                 was_down = {each.name for each in previous.muted if each.cause == "down"}
                 by_hand = {each.name for each in previous.muted if each.cause == "operator"}

@@ -1,7 +1,8 @@
 """Whom a calibration asks: each member of the roster, at its newest snapshot."""
 
+import logging
 import time
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Collection
 from contextlib import asynccontextmanager
 
 from concordance.epoch.record import EpochRecord, Member
@@ -12,11 +13,15 @@ from concordance.hub.nodes.outcome import Panel
 from concordance.wire.catalogue import Catalogue
 from concordance.wire.messages import CALIBRATION
 
+log = logging.getLogger(__name__)
+
+FITTING = "it was still preparing the catalogue"
+
 # Matches no node, so one that connects halfway through is not asked with an unknown snapshot.
 _NEVER_REACHED = "never reached"
-_QUORUM_PREPARES_S = 600.0
+_LONGEST_PREPARE_S = 600.0  # since a liar may never be ready
 _CALLER_CHECK_S = 0.5
-_LAST_PREPARE_S = 15.0  # beyond as long again as the quorum took. A liar may never be ready.
+_LAST_PREPARE_S = 15.0  # beyond as long again as the quorum took, whatever a node says
 
 
 def panel_of(
@@ -60,13 +65,20 @@ def with_new_scorers(panel: Panel, previous: Epoch | None) -> list[str]:
     return [each.name for each in members_of(panel) if each not in previous.record.members]
 
 
+def given_up_on(previous: EpochRecord | None) -> set[str]:
+    """The nodes that an operator has muted, or that have already been waited for in vain."""
+    muted = previous.muted if previous else ()
+    return {each.name for each in muted if each.cause == "operator" or each.detail == FITTING}
+
+
 @asynccontextmanager
 async def catalogue_prepared(
-    links: NodeLinks, panel: Panel, abandoned: Callable[[], bool]
+    links: NodeLinks, panel: Panel, abandoned: Callable[[], bool], given_up: Collection[str]
 ) -> AsyncIterator[list[str]]:
     """Have the nodes ready for the panel's catalogue, if it has one, for the length of a block.
 
-    It gives those that were still preparing when the wait ended.
+    It gives those that were still preparing when the wait ended. That is soon for one that is
+    `given_up`, or doesn't say that it is at work.
     """
     if panel.catalogue is None:
         yield []
@@ -83,6 +95,10 @@ async def catalogue_prepared(
     def none_is_preparing() -> bool:
         return UNPREPARED not in absences().values()
 
+    def at_work() -> list[str]:
+        waiting = (name for name, reason in absences().items() if reason == UNPREPARED)
+        return [e for e in waiting if links.by_name[e].is_preparing and e not in given_up]
+
     async def until(condition: Callable[[], bool], wait_s: float) -> None:
         end_s = time.monotonic() + wait_s
         while (
@@ -94,12 +110,15 @@ async def catalogue_prepared(
     try:
         started_s = time.monotonic()
         await until(
-            lambda: len(absences()) <= panel.budget or none_is_preparing(), _QUORUM_PREPARES_S
+            lambda: len(absences()) <= panel.budget or none_is_preparing(), _LONGEST_PREPARE_S
         )
         if len(absent := absences()) > panel.budget:
             name, reason = next(iter(absent.items()))
             raise too_many_down(list(absent), panel, f". As for {name}, {reason}")
         await until(none_is_preparing, time.monotonic() - started_s + _LAST_PREPARE_S)
+        if names := at_work():
+            log.info("waiting for %s to prepare the catalogue", ", ".join(names))
+            await until(lambda: not at_work(), started_s + _LONGEST_PREPARE_S - time.monotonic())
         yield [name for name, reason in absences().items() if reason == UNPREPARED]
     finally:
         links.forget_catalogue(panel)

@@ -59,6 +59,7 @@ class Link:
     removals: bytes = b""  # as it was last sent them
     snapshots: tuple[SnapshotFacts, ...] = ()  # oldest first
     prepared: frozenset[tuple[str, bytes]] = frozenset()  # fingerprints, with catalogues' digests
+    is_preparing: bool = False  # as it says
     wanted: tuple[Preparation, ...] = ()  # as it was last told
     # Names the node's process. If the node doesn't, each link may be another's.
     process: bytes = field(default_factory=lambda: secrets.token_bytes(16))
@@ -326,6 +327,7 @@ class NodeLinks:
         link.confirmed, link.fingerprints = standing.confirmed, standing.fingerprints
         link.snapshots, link.process = standing.snapshots, standing.process or link.process
         link.prepared = frozenset((each.fingerprint, each.catalogue) for each in standing.prepared)
+        link.is_preparing = standing.is_preparing
         name = link.channel.peer.name
         (self.without_plugin.discard if standing.runs_plugin else self.without_plugin.add)(name)
         self._tell_wanted(link)
