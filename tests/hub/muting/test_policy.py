@@ -9,6 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from concordance.hub.muting import policy
+from concordance.hub.muting.estimate import Estimate
 from concordance.hub.muting.evidence import BATCH, REVIEWS_REMEMBERED, Sampler
 from concordance.hub.muting.policy import EPOCH_EVERY_S, EPOCHS_AT_ONCE
 from concordance.hub.muting.terms import FIRST_TERM_S, Mutes
@@ -16,6 +17,7 @@ from concordance.lab.liars.band import Band
 from concordance.lab.liars.flooding import Flood
 from concordance.measure.support_table import SupportTable
 from tests.hub.muting.stage import (
+    HONEST,
     HONEST_NAMES,
     LIAR_NAMES,
     NOT_ASKED,
@@ -290,3 +292,17 @@ def test_a_busy_caller_does_not_crowd_a_quiet_one_out_of_the_sample():
     for caller in ["busy"] * 10_000 + ["quiet"] * 20:
         sampler.offer(caller, caller)
     assert Counter(sampler.take()) == {"busy": BATCH - 20, "quiet": 20}
+
+
+@pytest.mark.usefixtures("small_flood")
+def test_an_honest_node_that_stands_out_a_little_is_not_muted_with_the_liars(stage, monkeypatch):
+    suspicion, bystander = Estimate.suspicion, HONEST[0]
+
+    def with_an_odd_one(estimate, sample):
+        signs = suspicion(estimate, sample)
+        signs[:, bystander] = 1.1 * policy._STANDS_OUT
+        return signs
+
+    monkeypatch.setattr(Estimate, "suspicion", with_an_odd_one)
+    stage.review(stage.fresh(400), stage.band("flood", LIARS[:2]))
+    assert stage.muted == LIAR_NAMES[:2]

@@ -31,6 +31,7 @@ EPOCHS_AT_ONCE = 6
 EPOCH_EVERY_S = 30.0
 _LONGEST_REST_S = 3600.0
 CLEAR_SAVING = 0.2  # after three standard errors are taken off. Every epoch costs callers time.
+_OWN_SAVING = 0.01  # likewise, by a node that is only a little suspect
 _ESTIMATES_ERROR = 1.04
 _STANDS_OUT = 4.0  # robust standard deviations
 _BROKEN_PROMISE = 1.2  # times the size that was expected of a muting
@@ -167,10 +168,11 @@ class Policy:
         if not keeps_promise and set(_standouts(suspicion)) - self._nodes(self._record.muted):
             # An estimate may miss a flood. Otherwise it is fairer to compare two estimates.
             current = self._weigh(self._record, sample, stallers, sample.served_sizes)
-        for draft in self._mutings(keeps_promise, suspicion, stallers, is_thorough):
+        for group, draft in self._mutings(keeps_promise, suspicion, stallers, is_thorough):
             option = self._weigh(draft, sample, stallers)
             saving, error = sample.saving(current.costs, option.costs)
             if saving - 3 * error > CLEAR_SAVING:
+                option = self._without_bystanders(option, group, suspicion, sample, stallers)
                 return self._propose(current, option, sample, stallers, now_s)
         # Half of the allowance is kept for relapses.
         may_release = is_thorough and not self._epochs_allowed.wait_s(now_s, EPOCHS_AT_ONCE // 2)
@@ -185,7 +187,7 @@ class Policy:
 
     def _mutings(
         self, keeps_promise: bool, suspicion: Floats, stallers: list[int], is_thorough: bool
-    ) -> Iterator[EpochRecord]:
+    ) -> Iterator[tuple[list[int], EpochRecord]]:
         """The likeliest first. The smallest estimate would often be for muting honest nodes."""
         record, muted = self._record, self._nodes(self._record.muted)
         stalling = [node for node in stallers if node not in muted]
@@ -200,16 +202,43 @@ class Policy:
             groups[1:] = [each[:free] for each in groups[1:]]
         elif keeps_promise:
             groups = [each[:free] for each in groups]
-        still_suspect = self._named(muted.intersection(standouts + stallers))
         tried = {muted}
         for group in (stalling, *groups, [*dict.fromkeys(stalling + swelling)] if stalling else []):
-            names = [self._names[node] for node in group[: record.budget]]
-            mutes = Mutes.of(record).making_room(names, record.budget, still_suspect)
-            mutes = mutes.muting(names[: mutes.free_places(record.budget)], "swelling", "", 0)
-            draft = mutes.applied_to(record, self._basis.questions)
+            draft = self._draft(group[: record.budget], standouts + stallers)
             if draft.rank and self._nodes(draft.muted) not in tried:
                 tried.add(self._nodes(draft.muted))
-                yield draft
+                yield [node for node in group if node in self._nodes(draft.muted)], draft
+
+    def _draft(self, group: list[int], suspects: list[int]) -> EpochRecord:
+        """With as many of the group muted as there is room for. Muted suspects stay."""
+        record, names = self._record, [self._names[node] for node in group]
+        still_suspect = self._named(self._nodes(record.muted).intersection(suspects))
+        mutes = Mutes.of(record).making_room(names, record.budget, still_suspect)
+        mutes = mutes.muting(names[: mutes.free_places(record.budget)], "swelling", "", 0)
+        return mutes.applied_to(record, self._basis.questions)
+
+    def _without_bystanders(
+        self,
+        option: _Option,
+        group: list[int],
+        suspicion: Floats,
+        sample: Sample,
+        stallers: list[int],
+    ) -> _Option:
+        """A flood makes some honest nodes look odd too, and they would share the liars' saving.
+
+        So a node that is far less suspect than the worst must clearly add to it.
+        """
+        worst, best = suspicion.max(axis=0), option
+        lesser = [e for e in group if e not in stallers and worst[e] < worst[group].max() / 2]
+        for node in sorted(lesser, key=lambda each: worst[each]):
+            fewer = [each for each in group if each != node]
+            draft = self._draft(fewer, _standouts(suspicion) + stallers)
+            smaller = self._weigh(draft, sample, stallers)
+            saving, error = sample.saving(smaller.costs, best.costs)
+            if saving - 3 * error <= _OWN_SAVING:
+                option, group, best = smaller, fewer, smaller if saving < 0 else best
+        return option
 
     def _estimate(self, record: EpochRecord, sample: Sample) -> Estimate:
         muted = self._nodes(record.muted)
