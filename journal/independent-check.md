@@ -142,7 +142,7 @@ It now takes that room too, and looks for an acknowledged epoch on the disks.
 ### Leads
 
 - Under the mixed liars, hubs muted honest nodes for swelling: one in `open`, and three in `lists`. They also muted honest plug-ins for stalling, two and three.
-  Coverage held. Nobody has looked for the cause.
+  Coverage held. The first is [fixed](bugs/honest-nodes-muted-with-liars.md), and the second is as documented.
 - Full disks, HTTPS and liars that break the protocol have not met 40 hospitals at 300 a second. Power loss is still not tried from outside.
 
 ## Every promise, on `932df4e`

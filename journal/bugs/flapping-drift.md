@@ -29,3 +29,23 @@ after a restart. Storing alone would not have helped a hub that had never caught
 **Cost.** A plug-in's node is back up to 0.25 s later, and a new calibration serves up to that much later. The built-in scorer is asked as before.
 
 **Left.** A slow plug-in that no check at this hub has caught counts while it is asked its 64.
+
+## A slow plug-in
+
+**Fix.** A process now counts only after its 64. A node names its process in `Standing`, and each hub keeps in `suspects.json` the one that has passed. So
+only a node's own start costs the wait. A hub does not switch to a new calibration while too few have passed, for up to 16 deadlines.
+
+The known issue's test had three cases, and with under four no run of 64 was asked at all. It now is. The tests are in `tests/hub/test_slow_plug_ins.py`.
+
+**Cost.** After its start, a plug-in's node is missing for 16 rounds of four calls, where it was for 0.25 s. By arithmetic that is 2.4 s at 150 ms a call, and 32 s at 2 s.
+A node of 0.3.0 names no process, so it pays on each link. A backend that changes behind a running process is still found only by the later replays.
+
+## Nodes that were still being checked used the budget
+
+**Found by** the core's tester. After a cut of 2 s, a hub answered without three slower plug-ins that it was still replaying to, and beside three liars covered 80 to 88%.
+The refusals during the cut had made them look long gone. The fix above would have made that last longer.
+
+**Fix.** Once more nodes are absent than there are spare places, those plug-ins count as having gone together, and get whole votes. Refusing was dropped, since
+a liar can stay unchecked for ever. The test is `test_p1_nodes_that_the_hub_is_still_checking_use_no_budget`.
+
+**Cost.** With no useful bound, sets can be full for as long as that lasts. With no spare places nothing changes, since the plain rule gives no whole votes.

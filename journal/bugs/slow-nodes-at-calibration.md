@@ -25,3 +25,14 @@ Another tester's script then showed a fifth way, on busy cores: a node with the 
 **Costs.** A liar can add about 10 s of warming up, and cause one calibration in the background. That ends automatic
 mutings, as any calibration does. An honest slow node is muted until its turn is over. The hub forgets the turn if it
 restarts. If the budget has no room to leave the slow nodes behind, they still set the pace.
+
+## The wait for a fit
+
+Taking the node back still broke the promise that `calibrate` waits for each. It now waits for up to 10 minutes for a node that says, in `Standing`, that it is at work.
+One whose fit has failed doesn't say so, or a broken plug-in would hold up every calibration. Nor is a node awaited that the last calibration waited for in vain.
+Refusing the calibration was dropped, since one liar could then stop the nightly one for ever.
+
+**Tests.** `tests/hub/test_fit_wait.py` and `test_a_calibration_waits_for_a_node_that_is_still_fitting`. The test of taking back now uses a fit that fails.
+
+**Cost.** A liar that fits for ever delays one calibration by 10 minutes. One that finishes in time, or is taken back, can delay each by that much, until it is
+muted by hand or quarantined. Questions go on meanwhile. No hub can tell those from an honest fit, so one of over 10 minutes is still muted and taken back.

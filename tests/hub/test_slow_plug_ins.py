@@ -2,13 +2,15 @@
 
 import asyncio
 from functools import partial
-from itertools import count
+from itertools import count, zip_longest
 
 import pytest
 from msgspec.structs import replace
 
-from concordance.hub.nodes import drift
+from concordance.hub.nodes import doubts, drift
 from concordance.hub.nodes.drift import DRIFTED, DriftCheck, replay_key
+from concordance.hub.nodes.links import SILENT, UNCHECKED
+from concordance.hub.nodes.outcome import Panel
 from concordance.hub.nodes.suspects import read_suspects
 from tests.clusters import calibrate, eventually
 from tests.faults.scorers import FACTORY
@@ -81,6 +83,34 @@ def test_a_new_calibration_is_not_served_before_enough_slow_plug_ins_count(tmp_p
         return [e for e in NAMES if not bench.links.absence(e, "fingerprint", replay_key(record))]
 
     assert asyncio.run(counted()) == NAMES[:3]
+
+
+@pytest.mark.parametrize(
+    ("down", "verdicts", "unfinished"),
+    [
+        (0, [UNCHECKED], []),
+        (0, [UNCHECKED, SILENT], [0, 1]),
+        (1, [UNCHECKED], [0]),
+        (1, [DRIFTED], []),
+    ],
+)
+def test_p1_nodes_that_the_hub_is_still_checking_use_no_budget(
+    tmp_path, monkeypatch, down, verdicts, unfinished
+):
+    monkeypatch.setattr(doubts, "_JUST_GONE_S", -1)  # as after a cut of some seconds
+
+    async def run():
+        bench, names = make_bench(tmp_path), [*"abcdefg"]
+        panel = Panel(1, names, ["fingerprint"] * 7, 2, 5_000, replay_key=b"key", spare=1)
+        await bench.fanout.ask(panel, "refused", ["flu"])
+        for name, verdict in zip_longest(names[: 7 - down], verdicts):
+            bench.connect(name)
+            if verdict != UNCHECKED:
+                bench.links.record_verdict(bench.links.by_name[name], b"key", verdict)
+        return await bench.fanout.ask(panel, "why", ["flu"])
+
+    outcome = asyncio.run(run())
+    assert (outcome.answerable, [*outcome.responses.unfinished]) == (True, unfinished)
 
 
 def test_a_hub_keeps_on_disk_which_process_of_a_node_has_passed(make_cluster):

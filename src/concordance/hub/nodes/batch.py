@@ -194,7 +194,8 @@ class Batch:
 
     For those in `proven`, the nodes have already shown that the epoch is current. The nodes that
     are `long_away` went too early to have been picked for these questions. The `relieved`
-    are not asked, and count as busy and unfinished.
+    are not asked, and count as busy and unfinished. Those `being_checked` are left out by the
+    hub's own choice, so they never use the budget.
     """
 
     def __init__(
@@ -209,6 +210,7 @@ class Batch:
         proven: Iterable[int] = (),
         long_away: Set[str] = frozenset(),
         relieved: frozenset[str] = frozenset(),
+        being_checked: frozenset[str] = frozenset(),
     ) -> None:
         self.number = number  # that its receipts carry
         self.panel = panel
@@ -216,7 +218,7 @@ class Batch:
         self._timers = timers
         self._timers_s: Mapping[str, float] = {}
         self._asked = set(asked)
-        self._long_away = long_away
+        self._long_away, self._being_checked = long_away, being_checked
         self._relieved = self._busy = relieved
         self._quarantined = panel.seats.keys() & quarantined
         unasked = panel.seats.keys() - self._asked - panel.muted if questions else set()
@@ -407,6 +409,8 @@ class Batch:
         panel, roll, replies = self.panel, self._roll, tuple(tally.replies)
         responses, just_gone = Responses(replies), roll.absent - self._long_away
         went_together = frozenset(just_gone if len(just_gone) > panel.spare > 0 else ())
+        if len(roll.absent) > panel.spare > 0:
+            went_together |= self._being_checked & roll.absent
         if tally.replied < len(replies) or roll.absent:
             used = list(replies)
             for seat in self._late_seats(tally)[: max(tally.replied - panel.quorum, 0)]:

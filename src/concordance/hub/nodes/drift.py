@@ -19,7 +19,7 @@ import msgspec
 
 from concordance.epoch.record import Calibration, EpochRecord, ScoredQuestion
 from concordance.hub.nodes.fanout import Fanout
-from concordance.hub.nodes.links import UNCHECKED, Link, NodeLinks
+from concordance.hub.nodes.links import SILENT, UNCHECKED, Link, NodeLinks
 from concordance.hub.nodes.outcome import Panel
 from concordance.hub.nodes.repeats import Lean, differs
 from concordance.hub.nodes.suspects import Catch
@@ -30,7 +30,6 @@ from concordance.wire.identifiers import identifiers_in
 log = logging.getLogger(__name__)
 
 DRIFTED = "it no longer repeats its calibration scores"
-SILENT = "it gave no scores when calibration questions were replayed"
 UNCHECKABLE = "it can't be checked, as the stored cases hold identifiers; calibrate with others"
 
 _PROBES = 4

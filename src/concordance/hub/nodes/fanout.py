@@ -119,6 +119,7 @@ class Fanout:
         unsent, self._unsent, self._unsent_bytes = self._unsent, {}, 0
         for (panel, behind), questions in unsent.items():
             links = self._links.present(panel)
+            being_checked = self._links.being_checked(panel, links)
             if panel.epoch > 0:
                 self.admission.keep_reports_of(links.keys() - panel.muted)
                 self._doubts.came_back(links.keys() - self._timers.overdue.keys())
@@ -131,7 +132,7 @@ class Fanout:
             long_away = self._doubts.long_away(time.monotonic())
             terms = self._timers, links, in_doubt, self._links.distrusted, proven, long_away
             admitted_before = self.admission.admitted - (len(questions) if panel.epoch > 0 else 0)
-            batch = Batch(next(self._numbers), panel, sizes, *terms, relieved)
+            batch = Batch(next(self._numbers), panel, sizes, *terms, relieved, being_checked)
             self._start(_Flight(batch, links, questions, admitted_before))
 
     def _start(self, flight: _Flight) -> None:

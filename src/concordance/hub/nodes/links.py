@@ -5,7 +5,7 @@ import logging
 import secrets
 import time
 from collections import defaultdict, deque
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping
 from dataclasses import dataclass, field
 
 from concordance.hub.nodes.catalogues import CatalogueSupply
@@ -41,6 +41,7 @@ log = logging.getLogger(__name__)
 
 STALLED = "its heartbeats have stopped"
 UNCHECKED = "its replay check has not finished"
+SILENT = "it gave no scores when calibration questions were replayed"
 UNPREPARED = "it is still preparing the catalogue"
 _REVOKED = "showed a revoked certificate"
 _ORDERS_S = 0.5
@@ -152,6 +153,16 @@ class NodeLinks:
             for name, fingerprint in zip(panel.names, panel.fingerprints, strict=True)
             if self.absence(name, fingerprint, panel.replay_key, panel.catalogue_digest) is None
         }
+
+    def being_checked(self, panel: Panel, present: Collection[str]) -> frozenset[str]:
+        """The plug-ins' nodes that lack only a verdict on their replays, which can take long."""
+        terms = panel.replay_key, panel.catalogue_digest
+        return frozenset(
+            name
+            for name in panel.seats.keys() - present - self.without_plugin
+            if self.absence(name, panel.fingerprints[panel.seats[name]], *terms)
+            in (UNCHECKED, SILENT)
+        )
 
     def pinned(self, number: int) -> set[str]:
         """The linked nodes that have pinned at least this epoch."""
