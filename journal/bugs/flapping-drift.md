@@ -49,3 +49,8 @@ The refusals during the cut had made them look long gone. The fix above would ha
 a liar can stay unchecked for ever. The test is `test_p1_nodes_that_the_hub_is_still_checking_use_no_budget`.
 
 **Cost.** With no useful bound, sets can be full for as long as that lasts. With no spare places nothing changes, since the plain rule gives no whole votes.
+
+## Replays that got no scores
+
+A tester read that these counted as a pass for another 15 to 30 s, and they did. They are now tried again after ten times as long as they took, and at least 1 s.
+The test is `test_p1_replays_that_get_no_scores_are_soon_tried_again`. The node counts meanwhile, since a failed call shows no drift.

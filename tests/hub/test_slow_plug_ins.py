@@ -113,6 +113,28 @@ def test_p1_nodes_that_the_hub_is_still_checking_use_no_budget(
     assert (outcome.answerable, [*outcome.responses.unfinished]) == (True, unfinished)
 
 
+def test_p1_replays_that_get_no_scores_are_soon_tried_again(tmp_path, monkeypatch):
+    async def run():
+        bench, (record, calibration) = make_bench(tmp_path), make_epoch(1, "first", 9)
+        monkeypatch.setitem(drift._AGAIN_AFTER_S, None, 0.2)
+        replays, calls = DriftCheck(bench.links, bench.fanout), count(1)
+        running = asyncio.create_task(replays.run())
+        node = bench.connect("a", faithful)
+        await replays.include(record, calibration)
+        absence = partial(bench.links.absence, "a", "fingerprint", replay_key(record))
+        await until(lambda: absence() is None)
+
+        def fails_and_has_drifted(question):
+            monkeypatch.setitem(drift._AGAIN_AFTER_S, None, 3600)
+            return "failed" if next(calls) <= 4 else b"\0\2\0\0"
+
+        node.support = fails_and_has_drifted
+        await until(lambda: absence() == DRIFTED)
+        running.cancel()
+
+    asyncio.run(run())
+
+
 def test_a_hub_keeps_on_disk_which_process_of_a_node_has_passed(make_cluster):
     cluster = make_cluster(hubs=1, scorer=FACTORY)
     calibrate(cluster, 200)

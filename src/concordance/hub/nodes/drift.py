@@ -185,6 +185,7 @@ class DriftCheck:
             del self.caught[name]  # it has repeated all that it owed
         if verdict == DRIFTED:
             self.cleared.pop(name, None)
+        was_silent = verdict == SILENT
         if verdict in (SILENT, UNCHECKABLE, UNCHECKED):  # says nothing new about drift
             verdict = link.verdicts.get(key, verdict)
         if verdict != link.verdicts.get(key) and self._log_limits[name].take(time.monotonic()):
@@ -192,7 +193,8 @@ class DriftCheck:
         if key in self._subjects:
             self._links.record_verdict(link, key, verdict)
         wait_s = _AGAIN_AFTER_S[verdict] * self._random.uniform(0.5, 1)
-        if verdict is None and subject.repeated[link] and self._is_untried(subject, link):
+        is_untried = subject.repeated.get(link) and self._is_untried(subject, link)
+        if verdict is None and (was_silent or is_untried):
             wait_s = min(wait_s, _REST_RATIO * max(took_s, _TICK_S))
         subject.due_s[link] = time.monotonic() + wait_s
 
