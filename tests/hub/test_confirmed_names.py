@@ -1,29 +1,61 @@
 """What a diagnosis means, when the catalogue has changed since its answer."""
 
-from types import SimpleNamespace
-
 import pytest
 
-from concordance.hub.http.confirming import _diagnosis
+from concordance.epoch.record import Calibration, Unasked
+from concordance.hub.epochs.editions import Edition
+from concordance.hub.http.diagnoses import Diagnoses
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import Candidate
 from concordance.wire.catalogue import Catalogue, Condition
 
 
-def held(*answers):
-    return SimpleNamespace(answers=[Candidate(*each) for each in answers])
+def after(old, new, split_ms=(), **successors):
+    """What a hub keeps of an edition that came with this map."""
+    old, new = (Catalogue([Condition(*each) for each in rows]) for rows in (old, new))
+    edition = Edition(new, Calibration((), (), catalogue=old), successors)
+    past = Unasked(
+        successors=tuple(edition.successors.items()),
+        former=tuple(edition.former.items()),
+        split_ms=split_ms,
+    )
+    return Diagnoses(Calibration((), (), catalogue=new, unasked=past))
 
 
 def test_renumbered_rows_change_no_diagnosis():
-    edition = Catalogue([Condition("lupus", "2"), Condition("recurrent lupus", "3")])
-    summary = held(("recurrent lupus", "2"))
-    assert _diagnosis("lupus", summary, edition) == (Candidate("lupus", "2"), False)
-    assert _diagnosis("3", summary, edition) == (Candidate("recurrent lupus", "3"), True)
+    now = after([("recurrent lupus", "2")], [("lupus", "2"), ("recurrent lupus", "3")])
+    held = [Candidate("recurrent lupus", "2")]
+    assert now.read("lupus", held) == (Candidate("lupus", "2"), False)
+    assert now.read("3", held) == (Candidate("recurrent lupus", "3"), True)
     with pytest.raises(HubRefusal, match="send the text"):
-        _diagnosis("2", summary, edition)
+        now.read("2", held)
 
 
 @pytest.mark.parametrize("name", ["I50.9", "I50", "heart failure"])
 def test_a_set_still_held_a_condition_that_has_since_been_merged(name):
-    edition = Catalogue([Condition("heart failure", "I50")])
-    assert _diagnosis(name, held(("heart failure, unspecified", "I50.9")), edition)[1]
+    old = ("heart failure, unspecified", "I50.9")
+    assert after([old], [("heart failure", "I50")]).read(name, [Candidate(*old)])[1]
+
+
+OLD = [("gout", "A10"), ("croup", "B20"), ("dropsy", "C30")]
+NEW = [("urate arthritis", "X1"), ("laryngotracheitis", "Y2")]
+
+
+@pytest.mark.parametrize("hit", ["A10", "gout", "X1", "urate arthritis"])
+@pytest.mark.parametrize("miss", ["B20", "croup", "Y2", "laryngotracheitis"])
+def test_hits_and_misses_follow_a_map_under_the_names_of_either_edition(hit, miss):
+    now, held = after(OLD, NEW, A10="X1", B20="Y2"), [Candidate("gout", "A10")]
+    assert now.read(hit, held)[1]
+    assert now.read(miss, held) == (Candidate("laryngotracheitis", "Y2"), False)
+
+
+@pytest.mark.parametrize("name", ["C30", "dropsy", "A10.5", "quinsy", " "])
+def test_a_name_with_no_successor_is_refused(name):
+    with pytest.raises(HubRefusal, match="no id or text"):
+        after(OLD, NEW, A10="X1", B20="Y2").read(name, [])
+
+
+def test_an_earlier_name_of_a_condition_that_was_split_is_refused():
+    now = after(OLD, NEW, split_ms=(("urate arthritis", 1),), A10="X1")
+    with pytest.raises(HubRefusal, match="has split"):
+        now.read("A10", [])

@@ -11,6 +11,7 @@ from concordance.hub.config import TokenEntry
 from concordance.hub.consensus.summary_blocks import DAY_S
 from concordance.hub.http.actions import attempt_of
 from concordance.hub.http.bodies import ReceivedRequest, Response, as_json, read_body
+from concordance.hub.http.diagnoses import CurrentDiagnoses
 from concordance.hub.http.places import Places
 from concordance.hub.http.services import Services
 from concordance.hub.refusal import HubRefusal, refuse_identifiers
@@ -18,14 +19,12 @@ from concordance.wire.api import (
     UNCHANGED,
     AuditSummary,
     Ballot,
-    Candidate,
     ConfirmationRequest,
     Confirmed,
     Done,
     account_of,
     time_of_answer,
 )
-from concordance.wire.catalogue import Catalogue, fold
 
 log = logging.getLogger(__name__)
 
@@ -42,6 +41,7 @@ class Confirming:
         self._hub = hub
         self._store = hub.confirmations
         self._places = Places()
+        self._diagnoses = CurrentDiagnoses()
         self._searching = asyncio.Lock()  # so that threads are left for the disk's writes
 
     async def ballot(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
@@ -70,8 +70,9 @@ class Confirming:
         if not hmac.compare_digest(audit.hash_question(given.question), summary.question_hash):
             detail = "this is not the question that the answer was given to; send its exact text"
             raise HubRefusal("invalid_request", detail)
-        catalogue = (await self._hub.epochs.wait_for()).calibration.catalogue
-        diagnosis, covered = _diagnosis(given.answer, summary, catalogue)
+        epoch = await self._hub.epochs.wait_for()
+        names = await self._diagnoses.of(epoch.record.calibration_digest, epoch.calibration)
+        diagnosis, covered = names.read(given.answer, summary.answers)
         is_sampled = self._store.sample.has(summary.answer_id)
         is_repeat = is_sampled and await self._is_repeat(audit, summary)
         kept = given.question if is_sampled else None
@@ -153,34 +154,3 @@ async def _find(audit: Audit, answer_id: str, pauses_s: tuple[float, ...]) -> Au
 def _require_asker(caller: TokenEntry, asker: str) -> None:
     if caller.name not in (asker, account_of(asker)) and caller.role != "admin":
         raise HubRefusal("forbidden", "this needs the token that asked, or an admin token")
-
-
-def _diagnosis(
-    name: str, summary: AuditSummary, catalogue: Catalogue | None
-) -> tuple[Candidate, bool]:
-    """The condition so named, and whether the set held it. The set may be of an older catalogue."""
-    place = catalogue.place_of(name) if catalogue else None
-    for each in summary.answers:
-        if fold(each.text) == fold(name):
-            return each, True
-        if each.id == name:
-            if (
-                catalogue
-                and place is not None
-                and catalogue.place_of(each.text) not in (None, place)
-            ):
-                detail = "this id has passed to another condition since the answer; send the text"
-                raise HubRefusal("invalid_request", detail)
-            return each, True
-    if not fold(name) or (catalogue and place is None):
-        raise HubRefusal("invalid_request", "the diagnosis is no id or text in the catalogue")
-    if catalogue is None or place is None:
-        return Candidate(name.strip()), False
-    named = Candidate(catalogue.texts[place], catalogue.conditions[place].id)
-    return named, any(_place_now(each, catalogue) == place for each in summary.answers)
-
-
-def _place_now(kept: Candidate, catalogue: Catalogue) -> int | None:
-    """By its text if that still stands, since a new edition may have numbered its rows anew."""
-    place = catalogue.place_of(kept.text)
-    return catalogue.place_of(kept.id) if place is None and kept.id else place
