@@ -203,15 +203,17 @@ def run_calibration(
 
 def _answers(
     request: "CalibrationRequest", client: "Client"
-) -> "tuple[list[str], Catalogue | None]":
-    """The default list or the catalogue in which a case must find its answer."""
+) -> "tuple[list[str] | None, Catalogue | None]":
+    """The default list or the catalogue in which a case must find its answer, if a hub tells."""
     from concordance.wire.catalogue import Catalogue
 
     if request.catalogue is not None:
         return [], Catalogue(request.catalogue)
     if request.default_candidates or request.own_lists:
         return request.default_candidates or [], None
-    epoch = client.status().epoch
+    status = client.status()
+    if (epoch := status.epoch) is None and status.stored_epoch:  # as after a restore
+        return None, None
     if epoch and epoch.conditions:
         return [], Catalogue(client.catalogue())
     return epoch.default_candidates if epoch else [], None
