@@ -25,3 +25,14 @@ is fast at the revocation and is then put right, a new key is refused until it i
 **Dismissed.** `renew` from an old copy of the folder does sign a revoked key again, but hubs turn away the key itself. That
 does not cover revocations of the last release, which named only serial numbers, until `member revoke --again` gives them anew.
 A certificate that expires on a live link closes it at the next heartbeat, which `tests/wire/test_channel.py` already shows.
+
+## Revoked by its serial number alone
+
+**Found by** the third session's promise check (T2). The released API, library and command name no member, so such a node took a spare place. After a
+hub's restart it could also go together with three stalled nodes, and get a whole vote: 65 answers in `open`.
+
+**Fix.** A hub distrusts a node while the certificate of its latest link is revoked, or, if it has had none, once it dials with a revoked one.
+I first meant to save `revoked-member` for it. But that lasts until `member add`, so revoking a renewed node's old certificate would have cost its spare place for good.
+To a hub that has restarted, a revoked node that never dials is just a node that is down.
+
+**Test.** `tests/hub/test_revoked_nodes.py`. **Cost.** `liars_tolerated` is one less meanwhile, as for a quarantine.

@@ -99,6 +99,8 @@ class NodeLinks:
         self._orders = orders
         self.pins = pins
         self._endings: dict[str, str] = {}
+        self._seated_as: dict[str, Identity] = {}  # on each node's latest link
+        self._turned_away: set[str] = set()  # whose latest certificate is revoked
         self._log_limit = Bucket(rate_per_s=2, burst=500)
         self._announced: tuple[Activation | None, bool] = None, False
         self._named_fingerprints: Mapping[str, str] = {}
@@ -123,7 +125,8 @@ class NodeLinks:
     def distrusted(self) -> frozenset[str]:
         """Those that take no spare place: the quarantined, and the revoked with no new key."""
         revoked = (name for name, by in self._orders.of("revoked-member").items() if by is not None)
-        return self.quarantined.union(name for name in revoked if not self._has_good_link(name))
+        keyless = (name for name in revoked if not self._has_good_link(name))
+        return self.quarantined.union(keyless, self._turned_away)
 
     @property
     def bans(self) -> object:
@@ -136,6 +139,9 @@ class NodeLinks:
         told, could_ask = None, False
         while True:
             before, told = told, self.pins.announcement
+            self._turned_away.update(
+                name for name, peer in self._seated_as.items() if self._is_revoked(peer)
+            )
             for link in list(self.by_name.values()):
                 if self._is_revoked(link.channel.peer):
                     link.channel.close(_REVOKED)
@@ -216,6 +222,8 @@ class NodeLinks:
         """Raises `Violation` if the peer's certificate is revoked, and notes why for status."""
         if self._is_revoked(peer):
             self._endings[peer.name] = _REVOKED
+            if peer.name not in self._seated_as:  # or an old key could cost its successor's place
+                self._turned_away.add(peer.name)
             raise Violation(_REVOKED)
 
     def announce(
@@ -261,6 +269,8 @@ class NodeLinks:
             self.on_lost(name)
             self.pins.forget(name)
         self.by_name[name] = Link(channel)
+        self._seated_as[name] = channel.peer
+        self._turned_away.discard(name)
         self._last_opened_s = time.monotonic()
         self._log(name, f"connected, version {channel.version}")
         self._announce_to(channel)

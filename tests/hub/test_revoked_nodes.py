@@ -1,0 +1,55 @@
+"""A node whose certificate is revoked by its serial number alone takes no spare place."""
+
+import asyncio
+
+import pytest
+
+from concordance.hub.orders.standing import key_of
+from concordance.wire.frames import Violation
+from concordance.wire.tls import Identity
+from tests.hub.benches import PlayedNode, make_bench
+from tests.hub.test_orders import give
+
+OLD, NEW, OTHER = (
+    Identity("a", "node", 7, 0),
+    Identity("a", "node", 8, 0),
+    Identity("b", "node", 9, 0),
+)
+
+
+def link(bench, peer):
+    node = PlayedNode(bench.links, peer.name, None)
+    node.peer = peer
+    bench.links.opened(node)
+    return node
+
+
+async def revoke(bench, peer):
+    give(bench.orders, {key_of("revocation", f"{peer.serial:x}"): "admin"})
+    obeying = asyncio.create_task(bench.links.run())
+    await asyncio.sleep(0)
+    obeying.cancel()
+
+
+@pytest.mark.parametrize("was", ["linked", "away", "never seen"])
+def test_it_is_distrusted_until_it_links_with_a_good_certificate(tmp_path, was):
+    async def main():
+        bench = make_bench(tmp_path)
+        link(bench, OTHER).close()
+        if was != "never seen":
+            node = link(bench, OLD)
+            if was == "away":
+                node.close()
+        await revoke(bench, OLD)
+        if was == "never seen":
+            with pytest.raises(Violation):
+                link(bench, OLD)
+        assert bench.links.distrusted == {"a"}
+
+        link(bench, NEW).close()
+        with pytest.raises(Violation):  # whoever stole the old key
+            link(bench, OLD)
+        await revoke(bench, OLD)
+        assert bench.links.distrusted == set()
+
+    asyncio.run(main())
