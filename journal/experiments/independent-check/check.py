@@ -8,8 +8,8 @@ from pathlib import Path
 import checks
 import rule
 import together
-from history import History, statuses, texts
-from rig import NODES
+from history import History, hub_of, statuses, texts
+from rig import HUBS, NODES
 
 
 def emptied(calls, field="answers"):
@@ -257,15 +257,61 @@ def together_forgeries(history):
     forgeries = [all_unfinished(next(filter(kind, history.answered))) for kind in kinds]
     for call in [] if history.is_upgrade else history.traced:
         names = sorted(together.cut_off_and_unfinished(call))
-        edits = [(statuses(call), name, "absent") for name in names]
-        rest = sorted(set(call["answer"]["unfinished"]) - set(names))
-        with doctored(edits):
-            is_clear = len(names) > 3 and departures.just_gone_and_absent(call) >= set(names)
-        if is_clear:
+        if len(names) > 3 and departures.just_gone(set(names), call) == set(names):
+            edits = [(statuses(call), name, "absent") for name in names]
+            rest = sorted(set(call["answer"]["unfinished"]) - set(names))
             forgeries.append([*edits, (call["answer"], "unfinished", rest)])
             forgeries.append([edits[0], (call["answer"], "unfinished", rest + names[1:])])
             break
+    forgeries += untraced_forgeries(history, departures)
     return {together.only_nodes_that_go_together_are_unfinished: forgeries}
+
+
+def untraced_forgeries(history, departures):
+    """An answer with no trace, moved to an epoch whose size bound is useful or is not."""
+    events = history.events
+
+    def cut_off(call):
+        out = call["silent"] - call["plug-in"] - call["quarantined"] - call["revoked"]
+        return sorted(departures.just_gone(out & set(call["answer"]["missing"]), call))
+
+    def first(is_wanted):
+        return next(
+            call
+            for call in history.answered
+            if "unfinished" in call["answer"] and not call["answer"].get("trace")
+            if departures.old_until[hub_of(call)] < call["sent"]
+            if history.spare(call["answer"]["epoch"]) and is_wanted(len(cut_off(call)))
+        )
+
+    def told(call, bound, absent, unfinished):
+        answer, epoch = call["answer"], 10**12
+        return [
+            (history.records, epoch, history.records[answer["epoch"]]),
+            (events, "view", [*events["view"], {"epoch": epoch, "size_bound": bound}]),
+            (answer, "epoch", epoch),
+            (answer, "missing", absent + unfinished),
+            (answer, "unfinished", unfinished),
+        ]
+
+    useful, useless, lone = 1, 10**6, first(lambda count: count == 1)
+    scorers = [name for name in NODES if not departures.may_have_just_gone(name, lone)][:3]
+    forgeries = [told(lone, useless, [], cut_off(lone) + scorers)]
+    if history.is_upgrade:  # no 4 nodes go at once there
+        return forgeries
+    many = first(lambda count: count > 4)
+    gone = cut_off(many)
+    upgraded = [{"signal": "SIGTERM", "names": [hub], "at": 0} for hub in HUBS]
+    in_an_upgrade = [(vars(history), "is_upgrade", True), (events, "signal", upgraded)]
+    return [
+        *forgeries,
+        told(many, useless, gone, []),
+        told(many, useless, gone, []) + in_an_upgrade,
+        told(many, useless, gone[:3], gone[3:]),
+        told(many, useful, [], gone),
+        told(many, useful, gone[:4], gone[4:]),
+        told(many, useful, gone[-3:], gone[:-3]),
+    ]
 
 
 @contextlib.contextmanager
