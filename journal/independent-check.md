@@ -14,11 +14,85 @@ It needs Linux, a C compiler and curl. `check.py RUN` checks a saved record agai
 `JOBS` modes run at once, and each needs about 13 cores and 15 GB. With four at once on 32 cores, calibrations ran
 past the check's limit of 60 s. On 18 cores of their own, `open` took 25 minutes, `lists` 20 and `general` 6.
 
-[The next section](#three-parts-on-1c7bdcc) has the newest run, and [the one after it](#every-promise-on-fe13a63) the newest verdict on every promise. The rest are about earlier commits.
+[The next section](#every-promise-on-513d878) has the newest run, with a verdict on every promise. The rest are about earlier commits.
 
 **No earlier run broke P1, P3 to P7 or the guarantee for orders, or answered with 9 nodes missing.** On `6438e90`, `lists` passed all
 35 checks, and `open` 36 of 37. `general` kept its coverage, but **a muting filled every set that had 3 nodes absent**.
 No full upgrade run has passed on this version. See [the runs](#runs).
+
+## Every promise, on `513d878`
+
+Every part of `all.sh` ran, with seed 9501. The large clusters got 300 questions a second, one after another, on 14 cores of their own. Each began beside the last steps
+and the checking of the one before. The small recorders and scripts ran on the other 18 cores, which were shared and overloaded. This tester also read the source.
+
+**86 promises held, 14 are broken, and none went unchecked.** *Held* means that nothing in these runs broke the promise. One that a known issue breaks is *broken*: the 16 cases
+in `tests/known_issues` all failed as expected. Of the 21 that were broken on `fe13a63`, 10 now hold. T2, G1 and Y1 are newly called broken. A name in italics is an earlier tester's script.
+
+| Verdict | Promises | Evidence |
+|---|---|---|
+| Held | B2, B7, R1, R2, R3, R4, S4 | No set came with 9 nodes silent, and 18,384 came with exactly 8. `missing` was true in all 484,847 answers of `open` and `lists`. |
+| Held | B9, G2, Y2, Y3 | The library answered all 16,846 questions where service is promised. |
+| Held | B3, D1, D2, D3, D4, D5, D6 | 28 acknowledged calibrations were each on a majority of disks. `keeping.py`, `full_disks.py` and *restore_on_the_survivor_reuses_numbers*. |
+| Held | B4, O1, O2, O3, H1 | Every answer, against all that had returned before it was sent. `stale_hubs.py`. |
+| Held | B5, B6, A1, A2, A3, A4, C1, S3, Z1, Z2 | 3,000 sets were recomputed by the checker's own search. Replicas agreed in 4,944 explanations. |
+| Held | C2, C3, C4, C5, C6, C8 | Coverage was 97.0% or more in each epoch and under each lie, also in the spare places. C8's zero cutoff was not tried. |
+| Held | Z3, Z4, Z5 | No node was muted under one token's costly questions. But see [the honest nodes that were muted](#honest-nodes-that-were-muted). |
+| Held | T3, T4, T5, T6, T7, T8 | `open`, `lists`, `keeping.py` and `edges.py`. A refused lift undid none of 72 bars. |
+| Held | F1, F3, F4, F5, F6, F7, F8, K1, K5, K6, H2, H3, H4 | `keeping.py`, `edges.py` and `full_disks.py` |
+| Held | U2, U3, U5 | Killed hubs whose disks survived lost none of 2,959 last summaries. |
+| Held | G4, G5, L3, L4, Y4, V2, V3, I1, I2, I4 | `open`, `edges.py` and `reporting.py`. The new `readiness.py` tried `/health/ready` and a killed `node index`. |
+| Held | X1, X2 | Upgrades from 0.2.0 and `932df4e`, on 10 hospitals, answered all 1,186 and 1,120 questions. What 0.1.0 stored was not tried. |
+| Held again | S2 | 4,476 reworded retries. The crash that a hub's restart follows was tried only by `test_follow_ups.py`. |
+| Held again | C9 | `reporting.py`. `evaluate` also followed a `--map`, and gave the same result 8 times beside a cut-off hub. |
+| Held again | T1, K3, K4 | `edges.py`, and eight scripts of lost orders and restores. A removed case can still come back after a restore, but a removal is no order. |
+| Held again | U4, K2 | *record-pending-summaries* and *last-pending-summaries*, with a full disk and with a slow clock, and two scripts of backups. No power was cut. |
+| Held again | G3, Z6, X3 | *stuck_fit*, *second-old-restore-stops-every-hub*, *slow_fit_muted* and `reporting.py`. The slowest recovery in `open` and `lists` took 16.2 s. |
+| Broken | B1, S1 | They held under every lie and fault here. `test_absence.py`, `test_indexed_cases.py` and `test_splits.py` fail. After 0.3.0's `calibrate` command, *tcases-word-limit* covered 64.5% of short questions. |
+| Broken | B8, C7 | `test_slow_plug_ins.py`. Three scripts of drifting nodes passed. |
+| Broken | U1 | `test_lost_disks.py`. In `keeping.py`, hubs that lost their disks lost up to 0.11 s of summaries. |
+| Broken | L1, L2 | `test_floods.py` and `test_slower_plug_in.py`. In *plug_in_threads_collapse*, on busy cores, the other token got 228 of 300 answers. |
+| Broken | V1, V4, I3 | `test_questions.py`, `test_headings.py`, `test_two_snapshots.py` and `test_lost_disks.py`. Four earlier scripts passed. |
+| Broken | F2 | A replica that restarts on a full disk answers a confirmation with 500, and not with `not_saved`. So does `932df4e`. The library moves on, and nothing is lost. |
+| Broken | T2 | A node that is revoked by its serial number alone takes a spare place. After a hub's restart it can also go together with stalled nodes, and get a whole vote. With `?member=`, it does neither. |
+| Broken | G1 | If two replicas die while a change of members waits, the third refuses every question until both are back: *tlate-lone-hub-stuck-in-a-change*. recovery.md says so. |
+| Broken | Y1 | No answer went back. But beside a cut-off hub, one client gave an answer in epoch 4, and then `status()` of epoch 1 in 2 of 6 calls. |
+
+The last four were not among the README's known issues on that commit.
+
+| Part | Result |
+|---|---|
+| `open` | 281,287 questions. **36 of 39 checks passed.** Calibrations that had to succeed took 12 to 45 s, of the 60 allowed. |
+| `lists` | 281,481 questions. All 37 passed, once `together.py` was mended. Those calibrations took 12 to 50 s. |
+| `keeping.py` | 86,913 questions on 40 hospitals. All passed. |
+| `chaos` with `--slack`, with 5 replicas and with answering-only hubs | All passed. Their callers lagged by 0.4 to 0.6 s at p99. |
+| `edges.py`, the refused lift, `sharing.py`, `reporting.py`, `readiness.py`, `protocol_liars.py`, `stale_hubs.py` and two upgrades | All passed. |
+| `full_disks.py` | **58 of 59 passed.** The other is F2, and failed again in a second run. |
+| 38 earlier scripts | 32 passed. Three are named above, under B1, L2 and G1. Two were outdated, and once mended one passed and one showed Y1. *drawn_cases_terse_questions* ran out of time. |
+
+Two of the failures in `open` are T2: 65 answers named the revoked node as unfinished. The third is `p2_errors_are_explicit` again. All its 585 timeouts were at the hub that the rig
+kept paused through a calibration of 41 s. In `open`, every calibration of over 31 s had been slowed because a node "fell behind". That was an honest node in some, and a liar in others.
+
+### Honest nodes that were muted
+
+Leaving aside those that were cut off during a calibration, all were muted as the mixed liars began or later, in epochs with no useful bound. Coverage held.
+
+- In `open`, one was muted for swelling twice, each time in a group with real liars.
+- Four honest plug-ins were muted for stalling in each mode. The rig pauses a node for at most 1.5 s at a time.
+- In `open`, so was a node with the built-in scorer, 5 s after two pauses of 1.6 s in all.
+
+### `together.py` is mended
+
+It had replaced a clause of `silence_is_named_truly`, and was not as strict. No limit, timing, workload or seed of the rig has changed.
+
+| It passed | Now |
+|---|---|
+| One cut-off node that was unfinished beside three unfinished scorers | Over 3 must have had cause to go: a fault in the ledger, or a link that the hub's log says it dropped for garbage. |
+| Nodes that went together and were left absent, in an answer with no trace or in an upgrade | Every answer is checked. A hub that is not yet upgraded is held to the earlier rule. |
+| Any handling of a useful `size_bound` | The first by name must fill the spare places, and no more may be absent. |
+
+Seven forgeries are new. The earlier version missed all seven, and this one catches all 12 in both modes. It finds 289 answers in the record of `1c7bdcc` that left the spare places free,
+as that commit still did. The earlier version did not know that exception, so it wrongly failed `lists` 584 times and `open` 134 times, all in epochs with a useful bound. The mended one was written
+before those records were read, and run on them afterwards. It has not run on the record of an upgrade. It still can't tell a paused plug-in that is in doubt from one that has just gone.
 
 ## Three parts, on `1c7bdcc`
 
