@@ -38,6 +38,12 @@ def status(voting=True):
     )
 
 
+def summary(number):
+    settings = dict.fromkeys(["parent", "budget", "rank", "deadline_ms", "power", "questions"], 1)
+    settings |= {"digest": "", "members": [], "muted": [], "alpha": 0.05, "strict": True}
+    return api.EpochSummary(number=number, longest_list=1, default_candidates=[], **settings)
+
+
 def server_tls(files):
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     context.load_cert_chain(files.certificate, files.key)

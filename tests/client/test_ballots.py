@@ -5,7 +5,7 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from concordance.client.errors import ConnectionBroke, NotSaved
+from concordance.client.errors import ConnectionBroke, NotSaved, Refusal
 from concordance.wire import api
 from tests.client.scripted_hub import problem, scripted, status
 
@@ -112,3 +112,40 @@ def test_a_confirmation_outlasts_an_unready_hub_and_a_broken_connection_under_on
 def test_a_second_copys_refusal_does_not_hide_that_the_first_may_have_been_saved():
     with pytest.raises(ConnectionBroke):
         confirm_at_one_address(None, problem("not_saved"))
+
+
+@pytest.mark.parametrize("fate", ["breaks", "is silent"])
+@pytest.mark.parametrize("refusal", [not_saved(api.UNCHANGED), problem("overloaded")])
+@pytest.mark.parametrize("erases", [False, True])
+def test_one_hubs_refusal_does_not_hide_that_another_may_have_saved(fate, refusal, erases):
+    async def run():
+        async with scripted(count=2) as (client, (lost, refusing)):
+
+            async def lose(_):
+                if fate == "breaks":
+                    raise asyncio.CancelledError
+                lost.running.clear()
+
+            lost.reply, refusing.reply = lose, refusal
+            with pytest.raises(Refusal, match=f"may still have acted.*{lost.url}") as caught:
+                await (
+                    client.erase_confirmation("id") if erases else client.confirm("id", "q", "a")
+                )
+            assert lost.calls and caught.value.code == refusal.code
+            assert api.UNCHANGED not in caught.value.problem.detail
+
+    asyncio.run(run())
+
+
+def test_nor_does_the_refusal_of_a_later_round():
+    with pytest.raises(Refusal, match=r"overloaded.*may still have acted"):
+        confirm_at_one_address(None, problem("overloaded"))
+
+
+@story
+async def test_a_hub_that_was_never_reached_leaves_no_doubt(client, hubs):
+    await hubs[0].kill()
+    for hub in hubs:
+        hub.reply = not_saved(api.UNCHANGED)
+    with pytest.raises(NotSaved, match=f"^not_saved: {api.UNCHANGED}$"):
+        await client.confirm("id", "q", "a")

@@ -9,7 +9,7 @@ import pytest
 import concordance
 from concordance.client import asynchronous, errors, hubs, liveness
 from concordance.wire import api
-from tests.client.scripted_hub import answer, problem, scripted, status
+from tests.client.scripted_hub import answer, problem, scripted, status, summary
 
 
 def with_hubs(test):
@@ -348,12 +348,9 @@ def test_a_dozen_hubs_share_questions_and_few_are_asked_for_a_missing_epoch(pati
 
 @with_hubs
 async def test_y1_a_status_is_of_no_older_epoch_than_an_answer(client, three, monkeypatch):
-    settings = dict.fromkeys(["parent", "budget", "rank", "deadline_ms", "power", "questions"], 1)
-    settings |= {"digest": "", "members": [], "muted": [], "alpha": 0.05, "strict": True}
-    settings |= {"longest_list": 1, "default_candidates": []}
     for hub, number in zip(three, (4, 1, 1), strict=True):
         hub.reply = answer(epoch=4)
-        hub.status.epoch = api.EpochSummary(number=number, **settings)
+        hub.status.epoch = summary(number)
     await client.ask("q")
     assert [(await client.status()).epoch.number for _ in range(3)] == [4] * 3
     assert sorted(each.epoch.number for each in (await client.statuses()).values()) == [1, 1, 4]
@@ -361,3 +358,11 @@ async def test_y1_a_status_is_of_no_older_epoch_than_an_answer(client, three, mo
     await three[0].kill()
     with pytest.raises(errors.EpochNotReady, match="is in epoch 1"):
         await client.status()
+
+
+@with_hubs
+async def test_y1_a_status_is_of_no_older_epoch_than_an_earlier_status(client, three):
+    for hub, number in zip(three, (4, 1, 1), strict=True):
+        hub.status.epoch = summary(number)
+    numbers = [(await client.status()).epoch.number for _ in range(6)]
+    assert numbers == sorted(numbers) and client.highest_epoch == numbers[-1]

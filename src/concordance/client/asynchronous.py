@@ -5,8 +5,8 @@ import os
 import re
 import threading
 import time
-from collections.abc import Awaitable, Callable, Iterable, Mapping
-from contextlib import suppress
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping
+from contextlib import contextmanager, suppress
 from dataclasses import replace
 from typing import TYPE_CHECKING, Self, TypeVar
 from urllib.parse import urlencode
@@ -29,7 +29,7 @@ from concordance.client.lanes import Lanes
 from concordance.client.liveness import WatchedHub
 from concordance.client.profile import Profile, ProfileError, check_token, read_profile
 from concordance.client.progress import tell
-from concordance.client.racing import Failure, most_telling
+from concordance.client.racing import Failure, in_doubt, most_telling
 from concordance.client.transport import Request, decode
 from concordance.errors import ConcordanceError
 from concordance.wire import api
@@ -54,7 +54,7 @@ class AsyncClient:
 
     def __init__(self, profile: Profile) -> None:
         self.profile = profile
-        self.highest_epoch = 0  # of the answers and calibrations that this client has returned
+        self.highest_epoch = 0  # that `ask`, `calibrate` or `status` has returned
         self._seeing = threading.Lock()  # an epoch
         self._lanes = Lanes(profile)
         self._slowest_answer_s = 2.0
@@ -154,22 +154,25 @@ class AsyncClient:
         request = Request("POST", "/v1/confirmations", self._any_token, body)
         reserving = Request("POST", "/v1/confirmation-ballots", self._any_token, reply=api.Ballot)
         request = await _with_ballot(request, _patiently(lambda: self._hubs.any(reserving)))
-        return await _patiently(lambda: self._as_asker(request, api.Confirmed))
+        with _telling_doubts() as doubts:
+            return await _patiently(lambda: self._as_asker(request, api.Confirmed, doubts))
 
     async def erase_confirmation(self, answer_id: str) -> api.Done:
         """Erases the question and its diagnosis from every hub. It can't be confirmed again."""
         request = Request("DELETE", f"/v1/confirmations/{_segment(answer_id)}", self._any_token)
-        return await self._as_asker(request, api.Done)
+        with _telling_doubts() as doubts:
+            return await self._as_asker(request, api.Done, doubts)
 
-    async def _as_asker(self, request: Request, kind: type[Body]) -> Body:
+    async def _as_asker(self, request: Request, kind: type[Body], doubts: list[str]) -> Body:
         """If the profile's token is not the one that asked, its admin token stands in."""
         request = replace(request, reply=kind)
         try:
-            return decode(await self._hubs.any(request), kind)
+            return decode(await self._hubs.any(request, doubts=doubts), kind)
         except Forbidden:
             if self.profile.admin_token in (None, request.token):
                 raise
-        return decode(await self._hubs.any(replace(request, token=self._admin_token)), kind)
+        request = replace(request, token=self._admin_token)
+        return decode(await self._hubs.any(request, doubts=doubts), kind)
 
     async def status(self) -> api.Status:
         """One hub's view. A hub whose epoch is below `highest_epoch` is passed over."""
@@ -177,7 +180,7 @@ class AsyncClient:
 
     async def _status_unless_behind(self) -> api.Status:
         status = await self._read("/v1/status", self._any_token, api.Status)
-        if status.epoch and (own := status.epoch.number) < self.highest_epoch:
+        if status.epoch and not self._saw(own := status.epoch.number):
             code = "epoch_not_ready"
             detail = f"{status.hub} is in epoch {own}, but {self.highest_epoch} has been served"
             raise EpochNotReady(api.Problem("about:blank", code, api.STATUSES[code], code, detail))
@@ -451,6 +454,16 @@ class AsyncClient:
             except Unreachable as failure:
                 outcomes[url] = failure
         return outcomes
+
+
+@contextmanager
+def _telling_doubts() -> Iterator[list[str]]:
+    """For a write that goes to several hubs. The list is for those that may have acted."""
+    doubts: list[str] = []
+    try:
+        yield doubts
+    except (Refusal, Unreachable) as failure:
+        raise in_doubt(failure, doubts) from None
 
 
 async def _patiently(call: Callable[[], Awaitable[Body]]) -> Body:

@@ -54,11 +54,17 @@ class Hubs:
         request: Request,
         hedge_after_s: float = _HEDGE_AFTER_S,
         most_unready: float = math.inf,
+        doubts: list[str] | None = None,
     ) -> bytes:
-        """For a request that is safe to repeat."""
+        """For a request that is safe to repeat. On failure, `doubts` gains who may have acted."""
         hubs = self._in_order()
         race = Race(hubs, request, _SILENCE_S, hedge_after_s, self._failovers, most_unready)
-        return await self._run(race, request, _SILENCE_S, _CALL_LIMIT_S)
+        try:
+            return await self._run(race, request, _SILENCE_S, _CALL_LIMIT_S)
+        except (Refusal, Unreachable):
+            if doubts is not None:
+                doubts += race.doubts()
+            raise
 
     async def choose(self, request: Request, suits: Callable[[bytes], bool]) -> WatchedHub:
         """The first hub whose reply to `request` suits or, failing that, the first to reply."""

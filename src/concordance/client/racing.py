@@ -5,7 +5,16 @@ import math
 import time
 from collections.abc import Sequence
 
-from concordance.client.errors import ConnectionBroke, EpochNotReady, Refusal, Unreachable
+from msgspec.structs import replace
+
+from concordance.client.errors import (
+    ConnectionBroke,
+    EpochNotReady,
+    NotSent,
+    Refusal,
+    Unreachable,
+    refusal_for,
+)
 from concordance.client.liveness import WatchedHub
 from concordance.client.transport import Request, body_of
 from concordance.wire.api import UNCHANGED
@@ -83,6 +92,11 @@ class Race:
             for attempt in self._running.values():
                 attempt.cancel()
 
+    def doubts(self) -> list[str]:
+        """The URLs of the hubs that were tried, and may have acted."""
+        failed = [hub for hub, failure in self._failures.items() if _may_have_acted(failure)]
+        return [hub.url for hub in (*failed, *self._running)]
+
     def _all_silent(self) -> bool:
         return all(hub.silent for hub in self._running)
 
@@ -156,12 +170,31 @@ def most_telling(failures: Sequence[Failure]) -> Failure:
     return kind("no hub replied: " + "; ".join(sorted(map(str, failures))))
 
 
+def in_doubt(failure: Failure, urls: Sequence[str]) -> Failure:
+    """A write's last failure, which must not hide that these hubs may have acted on a copy."""
+    if not urls or _may_have_acted(failure):
+        return failure
+    doubt = f"a copy may still have acted, at {', '.join(sorted(set(urls)))}"
+    if isinstance(failure, Unreachable):
+        return Unreachable(f"{failure}; {doubt}")
+    detail = failure.problem.detail
+    if not (_is_local(failure) or UNCHANGED in detail):  # every hub would refuse it
+        return failure
+    detail = detail.replace(UNCHANGED, "this hub did not act")
+    return refusal_for(replace(failure.problem, detail=f"{detail}; {doubt}"))
+
+
+def _may_have_acted(failure: Failure) -> bool:
+    if isinstance(failure, Unreachable):
+        return not isinstance(failure, NotSent)
+    return failure.code == "not_saved" and UNCHANGED not in failure.problem.detail
+
+
 def _is_local(failure: Failure) -> bool:
     return isinstance(failure, Unreachable) or failure.code in _LOCAL_CODES or failure.status >= 500
 
 
 def _precedence(refusal: Refusal) -> tuple[bool, int]:
     """One hub's word that a write may have acted outweighs the others' that it did not."""
-    may_have_acted = refusal.code == "not_saved" and UNCHANGED not in refusal.problem.detail
     codes = (*_LOCAL_CODES, refusal.code)
-    return not may_have_acted, codes.index(refusal.code)
+    return not _may_have_acted(refusal), codes.index(refusal.code)
