@@ -32,7 +32,7 @@ def status(as_json: JsonOption = False, profile: ProfileOption = None) -> None:
         return say_json({**msgspec.structs.asdict(best), "hubs": hubs})
     _say_epoch(best)
     say()
-    rows = [_hub_row(url, view) for url, view in views.items()]
+    rows = [_hub_row(url, view, _number(best)) for url, view in views.items()]
     say_table([("Hub", "URL", "Version", "Epoch", "State", "Nodes", "Certificate", "Disk"), *rows])
     for url in sorted(outcomes.keys() - views.keys()):
         say(f"No status from {url}: {str(outcomes[url]).removeprefix(f'{url}: ')}")
@@ -107,8 +107,17 @@ def _say_epoch(view: "Status") -> None:
     say(f"Automatic muting is {'on' if view.automatic_muting else 'off'}")
 
 
-def _hub_row(url: str, view: "Status") -> tuple[str, ...]:
+def _would_refuse(view: "Status", newest: int) -> bool:
+    """A restarted hub may vote before it has its table, or before enough nodes have linked."""
+    if view.epoch is None:
+        return bool(newest or view.stored_epoch)
+    return view.epoch.number < newest or view.budget_in_use > view.epoch.budget
+
+
+def _hub_row(url: str, view: "Status", newest: int) -> tuple[str, ...]:
     state = "voting" if view.voting else "answering only" if view.answering_only else "recovering"
+    if _would_refuse(view, newest):
+        state += ", not answering"
     if view.calibrating:
         state += f", calibrating {view.calibrating.done:,} of {view.calibrating.total:,}"
     if apart := [hub.name for hub in view.replicas + view.answering_hubs if not hub.connected]:
