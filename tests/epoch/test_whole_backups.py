@@ -354,3 +354,17 @@ async def test_a_lost_epoch_is_no_longer_a_gap_once_it_would_have_been_pruned(wo
     await a.prune(keep=1)
     await asyncio.sleep(1)
     assert a.back_up(backup).gaps == []
+
+
+def test_a_disk_of_the_first_release_is_backed_up_with_its_orders(store, tmp_path):
+    data, backup = store.folder.parent, tmp_path / "backup.zip"
+    (data / "orders.sqlite").unlink()
+    shutil.rmtree(data / "confirmations")
+    shutil.copy(SAMPLES / "directives-1.json", data / "directives.json")
+    gaps = back_up(store, backup, SummaryStore(data / "audit", data)).gaps
+    assert any("directives.json" in gap for gap in gaps)
+    restore(Store(tmp_path / "new", "test"), backup)
+    assert StandingOrders(tmp_path / "new").quarantined == {"north"}
+    (data / lag_note.NOTE_FILE).touch()  # a later release has run here, so that file is outdated
+    with pytest.raises(ConcordanceError, match=r"orders\.sqlite is missing"):
+        back_up(store, backup)

@@ -150,7 +150,12 @@ def _back_up(store: Store, target: Path, summaries: SummaryStore | None, gaps: l
         raise Damaged(
             f"{store.folder} has no sound copy of epoch {settled.number}; use another replica"
         )
-    if not has_orders_file(data_dir):
+    if _is_of_first_release(data_dir):
+        gaps.append(
+            f"the orders are those of {standing.FORMAT_1_FILE}, which is outdated if any release "
+            "after 0.1.0 has run on that disk"
+        )
+    elif not has_orders_file(data_dir):
         raise Damaged(
             f"{data_dir / standing.FILE} is missing or empty, so a restore would let revoked "
             "tokens in; use another replica, or restart this one and wait until it votes"
@@ -187,6 +192,13 @@ def _back_up(store: Store, target: Path, summaries: SummaryStore | None, gaps: l
         except zipfile.BadZipFile as error:
             raise ConcordanceError(f"a restore would refuse this backup: {error}") from error
     return Backup(settled.number, _count(orders.entries), answers, gaps)
+
+
+def _is_of_first_release(data_dir: Path) -> bool:
+    """Later releases leave its file of orders in place, and write their own beside it."""
+    later = standing.FILE, NOTE_FILE, CONFIRMATIONS_FOLDER
+    has_file = (data_dir / standing.FORMAT_1_FILE).exists()
+    return has_file and not any((data_dir / name).exists() for name in later)
 
 
 def restore(
