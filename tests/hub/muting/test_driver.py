@@ -166,3 +166,20 @@ def test_muting_a_node_by_hand_is_no_way_to_unmute_one_that_was_never_calibrated
     asyncio.run(muting.mute(absent.name, "admin", never_overtaken))
     with pytest.raises(HubRefusal, match="down at calibration"):
         asyncio.run(muting.lift(absent.name, never_overtaken))
+
+
+def test_nor_one_that_was_linked_but_scored_no_case(tmp_path):
+    epochs = Epochs(Stage())
+    members = tuple(replace(each, fingerprint="known") for each in epochs.epoch.record.members)
+    epochs.epoch.record = replace(epochs.epoch.record, members=members)
+    silent, sound = (each.name for each in members[:2])
+    calibration = epochs.epoch.calibration
+    cutoff = tuple(replace(each, replies=(None, *each.replies[1:])) for each in calibration.cutoff)
+    epochs.epoch.calibration = replace(calibration, cutoff=cutoff)
+    muting = driver.Muting(epochs, StandingOrders(tmp_path), on_by_default=True)
+    for name in (silent, sound):
+        asyncio.run(muting.mute(name, "admin", never_overtaken))
+    asyncio.run(muting.lift(sound, never_overtaken))
+    with pytest.raises(HubRefusal, match=r"down at calibration.*`concordance calibrate`"):
+        asyncio.run(muting.lift(silent, never_overtaken))
+    assert [each.name for each in epochs.epoch.record.muted] == [silent]

@@ -12,7 +12,7 @@ from collections.abc import Awaitable, Callable
 from contextlib import aclosing
 from typing import NamedTuple
 
-from concordance.epoch.record import EpochRecord, Member
+from concordance.epoch.record import EpochRecord
 from concordance.epoch.rule import questions_for_table
 from concordance.hub.consensus.archive import Epoch
 from concordance.hub.epochs.lifecycle import Epochs, successor_of
@@ -88,8 +88,8 @@ class Muting:
     async def mute(self, name: str, operator: str, check: Check) -> tuple[str, str | None]:
         """Mutes a node for an operator, in a new epoch. Returns the outcome and any remark."""
 
-        def change(record: EpochRecord) -> Mutes:
-            mutes = Mutes.of(record)
+        def change(epoch: Epoch) -> Mutes:
+            mutes = Mutes.of(record := epoch.record)
             if any((mute.name, mute.cause) == (name, "operator") for mute in mutes.muted):
                 return mutes
             mutes = mutes.muting([name], "operator", f"muted by {operator}", time.time())
@@ -111,13 +111,18 @@ class Muting:
     async def lift(self, name: str, check: Check) -> tuple[str, str | None]:
         """Unmutes a node in a new epoch. One that was down at calibration is refused."""
 
-        def change(record: EpochRecord) -> Mutes:
-            # An operator's muting may have replaced the cause, but no fingerprint tells too.
-            unknown = Member(name, "") in record.members
-            if any(m.name == name and (unknown or m.cause == "down") for m in record.muted):
+        def change(epoch: Epoch) -> Mutes:
+            cause = next((each.cause for each in epoch.record.muted if each.name == name), None)
+            if cause == "down":
                 detail = f"{name} was down at calibration, so only calibrating again unmutes it"
                 raise HubRefusal("conflict", detail)
-            return Mutes.of(record).releasing([name])
+            if cause == "operator" and _was_down(name, epoch):  # that cause hides the other
+                detail = (
+                    f"{name} was down at calibration; run `concordance calibrate`, without "
+                    "--if-changed, while it answers, and then lift the muting"
+                )
+                raise HubRefusal("conflict", detail)
+            return Mutes.of(epoch.record).releasing([name])
 
         where, remark = await self._order(name, change, check)
         return f"{name} is not muted {where}", remark
@@ -160,7 +165,7 @@ class Muting:
         return proposal
 
     async def _order(
-        self, name: str, change: Callable[[EpochRecord], Mutes], check: Check
+        self, name: str, change: Callable[[Epoch], Mutes], check: Check
     ) -> tuple[str, str | None]:
         """Returns where the change now holds, and a remark if that epoch is not acknowledged."""
 
@@ -171,7 +176,7 @@ class Muting:
             if all(member.name != name for member in record.members):
                 raise HubRefusal("not_found", f"{name} is not a member of epoch {record.number}")
             await check()
-            if (mutes := change(record)) == Mutes.of(record):
+            if (mutes := change(newest)) == Mutes.of(record):
                 return newest
             draft = mutes.applied_to(record, questions_for_table(*newest))
             if not draft.rank:
@@ -184,6 +189,14 @@ class Muting:
         if not is_new:
             return f"in epoch {record.number}, so nothing changed", remark
         return f"from epoch {record.number}", remark
+
+
+def _was_down(name: str, epoch: Epoch) -> bool:
+    """Whether the member answered under half of the calibration questions."""
+    seat = [member.name for member in epoch.record.members].index(name)
+    unanswered = sum(each.replies[seat] is None for each in epoch.calibration.cutoff)
+    is_unknown = not epoch.record.members[seat].fingerprint
+    return is_unknown or 2 * unanswered > len(epoch.calibration.cutoff)
 
 
 def _lineage(record: EpochRecord) -> object:
