@@ -72,6 +72,9 @@ The last four were not among the README's known issues on that commit.
 Two of the failures in `open` are T2: 65 answers named the revoked node as unfinished. The third is `p2_errors_are_explicit` again. All its 585 timeouts were at the hub that the rig
 kept paused through a calibration of 41 s. In `open`, every calibration of over 31 s had been slowed because a node "fell behind". That was an honest node in some, and a liar in others.
 
+The pace was fixed afterwards. On `9aa070b`, one run of the first 10 episodes of `open` had calibrations of 36, 28 and 27 s, where these had taken 41, 41 and 45 s.
+None of its 58,139 calls failed `p2_errors_are_explicit`. No other check ran on it.
+
 ### Honest nodes that were muted
 
 Leaving aside those that were cut off during a calibration, all were muted as the mixed liars began or later, in epochs with no useful bound. Coverage held.
