@@ -87,6 +87,7 @@ class World:
         links = SimpleNamespace(without_plugin=set(NAMES), distrusted=frozenset())
         by_name = {name: self._link(links, seat) for seat, name in enumerate(NAMES)}
         links.present = lambda panel: by_name
+        links.being_checked = lambda panel, present: frozenset()
         self._links.append(links)
         return fanout.Fanout(links, Doubts(lambda names: None))
 

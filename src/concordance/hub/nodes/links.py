@@ -139,9 +139,7 @@ class NodeLinks:
         told, could_ask = None, False
         while True:
             before, told = told, self.pins.announcement
-            self._turned_away.update(
-                name for name, peer in self._seated_as.items() if self._is_revoked(peer)
-            )
+            self._note_revoked()
             for link in list(self.by_name.values()):
                 if self._is_revoked(link.channel.peer):
                     link.channel.close(_REVOKED)
@@ -222,7 +220,8 @@ class NodeLinks:
         """Raises `Violation` if the peer's certificate is revoked, and notes why for status."""
         if self._is_revoked(peer):
             self._endings[peer.name] = _REVOKED
-            if peer.name not in self._seated_as:  # or an old key could cost its successor's place
+            # An old key must not cost its successor the spare place.
+            if peer.name not in self._seated_as.keys() | self._orders.of("revoked-member").keys():
                 self._turned_away.add(peer.name)
             raise Violation(_REVOKED)
 
@@ -361,6 +360,15 @@ class NodeLinks:
                 return True
         revoked = self._orders.of("revocation")
         return f"{peer.serial:x}" in revoked or (bool(peer.key) and f"{peer.key:x}" in revoked)
+
+    def _note_revoked(self) -> None:
+        """A member that an order names is left to that order, which `member add` ends."""
+        seated = self._seated_as.items()
+        self._turned_away.update(name for name, peer in seated if self._is_revoked(peer))
+        for name, by in self._orders.of("revoked-member").items():
+            if by is not None and name in self._turned_away:
+                self._turned_away.remove(name)
+                self._seated_as.pop(name, None)
 
     def _has_good_link(self, name: str) -> bool:
         return name in self.by_name and not self._is_revoked(self.by_name[name].channel.peer)
