@@ -55,19 +55,35 @@ def test_nothing_from_the_assessment_on_is_kept(rest):
     )
 
 
+PLAN = "Started on furosemide, with daily review by the ward team. The clinic will follow him up."
+
+
 @pytest.mark.parametrize(
-    "title",
-    ["Discharge Summary\n", "General Medicine\nDISCHARGE SUMMARY\n\n", "Clinical summary:\r\n"],
+    "verdict",
+    [
+        "Clinical summary:\nHeart failure.",
+        "DISCHARGE SUMMARY\nOverloaded.",
+        "Nursing assessment: heart failure.",
+        "Triage assessment: likely fluid overload.",
+        "Pain assessment: 1. Cardiac.",
+    ],
 )
-def test_a_notes_title_is_not_its_assessment(title):
-    findings = "Breathless for 3 days. Pain assessment: 3/10. Ankles swollen."
-    assert case_of(f"{title}{findings}\nAssessment: overload.")[0] == findings
-    assert (
-        case_of(f"Breathless.\n{title.splitlines()[-1] or 'Summary'}\n{findings}")[0]
-        == "Breathless."
-    )
+@pytest.mark.parametrize("later", ["", "\nPlan: home."])
+def test_b1_the_plan_is_never_the_case(verdict, later):
+    question = case_of(f"Breathless, BP 150/80.\n{verdict} {PLAN}{later}")[0]
+    assert question.startswith("Breathless, BP 150/80.")
+    assert len(question.split()) <= 4
+
+
+@pytest.mark.parametrize("later", ["", "\nPlan: home."])
+def test_b1_a_summary_that_was_written_after_the_diagnosis_gives_no_case(later):
     with pytest.raises(first_cases._Unusable):
-        case_of(f"{title}Discharge diagnosis: overload. {findings}")
+        case_of(f"Discharge Summary\nAdmitted with heart failure. {PLAN}{later}")
+
+
+def test_a_pain_score_is_a_finding():
+    findings = "Breathless for 3 days. Pain assessment: 3/10. Ankles swollen."
+    assert case_of(f"{findings}\nAssessment: overload.")[0] == findings
 
 
 @pytest.mark.parametrize(

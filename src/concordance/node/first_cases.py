@@ -29,7 +29,7 @@ from concordance.files.exclusions import (
 )
 from concordance.files.fhir_details import Details
 from concordance.files.giveaways import names_of, words_of
-from concordance.files.headings import assessments, without_title
+from concordance.files.headings import assessments
 from concordance.files.ids import loosely
 from concordance.files.omissions import Omissions
 from concordance.files.plain import KnownAs
@@ -282,7 +282,7 @@ class CaseCutter:
     def _main(self, visit: Document) -> _Spellings:
         """The first, unless the assessment opens by affirming another, and no part by the first."""
         first, *others = [e for e in _conditions(visit.diagnoses) if read_diagnosis(e[0]).certain]
-        openings = _openings(without_title(visit.text)) if others else []
+        openings = _openings(visit.text) if others else []
         undenied = (self._reader.split_denied(each)[0] for each in openings)
         if not openings or any(_is_named(self._names(first), each) for each in undenied):
             return first
@@ -325,7 +325,6 @@ class CaseCutter:
 
 def _parts(text: str) -> tuple[str, str | None]:
     """All before the first heading and, if there is one, the sentence that gives the verdict."""
-    text = without_title(text)
     if (heading := next(assessments(text), None)) is None:
         return text, None
     return text[: heading.start()], next(iter(_openings(text)), "")
