@@ -13,3 +13,8 @@ The tester's script now gives 666 hits and 9 misses, by either code.
 **Test.** `tests/hub/test_confirmed_names.py`.
 
 **Cost.** A hub's first confirmation in each calibration builds the edition's tables, off the loop. I did not time that. No format changes.
+
+**The first fix was incomplete**, as the next tester found. It asked the edition only about names that today's catalogue lacked. But an old code
+falls back on its category, so 700 of 900 were saved as the category. And a row number that had moved was refused for hits, and saved as the neighbouring
+row for all 28 misses. Now the edition always reads the name, and a reused id is checked against the answer's own catalogue. That loads an old
+epoch once, and once that epoch is pruned the caller must send the text.

@@ -59,3 +59,25 @@ def test_an_earlier_name_of_a_condition_that_was_split_is_refused():
     now = after(OLD, NEW, split_ms=(("urate arthritis", 1),), A10="X1")
     with pytest.raises(HubRefusal, match="has split"):
         now.read("A10", [])
+
+
+def test_a_map_goes_before_the_category_of_an_earlier_code():
+    category, subtype = ("rosacea", "X58"), ("recurrent rosacea", "X58.2")
+    now = after([category, subtype], [category, (subtype[0], "Y58.2")], **{"X58.2": "Y58.2"})
+    assert now.read("X58.2", [Candidate(*category)]) == (Candidate(subtype[0], "Y58.2"), False)
+    assert now.read("X58.2", [Candidate(*subtype)])[1]
+
+
+@pytest.mark.parametrize("held", [[], [Candidate("gout", "1")], [Candidate("croup", "2")]])
+def test_a_reused_id_is_refused_for_an_earlier_answer_whatever_its_set_held(held):
+    old, new = [("gout", "1"), ("croup", "2")], [("croup", "1"), ("gout", "2")]
+    for then in (Catalogue([Condition(*each) for each in old]), None):
+        with pytest.raises(HubRefusal, match="send the text"):
+            after(old, new).read("1", held, then)
+
+
+def test_a_reused_id_is_taken_for_an_answer_of_this_edition():
+    old, new = [("gout", "1"), ("croup", "2")], [("croup", "1"), ("gout", "2")]
+    then, croup = Catalogue([Condition(*each) for each in new]), Candidate("croup", "1")
+    assert after(old, new).read("1", [], then) == (croup, False)
+    assert after(old, new).read("1", [croup], then) == (croup, True)

@@ -11,7 +11,7 @@ from concordance.hub.config import TokenEntry
 from concordance.hub.consensus.summary_blocks import DAY_S
 from concordance.hub.http.actions import attempt_of
 from concordance.hub.http.bodies import ReceivedRequest, Response, as_json, read_body
-from concordance.hub.http.diagnoses import CurrentDiagnoses
+from concordance.hub.http.diagnoses import ServedDiagnoses
 from concordance.hub.http.places import Places
 from concordance.hub.http.services import Services
 from concordance.hub.refusal import HubRefusal, refuse_identifiers
@@ -41,7 +41,7 @@ class Confirming:
         self._hub = hub
         self._store = hub.confirmations
         self._places = Places()
-        self._diagnoses = CurrentDiagnoses()
+        self._diagnoses = ServedDiagnoses(hub.epochs)
         self._searching = asyncio.Lock()  # so that threads are left for the disk's writes
 
     async def ballot(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
@@ -70,9 +70,7 @@ class Confirming:
         if not hmac.compare_digest(audit.hash_question(given.question), summary.question_hash):
             detail = "this is not the question that the answer was given to; send its exact text"
             raise HubRefusal("invalid_request", detail)
-        epoch = await self._hub.epochs.wait_for()
-        names = await self._diagnoses.of(epoch.record.calibration_digest, epoch.calibration)
-        diagnosis, covered = names.read(given.answer, summary.answers)
+        diagnosis, covered = await self._diagnoses.read(given.answer, summary)
         is_sampled = self._store.sample.has(summary.answer_id)
         is_repeat = is_sampled and await self._is_repeat(audit, summary)
         kept = given.question if is_sampled else None

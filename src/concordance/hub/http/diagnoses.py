@@ -1,14 +1,17 @@
 """Reads a confirmed diagnosis, which may be named as any edition of the catalogue named it."""
 
 import asyncio
+from contextlib import suppress
 
 from concordance.epoch.record import Calibration
 from concordance.hub.epochs.editions import Edition
+from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.refusal import HubRefusal
-from concordance.wire.api import Candidate
-from concordance.wire.catalogue import fold
+from concordance.wire.api import AuditSummary, Candidate
+from concordance.wire.catalogue import Catalogue, fold
 
 _UNKNOWN = "the diagnosis is no id or text in the catalogue"
+_PASSED = "an edition has passed this id to another condition; send the text"
 
 
 class Diagnoses:
@@ -20,48 +23,78 @@ class Diagnoses:
         if self._edition:  # it builds its tables on first use
             self._edition.doubts([" "])
 
-    def read(self, name: str, held: list[Candidate]) -> tuple[Candidate, bool]:
+    def is_reused(self, name: str) -> bool:
+        """Whether it is one condition's id now, and was another's in some edition."""
+        catalogue, edition = self._catalogue, self._edition
+        if catalogue is None or edition is None or (place := catalogue.place_of(name)) is None:
+            return False
+        now = catalogue.conditions[place]
+        was = edition.former.get(fold(name), now.text)
+        return fold(now.id or "") == fold(name) != fold(now.text) and was != now.text
+
+    def read(
+        self, name: str, held: list[Candidate], then: Catalogue | None = None
+    ) -> tuple[Candidate, bool]:
         """The condition so named, and whether the set held it. The set may be of an older edition.
 
         A miss is taken under the same names as a hit, or only the easy cases would be confirmed.
+        A reused id needs `then`, the answer's own catalogue, in which it must mean the same.
         """
-        catalogue, edition = self._catalogue, self._edition
-        place = catalogue.place_of(name) if catalogue else None
-        for each in held:
-            if fold(each.text) == fold(name):
-                return each, True
-            if each.id == name:
-                if (
-                    catalogue
-                    and place is not None
-                    and catalogue.place_of(each.text) not in (None, place)
-                ):
-                    detail = "this id has passed to another condition since the answer"
-                    raise HubRefusal("invalid_request", f"{detail}; send the text")
-                return each, True
         if not fold(name):
             raise HubRefusal("invalid_request", _UNKNOWN)
+        if by_text := [each for each in held if fold(each.text) == fold(name)]:
+            return by_text[0], True
+        by_id = next((each for each in held if each.id == name), None)
+        catalogue, edition = self._catalogue, self._edition
         if catalogue is None or edition is None:
-            return Candidate(name.strip()), False
-        if place is None and (fold(name) in edition.former or fold(name) in edition.successors):
+            return by_id or Candidate(name.strip()), by_id is not None
+        is_earlier = fold(name) in edition.former or fold(name) in edition.successors
+        is_known = is_earlier or catalogue.place_of(name) is not None
+        place = catalogue.place_of(edition.read(name)[0]) if is_known else None
+        if self.is_reused(name):
+            at = then.place_of(name) if then else None
+            was = then.conditions[at] if then and at is not None else None
+            if was is None or edition.place_of(was.id, was.text) != place:
+                raise HubRefusal("invalid_request", _PASSED)
+        elif is_earlier and not by_id:
             edition.require_clear([name])
-            place = catalogue.place_of(edition.read(name)[0])
+        if by_id:
+            if place is not None and catalogue.place_of(by_id.text) not in (None, place):
+                raise HubRefusal("invalid_request", _PASSED)
+            return by_id, True
         if place is None:
             raise HubRefusal("invalid_request", _UNKNOWN)
         named = Candidate(catalogue.texts[place], catalogue.conditions[place].id)
         return named, any(edition.place_of(each.id, each.text) == place for each in held)
 
 
-class CurrentDiagnoses:
-    """Keeps those of the calibration that is served. A long catalogue's take a while to build."""
+class ServedDiagnoses:
+    """Reads diagnoses in the calibration that is served, and keeps what is slow to build."""
 
-    def __init__(self) -> None:
+    def __init__(self, epochs: Epochs) -> None:
+        self._epochs = epochs
         self._building = asyncio.Lock()
         self._kept: tuple[bytes, Diagnoses] | None = None
+        self._catalogues: dict[int, Catalogue | None] = {}  # by epoch
 
-    async def of(self, digest: bytes, calibration: Calibration) -> Diagnoses:
-        """Builds them once, off the loop."""
+    async def read(self, name: str, answer: AuditSummary) -> tuple[Candidate, bool]:
+        """The condition so named, and whether the answer's set held it."""
+        epoch = await self._epochs.wait_for()
         async with self._building:
-            if self._kept is None or self._kept[0] != digest:
-                self._kept = digest, await asyncio.to_thread(Diagnoses, calibration)
-            return self._kept[1]
+            if self._kept is None or self._kept[0] != epoch.record.calibration_digest:
+                diagnoses = await asyncio.to_thread(Diagnoses, epoch.calibration)
+                self._kept = epoch.record.calibration_digest, diagnoses
+                self._catalogues = {}
+            diagnoses = self._kept[1]
+            self._catalogues[epoch.record.number] = epoch.calibration.catalogue
+            then = await self._catalogue_of(answer.epoch) if diagnoses.is_reused(name) else None
+        return diagnoses.read(name, answer.answers, then)
+
+    async def _catalogue_of(self, number: int) -> Catalogue | None:
+        """None if the epoch is pruned. Epochs with equal catalogues share one copy."""
+        if number not in self._catalogues:
+            with suppress(HubRefusal):
+                loaded = (await self._epochs.load(number)).calibration.catalogue
+                same = (each for each in self._catalogues.values() if each == loaded)
+                self._catalogues[number] = next(same, loaded)
+        return self._catalogues.get(number)
