@@ -58,6 +58,10 @@ forms with a blank name, 183 are refused before and after, and of 45,051 other t
 fields stand side by side, refused 29 more of the forms, since `Ward` and `Bed` are values too. The test is
 `test_a_name_is_found_though_the_next_column_has_no_heading`. A table with no such heading still has a form's very layout, and stays a known issue.
 
+The tester of the readers' fixes found that a spacer column puts a form's key in a value's place, so `Name,,,Age,45` was refused. A field that has
+a value of its own beside it no longer counts. So a table headed `Name,,,Age,Ward` passes again. The figures above are from before this.
+The test is `test_a_spacer_column_makes_no_table_of_a_form`.
+
 ## Bare names, tried
 
 Three rules were added in turn to today's check, outside the product. The names are the benchmark's 78 with no title. The clean texts are every second one of its

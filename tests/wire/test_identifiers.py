@@ -188,6 +188,14 @@ def test_a_form_whose_name_is_blank_passes(layout, field):
     assert identifiers_in(TABLES[layout](rows)) == []
 
 
+@pytest.mark.parametrize("layout", ["tabs", "commas", "markdown", "html"])
+def test_a_spacer_column_makes_no_table_of_a_form(layout):
+    form = [["Name", "", "", "Age", "45"], ["Blood Pressure", "120/80", "", "Sex", "F"]]
+    assert identifiers_in(TABLES[layout](form)) == []
+    table = [["Name", "", "", "Age", "Sex"], ["Ada Okafor", "7", "East", "45", "F"]]
+    assert identifiers_in(TABLES[layout](table)) == ["a name"]
+
+
 @pytest.mark.parametrize("beside", ["", "\nDrug name: aspirin"])
 @pytest.mark.parametrize(
     "text",

@@ -112,6 +112,16 @@ def _rows(line: str, filled: list[str]) -> Iterator[tuple[str, list[str]]]:
                 yield separator, row
 
 
+def _fields_with_no_value(row: list[str]) -> Iterator[int]:
+    """Their places. After an empty cell, which may be a spacer, keys and values start afresh."""
+    is_key = True
+    for at, (cell, beside) in enumerate(pairwise([*row, ""])):
+        has_value = is_key and beside and not (is_label(beside) or _FIELD.fullmatch(beside))
+        if _FIELD.fullmatch(cell) and not has_value:
+            yield at
+        is_key = not (cell and is_key)
+
+
 def _labels(row: list[str], *, is_plainly_a_head: bool) -> list[str]:
     """What the row says of each column, if it is their heading.
 
@@ -120,7 +130,7 @@ def _labels(row: list[str], *, is_plainly_a_head: bool) -> list[str]:
     values take turns, so a row with a field where a value would stand is not a form's.
     """
     is_wide = sum(map(bool, row)) > 2
-    has_field_at = [any(map(_FIELD.fullmatch, row[first::2])) for first in (0, 1)]
+    has_field_at = {at % 2 for at in _fields_with_no_value(row)}
 
     def heads(at: int, cell: str, beside: str) -> bool:
         if ":" in cell or not is_label(cell):
@@ -128,7 +138,7 @@ def _labels(row: list[str], *, is_plainly_a_head: bool) -> list[str]:
         if not _OF_A_PERSON.search(cell):
             return True
         if not beside:
-            return "name" in cell.lower() and has_field_at[(at + 1) % 2]
+            return "name" in cell.lower() and (at + 1) % 2 in has_field_at
         if _BLANKED.match(beside):
             return False
         return is_plainly_a_head or ("name" in cell.lower() and (is_wide or is_label(beside)))
