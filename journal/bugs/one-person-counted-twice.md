@@ -26,3 +26,16 @@ Suspected by the same tester, and reproduced. `node cases` remembered only `Pati
 had the notes under a new record, which carried the old record number. The draw now also remembers linked records, and a SHA-256 of each
 identifier that nobody else has. The digest keeps national numbers out of sight, though a short one can be found by trial. Earlier
 versions report the digests as ids that match nothing. Patients drawn earlier, and operators' lists, have only the names that they had.
+
+## What the fix broke
+
+**Found by** the tester of the readers' fixes, with ids 1 to 300 and record numbers 101 to 400. A draw by 513d878, or from an export with no
+Patient file, remembered the letter's `114` as `Patient/114`. The letter now came out under its owner's id, so 30 to 36 of 60 drawn letters
+were indexed, silently.
+
+The filter now hears of such a name, and leaves out its owner as well. A digest of the record's identifier shows that the draw meant
+the record, and spares them. The owner is not remembered, since each night would then exclude one more person along the chain. **Cost:** with
+overlapping numbers, an older draw or an operator's `Patient/114` takes up to two people out of the index, and the run counts the second's notes.
+
+One record number on two records stopped the whole run, and the error's advice did not help. Only the table's notes under it now go.
+The shrink guard may still stop the first run that joins two sources' patients, as 600 become 299, until `--allow-shrink` is given.

@@ -86,13 +86,52 @@ def test_v4_so_they_are_in_an_omop_table_and_in_a_pipe(tmp_path):
 
 @pytest.mark.parametrize(
     ("numbers", "in_table"),
-    [(["p1", "M1"], ["p1"]), (["p1", "M1"], ["p0", "p1", "M1"]), (["M0", "M0"], ["M0"])],
+    [(["p1", "M1"], ["p1"]), (["p1", "M1"], ["p0", "p1", "M1"])],
 )
 def test_a_name_that_could_be_either_of_two_people_is_refused(tmp_path, numbers, in_table):
     export, table = sources(tmp_path, numbers, in_table)
-    export.write_text(export.read_text().replace('"id": "p0"', '"birthDate": "1950", "id": "p0"'))
     with pytest.raises(UnreadableFile, match="Patient/p0 or its Patient/p1"):
         people([export, table])
+
+
+@pytest.mark.parametrize("name", ["M0", "mrn|M0"])
+def test_a_number_on_two_records_costs_only_its_own_letters(tmp_path, name):
+    export, table = sources(tmp_path, ["M0", "M0", "M2"], [name, "M2"])
+    export.write_text(export.read_text().replace('"id": "p0"', '"birthDate": "1950", "id": "p0"'))
+    omissions = Omissions()
+    assert [e.id for e in read_documents([export, table], None, omissions)] == ["l1", "d0", "d1"]
+    assert omissions.lines() == [
+        f"Left out notes whose patient could be either of two FHIR records: 1, such as {name!r}."
+    ]
+
+
+def overlapping(folder):
+    """Each record's number is the next record's id. Only p0's letter can be drawn."""
+    export, table = sources(folder, ["p1", "p2", "p3"], [])
+    table.write_text(
+        "id,patient,text,diagnoses\nl0,p1,Hot toe. Plan: rest.,gout\nl1,p2,Well,\nl2,p3,Well,\n"
+    )
+    return export, table
+
+
+def test_i3_a_letter_stays_out_though_its_number_was_remembered_as_an_id(tmp_path):
+    data, (export, table) = tmp_path / "data", overlapping(tmp_path)
+    (early := tmp_path / "early.ndjson").write_text(ndjson(note("d0", "p0"), note("d1", "p1")))
+    write_cases(data, [early, table], tmp_path / "cases.jsonl", ReadOptions(), None, 1, print)
+    for _ in range(2):  # and the doubt spreads to nobody else
+        assert remembered(data).ids == {"Patient/p1"}
+        omissions = Omissions()
+        snapshot = snapshots.build(data, [export, table], omissions=omissions)
+        assert [each.id for each in stored_documents(snapshot)] == ["l2"]  # l1 is p1's
+        assert omissions.counts["notes of patients whose number is an excluded record's id"] == 2
+
+
+def test_a_draw_that_knew_the_record_costs_nobody_else(tmp_path):
+    data, (export, table) = tmp_path / "data", overlapping(tmp_path)
+    table.write_text(table.read_text().replace("l0,p1", "l0,p2").replace("l1,p2", "l1,p1"))
+    write_cases(data, [export, table], tmp_path / "cases.jsonl", ReadOptions(), None, 1, print)
+    snapshot = snapshots.build(data, [export, table])
+    assert [each.id for each in stored_documents(snapshot)] == ["l1", "l2", "d0"]
 
 
 def test_a_case_from_the_table_loses_the_name_that_the_record_gives(tmp_path):

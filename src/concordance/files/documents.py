@@ -183,7 +183,7 @@ class _Reader:
             yield from ((origin, notes) for _, origin, notes in self._plain_runs(listed))
             yield from ((name, self._exported(name)) for name in self._exports)
             return
-        others = OtherNames(self._spool(), self._known_as)
+        others = OtherNames(self._spool(), self._known_as, self._omissions)
         self._known_as = others.known_as
         for run in self._plain_runs(listed):
             others.hold(*run)

@@ -14,6 +14,7 @@ from concordance.files.documents import Document
 from concordance.files.ids import is_rounded, loosely
 from concordance.files.lists import list_items
 from concordance.files.omissions import Omissions
+from concordance.files.plain import BORROWED
 from concordance.files.streams import UnreadableFile, read_text
 
 _FILE_NAME = "exclusions.json"
@@ -131,6 +132,8 @@ class ExclusionFilter:
         # `Patient/7` is a record's id, so no identifier is a spelling of it.
         self._loose_names = {loosely(e): e for e in self._patients.values() if _PATIENT not in e}
         self._digests = {id for id in patients if id.startswith(_DIGEST)}
+        self._surely_records: set[str] = set()  # drawn with their identifiers in view
+        self._borrowers: dict[str, str] = {}  # by patient, the listed id that is their number
         self.unmatched = set(self._listed) - self._digests
         self.records: set[str] = set()  # of excluded patients; a later export may not link them
         self.versions: set[str] = set()  # of excluded notes, likewise
@@ -142,17 +145,28 @@ class ExclusionFilter:
             return
         for name in names if self._patients else ():
             loose = self._loose_patients if name.startswith(_PATIENT) else self._loose_names
-            if name in self._listed and name in self._patients:
+            if name.startswith(BORROWED):
+                self._borrows(patient, _PATIENT + name.removeprefix(BORROWED))
+            elif name in self._listed and name in self._patients:
                 self._patients.setdefault(patient, name)
                 self._as_patient.add(name)
                 if name != patient:
                     self.records.add(f"Patient/{patient}")
             elif self._digests and "|" in name and digest_of(name) in self._digests:
                 self._patients.setdefault(patient, digest_of(name))
+                self._surely_records.update([_PATIENT + patient, *names])
             elif listed := loose.get(loosely(name)):
                 self._near_other_names.append((listed, name, patient))
         if patient in self._patients:
             self.records.update(name for name in names if name.startswith("Patient/"))
+
+    def _borrows(self, patient: str, id: str) -> None:
+        """A draw that did not know the number as theirs has listed it as the other record's id.
+
+        So both stay out. This one is not remembered, since their id may be a third's number.
+        """
+        if id in self._listed and id not in self._surely_records:
+            self._borrowers[patient] = id
 
     def _exclude_together(self, versions: list[str]) -> None:
         if listed := [self._notes[id] for id in versions if id in self._notes]:
@@ -175,6 +189,9 @@ class ExclusionFilter:
                 omissions.add("notes of excluded patients")
             elif note is not None:
                 omissions.add("excluded notes")
+            elif borrowed := self._borrowers.get(document.patient):
+                self._as_patient.add(borrowed)
+                omissions.add("notes of patients whose number is an excluded record's id", borrowed)
             else:
                 if listed := self._loose_patients.get(loosely(document.patient)):
                     self._near[listed] = document.patient

@@ -7,6 +7,7 @@ and come out under its id.
 Ids and record numbers may both be numbers, so one name can fit two people. A *scheme* is the
 records' ids, or one system of identifiers. Such a name is read by the scheme that has all the
 source's other names that the export knows. With no such scheme it is refused, and never guessed.
+A number that two records share is a slip in the export, and costs only the notes under it.
 """
 
 import pickle
@@ -16,19 +17,21 @@ from typing import IO
 
 from concordance.files.diagnoses import Note
 from concordance.files.ids import loosely
-from concordance.files.plain import KnownAs
+from concordance.files.omissions import Omissions
+from concordance.files.plain import BORROWED, KnownAs
 from concordance.files.streams import UnreadableFile
 
 _BY_ID = "Patient/"  # a scheme is what stands before a name in it; the others end with `|`
 
 _Readings = dict[str, set[str]]  # the people whom a name fits, by scheme
+_People = dict[str, str | None]  # by name, with None for one that two records share
 
 
 class OtherNames:
     """Holds the other sources' notes until it has heard the export's names."""
 
-    def __init__(self, file: IO[bytes], known_as: KnownAs) -> None:
-        self._file, self._tell = file, known_as
+    def __init__(self, file: IO[bytes], known_as: KnownAs, omissions: Omissions) -> None:
+        self._file, self._tell, self._omissions = file, known_as, omissions
         self._count = 0
         self._names: dict[Hashable, set[str]] = defaultdict(set)  # by source
         self._fits: dict[str, tuple[tuple[str, str, str], ...]] = {}  # scheme, spelling and person
@@ -55,20 +58,28 @@ class OtherNames:
         """Each with its origin. First `known_as` hears what the sources call each person."""
         people = {source: self._people(source, names) for source, names in self._names.items()}
         self._file.seek(0)
-        return (self._next(people) for _ in range(self._count))
+        return self._renamed(people)
 
-    def _next(self, people: dict[Hashable, dict[str, str]]) -> tuple[object, Note]:
-        source, origin, (id, text, name, diagnoses) = pickle.load(self._file)
-        return origin, (id, text, name and people[source].get(name, name), diagnoses)
+    def _renamed(self, people: dict[Hashable, _People]) -> Iterator[tuple[object, Note]]:
+        for _ in range(self._count):
+            source, origin, (id, text, name, diagnoses) = pickle.load(self._file)
+            if (person := name and people[source].get(name, name)) is None:
+                self._omissions.add("notes whose patient could be either of two FHIR records", name)
+            else:
+                yield origin, (id, text, person, diagnoses)
 
-    def _people(self, source: Hashable, names: set[str]) -> dict[str, str]:
+    def _people(self, source: Hashable, names: set[str]) -> _People:
         """The person for each name that the export knows."""
         known = {name: found for name in sorted(names) if (found := self._readings(name))}
         bare = [set(found) for name, found in known.items() if not _parted(name)[0]]
         schemes = set.intersection(*bare) if bare else set()
-        people = {}
+        people: _People = {}
         for name, found in known.items():
-            fitting = {each for scheme in schemes & {*found} or found for each in found[scheme]}
+            readings = [found[scheme] for scheme in schemes & {*found} or found]
+            fitting = set.union(*readings)
+            if len(fitting) > 1 and fitting in readings:
+                people[name] = None
+                continue
             if len(fitting) > 1:
                 raise UnreadableFile(
                     f"{source}: the patient {name!r} could be the FHIR export's "
@@ -79,8 +90,9 @@ class OtherNames:
             people[name] = person = fitting.pop()
             as_id = _BY_ID + name.removeprefix(_BY_ID)
             # Remembered, a name that is another record's id would exclude that record.
-            if name != person and self._readings(as_id).get(_BY_ID, set()) <= {person}:
-                self._tell(person, [as_id])
+            is_own = self._readings(as_id).get(_BY_ID, set()) <= {person}
+            if name != person:
+                self._tell(person, [as_id if is_own else BORROWED + name])
         return people
 
     def _readings(self, name: str) -> _Readings:

@@ -18,6 +18,8 @@ MAX_DOCUMENT_CHARACTERS = 1_000_000
 
 # Hears of a patient's other names, or of the ids of a note's versions after `DocumentReference/`.
 KnownAs = Callable[[str, list[str]], None]
+# Stands before a table's name for the patient, where that name is also another record's id.
+BORROWED = "Borrowed/"
 Table = CsvRows | ParquetRows
 
 _PATIENT_LIKE = re.compile(r"(?i)\s*(mrn|subject.?id|patient.?(id|no|number)?)\s*")
