@@ -17,3 +17,15 @@ while the older files still have the broad answer. The test has that sequence.
 
 **Cost.** Each edition that adds conditions to a catalogue of texts, row numbers or SNOMED ids needs the option or a file. A file without the option
 gives up the earlier confirmed answers. The request has one more optional field. `split_ms` may hold an empty text, which is no new format.
+
+## Codes that were not the ids
+
+**Found by** the tester of the coverage fixes. With SNOMED ids and ICD-10 synonyms, a split was saved on the broad cases and covered 94.0%, from 97.9%.
+With local ids such as `C101` it covered 92.2%.
+
+**Cause.** Every code could vouch that a split would show, but only the id was searched for one. And any letter with digits passed for ICD-10.
+
+**Fix.** Every nesting code of an added condition is looked up, also where it is the same as an earlier one's, or several share it. A code vouches only
+if it has a dot or names its system, or is an id beside such ICD-10 ids. The script's editions are all refused now. The tests are in the same file.
+
+**Cost.** A catalogue of bare three-character ICD-10 codes needs `--no-splits` to grow. An added condition that shares an earlier one's code needs a file.

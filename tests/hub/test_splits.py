@@ -23,6 +23,8 @@ FILE = labelled("gout", "gout", "anaemia")
         ("M10", None, "D56"),
         ("M10", "D64", None),
         ("274.9", "285.9", "D56"),
+        ("C101", "C102", "C103"),
+        ("D01", "D02", "D03"),
     ],
 )
 def test_p1_stored_cases_are_refused_where_an_added_condition_may_be_a_part(ids):
@@ -38,11 +40,31 @@ def test_p1_stored_cases_are_refused_where_an_added_condition_may_be_a_part(ids)
 
 
 def test_codes_that_nest_need_no_word_from_the_operator_and_overrule_it():
-    first = [Condition("gout", "M10"), HEART]
+    first = [Condition("gout", "M10.9"), HEART]
     stored = after(None, questions=labelled("gout", "I50"), catalogue=first)
     assert not plan_for(stored, catalogue=[*first, Condition("thalassaemia", "D56")]).split
     with pytest.raises(HubRefusal, match="'heart failure' have 'left failure'"):
         plan_for(stored, catalogue=[*first, LEFT], no_splits=True)
+
+
+@pytest.mark.parametrize(
+    "ids", [(None,) * 3, ("1", "2", "3"), ("SNOMED|4", "SNOMED|5", "SNOMED|6")]
+)
+@pytest.mark.parametrize("code", ["ICD10|D64.1", "D64.1", "ICD10|D64"])
+@pytest.mark.parametrize("gout", ["ICD10|M10", "ICD10|D64"])
+def test_p1_a_split_shows_in_codes_that_are_not_the_ids(ids, code, gout):
+    edition = list(map(Condition, TEXTS, ids, [(gout,), ("ICD10|D64",), (code,)]))
+    stored = after(None, questions=labelled("anaemia"), catalogue=edition[:2])
+    with pytest.raises(HubRefusal, match="'anaemia' have 'thalassaemia'"):
+        plan_for(stored, catalogue=edition, no_splits=True)
+    assert "anaemia" in plan_for(stored, catalogue=edition, questions=labelled(*TEXTS)).split
+
+
+def test_p1_an_abbreviation_does_not_pass_for_a_code():
+    first = [Condition("diabetes", "E14.9")]
+    stored = after(None, questions=labelled("diabetes"), catalogue=first)
+    with pytest.raises(HubRefusal, match="--no-splits"):
+        plan_for(stored, catalogue=[*first, Condition("type 2 diabetes", synonyms=("T2DM",))])
 
 
 def test_p1_a_relabelled_file_does_not_vouch_for_cases_that_were_confirmed_before_it():

@@ -266,7 +266,8 @@ class Edition:
             if each.id and merged.get(fold(each.id)) in takers and not old.find(each.id):
                 names.append(fold(each.id))
             above += [(old.place_of(merged[name]), each) for name in names if name in merged]
-        return {
+        by_codes = {was: each for each in self.added for was in lineage.filed_in(old, each)}
+        return by_codes | {
             was: each
             for was, each in above
             if was is not None and (not each.id or old.conditions[was].id != each.id)

@@ -4,7 +4,9 @@ from collections.abc import Iterable, Mapping, Sequence
 
 from concordance.epoch.record import CalibrationQuestion
 from concordance.wire.catalogue import Catalogue, Condition, codes_of
-from concordance.wire.codes import ICD_9, ICD_10, READ, read_diagnosis
+from concordance.wire.codes import ICD_9, ICD_10, READ, Code, read_code, read_diagnosis
+
+_NESTING = frozenset({ICD_10, ICD_9, READ})
 
 
 def keys_of(condition: Condition) -> set[str]:
@@ -49,16 +51,31 @@ def is_narrower(condition: Condition, names: Iterable[str]) -> bool:
     return bool(keys_above(condition) & _keys_in(names))
 
 
-def unrelatable(added: Iterable[Condition], earlier: Iterable[Condition]) -> list[Condition]:
+def filed_in(catalogue: Catalogue, condition: Condition) -> list[int]:
+    """The places of the conditions that any of its nesting codes is the same as, or a part of."""
+    codes = codes_of(condition.id, (condition.text, *condition.synonyms))
+    nesting = (code for code in codes if code.likely_system in _NESTING)
+    return [place for code in nesting for place in catalogue.places_of(code)]
+
+
+def unrelatable(added: Sequence[Condition], earlier: Sequence[Condition]) -> list[Condition]:
     """The added conditions whose codes can't show whether each earlier one held their patients."""
-    systems = {_nested_systems(each) for each in earlier}
-    return [each for each in added if not all(_nested_systems(each) & of for of in systems)]
+    ids = (read_code(each.id or "") for each in (*added, *earlier))
+    ids_are_icd_10 = any(code and _is_plain(code) and code.likely_system == ICD_10 for code in ids)
+    systems = {_nested_systems(each, ids_are_icd_10) for each in earlier}
+    return [e for e in added if not all(_nested_systems(e, ids_are_icd_10) & of for of in systems)]
 
 
-def _nested_systems(condition: Condition) -> frozenset[str]:
+def _nested_systems(condition: Condition, ids_are_icd_10: bool) -> frozenset[str]:
     """Those of its codes' systems in which a code shows what it is a part of."""
     codes = codes_of(condition.id, (condition.text, *condition.synonyms))
-    return frozenset(code.likely_system for code in codes) & {ICD_10, ICD_9, READ}
+    own = read_code(condition.id or "") if ids_are_icd_10 else None
+    return _NESTING & {code.likely_system for code in codes if _is_plain(code) or code == own}
+
+
+def _is_plain(code: Code) -> bool:
+    """Whether its system is more than a guess. C101 may be a local id, and T2DM an abbreviation."""
+    return bool(code.system) or "." in code.value
 
 
 def _keys_in(names: Iterable[str]) -> set[str]:
