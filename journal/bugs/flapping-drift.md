@@ -54,3 +54,18 @@ a liar can stay unchecked for ever. The test is `test_p1_nodes_that_the_hub_is_s
 
 A tester read that these counted as a pass for another 15 to 30 s, and they did. They are now tried again after ten times as long as they took, and at least 1 s.
 The test is `test_p1_replays_that_get_no_scores_are_soon_tried_again`. The node counts meanwhile, since a failed call shows no drift.
+
+## Nodes that were being checked were muted
+
+**Found by** the tester of the coverage fixes, in the fix above. Two of ten 2-second plug-ins restarted together. Sets went from 6 to 47 of 50, and after
+16 s a hub muted both for stalling.
+
+**Cause.** They were reported as going together for the whole check, and 12 reviews of that mark a flickering liar.
+
+**Fix.** A process that replaces one that had passed is plainly absent. The script's sets are now back at 5.5 to 5.9 while the check goes on, and nobody is muted.
+Other checks keep their whole votes, and are not blamed for 16 deadlines, once for each node and start of a hub. The test is `tests/hub/test_nodes_being_checked.py`.
+
+**Dropped.** Whole votes only for a process that has passed: a hub's first check of slower plug-ins would spend the budget again. No blame at all: liars could fill sets for ever.
+
+**Cost.** Restarts beyond the spare places use the budget until they pass. Liars can fill sets unblamed for those 16 deadlines. Slow plug-ins of 0.3.0
+name no process, so a second long check of more than the spare places can still get them muted.

@@ -195,7 +195,8 @@ class Batch:
     For those in `proven`, the nodes have already shown that the epoch is current. The nodes that
     are `long_away` went too early to have been picked for these questions. The `relieved`
     are not asked, and count as busy and unfinished. Those `being_checked` are left out by the
-    hub's own choice, so they never use the budget.
+    hub's own choice, so they never use the budget. Of those, the `excused` are not reported
+    as having gone together, which would in time be held against them.
     """
 
     def __init__(
@@ -211,6 +212,7 @@ class Batch:
         long_away: Set[str] = frozenset(),
         relieved: frozenset[str] = frozenset(),
         being_checked: frozenset[str] = frozenset(),
+        excused: frozenset[str] = frozenset(),
     ) -> None:
         self.number = number  # that its receipts carry
         self.panel = panel
@@ -218,7 +220,7 @@ class Batch:
         self._timers = timers
         self._timers_s: Mapping[str, float] = {}
         self._asked = set(asked)
-        self._long_away, self._being_checked = long_away, being_checked
+        self._long_away, self._being_checked, self._excused = long_away, being_checked, excused
         self._relieved = self._busy = relieved
         self._quarantined = panel.seats.keys() & quarantined
         unasked = panel.seats.keys() - self._asked - panel.muted if questions else set()
@@ -435,7 +437,7 @@ class Batch:
             unreceipted=frozenset(roll.unreceipted),
             busy=self._busy,
             expired=self._expired,
-            went_together=went_together,
+            went_together=went_together - self._excused,
             relieved=self._relieved,
         )
 

@@ -13,6 +13,7 @@ from concordance.hub.nodes.outcome import Outcome
 
 # Sets can be full for this long when many nodes go at once.
 _JUST_GONE_S = 1.0
+_FIRST_CHECK_DEADLINES = 16  # a plug-in's first replays take so many calls
 
 
 class Doubts:
@@ -22,10 +23,17 @@ class Doubts:
         self._tell_hubs = tell_hubs
         self.since_s: dict[str, float] = {}
         self._absent_since_s: dict[str, float] = {}
+        self._first_checked_s: dict[str, float] = {}
 
     def long_away(self, now_s: float) -> set[str]:
         """The nodes that have been absent from every live question for a while."""
         return {name for name, at_s in self._absent_since_s.items() if now_s - at_s > _JUST_GONE_S}
+
+    def excused(self, checked: Iterable[str], deadline_ms: int, now_s: float) -> frozenset[str]:
+        """Those not to blame for their check. Each has that time once, as liars can drag it out."""
+        since_s = now_s - _FIRST_CHECK_DEADLINES * deadline_ms / 1000
+        first_s = self._first_checked_s
+        return frozenset(name for name in checked if first_s.setdefault(name, now_s) > since_s)
 
     def came_back(self, names: Iterable[str]) -> None:
         """If these are absent again, they have only just gone, though no question came between."""

@@ -99,7 +99,8 @@ class DriftCheck:
         cleared: Mapping[str, bytes] | None = None,
     ) -> None:
         self.caught = dict(caught or {})  # by name
-        self.cleared = dict(cleared or {})  # by name: the process that passed its first replays
+        # By name: the process that passed its first replays.
+        self.cleared = links.cleared = dict(cleared or {})
         self._links = links
         self._fanout = fanout
         self._subjects: dict[bytes, _Subject] = {}

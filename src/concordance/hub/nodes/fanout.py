@@ -132,7 +132,9 @@ class Fanout:
             long_away = self._doubts.long_away(time.monotonic())
             terms = self._timers, links, in_doubt, self._links.distrusted, proven, long_away
             admitted_before = self.admission.admitted - (len(questions) if panel.epoch > 0 else 0)
-            batch = Batch(next(self._numbers), panel, sizes, *terms, relieved, being_checked)
+            excused = self._doubts.excused(being_checked, panel.deadline_ms, time.monotonic())
+            left_out = relieved, being_checked, excused
+            batch = Batch(next(self._numbers), panel, sizes, *terms, *left_out)
             self._start(_Flight(batch, links, questions, admitted_before))
 
     def _start(self, flight: _Flight) -> None:

@@ -64,6 +64,7 @@ class Link:
     wanted: tuple[Preparation, ...] = ()  # as it was last told
     # Names the node's process. If the node doesn't, each link may be another's.
     process: bytes = field(default_factory=lambda: secrets.token_bytes(16))
+    names_process: bool = False
     # By replay key: why the node failed the replay check, or None if it passed.
     verdicts: dict[bytes, str | None] = field(default_factory=dict)
 
@@ -111,6 +112,7 @@ class NodeLinks:
         self._fewest = 0  # the fewest links since the last `wait_for_returning`
         self.by_name: dict[str, Link] = {}
         self.without_plugin: set[str] = set()  # as each last said, even if its link has closed
+        self.cleared: dict[str, bytes] = {}  # the drift check's: whose process has passed
         self.shown: Activation | None = None  # the highest that any node has shown
         self.changes = Changes()
         self.on_messages: Callable[[str, list[FromNode]], None] = lambda name, messages: None
@@ -159,13 +161,17 @@ class NodeLinks:
         }
 
     def being_checked(self, panel: Panel, present: Collection[str]) -> frozenset[str]:
-        """The plug-ins' nodes that lack only a verdict on their replays, which can take long."""
+        """The plug-ins' nodes that lack only a verdict on their replays, which can take long.
+
+        One that has restarted is not among them: it was really away, and still is.
+        """
         terms = panel.replay_key, panel.catalogue_digest
         return frozenset(
             name
             for name in panel.seats.keys() - present - self.without_plugin
             if self.absence(name, panel.fingerprints[panel.seats[name]], *terms)
             in (UNCHECKED, SILENT)
+            and not self._has_restarted(name)
         )
 
     def pinned(self, number: int) -> set[str]:
@@ -347,7 +353,7 @@ class NodeLinks:
         link.confirmed, link.fingerprints = standing.confirmed, standing.fingerprints
         link.snapshots, link.process = standing.snapshots, standing.process or link.process
         link.prepared = frozenset((each.fingerprint, each.catalogue) for each in standing.prepared)
-        link.is_preparing = standing.is_preparing
+        link.is_preparing, link.names_process = standing.is_preparing, bool(standing.process)
         name = link.channel.peer.name
         (self.without_plugin.discard if standing.runs_plugin else self.without_plugin.add)(name)
         self._tell_wanted(link)
@@ -369,6 +375,10 @@ class NodeLinks:
             if by is not None and name in self._turned_away:
                 self._turned_away.remove(name)
                 self._seated_as.pop(name, None)
+
+    def _has_restarted(self, name: str) -> bool:
+        link = self.by_name[name]
+        return link.names_process and self.cleared.get(name, link.process) != link.process
 
     def _has_good_link(self, name: str) -> bool:
         return name in self.by_name and not self._is_revoked(self.by_name[name].channel.peer)

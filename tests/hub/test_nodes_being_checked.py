@@ -1,0 +1,41 @@
+"""What a plug-in's replay check costs the sets, and when it is held against the node."""
+
+import asyncio
+
+import pytest
+
+from concordance.hub.nodes import doubts
+from concordance.hub.nodes.drift import DriftCheck
+from concordance.hub.nodes.outcome import Panel
+from tests.hub.benches import make_bench
+
+
+@pytest.mark.parametrize(
+    ("passed", "now", "has_whole_votes"),
+    [(b"old", b"new", False), (b"same", b"same", True), (None, b"first", True), (b"?", b"", True)],
+    ids=["restarted", "linked again", "never passed", "names no process"],
+)
+def test_a_restart_fills_no_set_and_only_a_check_that_drags_on_is_blamed(
+    tmp_path, monkeypatch, passed, now, has_whole_votes
+):
+    monkeypatch.setattr(doubts, "_JUST_GONE_S", -1)
+
+    async def run():
+        bench, names = make_bench(tmp_path), [*"abcdefg"]
+        panel = Panel(1, names, ["fingerprint"] * 7, 2, 5_000, replay_key=b"key", spare=1)
+        DriftCheck(bench.links, bench.fanout, cleared=dict.fromkeys("ab", passed) if passed else {})
+        await bench.fanout.ask(panel, "refused", ["flu"])
+        for name in names:
+            bench.connect(name, process=now)
+        for name in names[2:]:
+            bench.links.record_verdict(bench.links.by_name[name], b"key", None)
+        early = await bench.fanout.ask(panel, "why", ["flu"])
+        monkeypatch.setattr(doubts, "_FIRST_CHECK_DEADLINES", 0)
+        return early, await bench.fanout.ask(panel, "why still", ["flu"])
+
+    early, late = asyncio.run(run())
+    for outcome in early, late:
+        assert outcome.answerable
+        assert [*outcome.responses.unfinished] == ([0, 1] if has_whole_votes else [])
+    assert not early.went_together and early.waits_ms[:2] == (None, None)
+    assert late.went_together == ({"a", "b"} if has_whole_votes else set())
