@@ -93,7 +93,11 @@ take 300 ms of processor time, and 6 s in all. Two things let them in:
 The review's three scripts gave 258 of 300, 348 of 450 and 418 of 450. The last two want more, and ran at a load average of 70 to 110. The scripts for two endless calls
 and for cached calls gave 120 of 120, and 95 or 96 of 96. The native case could not be judged: side by side, the release answered 4 of 192 and this code 2.
 
-The test on a cluster was removed, since on shared cores even `concurrency = 1` is near its limit. The new test has no real clock.
+The new test has no real clock. The test on a cluster was removed at first, since on shared cores even `concurrency = 1` is near its limit.
+
+**It is not wholly fixed.** A reviewer ran that test again, at a load average of 17 to 49. The other token got 162 to 269 answers, and under 240 in 7 of 11 runs.
+The last five alternated with `concurrency = 1`. They gave 233, 212, 253, 243 and 237, against 232, 246, 284, 278 and 288. So the collapse is gone, but threads still cost
+the other token about a tenth of its answers, perhaps in the flood's first second. The test is back in `tests/known_issues/test_floods.py`, unchanged.
 
 **Cost.** Each call reads the processor clocks of up to 64 running calls, at about 1 µs each. The first second of such a flood is still lost: the other token got
 1 and 5 of its first 30 answers, against 15 and 22 with one thread, since hubs go by the width that the node last reported.
