@@ -267,19 +267,23 @@ def test_p1_a_node_is_not_counted_unchecked_when_no_case_may_be_replayed(tmp_pat
 @pytest.mark.parametrize(
     ("support", "verdict"), [(faithful, None), (lambda _: b"\0\2\0\0", DRIFTED)]
 )
-def test_a_node_that_answered_few_cases_is_checked_on_those(tmp_path, support, verdict):
+@pytest.mark.parametrize("runs_plugin", [False, True])
+def test_a_node_that_answered_few_cases_is_checked_on_those(
+    tmp_path, support, verdict, runs_plugin
+):
     async def run():
         bench, (record, calibration) = make_bench(tmp_path), make_epoch(1, "first")
         answered = calibration.cutoff[1]
         unanswered = replace(answered, replies=(None, *answered.replies[1:]))
         replays = DriftCheck(bench.links, bench.fanout)
         running = asyncio.create_task(replays.run())
-        bench.connect("a", support)
+        bench.connect("a", support, runs_plugin=runs_plugin)
         await replays.include(
             record, replace(calibration, cutoff=(answered, *[unanswered] * 50_000))
         )
         absence = partial(bench.links.absence, "a", "fingerprint", replay_key(record))
-        await until(lambda: absence() != UNCHECKED)
+        if runs_plugin and verdict is None:  # its first 64 replays take several checks
+            await until(lambda: absence() != UNCHECKED)
         assert absence() == verdict
         running.cancel()
 

@@ -42,7 +42,9 @@ class Late:
             if self._fails:
                 raise ConnectionRefusedError
             time.sleep(0.05)
-        return self._scorer.for_catalogue(conditions)
+        fitted = self._scorer.for_catalogue(conditions)
+        Path(self._gate).with_name("fitted").touch()
+        return fitted
 
 
 def muted(cluster):
@@ -87,7 +89,8 @@ def test_a_node_whose_fit_fails_holds_up_nobody_and_is_taken_back(make_cluster, 
     assert "calibrate again by itself" in report.notes[-1]
     assert "waiting for" not in cluster.processes["hub-0"].log.read_text()
     (tmp_path / "gate").touch()
-    eventually(lambda: muted(cluster) == [], limit_s=120)
+    eventually((tmp_path / "fitted").exists, limit_s=120)  # the node's retries back off
+    eventually(lambda: muted(cluster) == [], limit_s=60)
 
 
 @pytest.mark.long
