@@ -97,6 +97,9 @@ Seven forgeries are new. The earlier version missed all seven, and this one catc
 as that commit still did. The earlier version did not know that exception, so it wrongly failed `lists` 584 times and `open` 134 times, all in epochs with a useful bound. The mended one was written
 before those records were read, and run on them afterwards. It has not run on the record of an upgrade. It still can't tell a paused plug-in that is in doubt from one that has just gone.
 
+A reviewer then found that an epoch whose bound no hub had shown was held to neither rule in full. Such an answer must now keep one of the two, and there is a 13th forgery.
+That was tried on 13 made-up answers, and on no saved record.
+
 ## Three parts, on `1c7bdcc`
 
 `all.sh` ran `open`, `upgrading` and `keeping` once each, with seed 8401, at 300 questions a second on 14 cores. The last two began when the load of `open` had ended,

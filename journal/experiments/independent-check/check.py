@@ -268,7 +268,7 @@ def together_forgeries(history):
 
 
 def untraced_forgeries(history, departures):
-    """An answer with no trace, moved to an epoch whose size bound is useful or is not."""
+    """An answer with no trace, moved to an epoch whose size bound is useful, useless or unknown."""
     events = history.events
 
     def cut_off(call):
@@ -311,6 +311,7 @@ def untraced_forgeries(history, departures):
         told(many, useful, [], gone),
         told(many, useful, gone[:4], gone[4:]),
         told(many, useful, gone[-3:], gone[:-3]),
+        told(many, None, gone[:1], gone[1:]),
     ]
 
 

@@ -120,10 +120,10 @@ def cut_off_and_unfinished(call):
     return set(call["answer"]["unfinished"]) & call["silent"] - call["plug-in"]
 
 
-def wrongly_together(departures, call, together, spare):
+def wrongly_together(departures, call, together, spare, useful):
     """What is wrong with an answer in which nodes that never got the question are unfinished."""
-    answer, useful = call["answer"], departures.has_useful_bound(call)
-    named = answer["unfinished" if useful is False else "missing"]
+    answer = call["answer"]
+    named = answer["missing" if useful else "unfinished"]
     if sum(departures.may_have_just_gone(name, call) for name in named) <= spare:
         yield "too few", together
     if distrusted := together & (call["quarantined"] | call["revoked"]):
@@ -131,7 +131,7 @@ def wrongly_together(departures, call, together, spare):
     if late := {name for name in together if departures.is_long_gone(name, call)}:
         yield "long gone", late
     left_out = departures.just_gone(absent := departures.absent(call), call)
-    if left_out and (useful is False or len(absent) > spare):
+    if left_out and (not useful or len(absent) > spare):
         yield "left out", left_out
     if any(name > min(together) for name in left_out):
         yield "not the first by name", left_out
@@ -156,8 +156,12 @@ def only_nodes_that_go_together_are_unfinished(history, seen):
             wrong = [("an older hub has no such rule", together)] if together else []
         elif together:
             seen["with nodes that went together"] += 1
-            seen["of those, with a useful bound"] += bool(departures.has_useful_bound(call))
-            wrong = wrongly_together(departures, call, together, spare)
+            useful = departures.has_useful_bound(call)
+            seen["of those, with a useful bound"] += bool(useful)
+            # If the bound is not known, the answer must still keep one of the two rules.
+            rules = (False, True) if useful is None else (useful,)
+            faults = [list(wrongly_together(departures, call, together, spare, e)) for e in rules]
+            wrong = min(faults, key=len)
         elif left_out := departures.just_gone(departures.absent(call), call):
             seen["with some just gone and absent"] += 1
             wrong = [("left out", left_out)] if len(left_out) > spare else []
