@@ -18,3 +18,8 @@ The tester's script now gives 666 hits and 9 misses, by either code.
 falls back on its category, so 700 of 900 were saved as the category. And a row number that had moved was refused for hits, and saved as the neighbouring
 row for all 28 misses. Now the edition always reads the name, and a reused id is checked against the answer's own catalogue. That loads an old
 epoch once, and once that epoch is pruned the caller must send the text.
+
+**A split made earlier hits look like misses**, which the same tester found. A set that held `X04` was scored against `X04.4`, which its catalogue lacked, and live
+coverage read 87% for a true 99%. The watch now starts afresh at an edition that adds conditions, as it does for new cases. That costs the evidence so far.
+Such a confirmation still returns `covered: false`, since the set did not hold that condition, so the tester's script still exits with 1.
+`test_an_edition_that_adds_conditions_starts_the_watch_afresh` shows it.

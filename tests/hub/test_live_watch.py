@@ -8,6 +8,7 @@ from unittest import mock
 
 import pytest
 
+from concordance.epoch.record import Calibration, Unasked
 from concordance.hub.answering.confirmations import Confirmation, Sample, Sampled
 from concordance.hub.answering.live_watch import (
     NEWEST_SAMPLED,
@@ -127,3 +128,22 @@ def test_draws_from_a_clock_that_ran_ahead_hide_no_miss():
     epoch = mock.Mock(record=mock.Mock(calibration_digest=b"", alpha=0.05))
     coverage, is_low = LiveWatch(sample).coverage(epoch)
     assert (coverage.confirmed, is_low) == (100, True)
+
+
+def test_an_edition_that_adds_conditions_starts_the_watch_afresh():
+    def epoch(digest, widened_ms):
+        calibration = Calibration((), (), unasked=Unasked(widened_ms=widened_ms))
+        record = mock.Mock(calibration_digest=digest, alpha=0.05)
+        return mock.Mock(record=record, calibration=calibration)
+
+    drawn = []
+    sample = SimpleNamespace(
+        revision=0,
+        draw=lambda id, cases, time_ms, words: drawn.append(Sampled(time_ms, id, cases)),
+        answers=lambda: drawn,
+        confirmation=lambda id: confirmed(False),
+    )
+    watch = LiveWatch(sample)
+    watch.observe(epoch(b"first", 0), "fever", mock.Mock(answer_id="hub-0-1-0", unusual=False))
+    assert watch.coverage(epoch(b"nightly", 0))[0].confirmed == 1
+    assert watch.coverage(epoch(b"wider", START_MS)) == (None, False)

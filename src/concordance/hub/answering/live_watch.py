@@ -5,8 +5,8 @@ and nothing is assumed of those that nobody confirmed. The interval's low end ta
 misses. Its high end and the alarm take them all as covered. An alarm on those outcomes never has
 more evidence than one on the true outcomes would, so no way of confirming makes it rise falsely.
 
-Both watches start afresh when the labelled questions change, and not at every calibration: a
-diagnosis takes days to arrive, and a nightly calibration would leave none to count.
+Both watches start afresh when the labelled questions change or an edition adds conditions, and not
+at every calibration: a diagnosis takes days to arrive, and nightly ones would leave none to count.
 """
 
 import hashlib
@@ -134,6 +134,8 @@ class LiveWatch:
         if epoch.record.calibration_digest != self._calibration:
             self._calibration = epoch.record.calibration_digest
             questions = sorted(each.asked.question for each in epoch.calibration.cutoff)
+            if widened_ms := epoch.calibration.unasked.widened_ms:
+                questions.append(str(widened_ms))  # earlier sets could not hold what was added
             cases = hashlib.sha256("\n".join(questions).encode()).hexdigest()[:16]
             if cases != self._cases:
                 self._cases, self._unusual, self._revision = cases, UnusualShare(), -1
