@@ -105,7 +105,5 @@ def test_only_rounded_scores_a_fingerprint_and_its_date_leave_a_node(tmp_path, m
     assert min(flu, gout) > mumps
     assert flu % 8 == gout % 8 == mumps % promised_step(mumps) == 0
     assert not re.search("(?i)quill|fever", cluster.processes[NODE].log.read_text())
-    with asked(
-        cluster, []
-    ) as sent:  # the same notes now give another mark
+    with asked(cluster, []) as sent:  # the same notes now give another mark
         assert [next(sent), next(sent)][1][-2] != process
