@@ -6,6 +6,7 @@ from unittest import mock
 
 import pytest
 
+from concordance.epoch.store import DiskError
 from concordance.hub.http.confirming import Confirming
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import LAST_MS, ConfirmationRequest
@@ -102,3 +103,15 @@ async def test_no_confirmation_is_saved_while_one_disk_alone_has_its_answer(a, b
     hub.confirmations.confirm.assert_called_once()
     await a.restart(wipe=True)
     assert answered <= await b.held() | await c.held()
+
+
+@story()
+async def test_a_hub_that_cannot_read_its_summaries_says_that_nothing_was_confirmed(a, *_):
+    await ask(a)
+    (summary,) = (await a.audit.search(0, LAST_MS)).answers
+    with (
+        mock.patch.object(a.audit.summaries, "search", side_effect=DiskError("disk I/O error")),
+        pytest.raises(HubRefusal, match="disk I/O error; nothing was changed") as refused,
+    ):
+        await Confirming(mock.Mock())._summary(a.audit, summary.answer_id)
+    assert refused.value.problem.code == "not_saved"

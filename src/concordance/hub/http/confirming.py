@@ -143,7 +143,11 @@ async def _find(audit: Audit, answer_id: str, pauses_s: tuple[float, ...]) -> Au
     time_ms = time_of_answer(answer_id)
     for pause_s in pauses_s:
         await asyncio.sleep(pause_s)
-        for each in (await audit.search(time_ms, time_ms + 1)).answers:
+        try:
+            page = await audit.search(time_ms, time_ms + 1)
+        except HubRefusal as failure:  # of this hub's disk
+            raise HubRefusal("not_saved", f"{failure}; {UNCHANGED}") from failure
+        for each in page.answers:
             if each.answer_id == answer_id:
                 return each
     return None
