@@ -23,4 +23,17 @@ Two in `test_readded_cases.py` guard a fresh start and a relabelling, and `tests
 no node that knows of its removal has linked, goes at the calibration after that node's return.
 
 **Limits.** The list holds the last 2,046 removals. A node that missed a removal may be replayed that case, if it links to a restored hub before any
-node that has the list. A hub that dies between saving the epoch and noting the removal tells no node, and its command fails.
+node that has the list. A hub that dies just as it writes the epoch may tell no node, and then only the profile remembers.
+
+## Two faults in that fix
+
+**Other patients of the same wording went too.** The operator's tester removed one of 20 cases of "chest pain". After a restore, the calibration
+and the export had none of the other 19. Both memories named a case by its wording alone. They now add the answer if other cases of that wording
+stay. The hubs note each name that editions have given the answer, and the profile notes the case's id and its listed answer. The script now keeps all 19.
+The profile alone still misses such a case if its answer was reworded after the backup and has no lasting id. Its wording may also be replayed, as the other patients' is.
+
+**An undecided removal was noted nowhere.** The tester of saved data paused two hubs as the epoch was written. The command failed, the epoch took
+effect, and a restore brought the case back. Removals were noted only on success. A hub now notes one as soon as it has written the epoch, and
+a profile also when the outcome is unknown. So a removal that failed in that way is carried out by the next calibration. One that "saved nothing" is not.
+
+**Tests.** `tests/hub/test_removals.py`. No format or message changed.

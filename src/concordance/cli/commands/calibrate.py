@@ -183,8 +183,7 @@ def run_calibration(
     keeps_stored = request.questions is None or request.add
     back = removed_cases.brought_back(client, profile) if keeps_stored else []
     request.remove = list(dict.fromkeys([*request.remove, *back]))
-    gone = removed_cases.wordings(client, request.remove)
-    with progress("Calibrating") as show:
+    with removed_cases.noting(client, profile, request) as gone, progress("Calibrating") as show:
         report = client.calibrate(request, lambda now: show(now.done, now.total))
     report.repeats += repeats
     if back:

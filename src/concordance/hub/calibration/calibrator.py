@@ -130,9 +130,7 @@ class Calibrator:
             for _ in range(_MAX_STARTS):
                 try:
                     plan = await self._plan(request, read, first, newest)
-                    report = await self._calibrate(plan, self.progress, abandoned)
-                    await self._note_removals(plan, report)
-                    return report
+                    return await self._calibrate(plan, self.progress, abandoned)
                 except _Outdated:
                     log.info("the cases or settings have changed meanwhile; starting again")
                     newest = await self._epochs.newest()
@@ -142,17 +140,19 @@ class Calibrator:
         finally:
             self.progress = None
 
-    async def _note_removals(self, plan: _Plan, report: CalibrationReport) -> None:
-        if (ids := plan.request.remove) and plan.parent and report.epoch:
-            record, stored = plan.parent.record, _without_replies(plan.parent.calibration)
-            questions = await self._tables.compute(removals.wordings, record, stored, ids)
-            self._links.pins.removed_cases.note(questions, plan.stamp)
+    async def _noting_removals(self, plan: _Plan) -> Callable[[], None]:
+        """What to do once its epoch is written, since that may take effect without this hub."""
+        names: set[str] = set()
+        if (ids := plan.request.remove) and plan.parent:
+            stored = _without_replies(confirmed_cases.from_files(plan.parent))
+            names = await self._tables.compute(removals.names_to_note, stored, ids)
+        return partial(self._links.pins.removed_cases.note, names, plan.stamp)
 
     async def _cases_from_files(self, epoch: Epoch, request: CalibrationRequest) -> Calibration:
         stored = _without_replies(confirmed_cases.from_files(epoch))
         removed = self._links.pins.removed_cases
         made_in = await self._epochs.first_to_use(epoch.record)
-        return removals.less_removed(epoch.record, stored, made_in, removed, request.remove)
+        return removals.less_removed(stored, made_in, removed, request.remove)
 
     async def _take_back(self, awaited: Awaited, abandoned: Callable[[], bool]) -> None:
         """Calibrates again on the same cases, unless that would do an operator's work."""
@@ -373,7 +373,7 @@ class Calibrator:
         if request.trial:
             await change(await self._epochs.newest())
         else:
-            outcome = await self._epochs.propose(change)
+            outcome = await self._epochs.propose(change, await self._noting_removals(plan))
         draft, notes, nodes = drafts[-1]
         rule = await self._tables.rule(draft, calibration)
         report = report_on(draft, calibration, rule, await mean_size(calibration, rule))

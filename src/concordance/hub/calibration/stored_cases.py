@@ -39,6 +39,15 @@ def listed(record: EpochRecord, stored: Calibration) -> list[StoredCase]:
     return cases
 
 
+def answers_by_id(stored: Calibration) -> dict[str, tuple[str, str]]:
+    """Each case's folded wording, and the folded text of its answer."""
+    scored = stored.cutoff + stored.set_aside + stored.extra + lacking_in(stored)
+    return {
+        _id_of(asked, stored): (fold(asked.question), fold(stored.answer_text(asked)))
+        for asked in (each.asked for each in scored)
+    }
+
+
 def lacking_in(stored: Calibration) -> tuple[ScoredQuestion, ...]:
     """The cases that wait for an edition with their answers. No node has scored them."""
     return tuple(ScoredQuestion(each, ()) for each in stored.unasked.lacking)

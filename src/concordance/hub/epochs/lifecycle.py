@@ -242,15 +242,22 @@ class Epochs:
         """Fail before long work on a draft that could not be saved."""
         self._replication.require_majority()
 
-    async def propose(self, change: Change) -> ProposalOutcome:
-        """Save `change` of the newest epoch, and wait for it to be acknowledged."""
+    async def propose(
+        self, change: Change, on_written: Callable[[], None] = lambda: None
+    ) -> ProposalOutcome:
+        """Save `change` of the newest epoch, and wait for it to be acknowledged.
+
+        From `on_written` on, it may take effect even if this fails.
+        """
         try:
-            record, is_new = await self._save(change)
+            record, is_new = await self._save(change, on_written)
         except DiskError as error:
             raise HubRefusal("not_saved", str(error)) from error
         return ProposalOutcome(record, await self._acknowledgement(record), is_new)
 
-    async def _save(self, change: Change) -> tuple[EpochRecord, bool]:
+    async def _save(
+        self, change: Change, on_written: Callable[[], None] = lambda: None
+    ) -> tuple[EpochRecord, bool]:
         own: Epoch | None = None  # the last attempt, if it was written and then outbid
         outcome = "nothing was saved"
         for attempt in range(_MAX_ATTEMPTS):
@@ -269,6 +276,7 @@ class Epochs:
                         continue
                     if attempted := await self._write(draft, written, newest, outcome):
                         entry, own = attempted
+                        on_written()
                         outcome = UNDECIDED.format(entry.number)  # any replica may finish it
                         if await self._replication.wait_until_saved(entry):
                             return own.record, True

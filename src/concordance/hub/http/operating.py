@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from concordance.epoch.record import Calibration, EpochRecord, encode_record
 from concordance.epoch.rule import support_for_answers
 from concordance.hub.answering.explaining import explain
-from concordance.hub.calibration import stored_cases
+from concordance.hub.calibration import removals, stored_cases
 from concordance.hub.calibration.questions import settings_in
 from concordance.hub.config import TokenEntry
 from concordance.hub.consensus.archive import PRUNED_BEFORE, stored_form
@@ -112,9 +112,8 @@ class Operating:
         record, calibration = await self._epoch(request)
         cases = await self._hub.epochs.tables.study(stored_cases.listed, record, calibration)
         made_in = await self._hub.epochs.first_to_use(record)
-        removed, questions = self._hub.links.pins.removed_cases, (e.case.question for e in cases)
-        if gone := removed.among(questions, made_in, calibration.unasked.heeded):
-            cases = [replace(each, is_removed=each.case.question in gone) for each in cases]
+        if gone := removals.brought_back(calibration, made_in, self._hub.links.pins.removed_cases):
+            cases = [replace(each, is_removed=each.id in gone) for each in cases]
         return as_json(cases)
 
     async def audit_entry(self, request: ReceivedRequest, caller: TokenEntry) -> Response:

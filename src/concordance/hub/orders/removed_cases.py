@@ -10,7 +10,7 @@ given again on purpose. Any other removal is carried out, however late it comes 
 A stamp is a time in microseconds, since epochs' numbers start again after a loss of every disk. An
 older one is the number of the first epoch without the case, and every later epoch has heeded it.
 
-A case is named by a keyed hash of its wording, which no edition changes and no node can test.
+The list holds keyed hashes of cases' names, which no node can test. See calibration/removals.py.
 """
 
 import hmac
@@ -56,9 +56,9 @@ class RemovedCases:
         """For a removal that is about to be made."""
         return max(now_us, max(self.stamps, default=0) + 1)
 
-    def note(self, questions: Iterable[str], stamp: int) -> None:
-        """The cases of these wordings are removed, in an epoch that has heeded this stamp."""
-        self._merge((stamp, self._name(question)) for question in questions)
+    def note(self, names: Iterable[str], stamp: int) -> None:
+        """The cases of these names are removed, in an epoch that has heeded this stamp."""
+        self._merge((stamp, self._hash(name)) for name in names)
 
     def take(self, sealed: bytes) -> None:
         """Takes the list that a node has shown, if it has the hubs' seal."""
@@ -70,12 +70,10 @@ class RemovedCases:
         """Whether the calibration that was made in this epoch can hold a removed case."""
         return bool(self._unheeded(made_in, heeded))
 
-    def among(
-        self, questions: Iterable[str], made_in: int, heeded: Collection[int] = ()
-    ) -> set[str]:
-        """Those of that calibration's questions that were removed without its knowledge."""
-        names = self._unheeded(made_in, heeded)
-        return {each for each in questions if self._name(each) in names} if names else set()
+    def among(self, names: Iterable[str], made_in: int, heeded: Collection[int] = ()) -> set[str]:
+        """Those of that calibration's cases that were removed without its knowledge."""
+        hashes = self._unheeded(made_in, heeded)
+        return {each for each in names if self._hash(each) in hashes} if hashes else set()
 
     def _unheeded(self, made_in: int, heeded: Collection[int]) -> set[bytes]:
         known = set(heeded)
@@ -89,8 +87,8 @@ class RemovedCases:
     def _merge(self, removals: Iterable[tuple[int, bytes]]) -> None:
         self._orders.merge({_PREFIX + name.hex(): Order(stamp, None) for stamp, name in removals})
 
-    def _name(self, question: str) -> bytes:
-        return hmac.digest(self._key, b"case " + fold(question).encode(), "sha256")[:8]
+    def _hash(self, name: str) -> bytes:
+        return hmac.digest(self._key, b"case " + fold(name).encode(), "sha256")[:8]
 
     def _seal(self, body: bytes) -> bytes:
         return body + hmac.digest(self._key, b"list " + body, "sha256")[:_SEAL_BYTES]
