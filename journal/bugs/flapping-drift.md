@@ -69,3 +69,14 @@ Other checks keep their whole votes, and are not blamed for 16 deadlines, once f
 
 **Cost.** Restarts beyond the spare places use the budget until they pass. Liars can fill sets unblamed for those 16 deadlines. Slow plug-ins of 0.3.0
 name no process, so a second long check of more than the spare places can still get them muted.
+
+## With no spare places
+
+**Found by** the same tester. With 5 hospitals and one liar, a hub whose links came back answered without a slower plug-in, and covered 86.8%.
+
+**Fix.** The plain rule has no whole votes, so such a hub waits up to a deadline for the check. The script now covers 97.1% of 1,395, with nobody missing.
+Refusing was dropped, since one broken plug-in would then stop answers after each cut. The test is in the same file.
+
+**Cost.** Questions that come just after a cut or a hub's start wait up to one deadline more.
+
+**Left.** A first check takes 16 calls, and with no spare places its node uses the budget meanwhile. Waiting for that was not tried.

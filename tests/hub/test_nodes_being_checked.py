@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from concordance.hub.nodes import doubts
+from concordance.hub.nodes import doubts, links
 from concordance.hub.nodes.drift import DriftCheck
 from concordance.hub.nodes.outcome import Panel
 from tests.hub.benches import make_bench
@@ -39,3 +39,27 @@ def test_a_restart_fills_no_set_and_only_a_check_that_drags_on_is_blamed(
         assert [*outcome.responses.unfinished] == ([0, 1] if has_whole_votes else [])
     assert not early.went_together and early.waits_ms[:2] == (None, None)
     assert late.went_together == ({"a", "b"} if has_whole_votes else set())
+
+
+@pytest.mark.parametrize(("passes", "deadline_ms"), [(True, 60_000), (False, 100)])
+def test_p1_with_no_spare_place_a_returning_hub_waits_a_deadline_for_a_check(
+    tmp_path, monkeypatch, passes, deadline_ms
+):
+    monkeypatch.setattr(links, "_RETURN_S", 0)
+
+    async def run():
+        bench, names = make_bench(tmp_path), [*"abcde"]
+        panel = Panel(1, names, ["fingerprint"] * 5, 1, deadline_ms, replay_key=b"key")
+        for name in names:
+            bench.connect(name)
+        slow, *others = map(bench.links.by_name.get, names)
+        for link in others:
+            bench.links.record_verdict(link, b"key", None)
+        if passes:
+            asyncio.get_running_loop().call_later(
+                0.2, bench.links.record_verdict, slow, b"key", None
+            )
+        await asyncio.wait_for(bench.links.wait_for_returning(panel), 30)
+        return "a" in bench.links.present(panel)
+
+    assert asyncio.run(run()) == passes

@@ -196,6 +196,9 @@ class NodeLinks:
             left_s = self._last_opened_s + _RETURN_S - time.monotonic()
             wanted = len(panel.names) - panel.spare
             await self.changes.until(lambda: len(self.present(panel)) >= wanted, left_s)
+            if not panel.spare:  # then there are no whole votes for those that are being checked
+                left_s = self._last_opened_s + _RETURN_S + panel.deadline_s - time.monotonic()
+                await self.changes.until(lambda: not self.being_checked(panel, ()), left_s)
             self._fewest = len(self.by_name)
 
     def absence(
