@@ -37,3 +37,7 @@ effect, and a restore brought the case back. Removals were noted only on success
 a profile also when the outcome is unknown. So a removal that failed in that way is carried out by the next calibration. One that "saved nothing" is not.
 
 **Tests.** `tests/hub/test_removals.py`. No format or message changed.
+
+**An export could come before the nodes.** A tester once exported from a restored hub that no node had linked to, and got the removed case. `cases export` now
+waits 3 s for all but the budget of the members, and is then refused unless `--epoch` is given. The command can't tell a restored hub, so this holds for any hub.
+It asks whether they are linked, and a node's list follows its link by one round trip. The test is in `test_exports_after_restoring.py`.

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from concordance import Client
 from concordance.wire.api import CalibrationRequest
-from tests.clusters import eventually
+from tests.clusters import calibrate, eventually
 from tests.end_to_end.test_restoring import (
     forget_removals,
     lose_the_disk_and_restore,
@@ -46,3 +46,14 @@ def test_a_removed_case_is_left_out_until_it_is_added_again(make_cluster, tmp_pa
     assert case.question in exported("added")
     operate(cluster, "mute", cluster.nodes[0], "--lift")
     assert case.question in exported("lifted")
+
+
+def test_an_export_waits_for_the_nodes_that_remember_removals(make_cluster, tmp_path):
+    cluster = make_cluster(hubs=1)
+    calibrate(cluster, 200)
+    cluster.kill(*cluster.nodes)
+    export = "cases", "export", "--out", (out := tmp_path / "cases.jsonl")
+    assert "--epoch 1 takes it anyway" in operate(cluster, *export, check=False).stderr
+    assert not out.exists()
+    operate(cluster, *export, "--epoch", "1")
+    assert len(out.read_text().splitlines()) == 200

@@ -1,5 +1,6 @@
 """`concordance cases`, for the labelled cases that hubs store."""
 
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -17,6 +18,8 @@ if TYPE_CHECKING:
     from concordance.wire.api import Status, StoredCase
 
 cases_app = group("cases", "List, export and remove the stored labelled cases.")
+
+_LINKS_S = 3.0
 
 EpochOption = Annotated[int | None, typer.Option(min=1, help="Default: the active epoch.")]
 
@@ -51,6 +54,8 @@ def export(
 
     check_new_file(out)
     with _reading(epoch, profile) as (client, number):
+        if not epoch:
+            _await_witnesses(client, number)
         cases = client.cases(number)
         is_earlier = epoch and epoch < (client.status().stored_epoch or 0)  # it is given as it was
         back = set() if is_earlier else _brought_back(client, cases, profile)
@@ -99,6 +104,24 @@ def _reading(epoch: int | None, profile: Path | None) -> "Iterator[tuple[Client,
     views = {url: each for url, each in views.items() if not each.answering_only} or views
     with Client(replace(client.profile, hubs=list(views))) as client:
         yield client, epoch or _newest_epoch(list(views.values()))
+
+
+def _await_witnesses(client: "Client", number: int) -> None:
+    """After a restore, only the nodes' lists may tell the hubs which cases were removed."""
+    from concordance.client.hubs import successes
+
+    epoch, deadline_s = client.epoch(number).summary, time.monotonic() + _LINKS_S
+    while True:
+        views = successes(client.statuses()).values()
+        linked = {node.name for view in views for node in view.nodes if node.connected}
+        if len(set(epoch.members) - linked) <= epoch.budget:
+            return
+        if time.monotonic() > deadline_s:
+            raise ConcordanceError(
+                "too few nodes are linked to show whether a restore brought removed cases back; "
+                f"wait for them, or --epoch {number} takes it anyway"
+            )
+        time.sleep(0.2)
 
 
 def _brought_back(client: "Client", cases: "list[StoredCase]", profile: Path | None) -> set[str]:
