@@ -25,4 +25,13 @@ the same violation as before.
 
 **A lone replica blamed the nodes.** The tester of the late fixes killed two replicas during a change of members. The survivor said that too few
 new members had pinned the orders, though it had asked none, since it must first read a majority. It now names that majority. The test is
-`test_a_lone_replica_says_that_a_change_waits_for_the_other_replicas`.
+`test_a_lone_replica_waits_for_the_others_if_the_previous_members_have_restarted`.
+
+**A lone replica refused every question.** The check of the promises counted that wait against "with two down, questions go on". The first guess was that
+safety needs the majority. It needs only the mark of every acknowledged order, and the previous members hold that too. So after 1.5 s with no majority,
+a hub also takes K − A confirmed echoes in the new epoch from each earlier membership. 2A + 1 would not do: an order can be acknowledged after
+the fence has closed, on 2A + 1 echoes from before, and only K − A are sure to share an honest node with those. No message changed.
+`test_a_lone_replica_finishes_a_change_of_members` failed before, and another test has the survivor miss an order.
+
+**What is left, and why.** If more than A of the previous members have restarted, the survivor still waits. It can't tell dead replicas from ones that have
+acknowledged a revocation without it, whose honest witnesses have forgotten it. That is the first way above. `tests/known_issues/test_lone_replica.py` shows it.

@@ -71,16 +71,58 @@ async def test_a_change_waits_for_the_new_members_and_outlives_its_proposer(worl
         assert [await hub.ask_as(token) for token in ("leaked", "admin")] == [None, 2]
 
 
-@story(nodes=8)
-async def test_a_lone_replica_says_that_a_change_waits_for_the_other_replicas(world):
+async def left_alone_in_a_change(world, meanwhile=None):
+    """Two replicas die while a change of members waits for two of the previous ones."""
     use(world, range(4))
     a, b, c = await calibrated(world)
     for node in world.nodes[:2]:
         world.cut(node)
     use(world, range(4, 8))
     assert not (await a.calibrate("new members")).acknowledged
+    if meanwhile:
+        await meanwhile(a, b, c)
     await a.kill()
     await c.kill()
+    return b
+
+
+@story(nodes=8)
+async def test_a_lone_replica_finishes_a_change_of_members(world):
+    async def revoke(a, *_):
+        await a.revoke("leaked")
+
+    lone = await left_alone_in_a_change(world, revoke)
     world.heal()
     await asyncio.sleep(10)
-    assert b.epochs.problem == "a change of members waits for a majority of hub replicas to vote"
+    assert [await lone.ask_as(token) for token in ("leaked", "admin")] == [None, 2]
+
+
+@story(nodes=8)
+async def test_a_lone_replica_waits_for_the_others_if_the_previous_members_have_restarted(world):
+    lone = await left_alone_in_a_change(world)
+    world.heal()
+    for node in world.nodes[:2]:
+        node.restart()
+    await asyncio.sleep(10)
+    assert lone.epochs.problem == "a change of members waits for a majority of hub replicas to vote"
+
+
+@story(nodes=8, liars=1)
+async def test_a_lone_replica_that_missed_an_order_finishes_no_change_of_members(world):
+    old, new = world.nodes[:4], world.nodes[4:]
+    use(world, range(4))
+    a, b, c = await calibrated(world)
+    for node in new:
+        world.cut(node, [a, b])
+    use(world, range(4, 8))
+    a.table_s = b.table_s = 5
+    calibrating = a.spawn(a.calibrate("new members"))
+    await asyncio.sleep(1)
+    world.cut(c, [a, b, *old[1:]])
+    assert await a.revoke("leaked")
+    await calibrating
+    await a.kill()
+    await b.kill()
+    world.heal()
+    await asyncio.sleep(10)
+    assert c.epochs.awaiting_orders and await c.ask_as("leaked") is None

@@ -25,6 +25,10 @@ New members take over in three steps. The earlier ones pin the new epoch, and so
 more orders. A hub then reads a majority, and has K - A new members echo its mark. Only then is the
 epoch fenced, so that its members count in the second way.
 
+Without a majority, the hub reads the earlier members instead: K - A of them, confirmed and in the
+new epoch, show no higher mark than its own. An honest one of those was among the 2A + 1 who echoed
+an acknowledged order's mark in the old epoch. It did that first, so it has the mark now.
+
 A hub confirms once before it trusts anyone, and again for each admin request. A question needs no
 round of its own: its answer takes 2A + 1 confirmed replies, and each node shows its mark first.
 
@@ -297,11 +301,25 @@ class Access:
             return self._epochs.awaiting_orders is record
 
         number, self._epochs.has_read_orders = self._exchange.start_round(), False
-        if await happens(lambda: self._exchange.is_answered(number)):
+        has_read = partial(self._exchange.is_answered, number)
+        await self._changes.until(lambda: not is_awaited() or has_read(), _SHORT_WAIT_S)
+        asked = self._pins.probe if has_read() else self._pins.start_probe()
+        if await happens(lambda: has_read() or self._earlier_members_confirm(record, asked)):
             self._epochs.has_read_orders = True
             probe = self._pins.start_probe()
             if await happens(lambda: self._members_echo(record, probe)):
                 self._epochs.note_fenced(record)
+
+    def _earlier_members_confirm(self, record: EpochRecord, probe: int) -> bool:
+        """Whether they show that they acknowledged no order above this hub's mark."""
+
+        def witnesses(names: tuple[str, ...]) -> int:
+            echoes = self._pins.echoes(probe, names)
+            return sum(pin.confirmed and pin.epoch >= record.number for pin in echoes)
+
+        return not self._pins.is_behind and all(
+            witnesses(each.names) >= len(each.names) - each.budget for each in record.earlier
+        )
 
     async def _catch_up(self, shown: bytes) -> None:
         """Wait until this hub confirms its orders, or finds that no replica has those `shown`."""
