@@ -80,3 +80,28 @@ Refusing was dropped, since one broken plug-in would then stop answers after eac
 **Cost.** Questions that come just after a cut or a hub's start wait up to one deadline more.
 
 **Left.** A first check takes 16 calls, and with no spare places its node uses the budget meanwhile. Waiting for that was not tried.
+
+## A first check with no spare places
+
+**Found by** the fixer of the last section, which left it.
+
+**Fix.** A hub finishes preparing an epoch with no spare places only once no linked node is still unchecked, or after 16 deadlines, or 2 minutes.
+The wait also ends once a node shows the epoch's activation. So it runs only while the earlier epoch serves, and a liar can't use it to stop a hub.
+With 5 hospitals, one liar and one slower plug-in, the first 480 answers after a first calibration covered 77.7% without the wait, and all lacked that node.
+With it they covered 96.0%, and none did. The tests are in tests/hub/test_first_checks.py.
+
+**Cost.** With no spare places, a liar can delay each new calibration or list of members by that wait, which is 6.4 s at the default deadline.
+
+**Left.** A hub that first checks a plug-in in an epoch that is already served, such as a new hub, waits only one deadline. A check that outlasts the wait
+also uses the budget. Two other rules were weighed and not built. Waiting or refusing in a served epoch lets a liar stop a hub for 16 deadlines at each start.
+Counting the node during its check would count one that has drifted, and overstate `liars_tolerated`.
+
+## A second long check of nodes that name no process
+
+**Found by** reading the code, and confirmed on played nodes: after a second cut, two nodes in their check were reported as having gone together, which muting
+counts as stalling. The muting itself was not run.
+
+**Fix.** The 16 deadlines start again when a hub regains a quorum of links. Nodes within the budget can't take that away by themselves.
+The test is in tests/hub/test_nodes_being_checked.py.
+
+**Left.** Such nodes are still blamed if they link again together while the hub keeps its quorum, since liars could do just that.

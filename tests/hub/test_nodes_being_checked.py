@@ -63,3 +63,31 @@ def test_p1_with_no_spare_place_a_returning_hub_waits_a_deadline_for_a_check(
         return "a" in bench.links.present(panel)
 
     assert asyncio.run(run()) == passes
+
+
+@pytest.mark.parametrize(("relinked", "blamed"), [("abcdefg", ""), ("ab", "ab")])
+def test_a_second_long_check_is_excused_only_if_the_hub_lost_its_nodes(tmp_path, relinked, blamed):
+    """Nodes of version 0.3.0 owe 64 replays on each link. Liars can link again at will."""
+
+    async def run():
+        bench, names = make_bench(tmp_path), [*"abcdefg"]
+        panel = Panel(1, names, ["fingerprint"] * 7, 2, 5_000, replay_key=b"key", spare=1)
+
+        async def ask_while_checking(linking):
+            for name in linking:
+                bench.connect(name)
+            for name in names[2:]:
+                bench.links.record_verdict(bench.links.by_name[name], b"key", None)
+            await bench.links.wait_for_returning(panel)
+            return await bench.fanout.ask(panel, "why", ["flu"])
+
+        first = await ask_while_checking(names)
+        checked_s = bench.fanout._doubts._first_checked_s
+        checked_s.update({name: at_s - 3600 for name, at_s in checked_s.items()})
+        for name in relinked:
+            bench.links.by_name[name].channel.close()
+        return first, await ask_while_checking(relinked)
+
+    first, second = asyncio.run(run())
+    assert [*first.responses.unfinished] == [*second.responses.unfinished] == [0, 1]
+    assert (first.went_together, second.went_together) == (set(), set(blamed))

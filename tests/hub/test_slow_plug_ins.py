@@ -72,7 +72,7 @@ def test_a_process_owes_them_at_no_later_link_calibration_or_hub(
 def test_a_new_calibration_is_not_served_before_enough_slow_plug_ins_count(tmp_path):
     async def counted():
         bench, (record, calibration) = make_bench(tmp_path), make_epoch(1, "first", 9)
-        record = replace(record, deadline_ms=750)
+        record = replace(record, deadline_ms=750, spare=1)
         same = (replace(e, replies=e.replies[:1] * len(NAMES)) for e in calibration.cutoff)
         replays = DriftCheck(bench.links, bench.fanout)
         running = asyncio.create_task(replays.run())

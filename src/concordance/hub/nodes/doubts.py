@@ -35,6 +35,10 @@ class Doubts:
         first_s = self._first_checked_s
         return frozenset(name for name in checked if first_s.setdefault(name, now_s) > since_s)
 
+    def excuse_again(self) -> None:
+        """After the hub has lost its links, on each of which a node may owe a whole check."""
+        self._first_checked_s.clear()
+
     def came_back(self, names: Iterable[str]) -> None:
         """If these are absent again, they have only just gone, though no question came between."""
         for name in names:

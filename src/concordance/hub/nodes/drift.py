@@ -42,6 +42,7 @@ _FEWEST_OWED, _MOST_OWED = 64, 1_024
 # after the first of these times, and rests for so many times as long.
 _FIRST_CHECK_S, _REST_RATIO = 0.25, 10
 _SHORTEST_DEADLINE_MS = 1_500
+_LONGEST_WAIT_S = 120.0  # that one node can hold up an epoch, beyond the first round of probes
 _TICK_S = 0.1  # checks fall due with time, and heartbeats come back without notice
 _AGAIN_AFTER_S = {None: 30.0, DRIFTED: 1.0, SILENT: 0.25, UNCHECKED: 0.25, UNCHECKABLE: 1.0}
 
@@ -138,6 +139,15 @@ class DriftCheck:
         # Slow plug-ins that have just started need longer, and no question could do without them.
         longest_s = _MOST_ROUNDS * record.deadline_ms / 1000
         await self._links.changes.until(can_serve_or_is_checked, longest_s)
+
+        def need_not_wait() -> bool:
+            if self._links.shown and self._links.shown.number >= record.number:
+                return True  # no earlier epoch can be served, so a liar could stop this hub
+            verdicts = (link.verdicts.get(key, UNCHECKED) for _, link in self._reachable(subject))
+            return key not in self._subjects or UNCHECKED not in verdicts
+
+        if not record.spare:  # then there are no whole votes, and a slower one would use the budget
+            await self._links.changes.until(need_not_wait, min(longest_s, _LONGEST_WAIT_S))
 
     def keep_only(self, records: Iterable[EpochRecord]) -> None:
         """Stops checking nodes against any calibration but these epochs'."""

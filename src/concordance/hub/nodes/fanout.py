@@ -79,6 +79,7 @@ class Fanout:
         self._by_number: dict[int, _Flight] = {}  # oldest first
         self._by_question: dict[int, _Flight] = {}
         links.on_messages, links.on_lost = self._take, self._lose
+        links.on_return = doubts.excuse_again
 
     def ask(
         self,

@@ -117,6 +117,7 @@ class NodeLinks:
         self.changes = Changes()
         self.on_messages: Callable[[str, list[FromNode]], None] = lambda name, messages: None
         self.on_lost: Callable[[str], None] = lambda name: None
+        self.on_return: Callable[[], None] = lambda: None  # of a quorum, after this hub had none
 
     @property
     def quarantined(self) -> frozenset[str]:
@@ -200,6 +201,7 @@ class NodeLinks:
                 left_s = self._last_opened_s + _RETURN_S + panel.deadline_s - time.monotonic()
                 await self.changes.until(lambda: not self.being_checked(panel, ()), left_s)
             self._fewest = len(self.by_name)
+            self.on_return()
 
     def absence(
         self, name: str, fingerprint: str, replay_key: bytes | None, catalogue: bytes = b""
