@@ -53,9 +53,7 @@ def export(
     from concordance.files.questions import check_new_file
 
     check_new_file(out)
-    with _reading(epoch, profile) as (client, number):
-        if not epoch:
-            _await_witnesses(client, number)
+    with _reading(epoch, profile, witnessed=not epoch) as (client, number):
         cases = client.cases(number)
         is_earlier = epoch and epoch < (client.status().stored_epoch or 0)  # it is given as it was
         back = set() if is_earlier else _brought_back(client, cases, profile)
@@ -89,7 +87,9 @@ def remove(
 
 
 @contextmanager
-def _reading(epoch: int | None, profile: Path | None) -> "Iterator[tuple[Client, int]]":
+def _reading(
+    epoch: int | None, profile: Path | None, *, witnessed: bool = False
+) -> "Iterator[tuple[Client, int]]":
     """A client, and the epoch to read. Replicas alone are asked if any replies.
 
     An answering-only hub may hold the epochs from before a fresh start, under the same numbers.
@@ -102,20 +102,24 @@ def _reading(epoch: int | None, profile: Path | None) -> "Iterator[tuple[Client,
     with Client.from_profile(profile) as client:
         views = successes(client.statuses())
     views = {url: each for url, each in views.items() if not each.answering_only} or views
-    with Client(replace(client.profile, hubs=list(views))) as client:
-        yield client, epoch or _newest_epoch(list(views.values()))
+    hubs, number = list(views), epoch or _newest_epoch(list(views.values()))
+    if witnessed:
+        with Client(replace(client.profile, hubs=hubs)) as client:
+            hubs = _hubs_with_witnesses(client, number)
+    with Client(replace(client.profile, hubs=hubs)) as client:
+        yield client, number
 
 
-def _await_witnesses(client: "Client", number: int) -> None:
-    """After a restore, only the nodes' lists may tell the hubs which cases were removed."""
+def _hubs_with_witnesses(client: "Client", number: int) -> list[str]:
+    """After a restore, only the lists of a hub's own nodes may tell it which cases were removed."""
     from concordance.client.hubs import successes
 
     epoch, deadline_s = client.epoch(number).summary, time.monotonic() + _LINKS_S
     while True:
-        views = successes(client.statuses()).values()
-        linked = {node.name for view in views for node in view.nodes if node.connected}
-        if len(set(epoch.members) - linked) <= epoch.budget:
-            return
+        views = successes(client.statuses()).items()
+        linked = {url: {node.name for node in view.nodes if node.connected} for url, view in views}
+        if hubs := [url for url in linked if len(set(epoch.members) - linked[url]) <= epoch.budget]:
+            return hubs
         if time.monotonic() > deadline_s:
             raise ConcordanceError(
                 "too few nodes are linked to show whether a restore brought removed cases back; "
