@@ -41,3 +41,20 @@ a profile also when the outcome is unknown. So a removal that failed in that way
 **An export could come before the nodes.** A tester once exported from a restored hub that no node had linked to, and got the removed case. `cases export` now
 waits 3 s for all but the budget of the members, and is then refused unless `--epoch` is given. The command can't tell a restored hub, so this holds for any hub.
 It asks whether they are linked, and a node's list follows its link by one round trip. The test is in `test_exports_after_restoring.py`.
+
+**That export counted nodes at one hub and read another.** The tester of the lone replica's rule restored three hubs, cut two off, and let the nodes link to the third.
+The export added up all hubs' links, read a hub that had heard no node, and wrote both removed cases. It now reads only hubs that have enough links themselves.
+The tester's script is now refused with `epoch_not_ready`, as the third hub alone can't tell that its orders are current. With one hub cut off, or none, it writes
+398 of 400 cases. `tests/cli/test_export_hubs.py` fails if the links are added up. The cost is that refusal; no format or message changed.
+
+## Open: a relabelled case of a shared wording
+
+The tester of the late fixes backed up two patients with one wording, corrected one's label through a file, removed that case, and restored.
+It came back under its earlier label. The removal names the later answer, and nothing links the two: a file replaces the cases, and `occurrence` holds only within one export.
+
+**Tried, outside the product.** The tester's rule notes the answers that stay, and drops every other case of the wording. On a backup of dropsy and flu, it rightly
+drops dropsy if that patient was relabelled and removed. If the *other* patient was relabelled, it drops both, and so loses a case that nobody removed.
+
+**No rule on wordings and answers can be right.** Relabel a to c and b to d, or a to d and b to c, then remove c. The hubs see the same cases and the same
+request, but a different patient must go. A fix needs a lasting identity for each case, in files too. Until then the case is kept, as it can be removed again.
+The test is `tests/known_issues/test_relabelled_removals.py`.
