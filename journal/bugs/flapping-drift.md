@@ -105,3 +105,16 @@ counts as stalling. The muting itself was not run.
 The test is in tests/hub/test_nodes_being_checked.py.
 
 **Left.** Such nodes are still blamed if they link again together while the hub keeps its quorum, since liars could do just that.
+
+## Restarts that a hub missed
+
+**Found by** the tester of the late fixes. Two slow plug-ins of ten restarted one at a time while a hub was down. On its return it took both as plainly absent.
+With 2 liars, 511 answers had `liars_tolerated` 1, and covered 92.8%.
+
+**Cause.** Any process but the one that this hub had cleared counted as a restart, however long ago the hub had seen that one.
+
+**Fix.** It counts only if the hub saw the cleared process go, and has not had to regain a quorum of links since. The script's 800 answers now all bear 2 liars,
+and cover 98.5%. The script of the joint restart still mutes nobody, with sets of 5.5 to 5.9 during the check. The test is in tests/hub/test_nodes_being_checked.py.
+
+**Cost.** Such nodes get whole votes during their check, so with no useful bound that hub's sets can be full meanwhile. By the code, so do nodes whose restart
+took the hub's quorum away, came before its first question, or replaced a link that was still open.

@@ -24,6 +24,9 @@ def test_a_restart_fills_no_set_and_only_a_check_that_drags_on_is_blamed(
         bench, names = make_bench(tmp_path), [*"abcdefg"]
         panel = Panel(1, names, ["fingerprint"] * 7, 2, 5_000, replay_key=b"key", spare=1)
         DriftCheck(bench.links, bench.fanout, cleared=dict.fromkeys("ab", passed) if passed else {})
+        for name in "ab" if passed else "":
+            bench.connect(name, process=passed)
+            bench.links.by_name[name].channel.close()
         await bench.fanout.ask(panel, "refused", ["flu"])
         for name in names:
             bench.connect(name, process=now)
@@ -39,6 +42,39 @@ def test_a_restart_fills_no_set_and_only_a_check_that_drags_on_is_blamed(
         assert [*outcome.responses.unfinished] == ([0, 1] if has_whole_votes else [])
     assert not early.went_together and early.waits_ms[:2] == (None, None)
     assert late.went_together == ({"a", "b"} if has_whole_votes else set())
+
+
+@pytest.mark.parametrize(
+    ("lost", "unfinished"),
+    [("", [0, 1]), ("abcdefg", [0, 1]), ("ab", [])],
+    ids=["the hub was down", "the hub was cut off", "the hub was there"],
+)
+def test_p1_restarts_that_a_hub_missed_use_no_budget(tmp_path, monkeypatch, lost, unfinished):
+    monkeypatch.setattr(doubts, "_JUST_GONE_S", -1)
+
+    async def run():
+        bench, names = make_bench(tmp_path), [*"abcdefg"]
+        panel = Panel(1, names, ["fingerprint"] * 7, 2, 5_000, replay_key=b"key", spare=1)
+        DriftCheck(bench.links, bench.fanout, cleared=dict.fromkeys("ab", b"old"))
+
+        async def link(linking, process):
+            for name in linking:
+                bench.connect(name, process=process)
+            for name in names[2:]:
+                bench.links.record_verdict(bench.links.by_name[name], b"key", None)
+            await bench.links.wait_for_returning(panel)
+
+        if lost:
+            await link(names, b"old")
+        for name in lost:
+            bench.links.by_name[name].channel.close()
+        await bench.fanout.ask(panel, "meanwhile", ["flu"])
+        await link(lost or names, b"new")
+        return await bench.fanout.ask(panel, "why", ["flu"])
+
+    outcome = asyncio.run(run())
+    assert outcome.answerable and not outcome.went_together
+    assert [*outcome.responses.unfinished] == unfinished
 
 
 @pytest.mark.parametrize(("passes", "deadline_ms"), [(True, 60_000), (False, 100)])

@@ -110,6 +110,7 @@ class NodeLinks:
         self._meters: defaultdict[str, Meter] = defaultdict(Meter)
         self._last_opened_s = 0.0
         self._fewest = 0  # the fewest links since the last `wait_for_returning`
+        self._seen_going: set[str] = set()  # whose cleared process left while this hub was there
         self.by_name: dict[str, Link] = {}
         self.without_plugin: set[str] = set()  # as each last said, even if its link has closed
         self.cleared: dict[str, bytes] = {}  # the drift check's: whose process has passed
@@ -164,7 +165,8 @@ class NodeLinks:
     def being_checked(self, panel: Panel, present: Collection[str]) -> frozenset[str]:
         """The plug-ins' nodes that lack only a verdict on their replays, which can take long.
 
-        One that has restarted is not among them: it was really away, and still is.
+        One that this hub saw restart is not among them: it was really away, and still is. Those
+        that restarted while the hub was away may have done so one at a time, and long ago.
         """
         terms = panel.replay_key, panel.catalogue_digest
         return frozenset(
@@ -194,6 +196,7 @@ class NodeLinks:
         can't cause this wait, since it needs fewer than K - A links.
         """
         if self._fewest < panel.quorum <= len(self.by_name):
+            self._seen_going.clear()  # it may be this hub that went
             left_s = self._last_opened_s + _RETURN_S - time.monotonic()
             wanted = len(panel.names) - panel.spare
             await self.changes.until(lambda: len(self.present(panel)) >= wanted, left_s)
@@ -311,7 +314,8 @@ class NodeLinks:
         self._log(name, str(channel.close_reason))
         self._endings[name] = str(channel.close_reason)
         if name in self.by_name and self.by_name[name].channel is channel:
-            del self.by_name[name]
+            if self.by_name.pop(name).process == self.cleared.get(name):
+                self._seen_going.add(name)
             self.on_lost(name)
             self.pins.forget(name)
             self._fewest = min(self._fewest, len(self.by_name))
@@ -383,7 +387,8 @@ class NodeLinks:
 
     def _has_restarted(self, name: str) -> bool:
         link = self.by_name[name]
-        return link.names_process and self.cleared.get(name, link.process) != link.process
+        is_new = link.names_process and self.cleared.get(name, link.process) != link.process
+        return is_new and name in self._seen_going
 
     def _has_good_link(self, name: str) -> bool:
         return name in self.by_name and not self._is_revoked(self.by_name[name].channel.peer)
