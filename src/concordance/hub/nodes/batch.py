@@ -54,11 +54,10 @@ from concordance.epoch.rule import Responses
 from concordance.hub.nodes.inflight import Ending
 from concordance.hub.nodes.outcome import Outcome, Panel
 from concordance.hub.nodes.receipt_timers import ReceiptTimers, least_allowance_s
+from concordance.hub.nodes.standstills import STANDSTILL_SHARE
 from concordance.wire.messages import Decline, Reply
 
-# As shares of the deadline
-_STANDSTILL_SHARE = 1 / 4  # a wake-up this late shows that the hub itself stood still
-_MOST_GRACE_SHARE = 1 / 8
+_MOST_GRACE_SHARE = 1 / 8  # of the deadline
 _MOST_RESTARTS = 2
 
 
@@ -233,6 +232,7 @@ class Batch:
         self._lost: set[str] = set()
         self._expired = False
         self._restarts = 0
+        self.is_in_burst = False  # of the hub's own making, which makes honest nodes miss receipts
         self._on_time_s = 0.0  # when the next wake-up would come, but for the hub's own delays
         self._grace_ends_s = math.inf  # until then, no node that took the batch is given up on
 
@@ -313,7 +313,7 @@ class Batch:
     def _wake(self, now_s: float) -> Step:
         panel, roll, tallies = self.panel, self._roll, self._tallies.values()
         unsettled = [tally for tally in tallies if tally.outcome is None]
-        stood_still = now_s - self._on_time_s > _STANDSTILL_SHARE * panel.deadline_s
+        stood_still = now_s - self._on_time_s > STANDSTILL_SHARE * panel.deadline_s
         if stood_still and unsettled and self._restarts < _MOST_RESTARTS:
             self._restarts, self.sent_s = self._restarts + 1, now_s
             silent = set().union(*(tally.pending for tally in unsettled))
@@ -349,7 +349,7 @@ class Batch:
         for name in set().union(*map(self._awaited, nearly_done)):
             # A lost packet holds up later receipts too, and giving up on it would swell the set.
             resent_s = self.sent_s + self._timers_s.get(name, 0) + timers.resend_s(name)
-            has_had_time = now_s >= max(resent_s, self._grace_ends_s)
+            has_had_time = now_s >= max(resent_s, self._grace_ends_s) and not self.is_in_burst
             has_stalled = has_had_time and timers.overdue.get(name, 0) > self.number
             if has_stalled or name in self._lost or name in panel.unawaited:
                 for tally in nearly_done:

@@ -31,6 +31,7 @@ from concordance.hub.nodes.inflight import Stay
 from concordance.hub.nodes.links import Link, NodeLinks
 from concordance.hub.nodes.outcome import Outcome, Panel
 from concordance.hub.nodes.receipt_timers import ReceiptTimers
+from concordance.hub.nodes.standstills import Standstills
 from concordance.wire.messages import Decline, Probe, Question, Questions, Receipt, Reply
 
 _MAX_BATCH_BYTES = 512 << 10
@@ -71,6 +72,7 @@ class Fanout:
         self._doubts = doubts
         self._loop = asyncio.get_running_loop()
         self._timers = ReceiptTimers()
+        self._standstills = Standstills(self._loop, time.monotonic)
         self._batching = Batching()
         self._ids, self._numbers = itertools.count(1), itertools.count(1)
         self._unsent: dict[tuple[Panel, tuple[str, ...]], dict[int, _Asking]] = {}
@@ -141,6 +143,9 @@ class Fanout:
     def _start(self, flight: _Flight) -> None:
         self._by_number[flight.batch.number] = flight
         self._by_question.update(dict.fromkeys(flight.questions, flight))
+        if flight.questions and flight.batch.panel.epoch > 0:
+            self._standstills.note_batch(flight.batch.panel.deadline_s)
+            flight.batch.is_in_burst = time.monotonic() < self._standstills.burst_ends_s
         self._handle(flight, Moment.DUE, time.monotonic())
         if not flight.batch.is_over:
             self._timers.ask(flight.links.keys() - flight.batch.panel.muted, flight.batch.number)
