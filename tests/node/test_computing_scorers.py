@@ -4,6 +4,7 @@ import asyncio
 import hashlib
 import threading
 import time
+from contextlib import ExitStack
 from types import SimpleNamespace
 from unittest import mock
 
@@ -204,3 +205,29 @@ def test_a_call_holds_others_back_by_what_it_has_computed(
         clocks.processor_s += computed_s
         with turnstile.passing(0.4):
             assert clocks.naps == (3 if is_held else 0)
+
+
+def test_a_call_is_not_made_dearer_by_many_that_wait(monkeypatch):
+    """As when a service is slow for some questions. One of those calls has computed a little."""
+    clocks = SimpleNamespace(processor_s=0.0, reads=0, naps=0)
+
+    def read(clock):
+        clocks.reads += 1
+        return clocks.processor_s
+
+    def gil_is_taken():
+        clocks.naps += 1
+        return False
+
+    monkeypatch.setattr(time, "thread_time", lambda: clocks.processor_s)
+    monkeypatch.setattr(time, "clock_gettime", read)
+    monkeypatch.setattr("concordance.node.turnstile._gil_is_taken", gil_is_taken)
+    turnstile = Turnstile()
+    with ExitStack() as waiting:
+        for number in range(60):
+            waiting.enter_context(turnstile.passing(0.4 + number / 1000))
+            clocks.processor_s += 0.002 * (number == 0)
+        clocks.reads = clocks.naps = 0
+        with turnstile.passing(0.4):
+            assert clocks.naps == 0
+            assert clocks.reads <= 3

@@ -20,6 +20,7 @@ from typing import NamedTuple
 
 _CALLS_KEPT = 15
 _CALLS_WATCHED = 64  # the latest, since a scorer that waits may have thousands running
+_CALLS_GLANCED_AT = 3  # the latest, to tell whether a closer look is needed
 _LEAST_COMPUTING_S = 0.001  # for each call. Below it, looking would cost more than it saves.
 _SHARE_OF_TIME_LEFT = 0.25  # for which a call may hold others back
 _LONGEST_HOLD_S = 1.0
@@ -86,6 +87,8 @@ class Turnstile:
 
     def _wait(self) -> bool:
         """Whether it had to."""
+        if not self._calls_compute():
+            return False
         was_held = False
         while True:
             self._left.clear()
@@ -93,6 +96,13 @@ class Turnstile:
                 return was_held
             was_held = True
             self._left.wait(_PAUSE_S)
+
+    def _calls_compute(self) -> bool:
+        """Running calls count too. At the start of a flood, none of its calls has ended."""
+        if sum(self._computed_s.copy()) >= _LEAST_COMPUTING_S * len(self._computed_s):
+            return True
+        latest = list(self._inside)[-_CALLS_GLANCED_AT:]
+        return any(each.computed_s() >= _LEAST_COMPUTING_S for each in latest)
 
     def _is_in_use(self) -> bool:
         """Whether calls that may hold others back are computing, and the GIL or cores are taken."""
@@ -102,9 +112,6 @@ class Turnstile:
             if (computed_s := each.computed_s()) < each.hold_s
         }
         if not before_s:
-            return False
-        # Running calls count too. At the start of a flood, none of its calls has ended.
-        if max(statistics.fmean(self._computed_s.copy()), *before_s.values()) < _LEAST_COMPUTING_S:
             return False
         most = 1 if _gil_is_taken() else len(os.sched_getaffinity(0))
         return sum(each.computed_s() > before_s[each] for each in before_s) >= most
