@@ -2,7 +2,7 @@ PYTHON ?= python3
 BIN := .venv/bin
 PIP := $(BIN)/python -m pip install --quiet --constraint constraints.txt
 SOURCES := pyproject.toml setup.py constraints.txt $(shell find src -name '*.[ch]')
-PYTEST_LONG := $(BIN)/pytest -m long --timeout 1800
+PYTEST_LONG := $(BIN)/pytest --timeout 1800
 COMPUTING := tests/epoch/test_explorer.py tests/epoch/test_simulation.py tests/lab/test_simulation.py tests/merge
 
 .PHONY: demo test test-long test-long-clusters test-long-computing lint
@@ -15,14 +15,15 @@ test: .venv/.tools
 
 test-long: .venv/.tools
 	$(MAKE) --jobs 2 --keep-going --output-sync test-long-clusters test-long-computing
+	$(PYTEST_LONG) -m alone
 
 # These start whole 43-process clusters, so few run at once.
 test-long-clusters: .venv/.tools
-	$(PYTEST_LONG) --numprocesses 3 --dist loadfile $(addprefix --ignore=,$(COMPUTING))
+	$(PYTEST_LONG) -m "long and not alone" --numprocesses 3 --dist loadfile $(addprefix --ignore=,$(COMPUTING))
 
 # These depend on no clock, so they take the cores that the clusters leave.
 test-long-computing: .venv/.tools
-	nice $(PYTEST_LONG) --numprocesses auto --maxprocesses 10 --dist worksteal $(COMPUTING)
+	nice $(PYTEST_LONG) -m long --numprocesses auto --maxprocesses 10 --dist worksteal $(COMPUTING)
 
 lint: .venv/.tools
 	$(BIN)/ruff check .

@@ -37,3 +37,25 @@ others were loading. One run failed on `932df4e`, at a load of 62,
 and two on `513d878`, at 37 and 52. In all three, every question was answered, the checker found no violation, and one honest plug-in node at a time
 was unfinished for a moment, as [the wait](../../docs/silence.md#the-wait) prescribes for a node that stalls. So the failure is older than the round's rules.
 Nine pairs can't show whether it became likelier. The test is unchanged, and CI passed it on cores of its own.
+
+## CI refused the third session for it
+
+**Found by** CI on `94c1516`: 6.2% of answers had a surprise, against a limit of 5%. That run took 18% longer than the same tests had taken before.
+
+**Cause.** The test needs about 7.5 cores, and ran beside two other clusters. The third session had also made it dearer. Its turnstile read the clocks of up
+to 64 running calls before each new one, and took a nap under a lock if any had ever computed for 1 ms. Here 66 calls wait at each of 16 nodes. In a profile
+of one such node, reading clocks was the largest single cost.
+
+**Fix.** A scorer whose calls are cheap now costs a glance at its three latest calls. The test is `test_a_call_is_not_made_dearer_by_many_that_wait`.
+CI also runs the fault test by itself, after the others. Its limits, timing, workload and seed are unchanged.
+
+**Measured.** Processor time for each call, in µs, of one node's workers with a scorer that only waits on a fifth of 210 calls a second. The four ran side by
+side, three times, on a host that was taking away a tenth or more of the machine's time.
+
+| `932df4e` | `513d878` | `94c1516` | With the fix |
+|---|---|---|---|
+| 865, 924, 939 | 1,033, 1,109, 1,126 | 1,397, 1,593, 1,576 | 1,181, 1,224, 1,202 |
+
+On 8 cores of that host the scenario fails with all of the last three. CI's own failure was not traced, so its cause is inferred.
+
+**Cost.** A plug-in whose calls wait first and compute later is seen to compute only once one of them has ended, as in `513d878`.

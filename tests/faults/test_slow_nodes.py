@@ -92,6 +92,7 @@ def test_p1_five_liars_and_the_three_best_informed_nodes_late_on_each_question(m
     assert coverage(rig, calls) >= 0.95
 
 
+@pytest.mark.alone
 def test_p1_p2_questions_that_half_the_scorers_overrun_on_are_refused(make_rig):
     rig, honest = scripted_rig(make_rig, liars=8, concurrency=1024)
     new_epoch(rig, count=CALIBRATION)
