@@ -105,3 +105,18 @@ each such item an empty box. Adding the colon was rejected, since its reach goes
 it read the same. 150,000 random stacks of 2 to 5 lines lost no denial. They showed two wrong ones in the first draft: `Negative for` ran on past
 its list, and `- gout - yes` was denied. Both are now left alone. **Tests:** the last two of `tests/files/test_checklists.py`.
 **Cost.** `FORM_RULES` changes, and with it the seed of every fit. Names with no mark under a `Denies` with no colon are still present in plain text.
+
+## Unmarked lines under `Denies`, tried
+
+The attempt boxed each line of a paragraph that opens with a bare `Denies` and has only short names, up to a blank line or a known title.
+`experiments/last-reads/compare.py` measures it, in model-written layouts, with findings and 89 section titles from the public data sets.
+
+| | Before | With the rule |
+|---|---|---|
+| Lists of three findings wholly denied, of 1,000 | 0 | 594 |
+| Public texts rewritten differently, of 12,427 | | 0 |
+| Titles that lose the diagnosis below them, with a colon or after a blank line | 0 | 0 |
+| The same with neither | 0 | 38 |
+
+`Denies`, `Fever`, `Complications`, `Gout` has the layout of a list of three names, and no list of titles is whole. It was not kept, since it
+loses diagnoses that are read rightly today. The change is in `not_kept.patch`, beside the script.

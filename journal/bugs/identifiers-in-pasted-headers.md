@@ -75,3 +75,17 @@ corpora, and the second rule learnt ordinary words from the other NegEx sentence
 | A common given name and another word anywhere, with the same exception for eponyms | 26 | 0 | 0 | 0 | 3 |
 
 The best refuses 1 to 2% of clean texts, with no way round it, and so would refuse nearly every file of cases. None was kept. A trained recogniser was not tried.
+
+## A blank name's next key, tried
+
+`Name`, two tabs, `Heart Rate`, `70` has the layout of the same row with `Ada Okafor`, so only the words tell them apart. The attempt spared a short
+list of measures, right after the label and before a number. `experiments/last-reads/compare.py` has 10,000 blank forms, and as many filled forms
+and tables, in eight layouts. They are model-written, and half of their keys are on the list, so the gain says little about real forms.
+
+| Rule | Blank forms refused | Names caught in forms | In tables | Blank forms that name a relative refused, of 144 |
+|---|---|---|---|---|
+| Any measure with its number (another draw) | 3,034, from 4,799 | 7,896, as before | 6,244, from 6,743 | Not measured |
+| Only if another measure or nothing is below | 4,138, from 4,732 | 7,942, as before | 6,711, as before | 24, from 72 |
+
+The first lost tables headed like `Name`, `Heart Rate`, `2021`. The second lost forms with a name under `Next of kin`. Both are caught only by
+this false alarm, so neither rule was kept. The second is in `not_kept.patch`, beside the script.

@@ -39,3 +39,23 @@ overlapping numbers, an older draw or an operator's `Patient/114` takes up to tw
 
 One record number on two records stopped the whole run, and the error's advice did not help. Only the table's notes under it now go.
 The shrink guard may still stop the first run that joins two sources' patients, as 600 become 299, until `--allow-shrink` is given.
+
+## The two that remained, tried
+
+**A table that comes alone: fixed.** An excluded patient's number that is another record's id is now remembered, as `Borrowed/1100`, by
+`node index` and `node cases`. A run leaves out the notes under it, unless its export has a record with that number, and so says who is who.
+A stored snapshot is not checked for it, since there the name is the other record's. Earlier versions report it as an id that matches nothing.
+The tests are `test_i3_their_number_stays_excluded_when_the_table_comes_alone` and the two above it. Two older tests listed what is remembered,
+and now list this too. **Cost:** in a run with no such record, the other person's notes under that id go as well, and are counted.
+
+**Numbers read as ids: tried, not kept.** The attempt also refused a doubtful name if a second scheme had 90% of the table's names.
+`experiments/last-reads/compare.py` makes 360 tables of 100 among 300 patients, half by id and half by number. Ids run from 1, numbers from
+1, 11 or 101, and 0, 2 or 20% of records lack their number.
+
+| | Right | Refused | Somebody taken for another |
+|---|---|---|---|
+| Now | 202 | 119 | 39 |
+| With the rule | 122 | 217 | 21 |
+
+It refused 80 sound tables to stop 18 wrong ones. Of the 39, 38 have numbers from the very range of the ids, where a table of ids has the same
+bytes, so a rule that refuses one refuses both. The change is in `not_kept.patch`, beside the script.

@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 
+from concordance.errors import ConcordanceError
 from concordance.files.documents import ReadOptions, read_documents
 from concordance.files.exclusions import Exclusions, remembered
 from concordance.files.omissions import Omissions
@@ -50,11 +51,37 @@ def test_a_record_whose_id_is_their_number_is_somebody_else(tmp_path):
 
 def test_their_number_is_excluded_although_it_is_another_records_id(tmp_path):
     assert indexed(tmp_path, ["p1", "M1"], ["p1", "M1"], "Patient/p0") == {"d1", "l1"}
-    assert remembered(tmp_path / "data").ids == {"Patient/p0"}
+    assert remembered(tmp_path / "data").ids == {"Patient/p0", "Borrowed/p1"}
 
 
-def test_their_number_stays_excluded_when_the_table_comes_alone(tmp_path):
-    indexed(tmp_path, ["M0", "M1"], ["M0", "M1"], "Patient/p0")
+def test_the_record_with_that_id_stays_in_later_snapshots(tmp_path):
+    data, told = tmp_path / "data", []
+    indexed(tmp_path, ["p1", "M1"], ["p1", "M1"], "Patient/p0")
+    export, table = sources(tmp_path, ["p1", "M1"], ["p1", "M1"])
+    for paths, kept in ([export, table], ["l1", "d1"]), ([export], ["d1"]):
+        snapshot = snapshots.build(data, paths, tell=told.append, allow_shrink=True)
+        assert [each.id for each in stored_documents(snapshot)] == kept
+        later = remembered(data).plus(Exclusions(patients=frozenset(["stranger"])))
+        assert not snapshots.holds_excluded(snapshot, later)
+    assert "matched nothing" not in str(told)
+
+
+@pytest.mark.parametrize("has_export", [False, True])
+def test_i3_a_drawn_number_stays_out_with_no_patient_record_in_the_run(tmp_path, has_export):
+    data, (export, table) = tmp_path / "data", overlapping(tmp_path)
+    write_cases(data, [export, table], tmp_path / "cases.jsonl", ReadOptions(), None, 1, print)
+    export.write_text(ndjson(note("d1", "p1")))
+    paths, omissions = [table, export] if has_export else [table], Omissions()
+    snapshot = snapshots.build(data, paths, omissions=omissions)
+    assert [each.id for each in stored_documents(snapshot)] == ["l1", "l2"]
+    assert omissions.counts == {"notes under an excluded patient's record number": len(paths)}
+    with pytest.raises(ConcordanceError, match="no visit gave a case"):
+        write_cases(data, paths, tmp_path / "more.jsonl", ReadOptions(), None, 1, print)
+
+
+@pytest.mark.parametrize("number", ["M0", "p1"])
+def test_i3_their_number_stays_excluded_when_the_table_comes_alone(tmp_path, number):
+    indexed(tmp_path, [number, "M1"], [number, "M1"], "Patient/p0")
     alone = snapshots.build(tmp_path / "data", [tmp_path / "letters.csv"], allow_shrink=True)
     assert [each.id for each in stored_documents(alone)] == ["l1"]
 
@@ -118,12 +145,13 @@ def test_i3_a_letter_stays_out_though_its_number_was_remembered_as_an_id(tmp_pat
     data, (export, table) = tmp_path / "data", overlapping(tmp_path)
     (early := tmp_path / "early.ndjson").write_text(ndjson(note("d0", "p0"), note("d1", "p1")))
     write_cases(data, [early, table], tmp_path / "cases.jsonl", ReadOptions(), None, 1, print)
+    assert remembered(data).ids == {"Patient/p1"}
     for _ in range(2):  # and the doubt spreads to nobody else
-        assert remembered(data).ids == {"Patient/p1"}
         omissions = Omissions()
         snapshot = snapshots.build(data, [export, table], omissions=omissions)
         assert [each.id for each in stored_documents(snapshot)] == ["l2"]  # l1 is p1's
         assert omissions.counts["notes of patients whose number is an excluded record's id"] == 2
+        assert remembered(data).ids == {"Patient/p1", "Borrowed/p2"}  # p1's own number
 
 
 def test_a_draw_that_knew_the_record_costs_nobody_else(tmp_path):

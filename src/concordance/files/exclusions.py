@@ -115,9 +115,14 @@ class ExclusionFilter:
     Patients and notes are often both numbered from 1, so an id of either kind may name one of each.
     That is an error, since each guess could leave in what had to stay out. So is a document that
     would be excluded if its patient or id were spelt a little differently.
+
+    An excluded patient's number may be another record's id. In `sources`, as against a snapshot,
+    notes under it stay out unless an export in the run has that number, and so tells the two apart.
     """
 
-    def __init__(self, exclusions: Exclusions) -> None:
+    def __init__(self, exclusions: Exclusions, *, sources: bool = False) -> None:
+        numbers = {id for id in exclusions.patients if id.startswith(BORROWED)}
+        self._numbers = {loosely(id.removeprefix(BORROWED)) for id in numbers if sources}
         patients, notes, either = exclusions.patients, exclusions.notes, exclusions.either
         self._patients = _by_bare_id([*patients, *either], _PATIENT, _NOTE)
         self._notes = _by_bare_id([*notes, *either], _NOTE, _PATIENT)
@@ -134,7 +139,7 @@ class ExclusionFilter:
         self._digests = {id for id in patients if id.startswith(_DIGEST)}
         self._surely_records: set[str] = set()  # drawn with their identifiers in view
         self._borrowers: dict[str, str] = {}  # by patient, the listed id that is their number
-        self.unmatched = set(self._listed) - self._digests
+        self.unmatched = set(self._listed) - self._digests - numbers
         self.records: set[str] = set()  # of excluded patients; a later export may not link them
         self.versions: set[str] = set()  # of excluded notes, likewise
 
@@ -144,6 +149,8 @@ class ExclusionFilter:
             self._exclude_together([patient.removeprefix(_NOTE), *names])
             return
         for name in names if self._patients else ():
+            if self._numbers and "|" in name:
+                self._numbers.discard(loosely(name.rpartition("|")[2]))
             loose = self._loose_patients if name.startswith(_PATIENT) else self._loose_names
             if name.startswith(BORROWED):
                 self._borrows(patient, _PATIENT + name.removeprefix(BORROWED))
@@ -158,7 +165,7 @@ class ExclusionFilter:
             elif listed := loose.get(loosely(name)):
                 self._near_other_names.append((listed, name, patient))
         if patient in self._patients:
-            self.records.update(name for name in names if name.startswith("Patient/"))
+            self.records.update(name for name in names if name.startswith((_PATIENT, BORROWED)))
 
     def _borrows(self, patient: str, id: str) -> None:
         """A draw that did not know the number as theirs has listed it as the other record's id.
@@ -192,6 +199,8 @@ class ExclusionFilter:
             elif borrowed := self._borrowers.get(document.patient):
                 self._as_patient.add(borrowed)
                 omissions.add("notes of patients whose number is an excluded record's id", borrowed)
+            elif self._numbers and loosely(document.patient) in self._numbers:
+                omissions.add("notes under an excluded patient's record number", document.patient)
             else:
                 if listed := self._loose_patients.get(loosely(document.patient)):
                     self._near[listed] = document.patient

@@ -32,7 +32,7 @@ from concordance.files.giveaways import names_of, words_of
 from concordance.files.headings import assessments
 from concordance.files.ids import loosely
 from concordance.files.omissions import Omissions
-from concordance.files.plain import KnownAs
+from concordance.files.plain import BORROWED, KnownAs
 from concordance.files.questions import check_new_file
 from concordance.files.spellings import conditions_of
 from concordance.node import excerpts, snapshots
@@ -99,7 +99,7 @@ def write_cases(
     omissions, cutter = Omissions(), CaseCutter(catalogue, words)
     with snapshots.locked(data_dir) as scratch, replacing(out) as file:
         earlier = earlier_list.plus(remembered(data_dir))
-        excluding = ExclusionFilter(earlier)
+        excluding = ExclusionFilter(earlier, sources=True)
         people = _People(excluding.known_as)
         hearers = people.known_as, cutter.described_as
         documents = read_documents(sources, options, omissions, scratch, *hearers)
@@ -172,7 +172,8 @@ class _People:
         for id, others in self._records.items():
             if id not in drawn:
                 identifiers.difference_update(others)
-        return {*(e for e in names if e.startswith("Patient/")), *map(digest_of, identifiers)}
+        records = (each for each in names if each.startswith(("Patient/", BORROWED)))
+        return {*records, *map(digest_of, identifiers)}
 
     def of(self, visits: Sequence[Document]) -> Exclusions:
         """In every spelling. A record's bare id could be someone else's record number too."""

@@ -82,7 +82,7 @@ def build(
     with _new_snapshot(data_dir) as directory:
         earlier = Exclusions() if forget_exclusions else remembered(data_dir)
         exclusions = earlier.plus(exclusions or Exclusions())
-        excluding = ExclusionFilter(exclusions)
+        excluding = ExclusionFilter(exclusions, sources=True)
         documents = read_documents(sources, options, omissions, directory, excluding.known_as)
         write_snapshot(directory, excluding.apply(documents, omissions), progress)
         sizes = _sizes(directory)
