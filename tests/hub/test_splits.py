@@ -25,6 +25,13 @@ FILE = labelled("gout", "gout", "anaemia")
         ("274.9", "285.9", "D56"),
         ("C101", "C102", "C103"),
         ("D01", "D02", "D03"),
+        ("ICD10|M10", "ICD10|D55-D59", "ICD10|D56.1"),
+        ("ICD9|274", "ICD9|280-285", "ICD9|282.4"),
+        ("M10.9", "D64.9", "D64.1"),
+        ("ICD10|M10", "ICD10|D64.89", "ICD10|D64.1"),
+        ("ICD10|M10", "ICD10|D57.40", "ICD10|D57.41"),
+        ("274.9", "285.9", "285.1"),
+        ("READ|C34..", "READ|D21z.", "READ|D210."),
     ],
 )
 def test_p1_stored_cases_are_refused_where_an_added_condition_may_be_a_part(ids):
@@ -45,6 +52,13 @@ def test_codes_that_nest_need_no_word_from_the_operator_and_overrule_it():
     assert not plan_for(stored, catalogue=[*first, Condition("thalassaemia", "D56")]).split
     with pytest.raises(HubRefusal, match="'heart failure' have 'left failure'"):
         plan_for(stored, catalogue=[*first, LEFT], no_splits=True)
+
+
+@pytest.mark.parametrize("ids", [("M10.9", "D56.0", "D56.1"), ("M10.9", "D57.40", "D57.1")])
+def test_a_sibling_of_a_specific_code_needs_no_word_from_the_operator(ids):
+    edition = list(map(Condition, TEXTS, ids))
+    stored = after(None, questions=FILE, catalogue=edition[:2])
+    assert not plan_for(stored, catalogue=edition).split
 
 
 @pytest.mark.parametrize(

@@ -1,12 +1,16 @@
 """Relates answers to broader and narrower conditions, by their codes."""
 
-from collections.abc import Iterable, Mapping, Sequence
+import re
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 
 from concordance.epoch.record import CalibrationQuestion
 from concordance.wire.catalogue import Catalogue, Condition, codes_of
 from concordance.wire.codes import ICD_9, ICD_10, READ, Code, read_code, read_diagnosis
 
 _NESTING = frozenset({ICD_10, ICD_9, READ})
+# The "other" and "unspecified" codes, such as I50.9, I50.89 and I50.20, without their dots.
+_ICD_REMAINDER = re.compile(r"(?P<parent>\w{3,}?)(?:[89]\w*|(?<=\w{4})0)")
+_READ_REMAINDER = re.compile(r"(?P<parent>\w+?)[yz]\w*")
 
 
 def keys_of(condition: Condition) -> set[str]:
@@ -63,14 +67,32 @@ def unrelatable(added: Sequence[Condition], earlier: Sequence[Condition]) -> lis
     ids = (read_code(each.id or "") for each in (*added, *earlier))
     ids_are_icd_10 = any(code and _is_plain(code) and code.likely_system == ICD_10 for code in ids)
     systems = {_nested_systems(each, ids_are_icd_10) for each in earlier}
-    return [e for e in added if not all(_nested_systems(e, ids_are_icd_10) & of for of in systems)]
+    parents = {key for each in earlier for key in _parents_of_remainders(each)}
+    taken = {key for each in earlier for key in keys_of(each)}
+    return [
+        each
+        for each in added
+        if not all(_nested_systems(each, ids_are_icd_10) & of for of in systems)
+        or (parents & keys_above(each) and not taken & keys_above(each))
+    ]
+
+
+def _parents_of_remainders(condition: Condition) -> Iterator[str]:
+    """I50.9, "Heart failure", may hold the patients of any code in I50 that has no condition."""
+    for code in codes_of(condition.id, (condition.text, *condition.synonyms)):
+        if (system := code.likely_system) in _NESTING:
+            remainder = _READ_REMAINDER if system == READ else _ICD_REMAINDER
+            if found := remainder.fullmatch(code.value.replace(".", "")):
+                yield from Code(system, found["parent"]).sought()
 
 
 def _nested_systems(condition: Condition, ids_are_icd_10: bool) -> frozenset[str]:
     """Those of its codes' systems in which a code shows what it is a part of."""
     codes = codes_of(condition.id, (condition.text, *condition.synonyms))
     own = read_code(condition.id or "") if ids_are_icd_10 else None
-    return _NESTING & {code.likely_system for code in codes if _is_plain(code) or code == own}
+    nesting = {code.likely_system for code in codes if _is_plain(code) or code == own}
+    ranges = {code.likely_system for code in codes if not code.is_well_formed}
+    return _NESTING & (nesting - ranges)
 
 
 def _is_plain(code: Code) -> bool:
