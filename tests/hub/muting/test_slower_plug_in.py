@@ -8,7 +8,8 @@ import pytest
 from concordance.epoch.rule import Responses
 from concordance.hub.muting.driver import _Closed, _observation
 from concordance.hub.muting.stalling import Holdups
-from concordance.hub.nodes.outcome import Asked
+from concordance.hub.nodes.outcome import Asked, Panel
+from concordance.hub.nodes.relief import Relief, Report
 from concordance.wire.messages import Capacity
 from tests.hub.test_shedding import NAMES, World
 
@@ -26,7 +27,7 @@ def beside_a_busy_token(monkeypatch, hubs, usual_s, slower_s, slower, rate_per_s
         return Capacity(held, 1, int(costs_s[seat] * 1e6))
 
     world = World(monkeypatch, finish_s, hubs)
-    world.capacity = capacity
+    world.capacity, world.panel.has_useful_bound = capacity, True
     world.offer("busy", "why", rate_per_s)
     counts = world.run()["busy"]
     seen = []
@@ -51,3 +52,13 @@ def test_a_busy_token_does_not_make_a_hub_stop_waiting_for_a_slower_plug_in(
     stallers, whole = beside_a_busy_token(monkeypatch, hubs, usual_s, slower_s, slower, rate_per_s)
     assert stallers == []
     assert whole > 0.75 * 10 / slower_s  # it still scores most of what it can
+
+
+@pytest.mark.parametrize(("has_useful_bound", "skipped"), [(True, (NAMES[0],)), (False, ())])
+def test_a_short_queue_is_skipped_only_if_that_cannot_fill_the_set(has_useful_bound, skipped):
+    panel = Panel(1, NAMES, [""] * 40, 8, 1200, spare=3, has_useful_bound=has_useful_bound)
+    reports = {name: Report(Capacity(0, 1, 45_000), 0, 0) for name in NAMES}
+    reports[NAMES[0]] = Report(Capacity(1, 1, 105_000), 0, 0)
+    relief = Relief()
+    relief.follow(reports, 22, panel, 0)
+    assert [relief.nodes_for("busy", 0, panel.deadline_s) for _ in range(5)][-1] == skipped

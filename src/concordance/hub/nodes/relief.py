@@ -67,6 +67,8 @@ class Relief:
             waits_s = sorted(each.queueing_s(now_s) + each.call_s for each in reports.values())
             usual_s = waits_s[-panel.tolerated - 1]
             self._longest_wait_s = usual_s + _HOLDUP_SHARE * leeway(usual_s, panel.deadline_s)
+            if not panel.has_useful_bound:  # then a skipped node can fill the set
+                self._longest_wait_s = panel.deadline_s
 
     def nodes_for(self, token: str, now_s: float, deadline_s: float) -> tuple[str, ...]:
         """Notes a question of this token. Gives the nodes that it should skip, the worst first."""
