@@ -53,3 +53,21 @@ def test_it_is_distrusted_until_it_links_with_a_good_certificate(tmp_path, was):
         assert bench.links.distrusted == set()
 
     asyncio.run(main())
+
+
+@pytest.mark.parametrize(("valid_from_s", "distrusted"), [(50, set()), (150, {"a"})])
+def test_a_member_that_was_added_again_is_distrusted_only_for_its_new_key(
+    tmp_path, valid_from_s, distrusted
+):
+    """The hub has restarted, and so has seated neither key."""
+
+    async def main():
+        bench, peer = make_bench(tmp_path), Identity("a", "node", 7, 0, None, valid_from_s)
+        earlier = {key_of("revoked-member", "a"): None, key_of("revoked-before", "a/100"): "admin"}
+        give(bench.orders, earlier)
+        await revoke(bench, peer)
+        with pytest.raises(Violation):
+            link(bench, peer)
+        assert bench.links.distrusted == distrusted
+
+    asyncio.run(main())

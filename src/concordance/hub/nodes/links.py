@@ -235,7 +235,8 @@ class NodeLinks:
         if self._is_revoked(peer):
             self._endings[peer.name] = _REVOKED
             # An old key must not cost its successor the spare place.
-            if peer.name not in self._seated_as.keys() | self._orders.of("revoked-member").keys():
+            is_named = self._orders.of("revoked-member").get(peer.name) is not None
+            if not (peer.name in self._seated_as or is_named or self._is_outdated(peer)):
                 self._turned_away.add(peer.name)
             raise Violation(_REVOKED)
 
@@ -368,11 +369,17 @@ class NodeLinks:
         self._tell_wanted(link)
         self.changes.notify()
 
-    def _is_revoked(self, peer: Identity) -> bool:
+    def _is_outdated(self, peer: Identity) -> bool:
+        """Whether its certificate is from before its member was revoked by name."""
         for each in self._orders.of("revoked-before"):
             name, _, before_s = each.partition("/")
             if name == peer.name and peer.valid_from_s < int(before_s):
                 return True
+        return False
+
+    def _is_revoked(self, peer: Identity) -> bool:
+        if self._is_outdated(peer):
+            return True
         revoked = self._orders.of("revocation")
         return f"{peer.serial:x}" in revoked or (bool(peer.key) and f"{peer.key:x}" in revoked)
 
