@@ -361,6 +361,14 @@ async def test_y1_a_status_is_of_no_older_epoch_than_an_answer(client, three, mo
 
 
 @with_hubs
+async def test_y1_a_status_passes_over_a_hub_that_has_no_epoch_yet(client, three):
+    for hub, epoch in zip(three, (summary(4), None, None), strict=True):
+        hub.reply, hub.status.epoch = answer(epoch=4), epoch
+    await client.ask("q")
+    assert [(await client.status()).epoch for _ in range(3)] == [summary(4)] * 3
+
+
+@with_hubs
 async def test_y1_a_status_is_of_no_older_epoch_than_an_earlier_status(client, three):
     for hub, number in zip(three, (4, 1, 1), strict=True):
         hub.status.epoch = summary(number)

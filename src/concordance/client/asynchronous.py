@@ -180,9 +180,9 @@ class AsyncClient:
 
     async def _status_unless_behind(self) -> api.Status:
         status = await self._read("/v1/status", self._any_token, api.Status)
-        if status.epoch and not self._saw(own := status.epoch.number):
-            code = "epoch_not_ready"
-            detail = f"{status.hub} is in epoch {own}, but {self.highest_epoch} has been served"
+        if not self._saw(own := status.epoch.number if status.epoch else 0):
+            code, where = "epoch_not_ready", f"epoch {own}" if own else "no epoch"
+            detail = f"{status.hub} is in {where}, but {self.highest_epoch} has been served"
             raise EpochNotReady(api.Problem("about:blank", code, api.STATUSES[code], code, detail))
         return status
 
