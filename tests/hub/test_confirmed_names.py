@@ -1,16 +1,23 @@
 """What a diagnosis means, when the catalogue has changed since its answer."""
 
+import asyncio
+from types import SimpleNamespace
+
 import pytest
 
 from concordance.epoch.record import Calibration, Unasked
 from concordance.hub.epochs.editions import Edition
-from concordance.hub.http.diagnoses import Diagnoses
+from concordance.hub.http.diagnoses import Diagnoses, ServedDiagnoses
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import Candidate
 from concordance.wire.catalogue import Catalogue, Condition
 
 
 def after(old, new, split_ms=(), **successors):
+    return Diagnoses(saved(old, new, split_ms, **successors))
+
+
+def saved(old, new, split_ms=(), **successors):
     """What a hub keeps of an edition that came with this map."""
     old, new = (Catalogue([Condition(*each) for each in rows]) for rows in (old, new))
     edition = Edition(new, Calibration((), (), catalogue=old), successors)
@@ -19,7 +26,7 @@ def after(old, new, split_ms=(), **successors):
         former=tuple(edition.former.items()),
         split_ms=split_ms,
     )
-    return Diagnoses(Calibration((), (), catalogue=new, unasked=past))
+    return Calibration((), (), catalogue=new, unasked=past)
 
 
 def test_renumbered_rows_change_no_diagnosis():
@@ -81,3 +88,23 @@ def test_a_reused_id_is_taken_for_an_answer_of_this_edition():
     then, croup = Catalogue([Condition(*each) for each in new]), Candidate("croup", "1")
     assert after(old, new).read("1", [], then) == (croup, False)
     assert after(old, new).read("1", [croup], then) == (croup, True)
+
+
+@pytest.mark.parametrize(
+    ("name", "covered"), [("gout", True), ("A10", True), ("croup", False), ("B20", False)]
+)
+@pytest.mark.parametrize("merged", [("either", "X1"), ("croup", "B20")])
+def test_f7_a_set_did_not_hold_a_sibling_that_has_since_been_merged(name, covered, merged):
+    old, moved = OLD[:2], {id: merged[1] for _, id in OLD[:2] if id != merged[1]}
+    first, second = saved(old, old), saved(old, [merged], **moved)
+
+    async def load(number):
+        return SimpleNamespace(calibration=first)
+
+    async def wait_for():
+        record = SimpleNamespace(number=2, calibration_digest=b"")
+        return SimpleNamespace(record=record, calibration=second)
+
+    diagnoses = ServedDiagnoses(SimpleNamespace(load=load, wait_for=wait_for))
+    answer = SimpleNamespace(epoch=1, answers=[Candidate("gout", "A10")])
+    assert asyncio.run(diagnoses.read(name, answer))[1] == covered

@@ -88,7 +88,13 @@ class ServedDiagnoses:
             diagnoses = self._kept[1]
             self._catalogues[epoch.record.number] = epoch.calibration.catalogue
             then = await self._catalogue_of(answer.epoch) if diagnoses.is_reused(name) else None
-        return diagnoses.read(name, answer.answers, then)
+        named, covered = diagnoses.read(name, answer.answers, then)
+        if covered and named not in answer.answers:  # it may hold one that has since been merged
+            async with self._building:
+                then = await self._catalogue_of(answer.epoch)
+            if then and (at := then.place_of(name)) is not None:
+                covered = then.texts[at] in (each.text for each in answer.answers)
+        return named, covered
 
     async def _catalogue_of(self, number: int) -> Catalogue | None:
         """None if the epoch is pruned. Epochs with equal catalogues share one copy."""
