@@ -1,0 +1,82 @@
+"""Where an honest node is missing, liars can get a question refused, and so taken to another hub."""
+
+import asyncio
+from contextlib import suppress
+
+import numpy as np
+import pytest
+
+from concordance.client.errors import TooManyMissing
+from concordance.epoch.record import Calibration
+from concordance.epoch.rule import EpochRule
+from concordance.hub.nodes.batch import Batch, Moment, Receipted, Responded
+from concordance.hub.nodes.outcome import Panel
+from concordance.hub.nodes.receipt_timers import ReceiptTimers
+from concordance.lab.first_epoch import first_epoch
+from concordance.wire import api
+from concordance.wire.messages import Decline, Reply
+from tests.client.scripted_hub import problem, scripted
+from tests.hub.test_cut_off import CANDIDATES, question
+
+NAMES, LIARS, KNOWING, QUESTIONS = [f"node-{number}" for number in range(10)], 2, 7, 1_000
+
+
+def hub_set(rule, panel, scored, absent, liars_decline):
+    """Through a hub's wait and rule, or None if it refuses. The first nodes are the liars."""
+    seats = {name: seat for name, seat in panel.seats.items() if seat != absent}
+    batch = Batch(1, panel, {1: len(CANDIDATES)}, ReceiptTimers(), seats)
+    lie = Decline(1, "failed") if liars_decline else Reply(1, True, bytes(2 * len(CANDIDATES)))
+    settled = [*batch.handle(Moment.DUE, 0).settled]
+    for name, seat in seats.items():
+        batch.handle(Receipted(name), 0)
+        response = lie if seat < LIARS else Reply(1, True, scored.replies[seat])
+        settled += batch.handle(Responded(name, [response]), 0).settled
+    [(_, outcome)] = settled
+    if not outcome.answerable:
+        return None
+    return [at for at, _ in rule.decision(outcome.responses, len(CANDIDATES)).kept]
+
+
+def share_missed(liars_choose):
+    """Each of three hubs lacks another honest node. A refused question is not a miss."""
+    dice = np.random.default_rng(0)
+    cases = [question(dice, len(NAMES), KNOWING)[0] for _ in range(2_000 + QUESTIONS)]
+    calibration = Calibration(tuple(cases[QUESTIONS:]), ())
+    record = first_epoch(calibration, LIARS)
+    terms = (
+        EpochRule(record, calibration),
+        Panel(1, NAMES, [""] * 10, LIARS, 400, spare=record.spare),
+    )
+    absents = range(LIARS, LIARS + 3)
+
+    def hub_without(absent):
+        async def reply(body):
+            case = cases[int(body["question"])]
+            misses = [
+                a for a in absents if case.asked.answer not in hub_set(*terms, case, a, False)
+            ]
+            kept = hub_set(*terms, case, absent, liars_choose and misses and absent not in misses)
+            if kept is None:
+                return problem("too_many_missing")
+            answers = [api.KeptCandidate(CANDIDATES[at], 0.0) for at in kept]
+            return api.Answer("id", 1, 0.95, True, answers, [NAMES[absent]], [])
+
+        return reply
+
+    async def run():
+        missed = 0
+        async with scripted() as (client, hubs):
+            for hub, absent in zip(hubs, absents, strict=True):
+                hub.reply = hub_without(absent)
+            for number, case in enumerate(cases[:QUESTIONS]):
+                with suppress(TooManyMissing):
+                    kept = (await client.ask(str(number), CANDIDATES)).answers
+                    missed += CANDIDATES[case.asked.answer] not in [each.text for each in kept]
+        return missed / QUESTIONS
+
+    return asyncio.run(run())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each hub's set has its own misses")
+def test_p6_liars_that_force_retries_cannot_choose_among_the_hubs_sets():
+    assert share_missed(liars_choose=True) <= 0.05
