@@ -104,7 +104,23 @@ counts as stalling. The muting itself was not run.
 **Fix.** The 16 deadlines start again when a hub regains a quorum of links. Nodes within the budget can't take that away by themselves.
 The test is in tests/hub/test_nodes_being_checked.py.
 
-**Left.** Such nodes are still blamed if they link again together while the hub keeps its quorum, since liars could do just that.
+That left such nodes blamed if they linked again together while the hub kept its quorum. The next section has the rest.
+
+## Slow plug-ins that link again
+
+**How it showed.** Ten real nodes of 0.3.0 ran 1.2-second plug-ins under three new hubs, with a deadline of 4 s and 15 questions a second. Two lost their links for 0.3 s.
+The hubs muted both 13 s later, and sets stayed near 9, against 6.5, for the remaining 110 s.
+
+**Causes.** The 16 deadlines ran by the clock from a node's first check, so a second check had none. And they excused only absent nodes. A slow plug-in nearly always holds a
+question when its link breaks, so it is in doubt and never absent, and each of its whole votes counted as a holdup.
+
+**A wrong guess.** I first fixed only the former, which is all that played nodes had shown. The real nodes were muted as before, at their first cut.
+
+**Fix.** The 16 deadlines are spent only during checks, come back at one in 100, and cover nodes in doubt. No node's status or vote changes. With cuts at 5 s and 85 s,
+nobody was muted, and sets were back at 6.3 to 6.8 after each check. That is one run of each. The tests are in tests/hub/test_nodes_being_checked.py.
+
+**Cost.** That epoch had no useful bound, so its sets were full for the 20 s of each check, where muting had ended that after 13 s. Upgraded nodes need no such check after a cut.
+Liars that pose as plug-ins gain a hundredth of the time, and can now use their 16 deadlines singly. Nodes whose checks take longer than that are still blamed, on purpose.
 
 ## Restarts that a hub missed
 

@@ -1,6 +1,7 @@
 """What a plug-in's replay check costs the sets, and when it is held against the node."""
 
 import asyncio
+import math
 
 import pytest
 
@@ -8,6 +9,20 @@ from concordance.hub.nodes import doubts, links
 from concordance.hub.nodes.drift import DriftCheck
 from concordance.hub.nodes.outcome import Panel
 from tests.hub.benches import make_bench
+
+
+def take_over_time(bench, panel):
+    """Excuses then run on a clock that only the returned function moves, at a question a second."""
+    excused, now_s = bench.fanout._doubts.excused, 0
+    bench.fanout._doubts.excused = lambda names, deadline_ms, _: excused(names, deadline_ms, now_s)
+
+    def pass_time(seconds, checked=""):
+        nonlocal now_s
+        for _ in range(int(seconds)):
+            excused(checked, panel.deadline_ms, now_s)
+            now_s += 1
+
+    return pass_time
 
 
 @pytest.mark.parametrize(
@@ -23,6 +38,7 @@ def test_a_restart_fills_no_set_and_only_a_check_that_drags_on_is_blamed(
     async def run():
         bench, names = make_bench(tmp_path), [*"abcdefg"]
         panel = Panel(1, names, ["fingerprint"] * 7, 2, 5_000, replay_key=b"key", spare=1)
+        pass_time = take_over_time(bench, panel)
         DriftCheck(bench.links, bench.fanout, cleared=dict.fromkeys("ab", passed) if passed else {})
         for name in "ab" if passed else "":
             bench.connect(name, process=passed)
@@ -33,7 +49,7 @@ def test_a_restart_fills_no_set_and_only_a_check_that_drags_on_is_blamed(
         for name in names[2:]:
             bench.links.record_verdict(bench.links.by_name[name], b"key", None)
         early = await bench.fanout.ask(panel, "why", ["flu"])
-        monkeypatch.setattr(doubts, "_FIRST_CHECK_DEADLINES", 0)
+        pass_time(17 * panel.deadline_s, checked="ab")
         return early, await bench.fanout.ask(panel, "why still", ["flu"])
 
     early, late = asyncio.run(run())
@@ -101,13 +117,20 @@ def test_p1_with_no_spare_place_a_returning_hub_waits_a_deadline_for_a_check(
     assert asyncio.run(run()) == passes
 
 
-@pytest.mark.parametrize(("relinked", "blamed"), [("abcdefg", ""), ("ab", "ab")])
-def test_a_second_long_check_is_excused_only_if_the_hub_lost_its_nodes(tmp_path, relinked, blamed):
+@pytest.mark.parametrize(
+    ("first_s", "rest_s", "relinked", "blamed"),
+    [(90, 0, "abcdefg", ""), (90, 60, "ab", "ab"), (20, 90, "ab", ""), (90, 3_600, "ab", "")],
+    ids=["the hub lost its nodes", "their time is spent", "time is left", "time has come back"],
+)
+def test_a_second_long_check_is_blamed_only_once_the_time_for_checks_is_spent(
+    tmp_path, first_s, rest_s, relinked, blamed
+):
     """Nodes of version 0.3.0 owe 64 replays on each link. Liars can link again at will."""
 
     async def run():
         bench, names = make_bench(tmp_path), [*"abcdefg"]
         panel = Panel(1, names, ["fingerprint"] * 7, 2, 5_000, replay_key=b"key", spare=1)
+        pass_time = take_over_time(bench, panel)
 
         async def ask_while_checking(linking):
             for name in linking:
@@ -118,8 +141,8 @@ def test_a_second_long_check_is_excused_only_if_the_hub_lost_its_nodes(tmp_path,
             return await bench.fanout.ask(panel, "why", ["flu"])
 
         first = await ask_while_checking(names)
-        checked_s = bench.fanout._doubts._first_checked_s
-        checked_s.update({name: at_s - 3600 for name, at_s in checked_s.items()})
+        pass_time(first_s, checked="ab")
+        pass_time(rest_s)
         for name in relinked:
             bench.links.by_name[name].channel.close()
         return first, await ask_while_checking(relinked)
@@ -127,3 +150,37 @@ def test_a_second_long_check_is_excused_only_if_the_hub_lost_its_nodes(tmp_path,
     first, second = asyncio.run(run())
     assert [*first.responses.unfinished] == [*second.responses.unfinished] == [0, 1]
     assert (first.went_together, second.went_together) == (set(), set(blamed))
+
+
+@pytest.mark.parametrize("deadline_ms", [400, 8_000])
+@pytest.mark.parametrize(("checked", "period"), [(1, 1), (1, 10), (16, 100), (100, 1_700)])
+def test_liars_are_excused_for_16_deadlines_and_then_one_in_a_hundred(deadline_ms, checked, period):
+    """They are `checked` for so many deadlines of each `period`, for 10,000 deadlines."""
+    hub = doubts.Doubts(lambda names: None)
+    moments = [at / 10 for at in range(100_000) if at / 10 % period < checked]
+    excused = [at for at in moments if hub.excused("a", deadline_ms, at * deadline_ms / 1000)]
+    assert excused[:160] == moments[:160]
+    assert len(excused) <= 11 * (16 + 100)  # a deadline spans 10 moments, or 11 by rounding
+
+
+@pytest.mark.parametrize("cut", ["a", "ab"])
+def test_a_node_in_doubt_keeps_its_whole_vote_and_is_not_blamed_for_its_check(tmp_path, cut):
+    """A slow plug-in nearly always holds a question when its link breaks."""
+
+    async def run():
+        bench, names = make_bench(tmp_path), [*"abcdefg"]
+        panel = Panel(1, names, ["fingerprint"] * 7, 2, 5_000, replay_key=b"key", spare=1)
+        pass_time = take_over_time(bench, panel)
+        for name in names:
+            bench.connect(name)
+            if name not in cut:
+                bench.links.record_verdict(bench.links.by_name[name], b"key", None)
+        bench.fanout._doubts.add(cut, 0)
+        early = await bench.fanout.ask(panel, "why", ["flu"])
+        pass_time(17 * panel.deadline_s, checked=cut)
+        return early, await bench.fanout.ask(panel, "why still", ["flu"])
+
+    early, late = asyncio.run(run())
+    assert [*early.responses.unfinished] == [*late.responses.unfinished] == [*range(len(cut))]
+    assert math.inf not in early.costs_ms() and not early.went_together
+    assert late.costs_ms()[: len(cut)] == [math.inf] * len(cut)

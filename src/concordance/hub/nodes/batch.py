@@ -195,7 +195,7 @@ class Batch:
     are `long_away` went too early to have been picked for these questions. The `relieved`
     are not asked, and count as busy and unfinished. Those `being_checked` are left out by the
     hub's own choice, so they never use the budget. Of those, the `excused` are not reported
-    as having gone together, which would in time be held against them.
+    as having gone together or as holding up the answer, which would be held against them.
     """
 
     def __init__(
@@ -439,6 +439,7 @@ class Batch:
             expired=self._expired,
             went_together=went_together - self._excused,
             relieved=self._relieved,
+            excused=self._excused,
         )
 
 

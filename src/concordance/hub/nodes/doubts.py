@@ -7,13 +7,30 @@ An attacker can cut nodes off for one question. Those that have stayed away for 
 been picked for only one question in all that time.
 """
 
+import math
 from collections.abc import Callable, Iterable
 
 from concordance.hub.nodes.outcome import Outcome
+from concordance.wire.bucket import Bucket
 
 # Sets can be full for this long when many nodes go at once.
 _JUST_GONE_S = 1.0
 _FIRST_CHECK_DEADLINES = 16  # a plug-in's first replays take so many calls
+_EXCUSED_SHARE = 0.01  # of the time, once those are spent
+
+
+class _Excuse:
+    """One node's time for checks. It is rationed, as liars can drag a check out or repeat it."""
+
+    def __init__(self, deadline_ms: int) -> None:
+        self._deadline_s = deadline_ms / 1000
+        self._deadlines = Bucket(_EXCUSED_SHARE / self._deadline_s, _FIRST_CHECK_DEADLINES)
+        self._until_s = -math.inf
+
+    def holds(self, now_s: float) -> bool:
+        if now_s >= self._until_s and self._deadlines.take(now_s):
+            self._until_s = now_s + self._deadline_s
+        return now_s < self._until_s
 
 
 class Doubts:
@@ -23,21 +40,23 @@ class Doubts:
         self._tell_hubs = tell_hubs
         self.since_s: dict[str, float] = {}
         self._absent_since_s: dict[str, float] = {}
-        self._first_checked_s: dict[str, float] = {}
+        self._excuses: dict[tuple[str, int], _Excuse] = {}  # by node and deadline
 
     def long_away(self, now_s: float) -> set[str]:
         """The nodes that have been absent from every live question for a while."""
         return {name for name, at_s in self._absent_since_s.items() if now_s - at_s > _JUST_GONE_S}
 
     def excused(self, checked: Iterable[str], deadline_ms: int, now_s: float) -> frozenset[str]:
-        """Those not to blame for their check. Each has that time once, as liars can drag it out."""
-        since_s = now_s - _FIRST_CHECK_DEADLINES * deadline_ms / 1000
-        first_s = self._first_checked_s
-        return frozenset(name for name in checked if first_s.setdefault(name, now_s) > since_s)
+        """Those not to blame for their check."""
+        return frozenset(
+            name
+            for name in checked
+            if self._excuses.setdefault((name, deadline_ms), _Excuse(deadline_ms)).holds(now_s)
+        )
 
     def excuse_again(self) -> None:
         """After the hub has lost its links, on each of which a node may owe a whole check."""
-        self._first_checked_s.clear()
+        self._excuses.clear()
 
     def came_back(self, names: Iterable[str]) -> None:
         """If these are absent again, they have only just gone, though no question came between."""

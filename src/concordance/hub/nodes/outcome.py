@@ -88,6 +88,7 @@ class Outcome(Struct, frozen=True):
     expired: bool = False  # whether the deadline ended the wait
     went_together: frozenset[str] = frozenset()  # absent, only just, and too many to be spared
     relieved: frozenset[str] = frozenset()  # the hub did not ask them, as they were behind
+    excused: frozenset[str] = frozenset()  # nor these, whose replay check is not held against them
 
     @property
     def has_quorum(self) -> bool:
@@ -112,7 +113,7 @@ class Outcome(Struct, frozen=True):
         """By seat, how long each node held the answer up, or would have if it were not muted.
 
         It is NaN for a node that was not asked, and infinite for one that was served as unfinished,
-        unless it was absent or the hub chose not to wait for it.
+        unless it was absent or excused, or the hub chose not to wait for it.
         """
         panel = self.panel
         costs_ms = [
@@ -126,6 +127,6 @@ class Outcome(Struct, frozen=True):
         for seat in self.responses.unfinished if panel.spare else ():
             name = panel.names[seat]
             was_cut_short = name in panel.unawaited and self.replies[seat] is not None
-            if not (was_cut_short or name in self.absent):
+            if not (was_cut_short or name in self.absent or name in self.excused):
                 costs_ms[seat] = math.inf
         return costs_ms
