@@ -59,3 +59,18 @@ side, three times, on a host that was taking away a tenth or more of the machine
 On 8 cores of that host the scenario fails with all of the last three. CI's own failure was not traced, so its cause is inferred.
 
 **Cost.** A plug-in whose calls wait first and compute later is seen to compute only once one of them has ended, as in `513d878`.
+
+## Why `..._fingerprint_hides_a_change_...` failed
+
+**Cause.** The test was wrong. It let no honest node be missing from any of thousands of answers, in an epoch with a spare place. There a hub goes on without a node that
+takes a question and then misses a later receipt, which at this deadline can be after 50 ms.
+
+**Measured.** I ran its scenario while reading the kernel's scheduling counts for each node's main thread, on 8 cores at a load of 136 to 232. Two of three runs failed,
+in 93 of 4,039 and 20 of 4,264 answers. In the ten answers that were sampled, the missing node had run for 17 to 46 ms around that question, and waited for a core for 281 to 1,482 ms.
+Each time it was unfinished, and the set still bore 2 liars. With no spare places, three runs had no such answer in 9,367. The changed node counted in none of the six.
+
+**Fix.** The test now has two cases, with its load, timing and seed unchanged. With no spare places it keeps its assertion, as hubs then wait for every node.
+With the default, the changed node must be missing from every answer, and every set must bear 2 liars. The closing epoch has no spare places in both.
+With a hub altered to count unchecked nodes, the changed node was seen to count in both cases. A node that gets no core for the whole 2 s deadline can still fail either.
+
+**Cost.** One more case for CI, as long as the first.

@@ -73,20 +73,27 @@ def test_p3_nodes_that_change_their_scorer_serve_the_old_one_until_the_next_epoc
     assert [ask(rig, hub).missing for hub in cluster.hubs] == [[]] * 3
 
 
-def test_p1_a_node_whose_fingerprint_hides_a_change_never_counts_after_a_restart(make_rig):
+@pytest.mark.parametrize("spare", [0, None])
+def test_p1_a_node_whose_fingerprint_hides_a_change_never_counts_after_a_restart(make_rig, spare):
+    """With spare places, a hub rightly goes on without a node that stands still for a moment."""
     rig = make_rig(scorer=FACTORY)
     cluster = rig.cluster
-    new_epoch(rig)
+    new_epoch(rig, spare=spare)
     cluster.stop(NODE)
     script(cluster, NODE, drifted=True)
     with load(rig, 200):
         for _ in range(5):
             cluster.restart(NODE)
             more_calls(rig, 50)
-    assert {tuple(call.answer.missing) for call in rig.history.calls} == {(NODE,)}
+    answers = [call.answer for call in rig.history.calls]
+    assert all(NODE in each.missing for each in answers)
+    if spare == 0:
+        assert {tuple(each.missing) for each in answers} == {(NODE,)}
+    else:
+        assert {each.liars_tolerated for each in answers} == {2}
     assert {node_status(cluster, NODE, hub).missing for hub in cluster.hubs} == {DRIFTED}
 
-    new_epoch(rig, draw=1)
+    new_epoch(rig, draw=1, spare=0)
     whole_answer(lambda: cluster.status("hub-0"), lambda: ask(rig))
 
 
