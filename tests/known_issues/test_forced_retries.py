@@ -1,4 +1,4 @@
-"""Where an honest node is missing, liars can get a question refused, and so taken to another hub."""
+"""Where an honest node is missing, liars can get a question refused and taken to another hub."""
 
 import asyncio
 from contextlib import suppress
