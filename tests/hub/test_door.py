@@ -2,14 +2,19 @@
 
 import asyncio
 import random
+import socket
 from collections import deque
 from dataclasses import dataclass
+from http.client import HTTPResponse
+from itertools import pairwise
 from unittest import mock
 
 import pytest
 
 from concordance.hub.http.door import Door
+from concordance.hub.listening import Acceptor
 from tests.epoch.clock import SimulatedLoop
+from tests.hub.http_stage import serving
 
 
 @dataclass
@@ -20,9 +25,15 @@ class Caller:
     came_s: float
     outcome: bytes | None = None
     wait_s: float | None = None
+    cost_s: float = 0  # of the hub's time
 
-    def send(self, outcome):
-        self.outcome, self.wait_s = outcome, asyncio.get_running_loop().time() - self.came_s
+    def send(self, outcome, _flags=0):
+        loop = asyncio.get_running_loop()
+        loop._clock.now_s += self.cost_s
+        self.outcome, self.wait_s = outcome, loop.time() - self.came_s
+
+    def shutdown(self, _):
+        pass
 
     def recv(self, _):
         raise BlockingIOError
@@ -34,8 +45,8 @@ class Caller:
         pass
 
 
-def served(callers, turn_s, most_waiting=2_048, seconds=30):
-    """Every turn of the loop takes `turn_s`."""
+def served(callers, turn_s, most_waiting=2_048, seconds=30, each_turn=lambda door, now_s: None):
+    """Every turn of the loop takes `turn_s`, besides the door's own work."""
     coming = deque(sorted(callers, key=lambda each: each.came_s))
 
     def accept(most):
@@ -46,11 +57,12 @@ def served(callers, turn_s, most_waiting=2_048, seconds=30):
     async def run():
         acceptor = mock.Mock(accept=accept, wait=lambda: asyncio.sleep(0))
         door = Door(acceptor, most_waiting, lambda: b"refused")
-        serving = asyncio.create_task(door.run(lambda caller, _: caller.send(b"let in")))
+        running = asyncio.create_task(door.run(lambda caller, _: caller.send(b"let in")))
         while loop.time() < seconds:
             loop._clock.now_s += turn_s
             await asyncio.sleep(0)
-        serving.cancel()
+            each_turn(door, loop.time())
+        running.cancel()
 
     loop = SimulatedLoop(random.Random(0))
     with mock.patch("time.monotonic", loop.time), asyncio.Runner(loop_factory=lambda: loop) as r:
@@ -58,8 +70,8 @@ def served(callers, turn_s, most_waiting=2_048, seconds=30):
     return callers
 
 
-def stream(host, rate_per_s):
-    return [Caller(host, number / rate_per_s) for number in range(10 * rate_per_s)]
+def stream(host, rate_per_s, cost_s=0):
+    return [Caller(host, number / rate_per_s, cost_s=cost_s) for number in range(10 * rate_per_s)]
 
 
 @pytest.mark.parametrize("turn_s", [0.05, 0.2])
@@ -94,3 +106,58 @@ def test_a_stop_turns_away_those_that_wait_and_no_more_wait_than_there_is_room_f
     outcomes = [each.outcome for each in burst]
     assert outcomes.count(b"let in") > 0
     assert outcomes.count(b"refused") == 20 - 8  # the last turn had just let some in
+
+
+def test_turning_a_flood_away_leaves_a_starved_hub_short_turns_for_its_answers():
+    turns_s = []
+    served(stream("10.0.0.1", 500, 0.0016), 0.2, each_turn=lambda _, now_s: turns_s.append(now_s))
+    assert max(later - earlier for earlier, later in pairwise(turns_s)) < 0.35
+
+
+@pytest.mark.parametrize(
+    ("cost_s", "turn_s", "expected"),
+    [(0.0016, 0.2, {"10.0.0.1"}), (0.00005, 0.2, set()), (0.00005, 2, set())],
+)
+def test_only_a_flood_that_there_is_no_time_to_turn_away_swamps_a_hub(cost_s, turn_s, expected):
+    turns = []
+
+    def look(door, _):
+        turns.append(set(filter(door.is_swamped_by, ["10.0.0.1", "10.0.0.2", "10.0.0.3"])))
+
+    callers = stream("10.0.0.1", 500, cost_s) + stream("10.0.0.2", 3, cost_s)
+    served(callers, turn_s, each_turn=look)
+    assert set().union(*turns) == expected
+    assert not turns[-1]
+    assert all(each.outcome for each in callers)
+
+
+def test_the_connections_of_an_address_that_swamps_the_hub_end_with_their_replies():
+    def ends(source):
+        with stage.connect(source) as connection:
+            connection.sendall(b"GET / HTTP/1.1\r\nHost: hub\r\n\r\n")
+            (response := HTTPResponse(connection)).begin()
+            assert (response.status, response.read()) == (200, b"/")
+            return response.will_close
+
+    swamped = mock.patch.object(Door, "is_swamped_by", lambda _, address: address == "127.0.0.2")
+    with swamped, serving() as stage:
+        assert ends("127.0.0.2")
+        assert not ends("127.0.0.1")
+
+
+@pytest.mark.parametrize("size", [100, 100_000])
+def test_a_caller_that_is_turned_away_gets_the_refusal_even_with_a_request_left_unread(size):
+    async def turn_away():
+        acceptor.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 20)
+        caller.connect(acceptor.socket.getsockname())
+        caller.sendall(bytes(size))
+        await acceptor.wait()
+        door = Door(acceptor, 1, lambda: b"refused")
+        door._accept(0)
+        door._turn_away(door._lines["127.0.0.1"], b"refused")
+
+    acceptor = Acceptor("127.0.0.1:0")
+    with acceptor.socket, socket.socket() as caller:
+        caller.settimeout(30)
+        asyncio.run(turn_away())
+        assert caller.recv(100) == b"refused"

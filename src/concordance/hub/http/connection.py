@@ -58,6 +58,7 @@ class Shared:
     application: Application
     with_token: ConnectionBudget
     anonymous: ConnectionBudget
+    is_swamped_by: Callable[[str], bool]  # an address, whose replies then end their connections
     queue: WorkQueue = field(default_factory=WorkQueue)
     handshakes: HandshakeQueue = field(default_factory=HandshakeQueue)
     replies: set[asyncio.Task[None]] = field(default_factory=set)  # in progress
@@ -311,6 +312,7 @@ class Connection(asyncio.BufferedProtocol):
             and "expect" not in head.headers
         )
         keep_alive = head.keep_alive and can_skip_body and not self._is_last_request
+        keep_alive = keep_alive and not self._shared.is_swamped_by(self.address)
         body = b"" if head.method == "HEAD" else response.body
         self._write(_encode_head(response, keep_alive) + body[:_REPLY_PIECE_BYTES])
         if len(body) > _REPLY_PIECE_BYTES or self._backed_up:

@@ -30,7 +30,12 @@ _BEHIND_FOR_S = 1.0  # since its work comes in waves, with short turns between t
 _MOST_BACKLOG_S = 64.0
 _OVERLONG_FOR_S = 1.0
 _SHORTEST_WAIT_S = 0.25
+# A hub is starved if turning away one line's connections makes a long turn by itself. It then does
+# a few at a time, or its answers would take many seconds, since each needs about ten turns.
+_TURNED_AWAY_AT_ONCE = 64
+_SWAMPED_AFTER_S = 1.0  # of waiting to be turned away
 _READ_BYTES = 64 << 10
+_WITH_THE_END = getattr(socket, "MSG_MORE", 0)  # packets are most of the cost, and this saves one
 
 LetIn = Callable[[socket.socket, str], None]  # takes a connection and its caller's address
 
@@ -39,6 +44,8 @@ class _Line(deque[tuple[float, socket.socket]]):
     """One address's connections, each with when it was accepted."""
 
     overlong_until_s = 0.0
+    starved_until_s = 0.0
+    is_swamped = False
 
     def has_waited_too_long(self, now_s: float) -> bool:
         """Whether the first has. A line of a few is never turned away."""
@@ -79,6 +86,10 @@ class Door:
                 while line:
                     self._turn_away(line, self._refusal())
 
+    def is_swamped_by(self, address: str) -> bool:
+        """Whether there is no time even to turn its connections away, so open ones must close."""
+        return address in self._lines and self._lines[address].is_swamped
+
     def _accept(self, now_s: float) -> None:
         for connection, host in self._acceptor.accept(self._room):
             self._lines.setdefault(_network_of(host), _Line()).append((now_s, connection))
@@ -86,9 +97,16 @@ class Door:
 
     def _shorten(self, address: str, now_s: float) -> None:
         line, refusal = self._lines[address], None
-        while line.has_waited_too_long(now_s):
+        left = _TURNED_AWAY_AT_ONCE if now_s < line.starved_until_s else len(line)
+        began_s = time.monotonic()
+        while left and line.has_waited_too_long(now_s):
             line.overlong_until_s = now_s + _OVERLONG_FOR_S
             self._turn_away(line, refusal := refusal or self._refusal())
+            left -= 1
+            if (done_s := time.monotonic()) > began_s + _LONG_TURN_S:
+                line.starved_until_s = self._behind_until_s = done_s + _BEHIND_FOR_S
+                break
+        line.is_swamped = line.has_waited_too_long(now_s) and now_s > line[0][0] + _SWAMPED_AFTER_S
         if refusal is not None and self._complaints.take(now_s):
             log.warning("turning away connections from %s, for want of time", address)
 
@@ -107,7 +125,8 @@ class Door:
     def _turn_away(self, line: _Line, refusal: bytes) -> None:
         self._room += 1
         with line.popleft()[1] as connection, suppress(OSError):
-            connection.send(refusal)
+            connection.send(refusal, _WITH_THE_END)
+            connection.shutdown(socket.SHUT_WR)
             connection.recv(_READ_BYTES)  # or closing would reset it
 
 

@@ -45,14 +45,15 @@ class Server:
         self._certificate = certificate
         # Nearly a fifth of the descriptors stay free for links and files.
         descriptors, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
+        # A refusal over TLS would need the handshake, for which there is no time.
+        refusal = bytes if certificate else lambda: last_reply(overloaded())
+        self._door = Door(acceptor, min(_MOST_AT_THE_DOOR, descriptors // 16), refusal)
         self._shared = Shared(
             application,
             ConnectionBudget(WITH_TOKEN_BYTES, min(WITH_TOKEN_CONNECTIONS, descriptors // 2)),
             ConnectionBudget(ANONYMOUS_BYTES, min(ANONYMOUS_CONNECTIONS, descriptors // 4)),
+            self._door.is_swamped_by,
         )
-        # A refusal over TLS would need the handshake, for which there is no time.
-        refusal = bytes if certificate else lambda: last_reply(overloaded())
-        self._door = Door(acceptor, min(_MOST_AT_THE_DOOR, descriptors // 16), refusal)
         self._connections: set[Connection] = set()
         self._opening: set[asyncio.Task[None]] = set()
 
