@@ -1,6 +1,6 @@
 # Two fault tests fail now and then
 
-**Found by** the review that opened the round. **Not fixed.** No limit, load or seed was changed.
+**Found by** the review that opened the round. The last two sections have what was done in the end. No limit, load or seed was changed.
 
 **The overrun test** (`test_p1_p2_questions_that_half_the_scorers_overrun_on_are_refused`) runs out of processor time. The client takes
 each refused question to the other hubs, so 150 questions a second become about 210, on 40 plug-in nodes with hundreds of threads.
