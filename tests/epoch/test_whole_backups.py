@@ -126,6 +126,11 @@ async def test_a_backup_that_a_pruning_overtakes_holds_the_epoch_that_is_kept(wo
     assert a.epochs.active.calibration == make_calibration("second")
 
 
+def test_a_garbled_note_of_the_lag_is_a_reason_to_warn(store):
+    (store.folder.parent / lag_note.NOTE_FILE).write_bytes(b"\xff\xfe")
+    assert lag_note.why_behind(store, is_only_replica=True)
+
+
 def test_a_backup_is_refused_if_the_folder_of_confirmations_is_gone(store, tmp_path):
     (store.folder.parent / "behind").touch()  # as any hub that takes confirmations leaves it
     shutil.rmtree(store.folder.parent / "confirmations")

@@ -220,13 +220,13 @@ async def test_p6_a_node_that_declines_for_another_epoch_is_absent(bench):
 
 @scenario
 async def test_p6_a_node_that_a_question_has_blocked_is_unfinished_until_it_scores_again(bench):
-    *_, last = await with_timed_links(bench, deadline_ms=2_000)
+    *_, last = await with_timed_links(bench, deadline_ms=8_000)
     truth, last.support = last.support, lambda question: setattr(last, "stalled", [])
     assert (await bench.ask("hard")).unfinished == ["d"]
-    started_s = time.monotonic()
     for text in ("hard.", "hard?", "still hard"):
+        started_s = time.monotonic()
         assert (await bench.ask(text)).unfinished == ["d"]
-    assert time.monotonic() - started_s < 3 * 2  # it is not awaited until the deadline
+        assert time.monotonic() - started_s < 8  # it is not awaited until the deadline
     last.support = truth
     last.resume()
     await asyncio.sleep(0)

@@ -1,11 +1,16 @@
 """After a hub has stood still, a node that is busy with the backlog keeps its vote."""
 
+import asyncio
+import math
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 
 from concordance.hub.nodes.batch import Batch
+from concordance.hub.nodes.outcome import Panel
 from concordance.hub.nodes.standstills import Standstills
+from tests.hub.benches import NAMES, make_bench, until
 from tests.hub.test_wait import Node, forty
 
 
@@ -31,3 +36,19 @@ def test_a_node_that_misses_later_receipts_in_a_burst_is_awaited(monkeypatch):
     burst = property(lambda batch: True, lambda batch, value: None)
     monkeypatch.setattr(Batch, "is_in_burst", burst, raising=False)
     assert forty(n0=busy) == (60, [], [])
+
+
+@pytest.mark.parametrize(("ends_s", "is_burst"), [(-math.inf, False), (math.inf, True)])
+def test_a_live_batch_keeps_the_timer_running_and_is_told_of_a_burst(tmp_path, ends_s, is_burst):
+    async def run():
+        bench = make_bench(tmp_path)
+        bench.fanout._standstills = standstills = mock.Mock(burst_ends_s=ends_s)
+        for name in NAMES:
+            bench.connect(name, lambda question: None)
+        bench.fanout.ask(Panel(1, NAMES, ["fingerprint"] * 4, 1, 600_000), "why", ["flu"])
+        await until(lambda: bench.fanout._by_question)
+        standstills.note_batch.assert_called_once_with(600)
+        (flight,) = bench.fanout._by_question.values()
+        return flight.batch.is_in_burst
+
+    assert asyncio.run(run()) == is_burst
