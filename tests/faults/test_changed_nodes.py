@@ -91,6 +91,7 @@ def test_p1_a_node_whose_fingerprint_hides_a_change_never_counts_after_a_restart
         assert {tuple(each.missing) for each in answers} == {(NODE,)}
     else:
         assert {each.liars_tolerated for each in answers} == {2}
+        assert sum(each.missing == [NODE] for each in answers) > 0.75 * len(answers)
     assert {node_status(cluster, NODE, hub).missing for hub in cluster.hubs} == {DRIFTED}
 
     new_epoch(rig, draw=1, spare=0)

@@ -14,7 +14,7 @@ from concordance.wire.messages import Capacity
 from tests.hub.test_shedding import NAMES, World
 
 
-def beside_a_busy_token(monkeypatch, hubs, usual_s, slower_s, slower, rate_per_s):
+def beside_a_busy_token(monkeypatch, hubs, usual_s, slower_s, slower, rate_per_s, has_bound=True):
     """The stallers, and how many answers had every node."""
     free_s, costs_s = [0.0] * 40, [slower_s] * slower + [usual_s] * (40 - slower)
 
@@ -27,7 +27,7 @@ def beside_a_busy_token(monkeypatch, hubs, usual_s, slower_s, slower, rate_per_s
         return Capacity(held, 1, int(costs_s[seat] * 1e6))
 
     world = World(monkeypatch, finish_s, hubs)
-    world.capacity, world.panel.has_useful_bound = capacity, True
+    world.capacity, world.panel.has_useful_bound = capacity, has_bound
     world.offer("busy", "why", rate_per_s)
     counts = world.run()["busy"]
     seen = []
@@ -52,6 +52,13 @@ def test_a_busy_token_does_not_make_a_hub_stop_waiting_for_a_slower_plug_in(
     stallers, whole = beside_a_busy_token(monkeypatch, hubs, usual_s, slower_s, slower, rate_per_s)
     assert stallers == []
     assert whole > 0.75 * 10 / slower_s  # it still scores most of what it can
+
+
+@pytest.mark.parametrize("hubs", [1, 3])
+def test_with_no_useful_bound_a_heavy_flood_makes_no_staller_either(monkeypatch, hubs):
+    stallers, whole = beside_a_busy_token(monkeypatch, hubs, 0.018, 0.03, 1, 167, has_bound=False)
+    assert stallers == []
+    assert whole > 0.75 * 10 / 0.03
 
 
 @pytest.mark.parametrize(("has_useful_bound", "skipped"), [(True, (NAMES[0],)), (False, ())])
