@@ -454,19 +454,13 @@ def test_p4_a_trace_with_other_columns_is_not_taken_for_other_scores(opened):
     assert check(opened) == []
 
 
-@pytest.mark.parametrize("flaw", [None, "mutes", "scores", "settings", "unreported", "later"])
-def test_only_a_calibration_that_was_saved_twice_may_bring_scores_back_unreported(history, flaw):
+def test_p3_a_running_calibration_does_not_excuse_scores_that_came_back(history):
     for number in 3, 4:
         history.epochs[number] = epoch = copy.deepcopy(history.epochs[2])
         epoch.summary.number, epoch.summary.digest = number, f"digest {number}"
         epoch.summary.parent = number - 1
-        epoch.summary.muted += NODES[:1] * (flaw == "mutes")
-        scores = "support 2" if (flaw, number) == ("scores", 4) else "support 1"
-        history.sightings.append(Sighting("hub-0", number, f"digest {number}", None, scores))
-    history.epochs[4].summary.deadline_ms += flaw == "settings"
+        history.sightings.append(Sighting("hub-0", number, f"digest {number}", None, "support 1"))
     last = history.calls[-1]
     last.answer.epoch = 3
-    if flaw != "unreported":
-        started_s = last.returned_s + (1 if flaw == "later" else -1)
-        history.calibrations.append(Calibrated("hub-0", started_s, 5000, "saved", 4))
-    assert any("epoch 3 went back" in each.detail for each in check(history)) == bool(flaw)
+    history.calibrations.append(Calibrated("hub-0", last.returned_s - 1, 5000, "saved", 4))
+    assert any("epoch 3 went back" in each.detail for each in check(history))

@@ -57,6 +57,10 @@ def test_p3_racing_hubs_end_in_one_agreed_epoch(make_rig, hubs):
             recovers(rig)
             assert len(digests(rig)) == 1
             assert ask(rig).epoch >= newest
+            # A hub that is outbid saves its scores twice and reports one epoch. In a new order,
+            # the other can't be taken for a return to the scores of an earlier round.
+            for each in requests:
+                each.questions.append(each.questions.pop(0))
     assert all(call.answer for call in rig.history.calls if call.caller in LIBRARY)
 
 

@@ -9,7 +9,6 @@ from http import HTTPStatus
 from itertools import accumulate, islice
 
 from msgspec import Struct
-from msgspec.structs import replace
 
 from concordance.lab.chaos import coverage, steering
 from concordance.lab.chaos.history import ANSWERED, PLAIN, History, Ordered, Recomputed
@@ -93,29 +92,10 @@ def _calibrations_undone(history: History) -> Iterator[str]:
     reported = {each.epoch for each in history.calibrations}
     support = {s.epoch: s.support_digest for s in history.sightings if s.support_digest}
     numbers = sorted(support)
-    reported |= {
-        number
-        for before, number, after in zip(numbers, numbers[1:], numbers[2:], strict=False)
-        if support[after] == support[number] and _is_first_try(history, before, number, after)
-    }
     for at, number in enumerate(numbers[1:], 1):
         replaced = {support[older] for older in numbers[:at]} - {support[numbers[at - 1]]}
         if support[number] in replaced and number not in reported:
             yield f"epoch {number} went back to calibration scores that had been replaced"
-
-
-def _is_first_try(history: History, before: int, number: int, after: int) -> bool:
-    """A proposer that is outbid saves its calibration again, and reports only the later number."""
-    if not {before, number, after} <= history.epochs.keys():
-        return False
-    earlier, first, second = (history.epochs[each].summary for each in (before, number, after))
-    is_repeat = replace(first, number=after, parent=number, digest=second.digest) == second
-    seen_s = [call.returned_s or 0 for call, answer in history.answers() if answer.epoch == number]
-    was_running = any(
-        each.epoch == after and each.started_s < min(seen_s, default=-math.inf)
-        for each in history.calibrations
-    )
-    return is_repeat and was_running and first.muted == earlier.muted
 
 
 def _older_epochs_served(history: History) -> Iterator[str]:
