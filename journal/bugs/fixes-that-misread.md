@@ -61,7 +61,7 @@ its fingerprint, as a test of stored snapshots demands, so it reads questions as
 question takes 2 µs more. The worst of 27 forms of 20,000 characters took 69 ms, so questions past 2,000 characters or 40 lines are left alone.
 
 **No fix is possible** for two. `-gout +crystals` has the very layout of `-asthma +gout`. It stays a denial, since a doubtful condition is
-not to count as present, and its known-issue test went. "Winter pressures" above a list has the layout of "Winter vomiting".
+not to count as present, and its test is in `tests/known_issues/test_reading.py`. "Winter pressures" above a list has the layout of "Winter vomiting".
 
 ## Findings that the checklist rules denied
 
