@@ -59,3 +59,35 @@ and now list this too. **Cost:** in a run with no such record, the other person'
 
 It refused 80 sound tables to stop 18 wrong ones. Of the 39, 38 have numbers from the very range of the ids, where a table of ids has the same
 bytes, so a rule that refuses one refuses both. The change is in `not_kept.patch`, beside the script.
+
+## Drawn letters joined a calibration
+
+**Found by** a tester, whose script was lost: a snapshot with the letters of 226 of 226 drawn patients took part in a calibration. All nine
+pairs of sources (table, export, both) for an index and a draw were tried again, and three failed.
+
+| Indexed | Drawn from | Cause |
+|---|---|---|
+| Both, or the export | The table | The draw lists record numbers, and the snapshot had only the export's ids |
+| The table | The export | The draw lists `Patient/7` and a digest of `SYSTEM\|VALUE`, and the table has the bare value. A new index of the table kept them too. |
+
+With overlapping numbers a large draw barred the snapshot by luck, through a stranger's id. A draw of one did not.
+
+**Fix.** A snapshot keeps digests of its patients' other names in `other-names.json`, which the check, a `corpus` and the shrink guard all use.
+One with no such file is checked as a source is. A draw also remembers a digest of each identifier's bare value, which leaves out notes under
+that name unless it is a record's id in the run. Barring every snapshot at a draw was weighed, but a `corpus` is indexed again from its
+snapshot, and so needs the names. **Tests:** `tests/node/test_stored_names.py`.
+
+**Cost.** One SHA-256 for each name in an export, which was not timed. The list of exclusions is longer, in the same format. A snapshot from an earlier version has no
+names, so it is not found to hold the export's notes of a patient who is drawn from the table alone. If its ids overlap drawn patients' numbers, a
+`corpus` drops those records too until it is read again.
+
+## A second index dropped strangers
+
+**Found by** the same tester, and reproduced with the same figures: 240 patients of 300, and then 180. A list of 60 record numbers was remembered as
+`Patient/241` and so on. The next run took those for a doubtful draw's, and left out the owners of the numbers 241 to 300.
+
+**Fix.** With each `Patient/` id that a run learns, the node remembers its digest, which says that it is no such doubt. Sparing every record that a listed number
+names was rejected, since a doubtful draw lists both kinds, and a drawn letter would return.
+
+**What remains.** All of it errs towards leaving out, and needs numbers from the range of the ids. A draw from the table alone excludes the records with those ids,
+and a table that is indexed alone loses the letters under a drawn record's id. Each cost 7 to 13 strangers for 20 drawn of 100.

@@ -19,7 +19,7 @@ from concordance.files.streams import UnreadableFile, read_text
 
 _FILE_NAME = "exclusions.json"
 _PATIENT, _NOTE = "Patient/", "DocumentReference/"
-_DIGEST = "identifier-sha256:"
+DIGEST = "identifier-sha256:"
 
 
 class Exclusions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -66,7 +66,12 @@ def write_exclusions(path: Path, exclusions: Exclusions) -> None:
 
 def digest_of(identifier: str) -> str:
     """Stands for `SYSTEM|VALUE` in a list, which should not spell out a national number."""
-    return _DIGEST + hashlib.sha256(identifier.encode()).hexdigest()
+    return DIGEST + hashlib.sha256(identifier.encode()).hexdigest()
+
+
+def digest_of_number(value: str) -> str:
+    """Stands for an identifier's bare value, by which a table may name its owner."""
+    return digest_of(BORROWED + loosely(value))
 
 
 def memory_files(data_dir: Path) -> tuple[Path, Path]:
@@ -136,7 +141,8 @@ class ExclusionFilter:
         self._near_other_names: list[tuple[str, str, str]] = []  # listed, spelt, and whose it is
         # `Patient/7` is a record's id, so no identifier is a spelling of it.
         self._loose_names = {loosely(e): e for e in self._patients.values() if _PATIENT not in e}
-        self._digests = {id for id in patients if id.startswith(_DIGEST)}
+        self._digests = {id for id in patients if id.startswith(DIGEST)}
+        self._drawn_numbers = set(self._digests if sources else ())  # that are no record's id
         self._surely_records: set[str] = set()  # drawn with their identifiers in view
         self._borrowers: dict[str, str] = {}  # by patient, the listed id that is their number
         self.unmatched = set(self._listed) - self._digests - numbers
@@ -148,6 +154,8 @@ class ExclusionFilter:
         if patient.startswith(_NOTE):
             self._exclude_together([patient.removeprefix(_NOTE), *names])
             return
+        if self._drawn_numbers:
+            self._drawn_numbers.discard(digest_of_number(patient))
         for name in names if self._patients else ():
             if self._numbers and "|" in name:
                 self._numbers.discard(loosely(name.rpartition("|")[2]))
@@ -172,8 +180,19 @@ class ExclusionFilter:
 
         So both stay out. This one is not remembered, since their id may be a third's number.
         """
-        if id in self._listed and id not in self._surely_records:
+        is_sure = id in self._surely_records or digest_of(id) in self._digests
+        if id in self._listed and not is_sure:
             self._borrowers[patient] = id
+
+    def learnt(self) -> Exclusions:
+        """The other names that this run found for what is excluded.
+
+        The digest of a `Patient/7` says that an export gave it, so it is no stranger's number.
+        """
+        sure = (digest_of(id) for id in self.records - self._listed if id.startswith(_PATIENT))
+        return Exclusions(
+            patients=frozenset((*self.records, *sure)), notes=frozenset(self.versions)
+        )
 
     def _exclude_together(self, versions: list[str]) -> None:
         if listed := [self._notes[id] for id in versions if id in self._notes]:
@@ -199,7 +218,7 @@ class ExclusionFilter:
             elif borrowed := self._borrowers.get(document.patient):
                 self._as_patient.add(borrowed)
                 omissions.add("notes of patients whose number is an excluded record's id", borrowed)
-            elif self._numbers and loosely(document.patient) in self._numbers:
+            elif self._is_number(document.patient):
                 omissions.add("notes under an excluded patient's record number", document.patient)
             else:
                 if listed := self._loose_patients.get(loosely(document.patient)):
@@ -211,6 +230,12 @@ class ExclusionFilter:
                 self._as_note.add(note)
         self.unmatched -= self._as_patient | self._as_note
         self._refuse_doubts()
+
+    def _is_number(self, name: str) -> bool:
+        if self._numbers and loosely(name) in self._numbers:
+            return True
+        digest = digest_of if "|" in name else digest_of_number
+        return bool(self._drawn_numbers and name) and digest(name) in self._drawn_numbers
 
     def _refuse_doubts(self) -> None:
         if both := self._as_patient & self._as_note & self._ambiguous:

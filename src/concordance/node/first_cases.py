@@ -22,6 +22,7 @@ from concordance.files.exclusions import (
     ExclusionFilter,
     Exclusions,
     digest_of,
+    digest_of_number,
     read_exclusions,
     remember,
     remembered,
@@ -165,7 +166,8 @@ class _People:
     def _other_names(self, drawn: set[str]) -> set[str]:
         """Their linked records and tables' names, and the identifiers that nobody else has.
 
-        A later export may have only an identifier, after a merge that drops the record.
+        A later export may have only an identifier, after a merge that drops the record. A
+        table that comes without the export has only the identifier's value.
         """
         names = {name for id in drawn for name in self._records.get(id, ())}
         identifiers = {name for name in names if name.find("|") > 0}
@@ -173,7 +175,8 @@ class _People:
             if id not in drawn:
                 identifiers.difference_update(others)
         records = (each for each in names if each.startswith(("Patient/", BORROWED)))
-        return {*records, *map(digest_of, identifiers)}
+        values = filter(None, (each.rpartition("|")[2] for each in identifiers))
+        return {*records, *map(digest_of, identifiers), *map(digest_of_number, values)}
 
     def of(self, visits: Sequence[Document]) -> Exclusions:
         """In every spelling. A record's bare id could be someone else's record number too."""

@@ -27,6 +27,7 @@ from concordance.files.exclusions import (
     remembered,
 )
 from concordance.files.omissions import Omissions
+from concordance.node import stored_names
 from concordance.node.search import layout
 from concordance.node.search.documents import stored_documents
 from concordance.node.search.indexing import write_snapshot
@@ -83,17 +84,17 @@ def build(
         earlier = Exclusions() if forget_exclusions else remembered(data_dir)
         exclusions = earlier.plus(exclusions or Exclusions())
         excluding = ExclusionFilter(exclusions, sources=True)
-        documents = read_documents(sources, options, omissions, directory, excluding.known_as)
-        write_snapshot(directory, excluding.apply(documents, omissions), progress)
+        names = stored_names.StoredNames(excluding.known_as)
+        documents = read_documents(sources, options, omissions, directory, names.known_as)
+        write_snapshot(directory, names.meeting(excluding.apply(documents, omissions)), progress)
+        names.write(directory)
         sizes = _sizes(directory)
         tell(f"Documents with coded diagnoses: {sizes[_CODED]:,}.")
         if not allow_shrink:
             if not sizes["documents"] and omissions.counts:
                 raise Collapse("no document is left to index; --allow-shrink accepts that")
             _check_sizes(data_dir, sizes, earlier)
-        exclusions = exclusions.plus(
-            Exclusions(patients=frozenset(excluding.records), notes=frozenset(excluding.versions))
-        )
+        exclusions = exclusions.plus(excluding.learnt())
         keep(exclusions)
         remember(data_dir, exclusions)
         _mark_cleared(directory, exclusions)
@@ -142,7 +143,8 @@ def holds_excluded(snapshot: Path, exclusions: Exclusions) -> bool:
     if _says(snapshot / _CLEARED, _digest_of(exclusions)):
         return False
     omissions = Omissions()
-    for _ in ExclusionFilter(exclusions).apply(stored_documents(snapshot), omissions):
+    excluding = stored_names.filter_for(snapshot, exclusions)
+    for _ in excluding.apply(stored_documents(snapshot), omissions):
         if omissions.counts:
             break
     return bool(omissions.counts)
@@ -189,8 +191,10 @@ def _drop_excluded(data_dir: Path, snapshot: Path) -> None:
     try:
         if holds_excluded(snapshot, remembered(data_dir)):
             with _new_snapshot(data_dir) as directory:
-                excluding = ExclusionFilter(exclusions := remembered(data_dir))
+                excluding = stored_names.filter_for(snapshot, exclusions := remembered(data_dir))
                 write_snapshot(directory, excluding.apply(stored_documents(snapshot), Omissions()))
+                if (names := snapshot / stored_names.FILE_NAME).exists():
+                    shutil.copyfile(names, directory / names.name)
                 _mark_cleared(directory, exclusions)
     except (ConcordanceError, OSError) as error:
         log.error("the excluded notes could not be taken out of %s: %s", snapshot, error)
@@ -252,8 +256,8 @@ def _shrunk(sizes: dict[str, int], before: dict[str, int]) -> list[str]:
 
 def _sizes_without(snapshot: Path, excluded: Exclusions) -> dict[str, int]:
     with TemporaryDirectory(prefix=".", dir=snapshot.parent) as folder:
-        kept = ExclusionFilter(excluded).apply(stored_documents(snapshot), Omissions())
-        write_snapshot(Path(folder), kept)
+        excluding = stored_names.filter_for(snapshot, excluded)
+        write_snapshot(Path(folder), excluding.apply(stored_documents(snapshot), Omissions()))
         return _sizes(Path(folder))
 
 

@@ -1,0 +1,84 @@
+"""What a snapshot's patients are called besides, so that a later exclusion finds them.
+
+Beside a FHIR export, a table's notes are stored under the export's ids. A draw from the table alone
+excludes record numbers, which no stored note has. So the snapshot keeps other names' digests.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from concordance.files.documents import Document
+from concordance.files.exclusions import DIGEST, ExclusionFilter, Exclusions, digest_of
+from concordance.files.ids import loosely
+from concordance.files.plain import BORROWED, KnownAs
+from concordance.node.search.manifest import unusable
+
+FILE_NAME = "other-names.json"
+_PATIENT = "Patient/"
+_KEY_LENGTH = 16  # hex digits
+
+
+class _Stored(msgspec.Struct, kw_only=True):
+    format: Literal[1] = 1
+    keys: dict[str, str]  # by patient, end to end
+
+
+class StoredNames:
+    """Hears the names while a snapshot is built, and keeps those of the patients who are in it."""
+
+    def __init__(self, known_as: KnownAs) -> None:
+        self._tell = known_as
+        self._heard: dict[str, str] = defaultdict(str)
+        self._kept: dict[str, str] = {}
+
+    def known_as(self, patient: str, names: list[str]) -> None:
+        """Passes them on."""
+        self._tell(patient, names)
+        if not patient.startswith("DocumentReference/"):
+            for name in names:
+                if name != patient:
+                    self._heard[patient] += _key(name)
+
+    def meeting(self, documents: Iterable[Document]) -> Iterator[Document]:
+        """The same documents."""
+        for each in documents:
+            if keys := self._heard.get(each.patient):
+                self._kept[each.patient] = keys
+            yield each
+
+    def write(self, snapshot: Path) -> None:
+        """There is no file unless an export said who is who."""
+        if self._heard:
+            (snapshot / FILE_NAME).write_bytes(msgspec.json.encode(_Stored(keys=self._kept)))
+
+
+def filter_for(snapshot: Path, exclusions: Exclusions) -> ExclusionFilter:
+    """For its stored notes. With no file, they are under the names that the sources gave."""
+    try:
+        stored = msgspec.json.decode((snapshot / FILE_NAME).read_bytes(), type=_Stored)
+    except FileNotFoundError:
+        return ExclusionFilter(exclusions, sources=True)
+    except (msgspec.DecodeError, UnicodeDecodeError):
+        raise unusable(snapshot, f"its {FILE_NAME} is damaged") from None
+    wanted: set[str] = set()
+    for id in (*exclusions.patients, *exclusions.either):
+        is_bare = not id.startswith((_PATIENT, BORROWED, DIGEST))
+        wanted.update(map(_key, [id, _PATIENT + id, BORROWED + id] if is_bare else [id]))
+    found = frozenset(
+        _PATIENT + patient
+        for patient, keys in stored.keys.items()
+        if any(keys[at : at + _KEY_LENGTH] in wanted for at in range(0, len(keys), _KEY_LENGTH))
+    )
+    return ExclusionFilter(exclusions.plus(Exclusions(patients=found)))
+
+
+def _key(name: str) -> str:
+    """The same for an identifier and its listed digest, and for the spellings of any other name."""
+    if not name.startswith(DIGEST):
+        kind = next((each for each in (_PATIENT, BORROWED) if name.startswith(each)), "")
+        name = digest_of(name if "|" in name else kind + loosely(name.removeprefix(kind)))
+    return name.removeprefix(DIGEST)[:_KEY_LENGTH]
