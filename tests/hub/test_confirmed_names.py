@@ -90,13 +90,9 @@ def test_a_reused_id_is_taken_for_an_answer_of_this_edition():
     assert after(old, new).read("1", [croup], then) == (croup, True)
 
 
-@pytest.mark.parametrize(
-    ("name", "covered"), [("gout", True), ("A10", True), ("croup", False), ("B20", False)]
-)
-@pytest.mark.parametrize("merged", [("either", "X1"), ("croup", "B20")])
-def test_f7_a_set_did_not_hold_a_sibling_that_has_since_been_merged(name, covered, merged):
-    old, moved = OLD[:2], {id: merged[1] for _, id in OLD[:2] if id != merged[1]}
-    first, second = saved(old, old), saved(old, [merged], **moved)
+def is_covered(name, old, new, **moved):
+    """By a set that held only the first of the old conditions."""
+    first, second = saved(old, old), saved(old, new, **moved)
 
     async def load(number):
         return SimpleNamespace(calibration=first)
@@ -106,5 +102,24 @@ def test_f7_a_set_did_not_hold_a_sibling_that_has_since_been_merged(name, covere
         return SimpleNamespace(record=record, calibration=second)
 
     diagnoses = ServedDiagnoses(SimpleNamespace(load=load, wait_for=wait_for))
-    answer = SimpleNamespace(epoch=1, answers=[Candidate("gout", "A10")])
-    assert asyncio.run(diagnoses.read(name, answer))[1] == covered
+    answer = SimpleNamespace(epoch=1, answers=[Candidate(*old[0])])
+    return asyncio.run(diagnoses.read(name, answer))[1]
+
+
+@pytest.mark.parametrize(
+    ("name", "covered"), [("gout", True), ("A10", True), ("croup", False), ("B20", False)]
+)
+@pytest.mark.parametrize("merged", [("either", "X1"), ("gout", "A10")])
+def test_f7_a_set_did_not_hold_a_sibling_that_has_since_been_merged(name, covered, merged):
+    moved = {id: merged[1] for _, id in OLD[:2] if id != merged[1]}
+    assert is_covered(name, OLD[:2], [merged], **moved) == covered
+
+
+@pytest.mark.parametrize("name", ["croup", "B20"])
+def test_f7_the_name_that_outlives_a_merge_stands_for_all_of_its_parts(name):
+    assert is_covered(name, OLD[:2], [("croup", "B20")], A10="B20")
+
+
+@pytest.mark.parametrize("name", ["B20.1", "B20.11"])
+def test_f7_a_new_code_is_not_taken_for_the_category_that_it_had_been_in(name):
+    assert is_covered(name, OLD[:2], [("gout", "B20.1"), ("croup", "B20")], A10="B20.1")

@@ -8,7 +8,7 @@ from concordance.hub.epochs.editions import Edition
 from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import AuditSummary, Candidate
-from concordance.wire.catalogue import Catalogue, fold
+from concordance.wire.catalogue import Catalogue, Condition, fold
 
 _UNKNOWN = "the diagnosis is no id or text in the catalogue"
 _PASSED = "an edition has passed this id to another condition; send the text"
@@ -31,6 +31,13 @@ class Diagnoses:
         now = catalogue.conditions[place]
         was = edition.former.get(fold(name), now.text)
         return fold(now.id or "") == fold(name) != fold(now.text) and was != now.text
+
+    def is_retired(self, name: str) -> bool:
+        """Whether only earlier editions have it as an id or a text."""
+        edition = self._edition
+        if edition is None or _listed_as(name, self._catalogue):
+            return False
+        return fold(name) in edition.former or fold(name) in edition.successors
 
     def read(
         self, name: str, held: list[Candidate], then: Catalogue | None = None
@@ -89,11 +96,12 @@ class ServedDiagnoses:
             self._catalogues[epoch.record.number] = epoch.calibration.catalogue
             then = await self._catalogue_of(answer.epoch) if diagnoses.is_reused(name) else None
         named, covered = diagnoses.read(name, answer.answers, then)
-        if covered and named not in answer.answers:  # it may hold one that has since been merged
+        if covered and diagnoses.is_retired(name):
+            # It may name one part of a condition that has since been merged, and the set another.
             async with self._building:
                 then = await self._catalogue_of(answer.epoch)
-            if then and (at := then.place_of(name)) is not None:
-                covered = then.texts[at] in (each.text for each in answer.answers)
+            if was := _listed_as(name, then):
+                covered = was.text in (each.text for each in answer.answers)
         return named, covered
 
     async def _catalogue_of(self, number: int) -> Catalogue | None:
@@ -104,3 +112,11 @@ class ServedDiagnoses:
                 same = (each for each in self._catalogues.values() if each == loaded)
                 self._catalogues[number] = next(same, loaded)
         return self._catalogues.get(number)
+
+
+def _listed_as(name: str, catalogue: Catalogue | None) -> Condition | None:
+    """The condition with this very id or text, and not one that a code is merely filed under."""
+    if catalogue is None or (place := catalogue.place_of(name)) is None:
+        return None
+    found = catalogue.conditions[place]
+    return found if fold(name) in (fold(found.id or ""), fold(found.text)) else None
