@@ -295,6 +295,8 @@ class AsyncClient:
     ) -> api.Done:
         """`serial` is a serial number, or a key's digest without its dashes, in hexadecimal.
 
+        It acts only on nodes: a hub with such a certificate stays linked.
+
         A `member` that is named takes no spare place until it is added again. With `before_s`,
         every certificate of that member is revoked too if it was valid before that Unix time.
         """

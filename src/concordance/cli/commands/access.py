@@ -86,7 +86,10 @@ def revoke_member(
                 f"run `concordance quarantine {name}`, and find the newest copy of that folder"
             )
     revoked = f"Revoked every certificate of {name} ({len(certificates)})."
-    missing = "As a member it is missing, and uses budget, until you run `concordance calibrate`."
+    missing = (
+        "If it is a member of the epoch in use, it is missing, and uses budget, until you run "
+        "`concordance calibrate`."
+    )
     say_orders([Done(revoked, remark), Done(missing)])
 
 

@@ -108,7 +108,8 @@ _OPERATIONS = {
     "add_member": _Operation("put", "/v1/members/{name}", "Add a node at the next calibration"),
     "remove_member": _Operation("delete", "/v1/members/{name}", "Drop one at the next calibration"),
     "revoke_certificate": _Operation(
-        "put", "/v1/revocations/{serial}", "Revoke a certificate or a key", query=(_MEMBER, _BEFORE)
+        "put", "/v1/revocations/{serial}", "Revoke a node's certificate or key",
+        query=(_MEMBER, _BEFORE),
     ),
     "tokens": _Operation("get", "/v1/tokens", "List the tokens", list[api.TokenInfo]),
     "issue_token": _Operation(

@@ -231,7 +231,8 @@ class Operating:
             if before_s is not None:
                 keys.append(key_of("revoked-before", f"{member}/{int(before_s)}"))
         remark = await self._access.restrict(dict.fromkeys(keys, caller.name), attempt_of(request))
-        return done(caller, f"certificate {serial} is revoked", remark)
+        outcome = f"certificate {serial} is revoked if it is a node's; this turns away no hub"
+        return done(caller, outcome, remark)
 
     async def move_hubs(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """Pass on the authority's word of where the hubs are, and name the nodes that miss it."""
