@@ -58,3 +58,11 @@ drops dropsy if that patient was relabelled and removed. If the *other* patient 
 **No rule on wordings and answers can be right.** Relabel a to c and b to d, or a to d and b to c, then remove c. The hubs see the same cases and the same
 request, but a different patient must go. A fix needs a lasting identity for each case, in files too. Until then the case is kept, as it can be removed again.
 The test is `tests/known_issues/test_relabelled_removals.py`.
+
+## Open: three limits of the two memories
+
+Each was admitted above with no test. All three still hold, and `tests/known_issues/test_forgotten_removals.py` shows them. No fix was tried, as none is both small and safe.
+
+- **A replay before any witness links.** It sends only what that node scored in the calibration. Waiting for all but the budget's lists would change when every hub makes its first checks.
+- **The list's 2,046 places.** It travels in one message of bounded size, so a longer one changes the protocol. The profile has no such limit.
+- **The profile alone, and a reworded answer with no id.** The list of cases gives a profile no earlier names of an answer. The nodes' list does catch this case.
