@@ -31,3 +31,22 @@ cleared the note at once. It now clears it only after a majority has answered a 
 The backup also asks twice, so that the 1.5 s for noticing dead links pass while the hub is awake. All of 8 tries then held
 the revocation. A test with real processes passed without the fix, so it was dropped for
 `test_a_hub_that_sees_no_lag_clears_a_backups_note_only_after_catching_up`. It costs two rounds of orders for each backup.
+
+## A disk that was rolled back under a running hub
+
+**Found by** a tester whose script was lost, and reproduced from a one-line note.
+
+**How it showed.** An older copy was put over a running replica's `data_dir`. `hub backup` then wrote epoch 1 of 2 and none of the orders, with no warning,
+over the last good backup. Rolling back only `orders.sqlite`, the confirmations, `epochs/state` or the audit folder was as silent. So was a swap of the only replica's whole folder.
+
+**Cause.** The hub answered the note from its memory of what it had written. The only replica was not asked at all.
+
+**Fix.** Before it clears a backup's note, the hub reads back the state file, both maps' checksums and the last block of each volume of summaries.
+If one is behind, the backup fails. The only replica is asked too, even with no lock, since a swapped folder has none. Its silence is still no warning.
+
+**Tests.** `tests/epoch/test_rolled_back_backups.py`.
+
+**Cost.** A backup of the only replica waits 1.5 s if it is stopped, and 10 s if it is paused or of the last release. No format or message changed.
+
+**Limits.** A rollback after the hub's last reply, while the backup copies, is not seen. With several replicas, a swapped folder is taken for a stopped hub's, and a hub that lags
+does not look, so both give a warning and not a failure. The hub goes on voting from memory, and repairs its disk only at a restart.

@@ -124,6 +124,7 @@ class Hub:
             config.http_listen, None if is_plain else https_certificate, routes.respond
         )
         self._audit = audit
+        stores = replication, orders, confirmations, audit.summaries if audit else None
         self._duties: list[Duty] = [
             listener.run,
             links.run,
@@ -149,6 +150,7 @@ class Hub:
                 orders,
                 partial(_lag, self.services),
                 access.read_majority_to_disk,
+                lambda: any(each.is_rolled_back() for each in stores if each is not None),
             ),
             *(part.run for part in (audit, spot_checks) if part is not None),
             *([partial(summarise_old_entries, audit.summaries, epochs)] if audit else []),

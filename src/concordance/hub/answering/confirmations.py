@@ -193,6 +193,10 @@ class ConfirmationStore:
             return None
         return f"recovering: waiting to hear from {', '.join(self._exchange.unmatched())}"
 
+    def is_rolled_back(self) -> bool:
+        """Whether the map's file is other than the last write left it. It blocks."""
+        return self._entries.is_rolled_back()
+
     async def run(self) -> None:
         """Exchanges the map with the other hubs, until cancelled."""
         await self._exchange.run()

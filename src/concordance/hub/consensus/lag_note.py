@@ -3,16 +3,19 @@
 A hub that can't write, or is paused, can leave no word of that. So a backup first writes the worst
 into the note, and trusts the disk only once the hub has corrected it. A hub that has just woken
 still counts its dead links as up, so it hears from a majority before it clears that note.
+
+It then looks at its own files, which may have been put back from an older copy while it ran.
 """
 
 import asyncio
+import os
 import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from pathlib import Path
 
 from concordance.durable import write_durably
-from concordance.epoch.store import DiskError, Store
+from concordance.epoch.store import Damaged, DiskError, Store
 from concordance.hub.orders.standing import FILE, StandingOrders
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.channel import QUIET_TICKS, TICK_S
@@ -22,6 +25,7 @@ _EVERY_S = 0.1
 _NOTICE_S = (QUIET_TICKS + 2) * TICK_S  # for a hub to notice that it has just been cut off
 _REPLY_S = 10.0
 _NO_REPLY = "it did not confirm that it was current: it may be paused, or unable to write"
+_ROLLED_BACK = "its files no longer hold all that the running hub wrote to them"
 
 
 async def keep_note(
@@ -29,15 +33,23 @@ async def keep_note(
     orders: StandingOrders,
     lag: Callable[[], str | None],
     catch_up: Callable[[], Awaitable[None]],
+    is_rolled_back: Callable[[], bool] = lambda: False,
 ) -> None:
-    """Keeps in the note why the hub may be behind, or nothing, until cancelled."""
-    path = data_dir / NOTE_FILE
+    """Keeps in the note why the hub may be behind, or nothing, until cancelled.
+
+    `is_rolled_back` blocks, and is called only when a backup asks.
+    """
+    path, found = data_dir / NOTE_FILE, ""
     while True:
         noted = await asyncio.to_thread(_read, path)
         with suppress(OSError, DiskError, HubRefusal):  # the hub's alerts report these
             if noted == _NO_REPLY and not lag():
                 await catch_up()
-            if (cause := lag() or "") != noted:
+                try:
+                    found = _ROLLED_BACK if await asyncio.to_thread(is_rolled_back) else ""
+                except DiskError as error:
+                    found = str(error)
+            if (cause := lag() or found) != noted:
                 if not (cause or orders.entries or has_orders_file(data_dir)):
                     orders.write(*orders.unwritten())  # so that having none is not like a lost file
                 await asyncio.to_thread(write_durably, path, cause.encode())
@@ -45,10 +57,14 @@ async def keep_note(
 
 
 def why_behind(store: Store, *, is_only_replica: bool) -> str | None:
-    """Why this disk may lack something that was acknowledged before the call. It blocks."""
+    """Why this disk may lack something that was acknowledged before the call. It blocks.
+
+    Raises `Damaged` if the hub finds that its files were rolled back.
+    """
     path = store.folder.parent / NOTE_FILE
-    if is_only_replica:  # nothing is acknowledged without its disk
-        return _read(path)
+    if is_only_replica:
+        # A hub whose folder was swapped for another runs on without the lock.
+        return _ask_only_replica(path, _REPLY_S if store.is_locked() else _NOTICE_S)
     if not store.is_locked():
         return "it was stopped, and knew nothing of what had happened since"
     if _ask(path) == _NO_REPLY:
@@ -57,15 +73,31 @@ def why_behind(store: Store, *, is_only_replica: bool) -> str | None:
     return _ask(path)
 
 
-def _ask(path: Path) -> str:
+def _ask_only_replica(path: Path, wait_s: float) -> str | None:
+    """Nothing is acknowledged without its disk, so its silence is no cause."""
+    noted = _read(path)
+    if noted is not None and os.access(path.parent, os.W_OK):
+        if (reply := _ask(path, wait_s)) != _NO_REPLY:
+            return reply
+        with suppress(OSError):
+            write_durably(path, noted.encode())
+    return None if noted == _NO_REPLY else noted
+
+
+def _ask(path: Path, wait_s: float = _REPLY_S) -> str:
     try:
         if path.exists():
             write_durably(path, _NO_REPLY.encode())
     except OSError as error:
         return f"cannot write to {path.parent}: {error.strerror}"
-    deadline_s = time.monotonic() + _REPLY_S
+    deadline_s = time.monotonic() + wait_s
     while (cause := _read(path)) in (None, _NO_REPLY) and time.monotonic() < deadline_s:
         time.sleep(_EVERY_S)
+    if cause == _ROLLED_BACK:
+        raise Damaged(
+            f"{path.parent} no longer holds all that the running hub wrote there; restart it and "
+            "wait until it votes, or if it is the only replica, stop it and restore a backup"
+        )
     return _NO_REPLY if cause is None else cause
 
 

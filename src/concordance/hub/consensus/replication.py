@@ -151,6 +151,11 @@ class Replication:
         is_level = self.voting and not self._peers.away() and not self._mirror.differing()
         return is_level and self.settled not in self.archive.entries()
 
+    def is_rolled_back(self) -> bool:
+        """Whether the state file lacks something that was written to it. It blocks."""
+        written = self._on_disk  # first, since the file may rise meanwhile
+        return merge(read := self._store.read_state(), written) != read
+
     def peers_have_table(self, *, answering: bool) -> bool:
         """Whether every linked replica, or else answering-only hub, has the saved epoch's table."""
         names = self._peers.answering if answering else self._peers.names

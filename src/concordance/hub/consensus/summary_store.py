@@ -139,6 +139,14 @@ class SummaryStore:
                     database.execute(statement, (old[0], left))
                 self.on_disk = counts
 
+    def is_rolled_back(self) -> bool:
+        """Whether the file lacks the last block that was written of some volume."""
+        with self._lock, self._reading() as database:
+            return not all(
+                database.execute(_SECOND_OF, (volume, count - 1)).fetchone()
+                for volume, count in self.on_disk.items()
+            )
+
     def close(self) -> None:
         """Leaves everything in the one file."""
         with self._lock:

@@ -8,6 +8,7 @@ the map with no value. hub/access.py says how orders are given, and when a hub m
 import hashlib
 import secrets
 import sqlite3
+import threading
 from collections import defaultdict
 from collections.abc import Mapping
 from contextlib import closing
@@ -94,6 +95,7 @@ class StandingOrders:
         self.is_withheld = False  # from other hubs: see hub/consensus/restored.py
         self.changes = Changes()
         self._path = data_dir / FILE
+        self._writing = threading.Lock()
         self._by_kind: dict[str, dict[str, str | None]] = defaultdict(dict)
         self._weight = self._checksum = 0
         self._read()
@@ -221,6 +223,26 @@ class StandingOrders:
 
     def write(self, entries: Mapping[str, Order], holdings: Holdings) -> None:
         """One durable transaction. It blocks, and may run in a thread, one call at a time."""
+        with self._writing:
+            self._write(entries, holdings)
+
+    def is_rolled_back(self) -> bool:
+        """Whether the file is other than the last write left it. It blocks.
+
+        A later write hides that here, but the file then fails its checksum when it is read.
+        """
+        uri = f"{self._path.resolve().as_uri()}?mode=rw"
+        try:
+            with self._writing:
+                if not self._path.exists() or not self._path.stat().st_size:
+                    return False  # it may never have been written, so a backup judges that itself
+                with closing(sqlite3.connect(uri, _LOCK_WAIT_S, uri=True)) as database:
+                    sealed = database.execute("SELECT checksum FROM holdings").fetchone()
+                return bool(sealed != (self.on_disk.checksum,))
+        except (sqlite3.Error, OSError, UnicodeError) as error:
+            raise DiskError(f"cannot read {self._path}: {error}") from error
+
+    def _write(self, entries: Mapping[str, Order], holdings: Holdings) -> None:
         rows = [(key, entry.version, entry.value) for key, entry in entries.items()]
         try:
             with closing(sqlite3.connect(self._path, _LOCK_WAIT_S)) as database, database:

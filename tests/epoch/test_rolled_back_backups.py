@@ -1,0 +1,96 @@
+"""A backup is refused if a running hub's files were put back from an older copy."""
+
+import shutil
+from contextlib import closing
+
+import pytest
+
+from concordance.hub.consensus.summary_store import SummaryStore
+from concordance.hub.orders.standing import FILE, StandingOrders
+from concordance.lab.chaos.sightings import client_of
+from concordance.wire.messages import AuditBlock, Order
+from tests.clusters import calibrate, concordance, eventually, labelled
+from tests.epoch.world import story
+
+
+def put_back(data, path):
+    """Replaces a file in one step."""
+    (draft := path.with_name("older")).write_bytes(data)
+    draft.replace(path)
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("hubs", [1, 3])
+def test_a_backup_of_rolled_back_files_fails_and_leaves_the_earlier_one(
+    make_cluster, tmp_path, hubs
+):
+    cluster, target = make_cluster(hubs=hubs), tmp_path / "backup.zip"
+    data = cluster.config("hub-0").data_dir
+    command = "hub", "backup", cluster.config_path("hub-0"), target
+    calibrate(cluster, 200)
+    eventually(lambda: cluster.status("hub-0").epoch)
+    assert concordance(*command).stderr == ""
+    older = {name: (data / name).read_bytes() for name in (FILE, f"confirmations/{FILE}")}
+    with client_of(cluster, "hub-0") as client:
+        client.add_member("north")
+        case = labelled(cluster)[0]
+        answer = client.ask(case.question, case.candidates)
+        client.confirm(answer.answer_id, case.question, case.answer)
+    assert concordance(*command).stderr == ""
+    whole = target.read_bytes()
+    for name, content in older.items():
+        newer = (data / name).read_bytes()
+        put_back(content, data / name)
+        refused = concordance(*command, check=False)
+        assert refused.returncode == 1 and "no longer holds" in refused.stderr, name
+        assert target.read_bytes() == whole
+        put_back(newer, data / name)
+    assert concordance(*command).stderr == ""
+
+    cluster.pause("hub-0")
+    shutil.copytree(data.rename(tmp_path / "swapped"), data)  # which the hub has not locked
+    put_back(older[FILE], data / FILE)
+    cluster.resume("hub-0")
+    eventually(lambda: cluster.status("hub-0"))
+    said = concordance(*command, check=False).stderr
+    assert ("no longer holds" if hubs == 1 else "may have been behind") in said
+
+
+def test_a_map_of_orders_tells_an_older_file_from_its_own(tmp_path):
+    orders = StandingOrders(tmp_path)
+    assert not orders.is_rolled_back() and not (tmp_path / FILE).exists()
+    orders.write(*orders.unwritten())
+    older = (tmp_path / FILE).read_bytes()
+    orders.merge({"member/north": Order(1, "admin")})
+    assert not orders.is_rolled_back()  # that order is yet to be written
+    orders.write(*orders.unwritten())
+    assert not orders.is_rolled_back() and not StandingOrders(tmp_path).is_rolled_back()
+    put_back(older, tmp_path / FILE)
+    assert orders.is_rolled_back()
+
+
+def test_the_summaries_tell_an_older_file_from_their_own(tmp_path):
+    folder, older = tmp_path / "audit", tmp_path / "older"
+    with closing(SummaryStore(folder, tmp_path)) as summaries:
+        summaries.add([AuditBlock(1, 0, 0, b"")])
+        shutil.copytree(folder, older)
+        summaries.add([AuditBlock(1, 1, 0, b"")])
+        assert not summaries.is_rolled_back()
+        shutil.rmtree(folder)
+        older.rename(folder)
+        assert summaries.is_rolled_back()
+
+
+@story()
+async def test_a_replica_tells_an_older_state_from_its_own(world):
+    a = world.hubs[0]
+    await a.calibrate("first")
+    await world.agreed()
+    older = (state := a.folder / "epochs" / "state").read_bytes()
+    await a.calibrate("second")
+    await world.agreed()
+    assert not a.replication.is_rolled_back()
+    newer = state.read_bytes()
+    put_back(older, state)
+    assert a.replication.is_rolled_back()
+    put_back(newer, state)
