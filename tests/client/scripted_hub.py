@@ -58,6 +58,7 @@ class ScriptedHub:
         self.status = status()
         self.ballot = api.Ballot(18)
         self.queries = []
+        self.last_request = None
         self.calls = []  # the decoded bodies
         self.running = asyncio.Event()  # cleared: paused, with its connections open
         self.running.set()
@@ -77,6 +78,7 @@ class ScriptedHub:
         if request.path.endswith("-ballots"):
             reply = self.ballot
         if reply is None:
+            self.last_request = request
             self.queries.append(request.query_string)
             self.calls.append(body := msgspec.json.decode(await request.read() or b"null"))
             reply = await self.reply(body) if callable(self.reply) else self.reply

@@ -149,3 +149,25 @@ def test_it_passes_the_page_and_confirmations_but_never_repeats_a_write(balanced
             assert sum(len(hub.calls) for hub in hubs) == 1
 
     asyncio.run(run())
+
+
+def test_it_tells_the_hub_that_a_writes_caller_has_hung_up(balanced):
+    async def run():
+        received = asyncio.Queue()
+
+        async def hold(_):
+            received.put_nowait(None)
+            await asyncio.Event().wait()
+
+        async with balanced() as (hubs, send):
+            for hub in hubs:
+                hub.reply, hub.calls = hold, []
+            write = asyncio.create_task(send(path="/v1/confirmations"))
+            await received.get()
+            [request] = [hub.last_request for hub in hubs if hub.calls]
+            write.cancel()
+            async with asyncio.timeout(15):  # the balancer itself gives up after 30 s
+                while request.transport and not request.transport.is_closing():
+                    await asyncio.sleep(0.02)
+
+    asyncio.run(run())
