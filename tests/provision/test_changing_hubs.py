@@ -2,11 +2,15 @@
 
 import shutil
 import stat
+import time
+from itertools import count
+from types import SimpleNamespace
 
 import msgspec
 import pytest
 from msgspec.structs import replace
 
+from concordance.cli.commands.consortium import _change
 from concordance.client.profile import read_profile
 from concordance.errors import ConcordanceError
 from concordance.lab.cluster.ports import claim_port
@@ -128,6 +132,15 @@ def test_a_change_of_hubs_builds_on_one_that_ended_after_it_started(authority):
         assert [place.name for place in add_hub(second, parse_hub("new=b.test"), 1).hubs] == ["new"]
 
 
+def spot(request, name):
+    def request_port():
+        request.addfinalizer((held := claim_port()).close)
+        return held.getsockname()[1]
+
+    link, http = (request_port() for _ in range(2))
+    return f"{name}=127.0.0.1,link_listen=127.0.0.1:{link},http_listen=127.0.0.1:{http}"
+
+
 def test_an_older_copy_of_the_folder_does_not_bring_back_a_removed_hub(
     make_cluster, tmp_path, request
 ):
@@ -137,27 +150,46 @@ def test_an_older_copy_of_the_folder_does_not_bring_back_a_removed_hub(
     def hub(command, argument, check=True):
         return concordance("hub", command, cluster.directory, argument, check=check)
 
-    def place(name):
-        link, http = (request_port() for _ in range(2))
-        return f"{name}=127.0.0.1,link_listen=127.0.0.1:{link},http_listen=127.0.0.1:{http}"
-
-    def request_port():
-        request.addfinalizer((held := claim_port()).close)
-        return held.getsockname()[1]
-
     def answering():
         return [each.name for each in cluster.status("hub-0").answering_hubs]
 
-    hub("add", place("gone"))
+    hub("add", spot(request, "gone"))
     older = shutil.copytree(folder, tmp_path / "older")
     hub("remove", "gone")
     eventually(lambda: answering() == [])
     shutil.rmtree(folder)
     shutil.copytree(older, folder)
-    refused = hub("add", place("new"), check=False)
+    refused = hub("add", spot(request, "new"), check=False)
     assert refused.returncode == 1
     assert "since this copy" in refused.stderr
     assert answering() == []
     shutil.copy(cluster.config("hub-0").data_dir / "addresses.json", folder)
-    hub("add", place("new"))
+    hub("add", spot(request, "new"))
     eventually(lambda: answering() == ["new"])
+
+
+@pytest.mark.parametrize("tick_s", [2, 0.002], ids=["seconds apart", "in one second"])
+def test_a_change_from_one_copy_of_the_folder_does_not_undo_one_that_overtook_it(
+    make_cluster, tmp_path, request, monkeypatch, tick_s
+):
+    cluster, clock = make_cluster(hubs=1), count(int(time.time()), tick_s)
+    monkeypatch.setattr(
+        "concordance.provision.authority.time", SimpleNamespace(time=lambda: next(clock))
+    )
+
+    def run(folder, change, *arguments, meanwhile=lambda: None):
+        def act(_, tell):
+            meanwhile()
+            change(authority, *arguments, tell=tell)
+
+        _change(authority := Authority(folder), act, None, cluster.profile)
+
+    first, second = cluster.directory, tmp_path / "copy"
+    run(first, add_hub, parse_hub(spot(request, "gone")), 1)
+    shutil.copytree(first / "authority", second / "authority")
+    adding = second, add_hub, parse_hub(spot(request, "new")), 1, cluster.config_path("hub-0")
+    with pytest.raises(ConcordanceError, match="another change of hubs came first"):
+        run(*adding, meanwhile=lambda: run(first, remove_hub, "gone"))
+    with pytest.raises(ConcordanceError, match="since this copy"):
+        run(*adding)
+    assert cluster.status("hub-0").answering_hubs == []

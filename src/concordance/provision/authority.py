@@ -166,8 +166,9 @@ class Authority:
         So a change that was refused is no part of the next one.
         """
         # A hub may have taken a refused statement, so no number is used again. The clock keeps
-        # it rising even after this folder is restored from a backup.
-        number = max(self.book.number + 1, self._last_signed() + 1, int(time.time()))
+        # it rising even after this folder is restored from a backup. It counts microseconds, so
+        # that two copies of the folder don't sign one number.
+        number = max(self.book.number + 1, self._last_signed() + 1, int(time.time() * 1e6))
         addresses = sign_addresses(self.consortium, number, places, self._read_key())
         write_file(self._folder / _LAST_SIGNED, json.encode(number))
         if tell:

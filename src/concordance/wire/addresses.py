@@ -40,13 +40,15 @@ class Place(msgspec.Struct, frozen=True):
     url: str
 
 
-class Addresses(msgspec.Struct, frozen=True):
+class Addresses(msgspec.Struct, frozen=True, omit_defaults=True):
     """All that differs from the configuration. Of two, the one with the higher number stands."""
 
     format: Literal[1]
     number: Annotated[int, msgspec.Meta(ge=1, le=1 << 62)]
     hubs: tuple[Place, ...]
     signature: bytes
+    # Only in a request, and neither signed nor stored: a hub that is past this number refuses it.
+    replaces: int | None = None
 
 
 def sign_addresses(

@@ -12,6 +12,7 @@ from concordance.cli.terminal import say, say_orders, warn
 if TYPE_CHECKING:
     from concordance.client.blocking import Client
     from concordance.provision.authority import Authority, Tell
+    from concordance.wire.addresses import Addresses
     from concordance.wire.api import Done
 
 consortium_app = group("consortium", "Found a consortium, and sign and renew its certificates.")
@@ -192,6 +193,8 @@ def _change(
     profile: Path | None,
 ) -> "Done":
     """Makes a change to the hubs through the replicas, and then updates the profiles."""
+    from msgspec.structs import replace
+
     from concordance.client.blocking import Client
     from concordance.client.profile import read_profile
     from concordance.provision.founding import PROFILE
@@ -205,10 +208,16 @@ def _change(
     replies: list[Done] = []
     with authority.changing_hubs():
         with Client.from_profile(profile or next(iter(own), None)) as client:
+            known = authority.book.number
             for view in client.statuses().values():
                 if isinstance(view, Status):
                     authority.require_current(view.addresses_number)
-            change(client, lambda addresses: replies.append(client.move_hubs(addresses)))
+                    known = max(known, view.addresses_number)
+
+            def tell(addresses: "Addresses") -> None:
+                replies.append(client.move_hubs(replace(addresses, replaces=known)))
+
+            change(client, tell)
         for path in paths:
             update_profile(authority, path)
     return replies[0]

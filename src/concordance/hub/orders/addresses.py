@@ -3,10 +3,12 @@
 from collections.abc import Callable
 
 import msgspec
+from msgspec.structs import replace
 
 from concordance.hub.orders.standing import StandingOrders, Values, key_of
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.addresses import AddressBook, Addresses, BadAddresses
+from concordance.wire.api import UNCHANGED
 
 _SWITCH = "addresses"
 
@@ -18,7 +20,7 @@ def ordered_addresses(orders: StandingOrders) -> str:
 
 def moving(book: AddressBook, addresses: Addresses) -> Values:
     """The order for a statement, or a refusal if it is forged or out of date."""
-    encoded = msgspec.json.encode(addresses).decode()
+    encoded = msgspec.json.encode(replace(addresses, replaces=None)).decode()
     try:
         book.verified(encoded)
     except BadAddresses as error:
@@ -27,6 +29,8 @@ def moving(book: AddressBook, addresses: Addresses) -> Values:
         raise HubRefusal(
             "conflict", "the hubs know of a later change; is the authority's clock slow?"
         )
+    if addresses.replaces is not None and addresses.replaces < book.number < addresses.number:
+        raise HubRefusal("conflict", f"another change of hubs came first; {UNCHANGED}")
     return {key_of("switch", _SWITCH): encoded}
 
 
