@@ -14,9 +14,14 @@ and none that went direct. A client with one address has no other hub to try, an
 hub's `epoch_not_ready`, 3 a broken connection, and 1 a hub that lacked the answer's record.
 
 The client and the page now wait out `epoch_not_ready` for 10 s under one ballot, the client gets past one broken connection, and
-the balancer retries ballots. None failed in a run of 60 s, whose faults were drawn anew. The last kind can still fail, and says so.
+the balancer retries ballots. None failed in a run of 60 s, whose faults were drawn anew.
 The balancer still repeats no confirmation, since the last hub's "nothing was changed" would hide that the first may have saved it.
 The tests are in `tests/client/test_ballots.py`, `tests/page/test_confirming.py` and `tests/examples/test_load_balancer.py`.
+
+The last kind was fixed later. When a hub says that it may lack the answer's record, a client with one address tries up to five times under the same
+ballot, and the page asks again for 10 s. That is safe, since such a hub has changed nothing. Scripted refusals show it, in
+`test_a_confirmation_outlasts_hubs_that_lack_the_answers_record` and `test_a_save_waits_for_hubs_that_are_not_ready`. The run under faults was not
+repeated. The cost is that the refusal takes 10 s or more, and not 2 s, when no hub in reach has the record.
 
 ## `status()` went back an epoch
 

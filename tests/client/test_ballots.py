@@ -109,6 +109,20 @@ def test_a_confirmation_outlasts_an_unready_hub_and_a_broken_connection_under_on
     assert outcome == (CONFIRMED, ["ballot=18"] * 4)
 
 
+LACKING = not_saved(f"{api.LACKS_RECORD} (hub-1 is out of reach); {api.UNCHANGED}")
+
+
+def test_a_confirmation_outlasts_hubs_that_lack_the_answers_record():
+    assert confirm_at_one_address(LACKING, LACKING, CONFIRMED) == (CONFIRMED, ["ballot=18"] * 3)
+
+
+def test_a_record_that_no_hub_has_is_reported_in_the_end():
+    with pytest.raises(NotSaved, match="hub-1 is out of reach"):
+        confirm_at_one_address(*[LACKING] * 5)
+    with pytest.raises(ConnectionBroke):
+        confirm_at_one_address(None, *[LACKING] * 5)
+
+
 def test_a_second_copys_refusal_does_not_hide_that_the_first_may_have_been_saved():
     with pytest.raises(ConnectionBroke):
         confirm_at_one_address(None, problem("not_saved"))

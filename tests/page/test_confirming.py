@@ -5,6 +5,7 @@ from playwright.sync_api import expect
 
 from concordance import Client
 from concordance.files.catalogue import read_catalogue
+from concordance.wire.api import LACKS_RECORD
 from tests.clusters import calibrate, labelled
 from tests.page.stage import ask, https_cluster, made_up_answer, reply_with, visit
 
@@ -127,8 +128,11 @@ def test_the_page_gives_the_word_limit_and_the_hubs_reason_for_a_refusal(browser
         expect(page.locator("#question-hint")).to_contain_text("32 words")
 
 
-def test_a_save_waits_for_hubs_that_are_not_ready(browser, cluster):
-    case, unready = labelled(cluster)[0], {"status": 503, "json": {"code": "epoch_not_ready"}}
+@pytest.mark.parametrize(
+    "refusal", [{"code": "epoch_not_ready"}, {"code": "not_saved", "detail": f"{LACKS_RECORD} (x)"}]
+)
+def test_a_save_waits_for_hubs_that_are_not_ready(browser, cluster, refusal):
+    case, unready = labelled(cluster)[0], {"status": 503, "json": refusal}
     with visit(browser, cluster) as page:
         ask(page, case.question)
         page.get_by_role("button", name="Confirm the diagnosis").click()

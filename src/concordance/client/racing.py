@@ -17,7 +17,7 @@ from concordance.client.errors import (
 )
 from concordance.client.liveness import WatchedHub
 from concordance.client.transport import Request, body_of
-from concordance.wire.api import UNCHANGED
+from concordance.wire.api import LACKS_RECORD, UNCHANGED
 from concordance.wire.bucket import Bucket
 
 Failure = Refusal | Unreachable
@@ -39,6 +39,8 @@ _STRAIN_CODES = ("too_many_missing", "overloaded")
 # With another hub's refusal in hand, a silent hub is not worth a long wait.
 _SILENCE_AFTER_REFUSAL_S = 1.0
 _FAILOVERS_PER_SUCCESS = 0.2
+# One address may be a load balancer, which finds another hub. Each refusal takes a hub about 2 s.
+_TRIES_FOR_A_RECORD = 5
 
 
 class Race:
@@ -63,6 +65,7 @@ class Race:
     ) -> None:
         self._started_s = time.monotonic()
         self._untried = list(hubs)
+        self._spare_tries = _TRIES_FOR_A_RECORD - 1 if len(hubs) == 1 else 0
         self._request = request
         self._silence_s = silence_s
         self._hedge_after_s = hedge_after_s
@@ -128,6 +131,9 @@ class Race:
             if not isinstance(outcome, Failure) or not _is_local(outcome):
                 raise outcome
             self._failures[hub] = outcome
+            if self._spare_tries and _lacks_record(outcome):
+                self._spare_tries -= 1
+                self._untried.append(hub)
             if outcome.code in _STRAIN_CODES and self._failovers.wait_s(time.monotonic()):
                 self._untried.clear()
             unready = [h for h, each in self._failures.items() if isinstance(each, EpochNotReady)]
@@ -188,6 +194,10 @@ def _may_have_acted(failure: Failure) -> bool:
     if isinstance(failure, Unreachable):
         return not isinstance(failure, NotSent)
     return failure.code == "not_saved" and UNCHANGED not in failure.problem.detail
+
+
+def _lacks_record(failure: Failure) -> bool:
+    return isinstance(failure, Refusal) and failure.problem.detail.startswith(LACKS_RECORD)
 
 
 def _is_local(failure: Failure) -> bool:

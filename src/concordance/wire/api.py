@@ -34,8 +34,9 @@ SecureUrl = Annotated[str, Meta(pattern=rf"^{_SECURE_ORIGIN}(/[!-~]*)?(?!\n)$", 
 # An absent node never took the question. An unfinished one took it, and gave no valid scores.
 ResponseStatus = Literal["replied", "absent", "unfinished", "quarantined"]
 
-# Each problem code, with its HTTP status.
 UNCHANGED = "nothing was changed"  # in the detail of a `not_saved` that can take no effect
+LACKS_RECORD = "this hub may lack the answer's record"  # starts that of one which another may take
+# Each problem code, with its HTTP status.
 STATUSES = {
     "not_a_replica": 307,
     "bad_request": 400,

@@ -16,6 +16,7 @@ from concordance.hub.http.places import Places
 from concordance.hub.http.services import Services
 from concordance.hub.refusal import HubRefusal, refuse_identifiers
 from concordance.wire.api import (
+    LACKS_RECORD,
     UNCHANGED,
     AuditSummary,
     Ballot,
@@ -119,7 +120,7 @@ class Confirming:
             lag = audit.lag or audit.exchange.cannot_copy
             doubt = f"{', '.join(silent)} is out of reach" if silent else lag
             if doubt and not self._has_expired(time_ms):
-                detail = f"this hub may lack the answer's record ({doubt}); {UNCHANGED}"
+                detail = f"{LACKS_RECORD} ({doubt}); {UNCHANGED}"
                 raise HubRefusal("not_saved", detail)
         detail = "no such answer is on record: the id is wrong, or older than `audit.keep_days`"
         raise HubRefusal("not_found", detail)

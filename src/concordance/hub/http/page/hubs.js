@@ -6,6 +6,7 @@ const NOT_READY_PAUSE_MS = 250;
 const LIMITED_PAUSE_MS = 1_000;
 const LIMITED_TRIES = 3;
 const BALLOTS = "v1/confirmation-ballots";
+const LACKS_RECORD = "this hub may lack the answer's record"; // as in wire/api.py
 // Another hub might not refuse with these. If all do, the one that comes first here is reported.
 const PASSING = [
   "too_many_missing",
@@ -20,6 +21,10 @@ const PASSING = [
 
 const pause = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 const isPassing = (reply) => PASSING.includes(reply.code);
+// Behind a load balancer, asking again is how to find a hub that is ready.
+const isUnready = (reply) =>
+  reply.code === "epoch_not_ready" ||
+  (reply.code === "not_saved" && reply.detail?.startsWith(LACKS_RECORD));
 
 // One signed-in user's way to the hubs. A failure is a reply with a `code`, and is never thrown.
 export class Hubs {
@@ -62,7 +67,7 @@ export class Hubs {
     const untilMs = performance.now() + PATIENCE_MS;
     for (;;) {
       const reply = await this.#withinRate(call);
-      if (reply.code !== "epoch_not_ready" || performance.now() > untilMs) return reply;
+      if (!isUnready(reply) || performance.now() > untilMs) return reply;
       await pause(NOT_READY_PAUSE_MS);
     }
   }
