@@ -29,5 +29,19 @@ its last 2 s. They now take its draws too. `tests/hub/test_peers.py` checks that
 
 **Two changes at once.** The tester of restores ran `hub remove` and `hub add` together. In 2 of 6 tries both exited 0 and
 one was undone, since each signed the whole list as it had read it at its start. A change now locks `authority/` and reads
-the list again, and a second is refused. In 8 tries after that none was undone, and 5 had one command fail. Two copies of
-the folder can still undo each other. The tests are the last two in `tests/provision/test_changing_hubs.py`.
+the list again, and a second is refused. In 8 tries after that none was undone, and 5 had one command fail. The tests are in
+`tests/provision/test_changing_hubs.py`.
+
+## Two copies of the folder
+
+**Found by** checking this entry's caveat. [The check for an older folder](older-folder-undoes-a-hubs-removal.md) runs before a command signs,
+so a change from another copy that was saved after the check was undone, and both commands succeeded. Two copies could also sign one number in
+one second. The loser's next try would then take the winner's statement for its own.
+
+**Fix.** The request says which number it replaces, and a replica that is past that refuses it with 409. Numbers count microseconds. The test is
+`test_a_change_from_one_copy_of_the_folder_does_not_undo_one_that_overtook_it`.
+
+**Cost.** `PUT /v1/addresses` takes an optional `replaces`, which is neither signed nor stored. A hub of an earlier release ignores it.
+
+**Still open** if each of two replicas writes its change before it hears of the other's, in `tests/known_issues/test_orders_at_once.py`. Orders have no
+compare-and-set: a replica takes a write even after it has seen a higher ballot reserved. Changing that was too risky for the last session.

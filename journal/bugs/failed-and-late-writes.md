@@ -30,3 +30,16 @@ now saw lost orders too. It calibrates instead.
 **Cost.** One more save on a majority for each write, and one more call from the client. Of two writes to one key at
 once, one may get 409. A backup's count of orders includes the ballot's entry. The guarantee needs every replica upgraded.
 A caller that sends no ballot, through a proxy that hides its hanging up, can still have a late copy act.
+
+## Writes with no ballot
+
+**Found by** checking that last sentence. It holds: a lift that waited at a cut-off hub ended a bar that had been acknowledged since.
+And our own `examples/haproxy.cfg` was such a proxy, since HAProxy keeps a request's connection to the server after the caller closes.
+
+**Fix.** The example sets `option abortonclose`. In the backend alone it did nothing with HAProxy 2.6.12, so it is in `defaults`.
+The test is `test_it_tells_the_hub_that_a_writes_caller_has_hung_up` in `tests/examples/test_load_balancer.py`.
+
+**Still open** for other proxies and broken networks, in `tests/known_issues/test_orders_at_once.py`. A late request with no ballot has the
+same bytes as a new one. Two remedies were considered and not built. Refusing all such writes breaks earlier clients, and orders that must act
+with no majority. Refusing one whose key changed while it waited also refuses sound writes at a hub that is catching up, and misses a paused hub.
+The client library sends no ballot only with an order that takes trust away, after 1 s, or to hubs of an earlier release.

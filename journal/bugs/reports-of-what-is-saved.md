@@ -18,3 +18,7 @@ The tester's script for the last still exits with 1: it takes two refusals for o
 **Cost.** Each page of `audit` takes a round between hubs. While a hub is down, a wrong id that names it gets 503. Revoking
 a lasting admin token waits up to 1.5 s before it acts. With no majority it must act unchecked, so two such revocations
 on hubs that are cut off from each other can still end both tokens.
+
+**That stays open**, and `tests/known_issues/test_orders_at_once.py` shows it. No fix is possible while a revocation acts with no majority:
+a cut-off hub can't tell whether the other token is being revoked elsewhere. Any rule that always spares one token, such as the first by name,
+leaves that token working at a cut-off hub when it is the stolen one. Losing both is the lesser harm, since an entry in `hub.toml` mends it.
