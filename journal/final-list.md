@@ -15,7 +15,7 @@ and p99 from 33–131 ms to 134–391 ms. Every question was answered, coverage 
 | Item | Bug | Verdict | Test | Cost |
 |---|---|---|---|---|
 | 31 A1 | [A refused write undid a later one](bugs/failed-and-late-writes.md) | Fixed | `epoch/test_orders.py::test_a_failed_order_undoes_no_later_one` | One more save on a majority for each write. Not timed |
-| 31 A2 | [A late copy of a request did the same](bugs/failed-and-late-writes.md) | Partly fixed: a caller with no ballot, behind a proxy that hides its hang-up, is still exposed | `faults/test_confirmations.py::test_a_late_copy_of_a_write_undoes_no_later_one` | One more call for each write, and a possible 409. Not timed |
+| 31 A2 | [A late copy of a request did the same](bugs/failed-and-late-writes.md) | Partly fixed: a caller with no ballot, behind a proxy that hides its hang-up, is still exposed | `faults/test_confirmations.py::test_a_late_copy_of_a_write_undoes_no_later_one`, `known_issues/test_orders_at_once.py::test_a_write_with_no_ballot_whose_hang_up_is_hidden_undoes_no_later_one` | One more call for each write, and a possible 409. Not timed |
 | 31 A3 | [The page saved a diagnosis for the wrong patient](bugs/page-wrong-patient.md) | Fixed | `page/test_confirming.py::test_a_form_never_stays_open_under_another_patients_set` | Not measured |
 | 31 A3 | [A save that failed after "Next patient" was not reported](bugs/page-wrong-patient.md) | Fixed | `page/test_confirming.py::test_a_save_that_fails_after_the_next_patient_is_reported_and_can_be_repeated` | Not measured |
 | 31 A4 | [A refused `hub move`, `add` or `remove` took effect later](bugs/changes-of-hubs.md) | Fixed | `provision/test_changing_hubs.py::test_a_refused_change_leaves_nothing_for_the_next_to_carry_out` | Not measured |
@@ -27,7 +27,7 @@ and p99 from 33–131 ms to 134–391 ms. Every question was answered, coverage 
 | 31 A7 | [An answering-only hub brought lost orders back](bugs/lost-orders.md) | Fixed | `epoch/test_answering_hubs.py::test_after_a_restore_it_follows_the_new_orders_and_not_the_lost_ones` | Each new link carries all orders. Not timed |
 | 31 A7 | [A stolen key worked again after a restore](bugs/restores-that-did-not-restore.md) | Fixed: `status` shows it, and `--again` revokes only that key | `end_to_end/test_restoring.py::test_a_lost_revocation_is_shown_and_given_again_for_the_old_key_alone` | Not measured |
 | 31 A7 | [A restore used an epoch's number twice](bugs/restores-that-did-not-restore.md) | Fixed | `epoch/test_whole_backups.py::test_p4_a_restore_on_the_surviving_disk_uses_no_number_again` | Not measured |
-| 31 A7 | [A removed case returned after a restore](bugs/removed-cases-returned.md) | Partly fixed: not a relabelled case of a shared wording, nor every replay | `end_to_end/test_restoring.py::test_a_removed_case_stays_out_after_a_restore_and_a_restart_of_every_node`, `known_issues/test_relabelled_removals.py` | Not measured |
+| 31 A7 | [A removed case returned after a restore](bugs/removed-cases-returned.md) | Partly fixed: not a relabelled case of a shared wording, nor every replay, nor one that only a profile remembers | `end_to_end/test_restoring.py::test_a_removed_case_stays_out_after_a_restore_and_a_restart_of_every_node`, `known_issues/test_relabelled_removals.py`, `known_issues/test_forgotten_removals.py` | Not measured |
 | 31 A8 | [Moved audit files spoilt the summaries](bugs/moved-entries.md) | Fixed | `hub/test_stored_answers.py::test_entries_on_a_new_disk_hide_no_summary_that_was_kept` | A second summary for each moved entry |
 | 31 B1 | [`audit` listed stale diagnoses](bugs/reports-of-what-is-saved.md) | Fixed | `faults/test_confirmations.py::test_a_cut_off_hub_is_no_reason_for_a_404_or_a_stale_diagnosis` | A round between hubs for each page. Not timed |
 | 31 B2 | [Confirming a cut-off hub's answer got 404](bugs/reports-of-what-is-saved.md) | Fixed | `faults/test_confirmations.py::test_a_cut_off_hub_is_no_reason_for_a_404_or_a_stale_diagnosis` | Not measured |
@@ -186,7 +186,7 @@ and p99 from 33–131 ms to 134–391 ms. Every question was answered, coverage 
 | Tester | [An answering-only hub told nobody of a lost order](bugs/hidden-losses.md) | Fixed | `epoch/test_answering_hubs.py::test_it_tells_of_a_revocation_that_the_replicas_and_the_nodes_have_lost` | Not measured |
 | Tester | [It kept an unsaved quarantine for good](bugs/hidden-losses.md) | Fixed | `epoch/test_answering_hubs.py::test_it_gives_up_an_unsaved_order_while_its_other_links_last` | Not measured |
 | Tester † | [An early muting hid lost epochs](bugs/hidden-losses.md) | Fixed | `epoch/test_lost_orders.py::test_no_early_write_hides_a_lost_muting` | After a restore, a muting needs 2A + 1 linked members |
-| Tester | [Two revocations at once left no admin token](bugs/reports-of-what-is-saved.md) | Partly fixed: still possible with no majority | `epoch/test_orders.py::test_two_revocations_at_once_leave_an_admin_token` | Revoking an admin token waits up to 1.5 s |
+| Tester | [Two revocations at once left no admin token](bugs/reports-of-what-is-saved.md) | Partly fixed: no fix is possible with no majority | `epoch/test_orders.py::test_two_revocations_at_once_leave_an_admin_token`, `known_issues/test_orders_at_once.py::test_two_revocations_at_hubs_that_are_cut_off_leave_an_admin_token` | Revoking an admin token waits up to 1.5 s |
 | Tester † | [A lift with no ballot undid a quarantine](bugs/lift-without-a-ballot.md) | Fixed | `client/test_ballots.py::test_a_quarantine_goes_without_a_ballot_and_its_lift_does_not` | None |
 | Tester | [An unsaved quarantine exited with 0](bugs/unsaved-quarantine-exited-0.md) | Fixed | `faults/test_quarantine_and_audit.py::test_p2_a_quarantine_needs_no_majority_and_outlives_restarts_and_a_lost_disk` | Breaks a documented exit status |
 | Reading | ["Nothing was saved" of an epoch that took effect](bugs/outbid-write-said-unsaved.md) | Fixed | `epoch/test_replication.py::test_a_write_that_was_outbid_is_not_said_to_have_saved_nothing` | None |
@@ -195,8 +195,11 @@ and p99 from 33–131 ms to 134–391 ms. Every question was answered, coverage 
 | Reading | [A confirmation was saved while one disk had its answer](bugs/second-copy.md) | Fixed | `hub/test_audit_copies.py::test_no_confirmation_is_saved_while_one_disk_alone_has_its_answer` | It waits up to 3 s for a copy |
 | Outside check | [Confirming got 500 on a full disk](bugs/confirming-got-500.md) | Fixed | `hub/test_audit_copies.py::test_a_hub_that_cannot_read_its_summaries_says_that_nothing_was_confirmed` | None |
 | Tester | [`hub remove` gave up an unlinked hub's summaries](bugs/removed-hub-took-its-summaries.md) | Partly fixed: it says how to keep them | `end_to_end/test_adding_hubs.py::test_an_unlinked_hubs_last_summaries_outlast_its_removal` | One more call |
-| Tester | [Two changes of hubs at once undid one](bugs/changes-of-hubs.md) | Partly fixed: not from two copies of the folder | `provision/test_changing_hubs.py::test_a_change_of_hubs_is_refused_while_another_is_under_way` | Not measured |
+| Tester | [Two changes of hubs at once undid one](bugs/changes-of-hubs.md) | Fixed, in one folder | `provision/test_changing_hubs.py::test_a_change_of_hubs_is_refused_while_another_is_under_way` | Not measured |
+| Reading | [So did changes from two copies of the folder](bugs/changes-of-hubs.md#two-copies-of-the-folder) | Partly fixed: not if two replicas each write one before hearing of the other | `provision/test_changing_hubs.py::test_a_change_from_one_copy_of_the_folder_does_not_undo_one_that_overtook_it`, `known_issues/test_orders_at_once.py::test_of_two_changes_of_hubs_that_two_replicas_write_together_one_is_refused` | A possible 409 |
+| Reading | [The HAProxy example hid a caller's hang-up](bugs/failed-and-late-writes.md#writes-with-no-ballot) | Fixed | `examples/test_load_balancer.py::test_it_tells_the_hub_that_a_writes_caller_has_hung_up` | Not measured |
 | Tester † | [A replica that woke during its backup gave no warning](bugs/backups-that-were-not-whole.md) | Fixed | `epoch/test_whole_backups.py::test_a_hub_that_sees_no_lag_clears_a_backups_note_only_after_catching_up` | Two rounds of orders for each backup |
+| Tester | [A backup of files that were rolled back under a running hub gave no warning](bugs/backups-that-were-not-whole.md#a-disk-that-was-rolled-back-under-a-running-hub) | Partly fixed: not a rollback while the backup copies | `epoch/test_rolled_back_backups.py` | A backup of the only replica waits 1.5 s if it is stopped, and 10 s if it is paused |
 | Tester | [`hub backup` refused a disk of 0.1.0](bugs/backup-of-a-first-release-disk.md) | Fixed | `epoch/test_whole_backups.py::test_a_disk_of_the_first_release_is_backed_up_with_its_orders` | Not measured |
 | Tester | [A refused restore left epochs behind](bugs/restores-that-did-not-restore.md) | Fixed | `epoch/test_whole_backups.py::test_a_damaged_backup_leaves_none_of_its_epochs_on_the_disk` | A backup is unpacked twice |
 | Tester | [A restore undid a fresh calibration](bugs/restores-that-did-not-restore.md) | Fixed | `epoch/test_whole_backups.py::test_p3_a_restore_on_a_replica_that_lacks_a_fresh_calibration_leaves_it`, `epoch/test_whole_backups.py::test_p3_a_late_node_does_not_let_a_restore_undo_a_fresh_calibration` | An empty replica waits for the others |
@@ -214,6 +217,7 @@ and p99 from 33–131 ms to 134–391 ms. Every question was answered, coverage 
 | Tester | [`member revoke` missed a renewed certificate](bugs/revoking-a-member.md) | Fixed | `end_to_end/test_restoring.py::test_a_revocation_reaches_certificates_that_the_folder_has_lost` | Not measured |
 | Tester | [A revoked node took a spare place](bugs/revoking-a-member.md) | Fixed | `end_to_end/test_restoring.py::test_a_revoked_member_takes_no_spare_place_until_it_is_taken_back`, `hub/test_revoked_nodes.py` | `liars_tolerated` is one less meanwhile |
 | Tester | [So did a readmitted one that was revoked by serial](bugs/serial-after-readmission.md) | Fixed | `hub/test_revoked_nodes.py::test_a_member_that_was_added_again_is_distrusted_only_for_its_new_key` | Not measured |
+| Tester | [Two revocations said more than was true](bugs/revocations-that-said-too-much.md) | Fixed, in their words. A replica still can't be revoked | None: wording |  |
 | Schemathesis | [A revocation took a negative time](bugs/unchecked-revocation-time.md) | Fixed | `hub/test_http_api.py::test_schemathesis_finds_no_mismatch_with_the_document` | Not measured |
 | Tester | [A calibration undid an operator's muting](bugs/calibration-dropped-a-muting.md) | Fixed | `hub/muting/test_tuning.py::test_a_calibration_that_cannot_keep_the_operators_mutings_is_refused` | Larger sets under attack with no cap. Not measured |
 | Tester | [The page wiped a failed save](bugs/page-wiped-a-failed-save.md) | Fixed | `page/test_confirming.py::test_a_save_that_fails_while_the_next_question_is_typed_is_still_reported` | Not measured |
@@ -266,7 +270,8 @@ and p99 from 33–131 ms to 134–391 ms. Every question was answered, coverage 
 | Tester | [A confirmation was saved as another condition after an edition](bugs/confirming-across-editions.md) | Fixed | `hub/test_confirmed_names.py::test_renumbered_rows_change_no_diagnosis` | Not measured |
 | Tester | [Confirming ignored the map](bugs/confirming-ignored-the-map.md) | Fixed | `hub/test_confirmed_names.py::test_hits_and_misses_follow_a_map_under_the_names_of_either_edition` | Not measured |
 | Tester | [A split made earlier hits look like misses](bugs/confirming-ignored-the-map.md) | Fixed, for live coverage | `hub/test_live_watch.py::test_an_edition_that_adds_conditions_starts_the_watch_afresh` | The evidence so far is dropped |
-| Tester | [A merge made earlier misses look like hits](bugs/merged-siblings-counted-as-covered.md) | Fixed, until the answer's epoch is pruned | `hub/test_confirmed_names.py::test_f7_a_set_did_not_hold_a_sibling_that_has_since_been_merged` | The answer's epoch is loaded once |
+| Tester | [A merge made earlier misses look like hits](bugs/merged-siblings-counted-as-covered.md) | Fixed, for a name that the merge retired, until the answer's epoch is pruned | `hub/test_confirmed_names.py::test_f7_a_set_did_not_hold_a_sibling_that_has_since_been_merged` | The answer's epoch is loaded once |
+| Tester † | [After new codes, hits were saved as misses](bugs/merged-siblings-counted-as-covered.md#the-first-fix-saved-hits-as-misses) | Fixed | `hub/test_confirmed_names.py::test_f7_a_new_code_is_not_taken_for_the_category_that_it_had_been_in` | Not measured |
 | Tester † | [The limit on words was raised, kept or lost](bugs/short-questions.md) | Fixed | `hub/test_fewest_words.py` | Not measured |
 | Tester | [A catalogue lost unsound rows in silence](bugs/catalogue-drops-rows.md) | Fixed | `files/test_code_lists.py::test_a_row_with_an_unsound_code_is_refused_and_not_left_out` | Not measured |
 | Tester | [Callers' ids did not come back](bugs/filter-ids.md) | Fixed | `hub/test_describing.py::test_a_filter_gives_back_every_id_of_the_callers_and_refuses_another_conditions` | Colliding ids are refused |
@@ -283,10 +288,12 @@ and p99 from 33–131 ms to 134–391 ms. Every question was answered, coverage 
 | Tester | [More tables and markup hid identifiers](bugs/identifiers-in-pasted-headers.md) | Fixed | `wire/test_identifiers.py::test_no_other_column_hides_a_row` | 5–19 µs a text, from 4–10 |
 | Tester † | [Redacted notes and ordinary openings were refused](bugs/identifiers-in-pasted-headers.md) | Fixed | `wire/test_openings.py::test_an_ordinary_opening_is_no_name`, `wire/test_identifiers.py::test_a_spacer_column_makes_no_table_of_a_form` | Not measured |
 | Fixer † | [A form with a blank name can be refused](bugs/identifiers-in-pasted-headers.md) | Tried and failed | `known_issues/test_headings.py::test_a_form_whose_name_was_left_blank_passes` | Both rules let more names pass |
-| Tester | [A node that lost `data_dir` lost its exclusions](bugs/excluded-patients-return.md) | Partly fixed: not with a read-only kit and `exclusions` unset | `node/test_spare_exclusions.py` | A copied key with an empty `data_dir` needs an operator |
+| Tester | [A node that lost `data_dir` lost its exclusions](bugs/excluded-patients-return.md) | Partly fixed: not with a read-only kit and `exclusions` unset | `node/test_spare_exclusions.py`, `known_issues/test_lost_disks.py::test_patients_stay_excluded_when_the_kit_is_read_only` | A copied key with an empty `data_dir` needs an operator |
 | Tester | [One person counted twice in two sources](bugs/one-person-counted-twice.md) | Fixed | `files/test_other_names.py::test_v4_a_person_is_one_patient_in_both_sources` | Plain notes take their size on disk during a run. Not timed |
 | Tester | [A merge let a drawn patient back](bugs/one-person-counted-twice.md) | Fixed | `files/test_other_names.py::test_a_drawn_patient_stays_out_after_a_merge_that_drops_their_record` | Not measured |
 | Tester † | [Letters that were drawn earlier were indexed again](bugs/one-person-counted-twice.md) | Fixed | `files/test_other_names.py::test_i3_a_letter_stays_out_though_its_number_was_remembered_as_an_id` | Up to two people leave the index for one id |
+| Tester | [Drawn patients' letters joined a calibration under another name](bugs/one-person-counted-twice.md#drawn-letters-joined-a-calibration) | Fixed, for snapshots of this version | `node/test_stored_names.py::test_i3_a_drawn_patient_is_found_under_any_name` | A digest of each name in an export. Not timed |
+| Tester † | [A second index dropped strangers](bugs/one-person-counted-twice.md#a-second-index-dropped-strangers) | Partly fixed: a table that is drawn from or indexed alone still can | `node/test_stored_names.py::test_a_second_index_drops_no_stranger` | Then 7 to 13 strangers go for 20 drawn of 100, if numbers overlap ids |
 | Tester | [An excluded number that is another record's id came back with its table](bugs/one-person-counted-twice.md#the-two-that-remained-tried) | Fixed | `files/test_other_names.py::test_i3_their_number_stays_excluded_when_the_table_comes_alone` | With no such record in the run, the other person's notes go too |
 | Tester | [A table's record numbers are read as an export's ids](bugs/one-person-counted-twice.md#the-two-that-remained-tried) | Tried and failed: the same bytes can mean either | `known_issues/test_record_numbers.py` | The rule refused 80 sound tables to stop 18 wrong ones |
 | Tester | [Excluded notes came back, and live ones were dropped, in six ways](bugs/exclusions-and-amendments.md) | Fixed | `files/test_changes.py` | Some lists of bare ids are refused |
@@ -297,7 +304,7 @@ and p99 from 33–131 ms to 134–391 ms. Every question was answered, coverage 
 | Tester | [A comorbidity became the main diagnosis](bugs/comorbidity-as-main-diagnosis.md) | Fixed | `files/test_exports.py::test_a_comorbidity_never_goes_before_the_visits_other_conditions` | Not measured |
 | Tester † | [New rules for forms, styles and names changed what notes said](bugs/fixes-that-misread.md) | Fixed | `files/test_markup.py::test_no_layout_hides_or_denies_what_a_note_affirms`, `node/test_faithful_cases.py::test_taking_out_a_name_changes_no_finding` | Not measured |
 | Tester | [Checklists and forms in questions were misread](bugs/fixes-that-misread.md) | Fixed | `files/test_checklists.py` | 2 µs a question. A new fingerprint |
-| Tester | [`-gout +crystals` is read as a denial](bugs/fixes-that-misread.md) | No fix possible | None |  |
+| Tester | [`-gout +crystals` is read as a denial](bugs/fixes-that-misread.md) | No fix possible | `known_issues/test_reading.py::test_a_dash_before_a_finding_beside_a_plus_is_not_always_a_denial` |  |
 | Tester | [Unmarked lines under `Denies` with no colon count as present](bugs/fixes-that-misread.md) | Tried and failed | `known_issues/test_denials.py` | The rule lost diagnoses that are read rightly today |
 | Tester | [The CDS Hooks example asked about absent findings](bugs/cds-hooks-misreads.md) | Fixed | `examples/test_integrations.py::test_a_later_denial_ends_a_finding_under_any_name_and_in_an_open_period` | Not measured |
 
@@ -326,12 +333,12 @@ and p99 from 33–131 ms to 134–391 ms. Every question was answered, coverage 
 | Tester † | [The page hid the limit on words](bugs/page-wiped-a-failed-save.md) | Fixed | `page/test_confirming.py::test_the_page_gives_the_word_limit_and_the_hubs_reason_for_a_refusal` | Not measured |
 | Lead | [Shared loops and `close()` broke the client's calls](bugs/client-hosts.md) | Fixed | `client/test_hosts.py::test_loops_in_several_threads_may_share_a_client`, `client/test_hosts.py::test_closing_a_client_gives_calls_in_flight_an_error_of_its_own` | Not measured |
 | Tester † | [A second loop stranded the first one's calls](bugs/client-calls-that-hung-or-failed.md) | Fixed | `client/test_hosts.py::test_y2_a_second_loop_leaves_the_calls_of_a_stopped_one_their_way_to_the_hubs` | Not measured |
-| Tester | [Confirmations failed behind the balancer](bugs/client-calls-that-hung-or-failed.md) | Partly fixed: one can fail at a hub that lacks the record | `client/test_ballots.py::test_a_confirmation_outlasts_an_unready_hub_and_a_broken_connection_under_one_ballot` | They wait up to 10 s |
+| Tester | [Confirmations failed behind the balancer](bugs/client-calls-that-hung-or-failed.md) | Fixed; the last part was not tried again under faults | `client/test_ballots.py::test_a_confirmation_outlasts_an_unready_hub_and_a_broken_connection_under_one_ballot`, `client/test_ballots.py::test_a_confirmation_outlasts_hubs_that_lack_the_answers_record` | They wait up to 10 s, and a refusal can take longer |
 | Outside check | [`status()` went back an epoch](bugs/client-calls-that-hung-or-failed.md) | Fixed | `client/test_failover.py::test_y1_a_status_is_of_no_older_epoch_than_an_answer` | 250 ms for each stale hub |
 | Fixer | [Two statuses could go back an epoch](bugs/status-went-back-an-epoch.md) | Fixed | `client/test_failover.py::test_y1_a_status_is_of_no_older_epoch_than_an_earlier_status` | Not measured |
 | Tester | [`status()` gave no epoch from a hub that had just started](bugs/status-with-no-epoch.md) | Fixed | `client/test_failover.py::test_y1_a_status_passes_over_a_hub_that_has_no_epoch_yet` | With only such a hub, it fails after 10 s |
 | Tester | [A progress callback hung the client](bugs/progress-callback-hangs.md) | Fixed | `client/test_blocking.py::test_a_progress_callback_may_call_its_client` | Not measured |
-| CI | [The checker took a retry for a muting](bugs/checker-took-a-retry-for-a-muting.md) | Fixed | `faults/test_checker.py::test_only_a_calibration_that_was_saved_twice_may_bring_scores_back_unreported` | None |
+| CI | [The checker took a retry for a muting](bugs/checker-took-a-retry-for-a-muting.md) | Fixed, in the test that raced | `faults/test_checker.py::test_p3_a_running_calibration_does_not_excuse_scores_that_came_back` | None |
 | Outside check | [Recovery after a restore took 21 s](bugs/slow-recovery-after-a-restore.md) | Not a bug: no needless wait was found | None |  |
 
 ## Changes to stored formats since `932df4e`
@@ -350,12 +357,13 @@ No existing format has a new number. [formats.md](../docs/formats.md) describes 
 | A hub's note `behind` | A backup writes in it, and the hub corrects it | None |
 | A backup | Large maps go on in files named `more-...`, which 0.3.0 refuses | `backup-2-split.zip` |
 | A node's snapshot | Diagnoses carry their condition's number, and the snapshot has a digest of its exclusions | `snapshot-3-spellings` |
+| A snapshot's `other-names.json` | New, and no part of the fingerprint | `other-names-1.json` |
 | Fingerprints and fitted models | New for the built-in scorer, and for plug-ins that use `READING_RULES` | `snapshot-3.json` |
-| Exclusions | A second copy, a spare beside the key, and a list beside drawn cases. `patients` may hold digests of identifiers, and record numbers as `Borrowed/NUMBER`, which earlier versions report as matching nothing. | `exclusions-1`, with neither |
+| Exclusions | A second copy, a spare beside the key, and a list beside drawn cases. `patients` may hold digests of identifiers and of learnt ids, and record numbers as `Borrowed/NUMBER`, which earlier versions report as matching nothing. | `exclusions-1`, with neither |
 | A node's `NAME.indexed` | New | `kit-mark-1` |
 | A node's `removed-cases` | New | `removed-cases-1` |
 | A node's `node.lock` | New, and only a lock | None |
-| The authority's `last-signed` | New. A statement of addresses names only hubs that moved or only answer. | None |
+| The authority's `last-signed` | New. A statement of addresses names only hubs that moved or only answer, and its number counts microseconds. | None |
 | A profile's `.removed-cases.json` | New | None |
 | Files of cases | `fewest_words`, repeated in `group`. An export's `occurrence` counts within a wording alone. | None |
 
@@ -373,7 +381,8 @@ The protocol's number is still 1, and every new field is optional.
 | Hubs | The higher name also dials, after 3 s. Doubts are told on each new link, and a removed hub's draws are taken. An answer waits for a copy of its summary. |
 | Hubs | No upgraded hub calibrates while a replica last linked as 0.3.0. |
 | Caller and hub | New: `POST /v1/order-ballots`, `POST /v1/confirmation-ballots` and `GET /v1/edition`. Writes take `?ballot=`, and revocations `member` and `before_s`. |
-| Caller and hub | Requests gain `no_splits` and a case's `fewest_words`. Replies gain `bands`, `fewest_words`, `is_removed`, `holds_excluded`, `revocations`, `stored_epoch`, `addresses_number` and `stale_diagnoses`. |
+| Caller and hub | Requests gain `no_splits`, a case's `fewest_words`, and `replaces` in `PUT /v1/addresses`. Replies gain `bands`, `fewest_words`, `is_removed`, `holds_excluded`, `revocations`, `stored_epoch`, `addresses_number` and `stale_diagnoses`. |
 | Caller and hub | A starved hub turns new connections away with `overloaded`, and closes a flooding address's open ones after their replies. |
+| Caller and hub | The client and the page send a confirmation again if its refusal starts "this hub may lack the answer's record". |
 
 The [changelog](../CHANGELOG.md#changes-that-may-affect-your-programs) has the new refusals and exit statuses.

@@ -1,6 +1,6 @@
 # A second reading of changed tests
 
-A model that wrote none of these changes read each one that altered an existing test, or CI, after `94c1516`. It asked whether the test is as strict as before, with the
+A model that wrote none of these changes read each one that altered an existing test, or CI, from `94c1516` to `0e7983e`. It asked whether the test is as strict as before, with the
 same limits, timing, workload and seed, and whether the old one was wrong. Two had become weaker.
 
 | Change | Verdict | Why |
@@ -12,7 +12,9 @@ same limits, timing, workload and seed, and whether the old one was wrong. Two h
 | `a007829`: `hub/test_door.py` | As strict | No old assertion or figure changed. The stand-in caller gained a cost, which is 0 in the old tests. |
 | `6a156a1`: `known_issues/test_record_numbers.py` | Stricter | The expected failure became a case of an ordinary test, with the same data and assertion. Two exact lists of remembered ids gained the new one, and are still exact. |
 | `494900e`: `hub/test_confirmed_names.py` | As strict | A helper was split in two. |
-| The checker's excuse for a retry is removed: `faults/test_checker.py`, `faults/test_recalibration.py` | Stricter | The checker is again, byte for byte, what it was before `513d878`. The old race was wrong to repeat its scores, as an unreported first try then looks like a return to them. Its workload differs only in the order of the same questions. In one run each with 3 and 5 hubs, all 10 and 16 epochs that were seen had distinct scores. It no longer sends one file twice. |
+| `7c42287`: the same file | As strict, of a rule that changed | Two cases asked for a miss under a name that outlives a merge, which a hub can't tell from a hit. They now expect a hit, in a test of their own, and the old test merges the other way round. It was only read. |
+| `493846e`, `58696d1`, `79c4df5`: the page's confirmations, changes of hubs, the scripted hub | As strict | One more case, a helper that moved, and one more field. They were only read. |
+| `3d82466`: `faults/test_checker.py`, `faults/test_recalibration.py` | Stricter | The checker is again, byte for byte, what it was before `513d878`. The old race was wrong to repeat its scores, as an unreported first try then looks like a return to them. Its workload differs only in the order of the same questions. In one run each with 3 and 5 hubs, all 10 and 16 epochs that were seen had distinct scores. It no longer sends one file twice. |
 
 ## Four tests that were strengthened
 
