@@ -3,6 +3,7 @@
 import shutil
 import time
 from contextlib import suppress
+from functools import partial
 
 import pytest
 from msgspec.structs import replace
@@ -12,6 +13,7 @@ from concordance.cli.removed_cases import brought_back
 from concordance.files.catalogue import read_catalogue
 from concordance.provision.authority import Authority
 from concordance.provision.joining import make_request, sign_request
+from concordance.wire.addresses import FILE_NAME, AddressBook
 from concordance.wire.api import CalibrationRequest
 from tests.clusters import calibrate, concordance, eventually, labelled
 
@@ -271,3 +273,25 @@ def restore_with_one_late_witness(cluster, folder, *command):
     eventually(lambda: is_linked(cluster, witness))
     time.sleep(1)  # for it to show the list
     return removed.case
+
+
+def test_addresses_that_were_copied_to_a_restored_hub_reach_an_empty_disk(make_cluster, tmp_path):
+    cluster = make_cluster(hubs=1, answering_hubs=1)
+    calibrate(cluster, 200)
+    back_up(cluster, tmp_path)
+    cluster.stop(cluster.hubs[-1])
+    concordance("hub", "remove", cluster.directory, cluster.hubs[-1])
+    newest = Authority(cluster.directory).book.number
+    lose_the_disk_and_restore(cluster, tmp_path)
+    cluster.stop("hub-0")
+    shutil.copy(cluster.directory / "authority" / FILE_NAME, cluster.processes["hub-0"].data_dir)
+    cluster.restart("hub-0", wait=False)
+    eventually(lambda: all(is_linked(cluster, name) for name in cluster.nodes))
+    calibrate(cluster, 200)
+
+    node = cluster.config(cluster.nodes[0])
+    cluster.stop(cluster.nodes[0])
+    (node.data_dir / FILE_NAME).unlink()
+    cluster.restart(cluster.nodes[0])
+    book = partial(AddressBook, node.consortium, node.tls.authority, node.data_dir)
+    eventually(lambda: book().number == newest)

@@ -19,6 +19,7 @@ from concordance.hub.calibration import removals, stored_cases
 from concordance.hub.calibration.questions import settings_in
 from concordance.hub.config import TokenEntry
 from concordance.hub.consensus.archive import PRUNED_BEFORE, stored_form
+from concordance.hub.consensus.ballots import Attempt
 from concordance.hub.consensus.peers import NoMajority
 from concordance.hub.epochs.prepared import bands_of, summarise
 from concordance.hub.http.actions import attempt_of
@@ -26,7 +27,7 @@ from concordance.hub.http.bodies import ReceivedRequest, Response, as_json, deco
 from concordance.hub.http.services import Services
 from concordance.hub.http.status import status_of
 from concordance.hub.muting.driver import AUTOMATIC_MUTING
-from concordance.hub.orders.addresses import moving
+from concordance.hub.orders.addresses import moving, unordered
 from concordance.hub.orders.standing import Values, key_of
 from concordance.hub.orders.tokens import draw_token
 from concordance.hub.refusal import HubRefusal
@@ -59,7 +60,18 @@ class Operating:
         if report.outcome == "acknowledged":
             # One that a timer started is not the operator's word.
             report.notes += await self._access.after_calibration(accepts_loss=not asked.if_changed)
+            report.notes += await self._order_copied_addresses(caller)
         return as_json(report)
+
+    async def _order_copied_addresses(self, caller: TokenEntry) -> list[str]:
+        """Returns a note for the report if they could not be saved."""
+        change = partial(unordered, self._hub.addresses, self._hub.orders)
+        try:
+            if change():
+                await self._access.give(change, caller, Attempt())
+        except HubRefusal as refusal:
+            return [f"the newest addresses of hubs are not saved, so calibrate again: {refusal}"]
+        return []
 
     async def ballot(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """POST /v1/order-ballots: reserves the place of an order that the caller will give."""

@@ -1,6 +1,7 @@
 """The standing order that says where the hubs are. wire/addresses.py says what it holds."""
 
 from collections.abc import Callable
+from contextlib import suppress
 
 import msgspec
 from msgspec.structs import replace
@@ -32,6 +33,18 @@ def moving(book: AddressBook, addresses: Addresses) -> Values:
     if addresses.replaces is not None and addresses.replaces < book.number < addresses.number:
         raise HubRefusal("conflict", f"another change of hubs came first; {UNCHANGED}")
     return {key_of("switch", _SWITCH): encoded}
+
+
+def unordered(book: AddressBook, orders: StandingOrders) -> Values:
+    """The order for the book's statement, if the orders have only an older one.
+
+    After a restore the operator copies the newest into the book, but only orders are passed on.
+    """
+    number = 0
+    if ordered := ordered_addresses(orders):
+        with suppress(BadAddresses):
+            number = book.verified(ordered).number
+    return moving(book, book.statement) if book.statement and number < book.number else {}
 
 
 async def follow_addresses(
