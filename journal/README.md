@@ -5,7 +5,7 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 [experiments/](experiments) has the code of the options that lost.
 
 [bugs/](bugs) has a file for each bug of the last round: how it showed, its cause, its fix, its test and its cost.
-[The final list](final-list.md) gives each one's verdict.
+[The final list](final-list.md) gives each one's verdict, and [test-reviews.md](test-reviews.md) a second reader's on the tests that were changed last.
 
 ## The rule
 
