@@ -205,6 +205,7 @@ and p99 from 33–131 ms to 134–391 ms. Every question was answered, coverage 
 | Tester | [A restore undid a fresh calibration](bugs/restores-that-did-not-restore.md) | Fixed | `epoch/test_whole_backups.py::test_p3_a_restore_on_a_replica_that_lacks_a_fresh_calibration_leaves_it`, `epoch/test_whole_backups.py::test_p3_a_late_node_does_not_let_a_restore_undo_a_fresh_calibration` | An empty replica waits for the others |
 | Tester | [A restore made `data_dir` readable by all](bugs/restores-that-did-not-restore.md) | Fixed | `epoch/test_whole_backups.py::test_a_restore_makes_a_folder_that_only_its_owner_can_enter` | Not measured |
 | Tester | [A removed hub came back with a backup](bugs/restores-that-did-not-restore.md) | Fixed: `status` shows it | `end_to_end/test_restoring.py::test_status_names_a_removed_hub_that_a_restore_lets_back_in` | Not measured |
+| Tester | [So it did later, at a replica with an empty disk](bugs/copied-addresses-were-not-passed-on.md) | Fixed | `end_to_end/test_restoring.py::test_addresses_that_were_copied_to_a_restored_hub_reach_an_empty_disk` | One check of a signature for each calibration |
 | Tester | [`cases list` showed an answering-only hub's old cases](bugs/restores-that-did-not-restore.md) | Fixed | `end_to_end/test_cases_at_a_stale_hub.py::test_an_answering_hub_from_before_a_fresh_start_lists_none_of_its_cases` | Not measured |
 | Tester † | [A profile's list of removals missed one, and dropped another](bugs/restores-that-did-not-restore.md) | Fixed | `end_to_end/test_restoring.py::test_a_profile_keeps_a_removed_case_out_when_the_nodes_have_forgotten_it` | Not measured |
 | Tester | [A removed case returned under another profile, or before a late witness](bugs/removed-cases-returned.md) | Fixed | `end_to_end/test_restoring.py::test_a_removed_case_stays_out_whoever_calibrates_after_a_restore`, `end_to_end/test_restoring.py::test_a_removed_case_goes_once_the_only_witness_returns` | Up to 32 KiB once on a link |

@@ -1,6 +1,6 @@
 # A second reading of changed tests
 
-A model that wrote none of these changes read each one that altered an existing test, or CI, from `94c1516` to `0e7983e`. It asked whether the test is as strict as before, with the
+A model that wrote none of these changes read each one that altered an existing test, or CI, from `94c1516` to `d8e83bc`. It asked whether the test is as strict as before, with the
 same limits, timing, workload and seed, and whether the old one was wrong. Two had become weaker.
 
 | Change | Verdict | Why |
