@@ -122,6 +122,11 @@ nobody was muted, and sets were back at 6.3 to 6.8 after each check. That is one
 **Cost.** That epoch had no useful bound, so its sets were full for the 20 s of each check, where muting had ended that after 13 s. Upgraded nodes need no such check after a cut.
 Liars that pose as plug-ins gain a hundredth of the time, and can now use their 16 deadlines singly. Nodes whose checks take longer than that are still blamed, on purpose.
 
+**It is only less frequent.** The next tester of the core had such nodes of 0.3.0 muted after one 0.4 s cut in 1 of 2 runs at 15 questions a second, and in 2 of 2 at 22.
+Today's nodes were not muted in 2 runs, but one was after a kill. The excuse needs an open link, so the questions held at the break, and those before the new link, still count.
+`tests/known_issues/test_cut_plug_ins.py` shows that. It was left, since excusing those would give the same allowance to liars that hang up. In those runs the muting
+ended the full sets early: 4.8 conditions, against 4.2 with nobody muted.
+
 ## Restarts that a hub missed
 
 **Found by** the tester of the late fixes. Two slow plug-ins of ten restarted one at a time while a hub was down. On its return it took both as plainly absent.
