@@ -69,7 +69,9 @@ def order_forgeries(history):
     if not history.is_upgrade:
         forgeries[checks.revoked_tokens_stay_out].append([(allowed, "status", 401)])
         revoked = next(call for call in history.traced if call["revoked"])
-        free = [call for call in history.traced if not call["revoked"]][-1]
+        orders = history.events["order"]
+        sent = min(e["sent"] for e in orders if e["action"] == "revoke certificate")
+        free = [call for call in history.traced if call["done"] < sent][-1]
         lifted = next(e["name"] for e in history.events["order"] if e["action"] == "lift")
         forgeries[checks.distrusted_nodes_stay_out] += [
             [(statuses(revoked), min(revoked["revoked"]), "replied")],

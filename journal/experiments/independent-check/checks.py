@@ -658,8 +658,12 @@ def revoked_tokens_stay_out(history, seen):
 
 
 def distrusted_nodes_stay_out(history, seen):
-    """From a quarantine's or a revocation's acknowledgement on, and only until a lift's."""
-    orders = [e for e in history.events["order"] if e["action"] in ("quarantine", "lift")]
+    """From a quarantine's or a revocation's acknowledgement on, and only until a lift's.
+
+    A revoked node's status is `quarantined` too, as soon as the order reaches a hub.
+    """
+    actions = ("quarantine", "lift", "revoke certificate")
+    orders = [e for e in history.events["order"] if e["action"] in actions]
     for call in history.traced:
         found = statuses(call)
         seen["quarantined"] += len(call["quarantined"])

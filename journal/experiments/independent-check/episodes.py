@@ -254,8 +254,10 @@ def orders_with_no_majority(rig):
 def orders_in_a_partition(rig):
     """Twelve nodes, and then one hub too, are cut off from the rest."""
     alone, told, _ = roles(rig)
-    muted = rig.json(told, "/v1/status")[1]["epoch"]["muted"]
-    name, repeated = (muted or rig.liars)[0], {"Idempotency-Key": "once"}
+    view = rig.json(told, "/v1/status")[1]
+    name, repeated = (view["epoch"]["muted"] or rig.liars)[0], {"Idempotency-Key": "once"}
+    why = next(node.get("muted") for node in view["nodes"] if node["name"] == name)
+    was_down = (why or "").startswith("down:")
 
     def order(what, acknowledged, said):
         rig.note("partitioned order", what=what, acknowledged=acknowledged, said=said)
@@ -284,7 +286,7 @@ def orders_in_a_partition(rig):
     rig.heal()
     rig.settle()
     rig.operate("mute", name)
-    rig.operate("mute", name, "--lift")
+    rig.operate("mute", name, "--lift", code=int(was_down))  # that takes a calibration first
     rig.isolate("reset", alone)
     token = rig.json(told, "/v1/tokens", {"name": "unheard"})[1]["token"]
     for _ in range(3):
