@@ -137,7 +137,7 @@ def most_hubs(rig, traffic, hubs):
 def every_node(rig, traffic):
     with full(rig, rig.nodes), traffic.serving("every node full"):
         catalogue = [*read(rig.workload / "catalogue.jsonl"), {"text": "a new condition"}]
-        report = rig.calibrate("hub-0", catalogue=catalogue, force=True)
+        report = rig.calibrate("hub-0", catalogue=catalogue, no_splits=True, force=True)
         muted = [node["name"] for node in report.get("nodes", []) if node["muted"]]
         is_saved = report.get("outcome") == "acknowledged"
         expect("Z6 a new catalogue", is_saved and not muted, [muted, report.get("detail")])
