@@ -11,3 +11,14 @@ condition, which is then the one that was split. Both need `--no-splits` or a re
 
 **Cost.** Some editions that split nothing now need `--no-splits`. A broad condition that is given a specific code, such as I50.0, still hides a split,
 since hubs must take a code to mean what it says.
+
+## A neighbouring category
+
+**Found by** the next tester of clients, by reading: the fix looked only within one category, so thalassaemia, D56.1, could be added beside "Anaemia", D64.9. Coverage was not measured for that.
+
+**Fix.** The remainder of a whole category now stands for every code with its first character, which is roughly its chapter. Three more cases of the same test failed before.
+
+**Cost.** Most editions that add conditions to a real ICD catalogue now need `--no-splits` or a file.
+
+**Left.** A part in another chapter, and the narrow code above: `tests/known_issues/test_hidden_splits.py`. Asking at every edition that adds a condition would close both. It was not tried,
+since it would end the documented way to add a coded condition with no more words, in the last session.

@@ -32,6 +32,9 @@ FILE = labelled("gout", "gout", "anaemia")
         ("ICD10|M10", "ICD10|D57.40", "ICD10|D57.41"),
         ("274.9", "285.9", "285.1"),
         ("READ|C34..", "READ|D21z.", "READ|D210."),
+        ("M10.9", "D64.9", "D56.1"),
+        ("274.0", "285.9", "282.4"),
+        ("READ|C34..", "READ|D21z.", "READ|D104."),
     ],
 )
 def test_p1_stored_cases_are_refused_where_an_added_condition_may_be_a_part(ids):
