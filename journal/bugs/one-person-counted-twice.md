@@ -91,3 +91,14 @@ names was rejected, since a doubtful draw lists both kinds, and a drawn letter w
 
 **What remains.** All of it errs towards leaving out, and needs numbers from the range of the ids. A draw from the table alone excludes the records with those ids,
 and a table that is indexed alone loses the letters under a drawn record's id. Each cost 7 to 13 strangers for 20 drawn of 100.
+
+## An export that lacks the excluded record
+
+**Found by** the fourth session's tester of the operator's tools, in two forms.
+
+**Notes that name their patients by identifier.** With the Patient file missing from a later export, 20 of 20 drawn patients were indexed again, as in 0.3.0.
+The digests of bare numbers, which the fix above had just added, ended that: the tester's script now finds none. A patient from an operator's list has no such digests, and
+still returns. `tests/known_issues/test_record_numbers.py` shows it. That was not tried, for lack of time: it needs to know which identifiers are one person's alone, as a draw does.
+
+**A record that repeats its id as an identifier** passed for the owner of an excluded number, so the excluded patient's letter was indexed once they had left the export.
+Such an identifier now frees no number. The cost is that this record's notes go too in such a run, and are counted. The tests are the last two of `tests/node/test_stored_names.py`.

@@ -118,3 +118,23 @@ def test_nor_does_a_linked_record_whose_id_is_a_strangers_number(tmp_path):
             tmp_path / "data", sources, Exclusions(patients=frozenset(listed))
         )
         assert people(snapshot) == {1, 2, 3}
+
+
+def test_i3_a_record_that_repeats_its_id_as_an_identifier_frees_no_excluded_number(tmp_path):
+    data, (export, table) = tmp_path / "data", hospital(tmp_path, ["p3", *APART[1:]])["both"]
+    snapshots.build(data, [export, table], Exclusions(patients=frozenset(["Patient/p0"])))
+    others = [patient(f"p{n}", f"mrn|M{n}", f"ehr|p{n}") for n in (1, 2, 3)]
+    export.write_text(ndjson(*others, *(note(f"d{n}", f"p{n}") for n in (1, 2, 3))))
+    assert 0 not in people(snapshots.build(data, [export, table], allow_shrink=True))
+
+
+def without_records(export):
+    """The Patient file is lost, and the notes name their patients by identifier."""
+    subjects = ({"identifier": {"system": "mrn", "value": number}} for number in APART)
+    export.write_text(ndjson(*(note(f"d{n}", "") | {"subject": s} for n, s in enumerate(subjects))))
+    return [export]
+
+
+def test_i3_a_drawn_patient_stays_out_of_an_export_that_lacks_their_record(tmp_path):
+    draw(tmp_path, sources := hospital(tmp_path, APART)["export"])
+    assert people(snapshots.build(tmp_path / "data", without_records(*sources))) == {1, 2, 3}

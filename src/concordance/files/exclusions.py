@@ -158,7 +158,8 @@ class ExclusionFilter:
             self._drawn_numbers.discard(digest_of_number(patient))
         for name in names if self._patients else ():
             if self._numbers and "|" in name:
-                self._numbers.discard(loosely(name.rpartition("|")[2]))
+                # A record that repeats its own id as an identifier tells nobody apart.
+                self._numbers -= {loosely(name.rpartition("|")[2])} - {loosely(patient)}
             loose = self._loose_patients if name.startswith(_PATIENT) else self._loose_names
             if name.startswith(BORROWED):
                 self._borrows(patient, _PATIENT + name.removeprefix(BORROWED))
