@@ -59,3 +59,8 @@ def test_a_second_spelling_stops_the_run_though_the_first_matched(spellings):
 def test_the_saved_sample_opens():
     saved = remembered(Path(__file__).parents[1] / "samples" / "exclusions-1")
     assert saved == Exclusions(patients={"007", "p2"}, notes={"n1"}, either={"44"})
+
+
+def test_the_saved_sample_with_a_record_number_opens():
+    saved = remembered(Path(__file__).parents[1] / "samples" / "exclusions-1-borrowed")
+    assert saved == Exclusions(patients={"Patient/p0", "Borrowed/p1"})
