@@ -25,7 +25,7 @@ and p99 from 33–131 ms to 134–391 ms. Every question was answered, coverage 
 | 31 A6 | [A backup that raced `prune` held no calibration](bugs/backups-that-were-not-whole.md) | Fixed | `epoch/test_whole_backups.py::test_a_backup_that_a_pruning_overtakes_holds_the_epoch_that_is_kept` | Not measured |
 | 31 A6 | [A backup could be too large to restore](bugs/backups-that-were-not-whole.md) | Fixed | `epoch/test_whole_backups.py::test_maps_too_large_for_one_file_are_restored_whole` | Not measured |
 | 31 A7 | [An answering-only hub brought lost orders back](bugs/lost-orders.md) | Fixed | `epoch/test_answering_hubs.py::test_after_a_restore_it_follows_the_new_orders_and_not_the_lost_ones` | Each new link carries all orders. Not timed |
-| 31 A7 | [A stolen key worked again after a restore](bugs/restores-that-did-not-restore.md) | Fixed: `status` shows it, and `--again` revokes only that key | `end_to_end/test_restoring.py::test_a_lost_revocation_is_shown_and_given_again_for_the_old_key_alone` | Not measured |
+| 31 A7 | [A stolen key worked again after a restore](bugs/restores-that-did-not-restore.md) | Fixed: `status` shows it, and `--again` revokes only that key, if the folder holds the new one | `end_to_end/test_restoring.py::test_a_lost_revocation_is_shown_and_given_again_for_the_old_key_alone` | Not measured |
 | 31 A7 | [A restore used an epoch's number twice](bugs/restores-that-did-not-restore.md) | Fixed | `epoch/test_whole_backups.py::test_p4_a_restore_on_the_surviving_disk_uses_no_number_again` | Not measured |
 | 31 A7 | [A removed case returned after a restore](bugs/removed-cases-returned.md) | Partly fixed: not a relabelled case of a shared wording, nor every replay, nor one that only a profile remembers | `end_to_end/test_restoring.py::test_a_removed_case_stays_out_after_a_restore_and_a_restart_of_every_node`, `known_issues/test_relabelled_removals.py`, `known_issues/test_forgotten_removals.py` | Not measured |
 | 31 A8 | [Moved audit files spoilt the summaries](bugs/moved-entries.md) | Fixed | `hub/test_stored_answers.py::test_entries_on_a_new_disk_hide_no_summary_that_was_kept` | A second summary for each moved entry |
@@ -243,7 +243,9 @@ and p99 from 33–131 ms to 134–391 ms. Every question was answered, coverage 
 | Tester † | [A drift catch was never cleared](bugs/absence-follows-the-question.md) | Fixed | `hub/test_drift.py` | Not measured |
 | Tester | [Liars can choose among the hubs' sets](bugs/forced-retries.md) | Tried and failed | `known_issues/test_forced_retries.py` | One remedy refused a third of the questions in an outage. The other needs a new protocol |
 | Outside check | [Honest nodes were muted with liars](bugs/honest-nodes-muted-with-liars.md) | Fixed | `hub/muting/test_policy.py::test_an_honest_node_that_stands_out_a_little_is_not_muted_with_the_liars` | Sets from 11.3 to 10.6, in simulation |
-| Outside check | [A built-in node was muted after two pauses](bugs/honest-nodes-muted-with-liars.md) | Not reached | None |  |
+| Outside check | [A built-in node was muted after two pauses](bugs/honest-nodes-muted-with-liars.md) | Not reached; not reproduced. Pauses from before muting was on do not count | None |  |
+| Tester | [A stalled `mute` lands after a later lift](bugs/stale-operator-orders.md) | Not reached | `known_issues/test_stale_operators.py::test_a_mute_that_stalls_after_its_check_does_not_land_after_a_later_lift` |  |
+| Tester | [`member revoke --again` from an old folder revokes the new key](bugs/stale-operator-orders.md) | Not reached | `known_issues/test_stale_operators.py::test_revoking_again_from_an_old_copy_of_the_folder_spares_the_new_key` |  |
 | Fixer | [`mute --lift` took a node that had scored nothing](bugs/lift-of-a-node-that-scored-nothing.md) | Fixed | `hub/muting/test_driver.py::test_nor_one_that_was_linked_but_scored_no_case` | Not measured |
 | Fixer † | [The fixed blend tripled some sets](bugs/fixed-blend-filled-sets.md) | Fixed | `search/test_blend.py` | Sets from 48% smaller to 27% larger than the release's |
 | Tester | [`--add` deleted other patients' short cases](bugs/add-dropped-short-cases.md) | Fixed | `files/test_copies.py::test_a_short_complaint_that_each_file_has_once_is_two_patients_unless_the_files_are_one` | Not measured |
@@ -321,7 +323,7 @@ and p99 from 33–131 ms to 134–391 ms. Every question was answered, coverage 
 | CI | [A starved hub kept the connections that it had let in](bugs/starved-hub-kept-its-connections.md) | Partly fixed: not under a thirtieth of a core, nor after a burst | `hub/test_door.py::test_the_connections_of_an_address_that_swamps_the_hub_end_with_their_replies`, `faults/test_starved_hub.py` | Callers at the flood's address lose their connections. At a fortieth of a core, more replies are late |
 | Tester † | [A short hold looked like a queue](bugs/plug-in-threads-collapse.md) | Fixed | `node/test_computing_scorers.py::test_a_short_hold_after_quick_calls_is_not_taken_for_a_queue` | Not measured |
 | Fixer | [A call that got no thread was dropped](bugs/plug-in-threads-collapse.md) | Fixed | `node/test_computing_scorers.py::test_no_question_is_lost_when_the_system_has_no_more_threads` | Not measured |
-| Fixer | [Half-finished handshakes could be ended all at once](bugs/liars-stop-a-hub.md) | Not reached; not reproduced | None |  |
+| Fixer | [Half-finished handshakes could be ended all at once](bugs/liars-stop-a-hub.md) | Not reached; not reproduced | None | Up to 2 s of a hub's time, by estimate |
 | Outside check | [One stall slowed the rest of a calibration](bugs/a-stall-slowed-a-calibration.md) | Fixed | `hub/test_pace.py::test_a_stall_among_late_replies_does_not_slow_the_rest` | At worst, replies in time fell from 99.2% to 98.1% |
 | Tester | [A new scorer was muted on busy cores](bugs/slow-nodes-at-calibration.md) | Fixed | `hub/test_latecomers.py::test_a_new_scorer_that_misses_most_of_the_calibration_is_taken_back` | Not measured |
 | Tester † | [A slow node was never taken back](bugs/finds-in-the-calibration-fixes.md) | Fixed | `hub/test_latecomers.py::test_a_node_is_taken_back_while_one_that_an_operator_muted_is_off` | Not measured |
@@ -340,6 +342,7 @@ and p99 from 33–131 ms to 134–391 ms. Every question was answered, coverage 
 | Tester | [`status()` gave no epoch from a hub that had just started](bugs/status-with-no-epoch.md) | Fixed | `client/test_failover.py::test_y1_a_status_passes_over_a_hub_that_has_no_epoch_yet` | With only such a hub, it fails after 10 s |
 | Tester | [A progress callback hung the client](bugs/progress-callback-hangs.md) | Fixed | `client/test_blocking.py::test_a_progress_callback_may_call_its_client` | Not measured |
 | CI | [The checker took a retry for a muting](bugs/checker-took-a-retry-for-a-muting.md) | Fixed, in the test that raced | `faults/test_checker.py::test_p3_a_running_calibration_does_not_excuse_scores_that_came_back` | None |
+| Tester | [Killing a hub's child in mid-calibration gives 500](bugs/builder-killed-between-calls.md) | Not a bug: as documented | None |  |
 | Outside check | [Recovery after a restore took 21 s](bugs/slow-recovery-after-a-restore.md) | Not a bug: no needless wait was found | None |  |
 
 ## Changes to stored formats since `932df4e`
@@ -360,7 +363,7 @@ No existing format has a new number. [formats.md](../docs/formats.md) describes 
 | A node's snapshot | Diagnoses carry their condition's number, and the snapshot has a digest of its exclusions | `snapshot-3-spellings` |
 | A snapshot's `other-names.json` | New, and no part of the fingerprint | `other-names-1.json` |
 | Fingerprints and fitted models | New for the built-in scorer, and for plug-ins that use `READING_RULES` | `snapshot-3.json` |
-| Exclusions | A second copy, a spare beside the key, and a list beside drawn cases. `patients` may hold digests of identifiers and of learnt ids, and record numbers as `Borrowed/NUMBER`, which earlier versions report as matching nothing. | `exclusions-1`, with neither |
+| Exclusions | A second copy, a spare beside the key, and a list beside drawn cases. `patients` may hold digests of identifiers and of learnt ids, and record numbers as `Borrowed/NUMBER`, which earlier versions report as matching nothing. | `exclusions-1`, with neither, and `exclusions-1-borrowed` |
 | A node's `NAME.indexed` | New | `kit-mark-1` |
 | A node's `removed-cases` | New | `removed-cases-1` |
 | A node's `node.lock` | New, and only a lock | None |

@@ -26,3 +26,5 @@ are kept together, since each of a small flood's liars may add little.
 **Stalling is as documented.** In two saved runs, the rig had paused each of seven such nodes 3 to 6 times in the 15 to 60 s before. A paused
 plug-in is in doubt, so it has a whole vote until it is back, and muting.md charges for those precautions. Nothing was changed. In a later run a built-in
 scorer was muted after two pauses, just after muting was switched on. That one was not looked into.
+A later reading ruled out one guess: while muting is off, each review discards its sample, so earlier pauses are not counted.
+The run was not repeated, so whether that muting was wrong is still unknown.

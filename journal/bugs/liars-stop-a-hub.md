@@ -20,3 +20,5 @@ of backlog in one burst loses its link, and dials again. No message changed.
 
 **Left.** A handshake costs the hub about a millisecond before it knows who is there. A party that holds many half-finished
 ones, and ends them all at one moment, is still limited only by their rate and their 10 s timeout. I did not try that.
+By a later reading, the listener begins 200 a second, so about 2,000 can be held, and about 800 from one address. At a millisecond
+each, ending them would take up to 2 s. That is an estimate, and it has no test.
