@@ -7,8 +7,8 @@ This lists each item of issues 31 to 36, and each file of [bugs/](bugs). Small b
 - **Costs** are in speed, availability or set size, as the entry gives them. Most were not measured, and many of the rest only on busy cores.
 - **†** marks a bug that one of the round's own fixes brought in.
 
-No fix was timed alone on the main job. All of them together, [at `eabc5a4`](bugs/second-copy.md#the-cost-on-the-main-job), took the median wait from 9–16 ms to 63–141 ms,
-and p99 from 33–131 ms to 134–391 ms. Every question was answered, coverage went from 98.4% to 98.2%, and the mean set from 1.80 to 1.63.
+No fix was timed alone on the main job. All of them together, [at `37c6a36`](bugs/second-copy.md#the-cost-on-the-main-job), took the median wait from 9–11 ms to 89–112 ms,
+and p99 from 31–36 ms to 165–181 ms. Every question was answered, coverage went from 98.4% to 98.2%, and the mean set from 1.80 to 1.63.
 
 ## Saved (issue 31)
 
@@ -202,6 +202,7 @@ and p99 from 33–131 ms to 134–391 ms. Every question was answered, coverage 
 | Tester | [A backup of files that were rolled back under a running hub gave no warning](bugs/backups-that-were-not-whole.md#a-disk-that-was-rolled-back-under-a-running-hub) | Partly fixed: not a rollback while the backup copies | `epoch/test_rolled_back_backups.py` | A backup of the only replica waits 1.5 s if it is stopped, and 10 s if it is paused |
 | Tester | [`hub backup` refused a disk of 0.1.0](bugs/backup-of-a-first-release-disk.md) | Fixed | `epoch/test_whole_backups.py::test_a_disk_of_the_first_release_is_backed_up_with_its_orders` | Not measured |
 | Tester | [A refused restore left epochs behind](bugs/restores-that-did-not-restore.md) | Fixed | `epoch/test_whole_backups.py::test_a_damaged_backup_leaves_none_of_its_epochs_on_the_disk` | A backup is unpacked twice |
+| Tester | [That refusal ended when the hub was stopped](bugs/backups-that-were-not-whole.md#a-disk-that-was-rolled-back-under-a-running-hub) | Fixed | `epoch/test_rolled_back_backups.py::test_the_refusal_outlasts_the_hub_until_a_restore` | Not measured |
 | Tester | [A restore undid a fresh calibration](bugs/restores-that-did-not-restore.md) | Fixed | `epoch/test_whole_backups.py::test_p3_a_restore_on_a_replica_that_lacks_a_fresh_calibration_leaves_it`, `epoch/test_whole_backups.py::test_p3_a_late_node_does_not_let_a_restore_undo_a_fresh_calibration` | An empty replica waits for the others |
 | Tester | [A restore made `data_dir` readable by all](bugs/restores-that-did-not-restore.md) | Fixed | `epoch/test_whole_backups.py::test_a_restore_makes_a_folder_that_only_its_owner_can_enter` | Not measured |
 | Tester | [A removed hub came back with a backup](bugs/restores-that-did-not-restore.md) | Fixed: `status` shows it | `end_to_end/test_restoring.py::test_status_names_a_removed_hub_that_a_restore_lets_back_in` | Not measured |
@@ -268,7 +269,7 @@ and p99 from 33–131 ms to 134–391 ms. Every question was answered, coverage 
 | Tester | [`evaluate` and spot checks ignored maps, or used a stale catalogue](bugs/answers-of-earlier-editions.md) | Fixed | `end_to_end/test_cases_at_a_stale_hub.py::test_evaluate_reads_answers_as_a_calibration_does`, `hub/test_later_editions.py::test_spot_checks_follow_a_map` | `evaluate` waits for a hub that hangs |
 | Tester | [Late maps, rewordings and synonyms mislabelled or dropped cases](bugs/answers-of-earlier-editions.md) | Fixed | `hub/test_later_editions.py` | Not measured |
 | Tester | [A split with no codes kept the broad answer](bugs/split-with-no-codes.md) | Fixed, by a refusal | `hub/test_splits.py` | Such editions need `--no-splits` or a file |
-| Tester | [A range or an "unspecified" code hid a split](bugs/codes-that-hide-a-split.md) | Partly fixed: not a broad condition with a specific code | `hub/test_splits.py::test_p1_stored_cases_are_refused_where_an_added_condition_may_be_a_part` | More editions need `--no-splits` or a file |
+| Tester | [A range or an "unspecified" code hid a split](bugs/codes-that-hide-a-split.md) | Partly fixed: not a broad condition with a specific code, or a part in another chapter | `hub/test_splits.py::test_p1_stored_cases_are_refused_where_an_added_condition_may_be_a_part`, `known_issues/test_hidden_splits.py` | Most editions that add ICD conditions need `--no-splits` or a file |
 | Tester | [A stale hub mislabelled added cases](bugs/stale-hub-mislabelled-cases.md) | Fixed | `end_to_end/test_cases_at_a_stale_hub.py::test_an_old_view_changes_no_label_and_no_export` | `cases` waits for a hub that hangs |
 | Tester | [A confirmation was saved as another condition after an edition](bugs/confirming-across-editions.md) | Fixed | `hub/test_confirmed_names.py::test_renumbered_rows_change_no_diagnosis` | Not measured |
 | Tester | [Confirming ignored the map](bugs/confirming-ignored-the-map.md) | Fixed | `hub/test_confirmed_names.py::test_hits_and_misses_follow_a_map_under_the_names_of_either_edition` | Not measured |
@@ -298,6 +299,8 @@ and p99 from 33–131 ms to 134–391 ms. Every question was answered, coverage 
 | Tester | [Drawn patients' letters joined a calibration under another name](bugs/one-person-counted-twice.md#drawn-letters-joined-a-calibration) | Fixed, for snapshots of this version | `node/test_stored_names.py::test_i3_a_drawn_patient_is_found_under_any_name` | A digest of each name in an export. Not timed |
 | Tester † | [A second index dropped strangers](bugs/one-person-counted-twice.md#a-second-index-dropped-strangers) | Partly fixed: a table that is drawn from or indexed alone still can | `node/test_stored_names.py::test_a_second_index_drops_no_stranger` | Then 7 to 13 strangers go for 20 drawn of 100, if numbers overlap ids |
 | Tester | [An excluded number that is another record's id came back with its table](bugs/one-person-counted-twice.md#the-two-that-remained-tried) | Fixed | `files/test_other_names.py::test_i3_their_number_stays_excluded_when_the_table_comes_alone` | With no such record in the run, the other person's notes go too |
+| Tester | [Excluded patients returned in an export that lacked their records](bugs/one-person-counted-twice.md#an-export-that-lacks-the-excluded-record) | Partly fixed: for a patient from an operator's list, not reached | `node/test_stored_names.py::test_i3_a_drawn_patient_stays_out_of_an_export_that_lacks_their_record`, `known_issues/test_record_numbers.py` | Not measured |
+| Tester | [A record's own id freed an excluded number](bugs/one-person-counted-twice.md#an-export-that-lacks-the-excluded-record) | Fixed | `node/test_stored_names.py::test_i3_a_record_that_repeats_its_id_as_an_identifier_frees_no_excluded_number` | That record's notes go too in such a run |
 | Tester | [A table's record numbers are read as an export's ids](bugs/one-person-counted-twice.md#the-two-that-remained-tried) | Tried and failed: the same bytes can mean either | `known_issues/test_record_numbers.py` | The rule refused 80 sound tables to stop 18 wrong ones |
 | Tester | [Excluded notes came back, and live ones were dropped, in six ways](bugs/exclusions-and-amendments.md) | Fixed | `files/test_changes.py` | Some lists of bare ids are refused |
 | Tester | [A past diagnosis became a case's answer](bugs/drawn-cases.md) | Fixed | `node/test_faithful_cases.py::test_what_another_heading_names_is_not_the_answer` | Not measured |

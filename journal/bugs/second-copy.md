@@ -43,3 +43,10 @@ The difference is that of all the round's fixes. Before this one, [the median wa
 |---|---|---|---|---|---|---|---|
 | `932df4e` | 11.5, 16.2, 8.9 | 96, 131, 33 | 8.0, 8.3, 7.8 | 2.7, 2.8, 2.6 | All | 98.4% | 1.80 |
 | `eabc5a4` | 141, 63, 86 | 391, 134, 166 | 8.5, 8.2, 8.8 | 3.2, 3.3, 3.4 | All | 98.2% | 1.63 |
+
+The last session timed `37c6a36` against the release in the same way. All questions were answered, with the same coverage and sizes as above.
+
+| | p50, ms | p99, ms | Cores | Of those, hubs |
+|---|---|---|---|---|
+| `932df4e` | 10.8, 9.2, 9.2 | 36, 35, 31 | 8.4, 7.9, 7.9 | 2.9, 2.7, 2.7 |
+| `37c6a36` | 112, 95, 89 | 181, 171, 165 | 9.0, 8.7, 8.7 | 3.5, 3.5, 3.4 |

@@ -56,6 +56,27 @@ def test_a_backup_of_rolled_back_files_fails_and_leaves_the_earlier_one(
     assert ("no longer holds" if hubs == 1 else "may have been behind") in said
 
 
+@pytest.mark.long
+@pytest.mark.parametrize("hubs", [1, 3])
+def test_the_refusal_outlasts_the_hub_until_a_restore(make_cluster, tmp_path, hubs):
+    cluster, target = make_cluster(hubs=hubs), tmp_path / "backup.zip"
+    orders, files = cluster.config("hub-0").data_dir / FILE, (cluster.config_path("hub-0"), target)
+    calibrate(cluster, 200)
+    concordance("hub", "backup", *files)
+    older = orders.read_bytes()
+    with client_of(cluster, "hub-0") as client:
+        client.add_member("north")
+    concordance("hub", "backup", *files)
+    whole = target.read_bytes()
+    put_back(older, orders)
+    assert "no longer holds" in concordance("hub", "backup", *files, check=False).stderr
+    cluster.kill("hub-0")
+    assert "no longer holds" in concordance("hub", "backup", *files, check=False).stderr
+    assert target.read_bytes() == whole
+    concordance("hub", "restore", *files)
+    concordance("hub", "backup", *files)
+
+
 def test_a_map_of_orders_tells_an_older_file_from_its_own(tmp_path):
     orders = StandingOrders(tmp_path)
     assert not orders.is_rolled_back() and not (tmp_path / FILE).exists()

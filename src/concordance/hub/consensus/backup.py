@@ -41,7 +41,7 @@ from concordance.epoch.store import (
 from concordance.errors import ConcordanceError
 from concordance.hub.consensus.archive import PRUNED_BEFORE
 from concordance.hub.consensus.blobs import MAX_BLOB_BYTES
-from concordance.hub.consensus.lag_note import NOTE_FILE, has_orders_file
+from concordance.hub.consensus.lag_note import NOTE_FILE, forget_rollback, has_orders_file
 from concordance.hub.consensus.restored import (
     OTHER_HISTORY,
     epochs_of,
@@ -241,6 +241,7 @@ def restore(
         store.write_state(merge(store.read_state(), State(Promise(int(time.time())))))
         place.write_state(merge(place.read_state(), theirs))
         state = merge(store.read_state(), theirs)
+        forget_rollback(store.folder.parent)
     except _UNREADABLE as error:
         raise Damaged(f"{source} is damaged, or is not a hub's backup: {error}") from error
     except OSError as error:

@@ -66,6 +66,7 @@ def why_behind(store: Store, *, is_only_replica: bool) -> str | None:
         # A hub whose folder was swapped for another runs on without the lock.
         return _ask_only_replica(path, _REPLY_S if store.is_locked() else _NOTICE_S)
     if not store.is_locked():
+        _refuse_if_rolled_back(path, _read(path))
         return "it was stopped, and knew nothing of what had happened since"
     if _ask(path) == _NO_REPLY:
         return _NO_REPLY
@@ -81,6 +82,7 @@ def _ask_only_replica(path: Path, wait_s: float) -> str | None:
             return reply
         with suppress(OSError):
             write_durably(path, noted.encode())
+    _refuse_if_rolled_back(path, noted)
     return None if noted == _NO_REPLY else noted
 
 
@@ -93,12 +95,22 @@ def _ask(path: Path, wait_s: float = _REPLY_S) -> str:
     deadline_s = time.monotonic() + wait_s
     while (cause := _read(path)) in (None, _NO_REPLY) and time.monotonic() < deadline_s:
         time.sleep(_EVERY_S)
+    _refuse_if_rolled_back(path, cause)
+    return _NO_REPLY if cause is None else cause
+
+
+def _refuse_if_rolled_back(path: Path, cause: str | None) -> None:
     if cause == _ROLLED_BACK:
         raise Damaged(
             f"{path.parent} no longer holds all that the running hub wrote there; restart it and "
             "wait until it votes, or if it is the only replica, stop it and restore a backup"
         )
-    return _NO_REPLY if cause is None else cause
+
+
+def forget_rollback(data_dir: Path) -> None:
+    """For a restore, which has given the stopped hub's files what they can get back."""
+    if _read(path := data_dir / NOTE_FILE) == _ROLLED_BACK:
+        write_durably(path, b"")
 
 
 def has_orders_file(folder: Path) -> bool:
