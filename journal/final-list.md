@@ -202,7 +202,7 @@ and p99 from 31–36 ms to 165–181 ms. Every question was answered, coverage w
 | Tester | [A backup of files that were rolled back under a running hub gave no warning](bugs/backups-that-were-not-whole.md#a-disk-that-was-rolled-back-under-a-running-hub) | Partly fixed: not a rollback while the backup copies | `epoch/test_rolled_back_backups.py` | A backup of the only replica waits 1.5 s if it is stopped, and 10 s if it is paused |
 | Tester | [`hub backup` refused a disk of 0.1.0](bugs/backup-of-a-first-release-disk.md) | Fixed | `epoch/test_whole_backups.py::test_a_disk_of_the_first_release_is_backed_up_with_its_orders` | Not measured |
 | Tester | [A refused restore left epochs behind](bugs/restores-that-did-not-restore.md) | Fixed | `epoch/test_whole_backups.py::test_a_damaged_backup_leaves_none_of_its_epochs_on_the_disk` | A backup is unpacked twice |
-| Tester | [That refusal ended when the hub was stopped](bugs/backups-that-were-not-whole.md#a-disk-that-was-rolled-back-under-a-running-hub) | Fixed | `epoch/test_rolled_back_backups.py::test_the_refusal_outlasts_the_hub_until_a_restore` | Not measured |
+| Tester | [The refusal of a rolled-back backup ended when the hub was stopped](bugs/backups-that-were-not-whole.md#a-disk-that-was-rolled-back-under-a-running-hub) | Fixed | `epoch/test_rolled_back_backups.py::test_the_refusal_outlasts_the_hub_until_a_restore` | Not measured |
 | Tester | [A restore undid a fresh calibration](bugs/restores-that-did-not-restore.md) | Fixed | `epoch/test_whole_backups.py::test_p3_a_restore_on_a_replica_that_lacks_a_fresh_calibration_leaves_it`, `epoch/test_whole_backups.py::test_p3_a_late_node_does_not_let_a_restore_undo_a_fresh_calibration` | An empty replica waits for the others |
 | Tester | [A restore made `data_dir` readable by all](bugs/restores-that-did-not-restore.md) | Fixed | `epoch/test_whole_backups.py::test_a_restore_makes_a_folder_that_only_its_owner_can_enter` | Not measured |
 | Tester | [A removed hub came back with a backup](bugs/restores-that-did-not-restore.md) | Fixed: `status` shows it | `end_to_end/test_restoring.py::test_status_names_a_removed_hub_that_a_restore_lets_back_in` | Not measured |
@@ -232,7 +232,7 @@ and p99 from 31–36 ms to 165–181 ms. Every question was answered, coverage w
 | Tester | [Replays with no scores passed](bugs/flapping-drift.md) | Fixed | `hub/test_slow_plug_ins.py::test_p1_replays_that_get_no_scores_are_soon_tried_again` | Not measured |
 | Tester | [Nodes that were being checked used the budget](bugs/flapping-drift.md) | Partly fixed: restarts beyond the spare places still do | `hub/test_slow_plug_ins.py::test_p1_nodes_that_the_hub_is_still_checking_use_no_budget` | Sets can be full during the check |
 | Tester † | [Nodes that were being checked were muted](bugs/flapping-drift.md) | Fixed, for checks of up to 16 deadlines | `hub/test_nodes_being_checked.py::test_a_restart_fills_no_set_and_only_a_check_that_drags_on_is_blamed` | Liars can fill sets for 16 deadlines |
-| Fixer † | [So were slow plug-ins that linked again](bugs/flapping-drift.md#slow-plug-ins-that-link-again) | Fixed, likewise | `hub/test_nodes_being_checked.py::test_a_node_in_doubt_keeps_its_whole_vote_and_is_not_blamed_for_its_check` | Liars gain a hundredth of the time. With no useful bound, sets were full for 20 s, from 13 |
+| Fixer † | [So were slow plug-ins that linked again](bugs/flapping-drift.md#slow-plug-ins-that-link-again) | Partly fixed: the break itself still counts | `hub/test_nodes_being_checked.py::test_a_node_in_doubt_keeps_its_whole_vote_and_is_not_blamed_for_its_check`, `known_issues/test_cut_plug_ins.py` | Liars gain a hundredth of the time. With no useful bound, sets were full for 20 s, from 13 |
 | Tester | [With no spare places, a check used the budget](bugs/flapping-drift.md) | Partly fixed: not at a hub that joins an epoch in use | `hub/test_first_checks.py`, `known_issues/test_first_checks_at_new_hubs.py` | A liar can delay a new epoch by 6.4 s |
 | Tester † | [Restarts that a hub missed used the budget](bugs/flapping-drift.md) | Fixed | `hub/test_nodes_being_checked.py::test_p1_restarts_that_a_hub_missed_use_no_budget` | That hub's sets can be full during the check |
 | Lead † | [Noise at ties looked like drift](bugs/drift-tolerance.md) | Fixed | `hub/test_drift.py::test_ties_that_noise_broke_at_calibration_are_no_lean_and_the_reverse_is_one` | Not measured |
