@@ -102,3 +102,12 @@ still returns. `tests/known_issues/test_record_numbers.py` shows it. That was no
 
 **A record that repeats its id as an identifier** passed for the owner of an excluded number, so the excluded patient's letter was indexed once they had left the export.
 Such an identifier now frees no number. The cost is that this record's notes go too in such a run, and are counted. The tests are the last two of `tests/node/test_stored_names.py`.
+
+## Letters that were indexed before their record
+
+**Found by** the tester of the stored names, on a live cluster. The snapshot's export lacked some of the table's patients, and a later export alone gave the draw. It held 30 of 30 drawn patients' letters, and calibrated.
+
+**Cause.** Those letters had no entry among the stored names, so the digests of the drawn numbers were compared with nothing.
+
+**Fix**, the tester's. A patient whom the export never named is stored under the digest of their number. The tester's script now sees the node barred. The test is
+`test_i3_a_letter_is_found_though_the_snapshots_export_lacked_its_patient`. The format is the same, and no cost was measured.

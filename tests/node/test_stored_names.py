@@ -138,3 +138,16 @@ def without_records(export):
 def test_i3_a_drawn_patient_stays_out_of_an_export_that_lacks_their_record(tmp_path):
     draw(tmp_path, sources := hospital(tmp_path, APART)["export"])
     assert people(snapshots.build(tmp_path / "data", without_records(*sources))) == {1, 2, 3}
+
+
+def test_i3_a_letter_is_found_though_the_snapshots_export_lacked_its_patient(tmp_path):
+    data, (export, table) = tmp_path / "data", hospital(tmp_path, APART)["both"]
+    earlier = tmp_path / "earlier.ndjson"
+    earlier.write_text(ndjson(patient("p1", "mrn|M1"), note("d1", "p1")))
+    before = snapshots.build(data, [earlier, table])
+    draw(tmp_path, [export])
+    assert snapshots.holds_excluded(before, remembered(data))
+    after = snapshots.build(data, [earlier, table], allow_shrink=True)
+    assert people(after) == {1, 2, 3}
+    stranger = Exclusions(patients=frozenset(["stranger"]))
+    assert not snapshots.holds_excluded(after, remembered(data).plus(stranger))

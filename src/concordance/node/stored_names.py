@@ -39,20 +39,20 @@ class StoredNames:
         """Passes them on."""
         self._tell(patient, names)
         if not patient.startswith("DocumentReference/"):
-            for name in names:
-                if name != patient:
-                    self._heard[patient] += _key(name)
+            self._heard[patient] += "".join(_key(name) for name in names if name != patient)
 
     def meeting(self, documents: Iterable[Document]) -> Iterator[Document]:
         """The same documents."""
         for each in documents:
-            if keys := self._heard.get(each.patient):
-                self._kept[each.patient] = keys
+            if keys := self._heard.get(name := each.patient):
+                self._kept[name] = keys
+            elif keys is None and name and self._heard:  # the export may know them later
+                self._kept[name] = _key(name if "|" in name else BORROWED + name)
             yield each
 
     def write(self, snapshot: Path) -> None:
         """There is no file unless an export said who is who."""
-        if self._heard:
+        if any(self._heard.values()):
             (snapshot / FILE_NAME).write_bytes(msgspec.json.encode(_Stored(keys=self._kept)))
 
 
