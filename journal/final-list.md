@@ -296,11 +296,12 @@ and p99 from 31–36 ms to 165–181 ms. Every question was answered, coverage w
 | Tester | [One person counted twice in two sources](bugs/one-person-counted-twice.md) | Fixed | `files/test_other_names.py::test_v4_a_person_is_one_patient_in_both_sources` | Plain notes take their size on disk during a run. Not timed |
 | Tester | [A merge let a drawn patient back](bugs/one-person-counted-twice.md) | Fixed | `files/test_other_names.py::test_a_drawn_patient_stays_out_after_a_merge_that_drops_their_record` | Not measured |
 | Tester † | [Letters that were drawn earlier were indexed again](bugs/one-person-counted-twice.md) | Fixed | `files/test_other_names.py::test_i3_a_letter_stays_out_though_its_number_was_remembered_as_an_id` | Up to two people leave the index for one id |
-| Tester | [Drawn patients' letters joined a calibration under another name](bugs/one-person-counted-twice.md#drawn-letters-joined-a-calibration) | Fixed, for snapshots of this version | `node/test_stored_names.py::test_i3_a_drawn_patient_is_found_under_any_name` | A digest of each name in an export. Not timed |
+| Tester | [Drawn patients' letters joined a calibration under another name](bugs/one-person-counted-twice.md#drawn-letters-joined-a-calibration) | Fixed, for snapshots of this version | `node/test_stored_names.py::test_i3_a_drawn_patient_is_found_under_any_name` | Indexing 100,000 patients took 8.5–10 s of processor time, from 6.2 |
 | Tester † | [A second index dropped strangers](bugs/one-person-counted-twice.md#a-second-index-dropped-strangers) | Partly fixed: a table that is drawn from or indexed alone still can | `node/test_stored_names.py::test_a_second_index_drops_no_stranger` | Then 7 to 13 strangers go for 20 drawn of 100, if numbers overlap ids |
 | Tester | [An excluded number that is another record's id came back with its table](bugs/one-person-counted-twice.md#the-two-that-remained-tried) | Fixed | `files/test_other_names.py::test_i3_their_number_stays_excluded_when_the_table_comes_alone` | With no such record in the run, the other person's notes go too |
 | Tester | [Excluded patients returned in an export that lacked their records](bugs/one-person-counted-twice.md#an-export-that-lacks-the-excluded-record) | Partly fixed: for a patient from an operator's list, not reached | `node/test_stored_names.py::test_i3_a_drawn_patient_stays_out_of_an_export_that_lacks_their_record`, `known_issues/test_record_numbers.py` | Not measured |
 | Tester | [Letters that were indexed before their record joined a calibration](bugs/one-person-counted-twice.md#letters-that-were-indexed-before-their-record) | Fixed | `node/test_stored_names.py::test_i3_a_letter_is_found_though_the_snapshots_export_lacked_its_patient` | Not measured |
+| Tester † | [A snapshot with no stored names misses drawn patients, or drops strangers](bugs/one-person-counted-twice.md#what-the-stored-names-cost-and-what-they-leave) | Not reached | `known_issues/test_snapshots_without_names.py` |  |
 | Tester | [A record's own id freed an excluded number](bugs/one-person-counted-twice.md#an-export-that-lacks-the-excluded-record) | Fixed | `node/test_stored_names.py::test_i3_a_record_that_repeats_its_id_as_an_identifier_frees_no_excluded_number` | That record's notes go too in such a run |
 | Tester | [A table's record numbers are read as an export's ids](bugs/one-person-counted-twice.md#the-two-that-remained-tried) | Tried and failed: the same bytes can mean either | `known_issues/test_record_numbers.py` | The rule refused 80 sound tables to stop 18 wrong ones |
 | Tester | [Excluded notes came back, and live ones were dropped, in six ways](bugs/exclusions-and-amendments.md) | Fixed | `files/test_changes.py` | Some lists of bare ids are refused |

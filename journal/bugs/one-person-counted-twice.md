@@ -111,3 +111,13 @@ Such an identifier now frees no number. The cost is that this record's notes go 
 
 **Fix**, the tester's. A patient whom the export never named is stored under the digest of their number. The tester's script now sees the node barred. The test is
 `test_i3_a_letter_is_found_though_the_snapshots_export_lacked_its_patient`. The format is the same, and no cost was measured.
+
+## What the stored names cost, and what they leave
+
+That tester also measured 100,000 patients with four identifiers each, on busy cores. Indexing took 8.5 and 10.1 s of processor time, against 6.2 s, and 197 MB against 144.
+The file took 13.9 MB. A nine-digit identifier can be found from its digest by trial, so the docs now say that a snapshot gives those away too.
+
+A snapshot with no such file is taken for a table's. So a draw from the table alone does not bar it. And where numbers overlap ids, a `corpus` on it dropped 10 and 12 strangers for 20 drawn of 100,
+which the fix brought in. Those notes stay in the source, and the old bug cost coverage, so the fix was kept. Reading the corpus again would cure it, and was not tried: it would discard snapshots
+that were indexed since from other sources. `tests/known_issues/test_snapshots_without_names.py` shows both, and both pass if the file is kept.
+Patients whom 0.3.0 drew have no digests either, so they return as an operator's do when an export lacks their records.

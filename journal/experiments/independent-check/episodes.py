@@ -286,7 +286,8 @@ def orders_in_a_partition(rig):
     rig.heal()
     rig.settle()
     rig.operate("mute", name)
-    rig.operate("mute", name, "--lift", code=int(was_down))  # that takes a calibration first
+    refusal = "was down at calibration" if was_down else ""  # that takes a calibration first
+    rig.operate("mute", name, "--lift", code=int(was_down), saying=refusal)
     rig.isolate("reset", alone)
     token = rig.json(told, "/v1/tokens", {"name": "unheard"})[1]["token"]
     for _ in range(3):

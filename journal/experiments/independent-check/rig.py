@@ -292,12 +292,14 @@ class Rig:
             else:
                 self.expect(f"{name} comes back to {hub}", node, [])
 
-    def operate(self, *words, python=sys.executable, code=0):
+    def operate(self, *words, python=sys.executable, code=0, saying=""):
         done = command(
             *words, "--profile", self.cluster / "client.toml", python=python, check=False
         )
         said = done.stdout[:2000] + done.stderr
         self.expect(" ".join(map(str, words)), done.returncode, [code], said)
+        if saying:
+            self.expect(f"{words[0]} says {saying!r}", saying in said, [True], said)
         return done.stdout
 
     def call(self, hub, path, body=None, method=None, token=None, timeout_s=60, headers=None):
