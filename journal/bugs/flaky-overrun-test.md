@@ -74,3 +74,9 @@ With the default, the changed node must be missing from every answer, and every 
 With a hub altered to count unchecked nodes, the changed node was seen to count in both cases. A node that gets no core for the whole 2 s deadline can still fail either.
 
 **Cost.** One more case for CI, as long as the first.
+
+## Its neighbour, with five liars
+
+`test_p1_five_liars_and_the_three_best_informed_nodes_late_on_each_question` failed in the last session's first CI run, with 5.03% of surprises against 5%. That run had 18 cores for three
+clusters, with the outside check on the other 14. The test's nodes also hold many waiting calls. On 9 cores of its own it had no surprise in 3,000 answers, with this code and with `932df4e`, one run each.
+So the cause is taken to be lack of processor time, though the failing run was not traced. It now runs by itself too. Its limits, timing, workload and seed are unchanged.

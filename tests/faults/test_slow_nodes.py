@@ -71,6 +71,7 @@ def test_p1_six_fast_liars_do_not_displace_fourteen_slower_honest_nodes(make_rig
     assert coverage(rig, calls) >= 0.95
 
 
+@pytest.mark.alone
 def test_p1_five_liars_and_the_three_best_informed_nodes_late_on_each_question(make_rig):
     rig, honest = scripted_rig(make_rig, liars=5, concurrency=1024)
     late = best_informed(rig.cluster, honest, 3)
