@@ -14,11 +14,109 @@ It needs Linux, a C compiler and curl. `check.py RUN` checks a saved record agai
 `JOBS` modes run at once, and each needs about 13 cores and 15 GB. With four at once on 32 cores, calibrations ran
 past the check's limit of 60 s. On 18 cores of their own, `open` took 25 minutes, `lists` 20 and `general` 6.
 
-[The next section](#every-promise-on-513d878) has the newest run, with a verdict on every promise. The rest are about earlier commits.
+[The next section](#every-promise-on-9a362e7) has the newest run, with a verdict on every promise. Those after it, up to [the method](#method), are about earlier commits,
+and so are [the runs](#runs).
 
-**No earlier run broke P1, P3 to P7 or the guarantee for orders, or answered with 9 nodes missing.** On `6438e90`, `lists` passed all
-35 checks, and `open` 36 of 37. `general` kept its coverage, but **a muting filled every set that had 3 nodes absent**.
-No full upgrade run has passed on this version. See [the runs](#runs).
+## Every promise, on `9a362e7`
+
+[PROMISES.md](experiments/independent-check/PROMISES.md) lists the 100 promises. This checks them on a checkout that has its `.venv`, where `OLD` is a checkout of `932df4e`:
+
+    OLD_PYTHON=OLD/.venv/bin/python journal/experiments/independent-check/all.sh CHECKOUT FOLDER 9801
+
+Every part ran once, with that seed, on 14 cores of their own. The large clusters got 300 questions a second, one after another. To fit into an hour, the small recorders ran three at a time
+beside the last steps of `open` and `lists`, and each record was checked beside the next load. The host's steal was 0.3%. The tester was a model, and also read the source.
+
+**85 promises held, 15 are broken, and none went wholly unchecked.** *Held* means that nothing in these runs broke the promise. One that a known issue breaks is *broken*.
+**The README lists all 15.** One step of one part failed, and [its cause is not known](#the-step-that-failed).
+
+A name in italics is an earlier tester's script. Those ran on `b002c96`, 25 commits earlier. The known issues' tests ran on `c5868ec`, one commit earlier: 35 cases failed as expected,
+and one of `test_floods.py` that needn't always fail passed. Later commits changed how a backup is refused and how excluded patients are found. No part ran on them.
+
+| Verdict | Promises | Evidence |
+|---|---|---|
+| Held | B2, B7, R1, R2, R3, R4, S4 | No set came with 9 nodes silent, and 15,899 came with exactly 8. `missing` was true in all 379,754 answers of `open` and `lists`. `plug_in_votes.py`. |
+| Held | B9, G2, Y2, Y3 | The library answered all 17,021 questions where service is promised. |
+| Held | B3, D1, D2, D3, D4, D5, D6 | 25 acknowledged calibrations were each on a majority of disks. `keeping.py`, `full_disks.py` and *restore_on_the_survivor_reuses_numbers*. |
+| Held | B4, O1, O2, O3, H1 | Every answer, against all that had returned before it was sent. `stale_hubs.py`. |
+| Held | B5, B6, A1, A2, A3, A4, C1, S3, Z1, Z2 | 3,000 sets were recomputed by the checker's own search. Replicas agreed in 3,753 explanations. |
+| Held | C2, C3, C4, C5, C6, C8, C9 | Coverage was 96.7% or more under each lie, also in the spare places. The lowest in an epoch was 95.7% of 441. `edges.py` and `reporting.py`. |
+| Held | S2 | 3,360 reworded retries |
+| Held | Z3, Z5, Z6 | `open`, `lists`, `full_disks.py` and *slow_fit_muted*. But see [the honest nodes that were muted](#honest-nodes-are-still-muted-for-swelling). |
+| Held | T3, T4, T5, T8 | `open`, `lists`, `keeping.py` and `edges.py` |
+| Held | F3, F4, F5, F6, F7, F8, H2, H3 | `keeping.py` and `edges.py`. After an edition with new codes, all 518 confirmations were saved truly. |
+| Held | K1, K2, K3, K4, K5, K6 | `open`, `lists`, `keeping.py`, `edges.py` and five scripts of backups, restores and prunes. A removed case can return after a restore, but a removal is no order or erasure. |
+| Held | U2, U3, U4, U5 | Killed hubs whose disks survived lost none of 2,937 last summaries. `edges.py` and `reporting.py`. |
+| Held | G3 | The slowest recovery in `open` and `lists` took 20.9 s. *stuck_fit* and *builder_killed_wedges_the_hub*. But see the step that failed. |
+| Held | G4, G5, L3, L4, Y4, V2, V3, I1, I2, I4, X3 | `open`, `edges.py`, `reporting.py`, `readiness.py` and `full_disks.py` |
+| Held | X1, X2 | Upgrades from 0.2.0 and `932df4e`, on 10 hospitals, answered all 1,152 and 1,078 questions. The backup of 0.2.0 was restored. For the other, see the step that failed. |
+| Held again | B8, C7 | Changed nodes in `open`, `lists` and `edges.py`, *drift_tolerance* and *drift_within_a_vote* |
+| Held again | F2 | `keeping.py`, and `full_disks.py`, which now passes |
+| Held again | T2 | No quarantined or revoked node counted in any trace. In the first run, all 2,653 traces after a revocation by serial number had that node as `quarantined`, which takes no spare place. It was also muted. |
+| Held again | Y1 | No answer went back. Beside a cut-off hub in an older epoch, neither did any of 72 calls of `status()`. |
+| Broken | B1, S1 | They held under every lie and fault here. `test_absence.py`, `test_forced_retries.py`, `test_indexed_cases.py` and `test_first_checks_at_new_hubs.py` fail. The README also lists hidden splits. |
+| Broken | T1, T7, F1 | They held here. In `test_orders_at_once.py`, an abandoned write with no ballot lifts a later bar. A confirmation is written in the same way, but no test shows that. |
+| Broken | T6, H4 | `test_orders_at_once.py`: two revocations at once leave no admin token, and of two changes of hubs one is lost. |
+| Broken | U1 | `test_lost_disks.py`. In `keeping.py`, 5 summaries were lost with their hubs' disks, and 139 with a hub that was cut off and removed. `open` and `lists` lost 589 within a second of a kill, none of them where the disk survived, and 446 that were newer than a restored backup. |
+| Broken | G1 | `test_lone_replica.py` |
+| Broken | L1, L2 | `test_floods.py` and `test_slower_plug_in.py`. `sharing.py` passed. |
+| Broken | Z4 | `test_cut_plug_ins.py` and `test_slower_plug_in.py`: a broken link or one token can get an honest plug-in taken for a staller. |
+| Broken | V1, V4, I3 | `test_questions.py`, `test_headings.py`, `test_two_snapshots.py`, `test_lost_disks.py` and `test_record_numbers.py` |
+
+Of the 14 that were broken on `513d878`, 5 now hold. T1, T6, T7, F1, H4 and Z4 are newly called broken, since known issues now show it.
+
+**Not tried:** what 0.1.0 stored (X1), a zero cutoff (C8), and a power cut. Full disks, HTTPS and liars that break the protocol met only 10 hospitals.
+
+| Part | Result |
+|---|---|
+| `open` | 229,352 questions. All 39 checks passed. Calibrations that had to succeed took 11 to 31 s, of the 60 allowed. |
+| `lists` | 222,089 questions. All 37 passed. Those calibrations took 12 to 32 s. |
+| `keeping.py` | 97,679 questions on 40 hospitals. All passed. |
+| `chaos` with `--slack`, with 5 replicas and with answering-only hubs | All passed. Their callers lagged by 0.2 to 0.4 s at p99. |
+| `edges.py`, the refused lift, `sharing.py`, `reporting.py`, `readiness.py`, `plug_in_votes.py`, `protocol_liars.py`, `stale_hubs.py`, `full_disks.py` and the upgrade from 0.2.0 | All passed. |
+| The upgrade from `932df4e` | **14 of 15 passed.** |
+
+`p2_errors_are_explicit` passed in both modes of both runs. It would still fail if the calibration for which the rig pauses a hub took over 30 s. In these four it took 17 to 19 s.
+
+### The step that failed
+
+`upgrading.py` ends by deleting every hub's disk, restoring the old release's backup and starting the hubs. **After its fixed 10 s, a hub still answered 503**, to a good token and to a revoked one.
+That is a refusal, and G3 allows 60 s. But the recorder keeps no logs, so nobody knows whether the hub would have recovered.
+
+The cores were 79 to 98% busy, with other clusters, and steal was under 0.1%. Other tests on the machine could also have taken a port while the hubs were down.
+A copy of the recorder then timed that step 74 times on this commit, and 4 times on `b002c96`. Each took 1.5 to 2.7 s. The failure stands as unexplained.
+
+### Honest nodes are still muted for swelling
+
+Under the mixed liars of `open`, hubs muted 8 honest nodes for swelling at one time or another. Five of them had the built-in scorer. Near the end, hubs swapped muted nodes in 5 epochs within 27 s,
+and released real liars to make room. Coverage was over 99% in those epochs, and no more than 8 were chosen at once, so no numbered promise is broken.
+[The earlier fix](bugs/honest-nodes-muted-with-liars.md) is therefore not complete, and there was no time to find the cause. Honest nodes that the rig kept pausing were also muted for stalling, as before.
+
+### A first run, on `b002c96`
+
+Its seed was 9701. `open` and `lists` ran alone on the 14 cores, and it was stopped as `keeping.py` began. So that and `chaos` did not run. The small recorders and the scripts ran on the other cores, which were overloaded.
+
+| Part | Result |
+|---|---|
+| `open` | 221,122 questions. **37 of 39 checks passed.** |
+| `lists` | 216,805 questions. **35 of 37 passed.** |
+| `full_disks.py` | **58 of 59 passed.** |
+| The other small recorders, and the upgrade from `932df4e` | All passed. |
+| 39 earlier scripts | **38 passed.** *changing_bad_nodes* covered 93.3% with other liars for each question. The README says that the 8 must stay the same. |
+
+The other failures were the rig's, and were mended before the second run. Steal was under 0.3% during those of `open` and `lists`. No limit, timing or seed changed. No second reader has checked these changes.
+
+| Failure | Cause | Now |
+|---|---|---|
+| `distrusted_nodes_stay_out`, on 8 and 6 answers. It also missed a forgery that it had put into one of them. | A revoked node's status is now `quarantined`. While the revocation was on its way, the check took that for an ignored lift. | It allows that status from the moment that the revocation is sent. On both saved records it finds no violation, and all three forgeries. |
+| `operators_get_the_documented_outcome`, once in each mode | The rig lifted the muting of a node that it had cut off during the last calibration. muting.md says that this is refused. | It must be refused for such a node, and succeed for any other. |
+| `full_disks.py` | It added a condition without `no_splits`, which hubs now ask for. | It says so. |
+
+### Other changes to the checks
+
+- **`together.py` was read again**, for the three gaps that [an earlier reader found](#togetherpy-is-mended). Each is closed and has a forgery. It caught all 13 forgeries in each of the four records, and was not changed.
+- **`plug_in_votes.py` is new.** It checks which plug-ins get a whole vote during their replay check, which `together.py` can't tell. Its first trial failed, with 3 answers to judge where it needs 10.
+  All three were right. Each answer waits a second for a slow node, so it now has 8 callers.
+- **The `chaos` checker is again that of `932df4e`**, with [no excuse for a repeated calibration](bugs/checker-took-a-retry-for-a-muting.md).
 
 ## Every promise, on `513d878`
 
