@@ -243,7 +243,8 @@ and p99 from 31–36 ms to 165–181 ms. Every question was answered, coverage w
 | Tester † | [Liars could pass `size_bound`](bugs/absence-follows-the-question.md) | Fixed | `hub/test_cut_off.py::test_p7_liars_that_go_with_stalled_nodes_stay_within_the_size_bound` | Not measured |
 | Tester † | [A drift catch was never cleared](bugs/absence-follows-the-question.md) | Fixed | `hub/test_drift.py` | Not measured |
 | Tester | [Liars can choose among the hubs' sets](bugs/forced-retries.md) | Tried and failed | `known_issues/test_forced_retries.py` | One remedy refused a third of the questions in an outage. The other needs a new protocol |
-| Outside check | [Honest nodes were muted with liars](bugs/honest-nodes-muted-with-liars.md) | Fixed | `hub/muting/test_policy.py::test_an_honest_node_that_stands_out_a_little_is_not_muted_with_the_liars` | Sets from 11.3 to 10.6, in simulation |
+| Outside check | [Honest nodes were muted with liars](bugs/honest-nodes-muted-with-liars.md) | Partly fixed: the last check saw it again, beside mixed liars | `hub/muting/test_policy.py::test_an_honest_node_that_stands_out_a_little_is_not_muted_with_the_liars` | Sets from 11.3 to 10.6, in simulation |
+| Outside check | [A restored hub refused after 10 s](independent-check.md) | Seen once, and not reproduced in 74 restores | None |  |
 | Outside check | [A built-in node was muted after two pauses](bugs/honest-nodes-muted-with-liars.md) | Not reached; not reproduced. Pauses from before muting was on do not count | None |  |
 | Tester | [A stalled `mute` lands after a later lift](bugs/stale-operator-orders.md) | Not reached | `known_issues/test_stale_operators.py::test_a_mute_that_stalls_after_its_check_does_not_land_after_a_later_lift` |  |
 | Tester | [`member revoke --again` from an old folder revokes the new key](bugs/stale-operator-orders.md) | Not reached | `known_issues/test_stale_operators.py::test_revoking_again_from_an_old_copy_of_the_folder_spares_the_new_key` |  |

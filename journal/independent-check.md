@@ -103,7 +103,7 @@ Its seed was 9701. `open` and `lists` ran alone on the 14 cores, and it was stop
 | The other small recorders, and the upgrade from `932df4e` | All passed. |
 | 39 earlier scripts | **38 passed.** *changing_bad_nodes* covered 93.3% with other liars for each question. The README says that the 8 must stay the same. |
 
-The other failures were the rig's, and were mended before the second run. Steal was under 0.3% during those of `open` and `lists`. No limit, timing or seed changed. No second reader has checked these changes.
+The other failures were the rig's, and were mended before the second run. Steal was under 0.3% during those of `open` and `lists`. No limit, timing or seed changed. A second reader found that the docs support them, but that the lift's check took any exit status of 1. It now reads the refusal too, and that has not been run.
 
 | Failure | Cause | Now |
 |---|---|---|

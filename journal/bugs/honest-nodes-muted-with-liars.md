@@ -28,3 +28,8 @@ plug-in is in doubt, so it has a whole vote until it is back, and muting.md char
 scorer was muted after two pauses, just after muting was switched on. That one was not looked into.
 A later reading ruled out one guess: while muting is off, each review discards its sample, so earlier pauses are not counted.
 The run was not repeated, so whether that muting was wrong is still unknown.
+
+## It is not wholly fixed
+
+The last outside check [had 8 honest nodes muted for swelling](../independent-check.md#honest-nodes-are-still-muted-for-swelling), beside four kinds of liar. I tried for a test with six mixes of
+liars in the policy's simulation, 12 reviews each. None muted an honest node, so there is no test, and the cause is unknown.
