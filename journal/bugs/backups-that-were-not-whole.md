@@ -52,4 +52,5 @@ If one is behind, the backup fails. The only replica is asked too, even with no 
 does not look, so both give a warning and not a failure. The hub goes on voting from memory, and repairs its disk only at a restart.
 
 **The refusal ended with the hub.** The tester of that fix stopped the hub, as the refusal advises, and the next backup only warned, and replaced the good one.
-A stopped hub's note now refuses too, until a restore or the hub's next start clears it. The test is `test_the_refusal_outlasts_the_hub_until_a_restore`. No other helper tried to break this.
+A stopped hub's note now refuses too, until a restore or the hub's next start clears it. The test is `test_the_refusal_outlasts_the_hub_until_a_restore`.
+The next tester could only read it, and saw two ways for the note to be lost, neither tried: a backup of the only replica is interrupted while it asks, or the hub lags before it stops.
