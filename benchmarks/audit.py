@@ -57,8 +57,8 @@ def made_up_tenths(draw, catalogue, case):
 
 
 def disk(folder, options):
-    from concordance.hub.consensus.summary_blocks import Packer, summary_of
-    from concordance.hub.consensus.summary_store import SummaryStore
+    from concordance.hub.audit.blocks import Packer, summary_of
+    from concordance.hub.audit.store import SummaryStore
 
     for number, (label, case) in enumerate(CASES.items()):
         draw, packers, blocks = random.Random(0), [Packer() for _ in range(3)], []

@@ -5,7 +5,7 @@ from contextlib import closing
 
 import pytest
 
-from concordance.hub.consensus.summary_store import SummaryStore
+from concordance.hub.audit.store import SummaryStore
 from concordance.hub.orders.standing import FILE, StandingOrders
 from concordance.lab.chaos.sightings import client_of
 from concordance.wire.messages import AuditBlock, Order

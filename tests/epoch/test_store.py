@@ -18,8 +18,8 @@ from concordance.epoch.codec import decode_calibration, encode_calibration
 from concordance.epoch.state import Promise, State
 from concordance.epoch.store import Damaged, DiskError, Store, calibration_name
 from concordance.errors import ConcordanceError
+from concordance.hub.audit.store import SummaryStore
 from concordance.hub.consensus.backup import back_up, restore
-from concordance.hub.consensus.summary_store import SummaryStore
 from concordance.hub.orders.standing import StandingOrders
 from concordance.wire.messages import Order
 from tests.epoch.builders import calibration_digest, make_calibration

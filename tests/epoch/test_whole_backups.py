@@ -11,11 +11,11 @@ import pytest
 
 from concordance.epoch.store import Store
 from concordance.errors import ConcordanceError
+from concordance.hub.audit.store import SummaryStore
 from concordance.hub.consensus import backup as backup_module
 from concordance.hub.consensus import lag_note
 from concordance.hub.consensus.backup import back_up, restore
 from concordance.hub.consensus.restored import RestoredEpochs
-from concordance.hub.consensus.summary_store import SummaryStore
 from concordance.hub.orders.standing import StandingOrders
 from concordance.hub.refusal import HubRefusal
 from concordance.lab.chaos.sightings import client_of

@@ -8,8 +8,8 @@ import pytest
 
 from concordance import TooManyMissing
 from concordance.client.errors import InvalidRequest
-from concordance.hub.answering.audit_files import FORMAT
-from concordance.hub.consensus.summary_store import SummaryStore
+from concordance.hub.audit.entries import FORMAT
+from concordance.hub.audit.store import SummaryStore
 from concordance.lab.chaos.history import Fault
 from concordance.lab.chaos.sightings import client_of
 from tests.clusters import concordance, eventually, node_status

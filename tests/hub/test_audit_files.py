@@ -6,8 +6,8 @@ import shutil
 from pathlib import Path
 
 from concordance.durable import write_durably
-from concordance.hub.answering import audit_files
-from concordance.hub.answering.audit_files import Entries, find_entry
+from concordance.hub.audit import entries as audit_files
+from concordance.hub.audit.entries import Entries, find_entry
 from concordance.hub.config import AuditConfig
 from concordance.wire.api import AuditEntry
 from tests.hub.conftest import DISK_BYTES

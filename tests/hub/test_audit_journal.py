@@ -11,10 +11,10 @@ from unittest import mock
 import pytest
 
 from concordance.epoch.store import DiskError
-from concordance.hub.answering.audit_files import find_entry
 from concordance.hub.app import Hub
-from concordance.hub.consensus.summary_blocks import DAY_S, summaries_in
-from concordance.hub.consensus.summary_store import SummaryStore
+from concordance.hub.audit.blocks import DAY_S, summaries_in
+from concordance.hub.audit.entries import find_entry
+from concordance.hub.audit.store import SummaryStore
 from concordance.hub.http.confirming import Confirming
 from concordance.hub.refusal import HubRefusal
 from tests.hub.test_audit_summaries import NOW_S, story
@@ -167,7 +167,7 @@ async def test_a_pause_of_the_hub_is_not_taken_for_a_stuck_disk(hub):
 @story(1)
 async def test_a_hub_whose_store_takes_nothing_refuses_once_its_memory_is_full(hub, caplog):
     hub.fill_disk()
-    with mock.patch("concordance.hub.answering.audit._MAX_UNSAVED_BLOCKS", 1):
+    with mock.patch("concordance.hub.audit.record._MAX_UNSAVED_BLOCKS", 1):
         given = await ask(hub, count=10)
         await asyncio.sleep(1)
         assert await hub.held() == given

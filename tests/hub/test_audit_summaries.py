@@ -12,10 +12,10 @@ from unittest import mock
 import pytest
 
 from concordance.epoch.store import DiskError
-from concordance.hub.answering.audit import Audit
+from concordance.hub.audit.blocks import DAY_S, Packer, summaries_in, summary_of
+from concordance.hub.audit.record import Audit
 from concordance.hub.config import AuditConfig
 from concordance.hub.consensus.peers import Peers
-from concordance.hub.consensus.summary_blocks import DAY_S, Packer, summaries_in, summary_of
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import LAST_MS, MAX_CANDIDATES, AuditEntry, Candidate
 from concordance.wire.catalogue import Catalogue, Condition
@@ -332,7 +332,7 @@ async def test_the_longest_list_of_the_longest_names_fits_between_hubs(a, b, c):
 async def test_a_hub_with_a_full_disk_loses_nothing_while_it_reaches_another(a, b, c):
     a.fill_disk()
     given = set()
-    with mock.patch("concordance.hub.answering.audit._MAX_UNSAVED_BLOCKS", 4):
+    with mock.patch("concordance.hub.audit.record._MAX_UNSAVED_BLOCKS", 4):
         for _ in range(12):
             given |= a.answer(2)
             await asyncio.sleep(0.3)

@@ -4,8 +4,8 @@ import random
 from collections import Counter
 
 from concordance.epoch.store import DiskError
-from concordance.hub.consensus.summary_blocks import DAY_S, Packer, summary_of
-from concordance.hub.consensus.summary_store import SummaryStore
+from concordance.hub.audit.blocks import DAY_S, Packer, summary_of
+from concordance.hub.audit.store import SummaryStore
 from concordance.wire.catalogue import Catalogue, Condition
 from tests.hub.test_audit_summaries import NOW_S, entry_at
 

@@ -15,12 +15,12 @@ from concordance.epoch.codec import decode_calibration
 from concordance.epoch.record import EpochRecord, digest
 from concordance.epoch.rule import EpochRule
 from concordance.epoch.store import Store, calibration_name, record_name, records_among
-from concordance.hub.answering.audit_files import entries_in, files_in, find_entry
-from concordance.hub.answering.audit_upgrade import summarise_old_entries
 from concordance.hub.answering.explaining import explain
+from concordance.hub.audit.blocks import DAY_S, Packer, summary_of
+from concordance.hub.audit.entries import entries_in, files_in, find_entry
+from concordance.hub.audit.old_entries import summarise_old_entries
+from concordance.hub.audit.store import SummaryStore
 from concordance.hub.consensus.archive import Epoch
-from concordance.hub.consensus.summary_blocks import DAY_S, Packer, summary_of
-from concordance.hub.consensus.summary_store import SummaryStore
 from concordance.hub.refusal import HubRefusal
 from concordance.hub.waiting import Changes
 from concordance.wire.api import LAST_MS, Answer

@@ -157,7 +157,7 @@ class AuditHeld(Message, tag=24):
 
 
 class AuditBlock(Struct, frozen=True, array_like=True, gc=False):
-    """Some answers' summaries. See hub/consensus/summary_blocks.py."""
+    """Some answers' summaries. See hub/audit/blocks.py."""
 
     volume: int
     number: int

@@ -10,9 +10,9 @@ from concordance.cli.terminal import say, warn
 
 if TYPE_CHECKING:
     from concordance.epoch.store import Store
+    from concordance.hub.audit.store import SummaryStore
     from concordance.hub.config import HubConfig
     from concordance.hub.consensus.backup import Backup
-    from concordance.hub.consensus.summary_store import SummaryStore
 
 Config = Annotated[Path, typer.Argument(help="The hub's TOML configuration file.")]
 File = Annotated[Path, typer.Argument(help="The backup, a ZIP file.")]
@@ -56,8 +56,8 @@ def _report(verb: str, backup: "Backup", end: str) -> None:
 def _open(config: Path) -> "tuple[HubConfig, Store, SummaryStore | None]":
     from concordance.epoch.store import Store
     from concordance.files.settings import read_settings
+    from concordance.hub.audit.store import SummaryStore
     from concordance.hub.config import HubConfig
-    from concordance.hub.consensus.summary_store import SummaryStore
 
     settings = read_settings(config, HubConfig)
     summaries = SummaryStore(settings.audit.folder, settings.data_dir) if settings.audit else None

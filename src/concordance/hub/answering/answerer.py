@@ -9,7 +9,6 @@ from collections.abc import Callable, Sequence
 from functools import partial
 
 from concordance.files.copies import word_count
-from concordance.hub.answering.audit import Audit
 from concordance.hub.answering.candidates import (
     Choices,
     Suggestions,
@@ -19,6 +18,7 @@ from concordance.hub.answering.candidates import (
     describe_not_excluded,
 )
 from concordance.hub.answering.set_sizes import SetSizes
+from concordance.hub.audit.record import Audit
 from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.epochs.prepared import PreparedEpoch
 from concordance.hub.nodes.fanout import Fanout

@@ -39,6 +39,8 @@ from concordance.epoch.store import (
     writing,
 )
 from concordance.errors import ConcordanceError
+from concordance.hub.audit.blocks import summaries_in
+from concordance.hub.audit.store import SummaryStore
 from concordance.hub.consensus.archive import PRUNED_BEFORE
 from concordance.hub.consensus.blobs import MAX_BLOB_BYTES
 from concordance.hub.consensus.lag_note import NOTE_FILE, forget_rollback, has_orders_file
@@ -48,8 +50,6 @@ from concordance.hub.consensus.restored import (
     is_other_history,
     waiting_place,
 )
-from concordance.hub.consensus.summary_blocks import summaries_in
-from concordance.hub.consensus.summary_store import SummaryStore
 from concordance.hub.orders import standing
 from concordance.hub.orders.marks import RECEIPT
 from concordance.hub.orders.standing import CONFIRMATIONS_FOLDER, StandingOrders

@@ -5,10 +5,10 @@ import hmac
 import logging
 import time
 
-from concordance.hub.answering.audit import Audit
 from concordance.hub.answering.confirmations import Confirmation
+from concordance.hub.audit.blocks import DAY_S
+from concordance.hub.audit.record import Audit
 from concordance.hub.config import TokenEntry
-from concordance.hub.consensus.summary_blocks import DAY_S
 from concordance.hub.http.actions import attempt_of
 from concordance.hub.http.bodies import ReceivedRequest, Response, as_json, read_body
 from concordance.hub.http.diagnoses import ServedDiagnoses

@@ -4,11 +4,11 @@ from dataclasses import dataclass
 
 from concordance.hub.access import Access
 from concordance.hub.answering.answerer import Answerer
-from concordance.hub.answering.audit import Audit
 from concordance.hub.answering.confirmations import ConfirmationStore
 from concordance.hub.answering.list_lengths import ListLengths
 from concordance.hub.answering.live_watch import LiveWatch
 from concordance.hub.answering.spot_checks import SpotChecks
+from concordance.hub.audit.record import Audit
 from concordance.hub.calibration.calibrator import Calibrator
 from concordance.hub.config import HubConfig
 from concordance.hub.consensus.peers import Peers

@@ -18,9 +18,9 @@ from collections import deque
 from collections.abc import Callable
 
 from concordance.epoch.store import DiskError
+from concordance.hub.audit.blocks import DAY_S, day_of
+from concordance.hub.audit.store import Counts, SummaryStore
 from concordance.hub.consensus.peers import Peers
-from concordance.hub.consensus.summary_blocks import DAY_S, day_of
-from concordance.hub.consensus.summary_store import Counts, SummaryStore
 from concordance.hub.waiting import Changes
 from concordance.wire.messages import AuditBlock, AuditBlocks, AuditHeld
 

@@ -1,6 +1,6 @@
 """Syncs summaries to the journal in batches, and deletes its files once they are not needed.
 
-The summaries that gather during one sync share the next. summary_journal.py has the format.
+The summaries that gather during one sync share the next. journal_file.py has the format.
 """
 
 import asyncio
@@ -12,9 +12,9 @@ from functools import partial
 from pathlib import Path
 
 from concordance.epoch.store import leave_room_for_epochs
-from concordance.hub.answering.audit_files import MAX_WAITING
-from concordance.hub.consensus.summary_journal import JournalFile, Pending
-from concordance.hub.consensus.summary_store import SHARE_OF_ROOM
+from concordance.hub.audit.entries import MAX_WAITING
+from concordance.hub.audit.journal_file import JournalFile, Pending
+from concordance.hub.audit.store import SHARE_OF_ROOM
 
 _SLOW_S = 1.0  # for one write, before that raises an alert
 _ALERT_S = 2.0  # after a write has failed

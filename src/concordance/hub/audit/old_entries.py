@@ -12,15 +12,15 @@ from pathlib import Path
 
 from concordance.durable import write_durably
 from concordance.errors import ConcordanceError
-from concordance.hub.answering.audit_files import entries_in, files_in
-from concordance.hub.consensus.summary_blocks import (
+from concordance.hub.audit.blocks import (
     DAY_S,
     UNNAMED,
     Packer,
     StoredSummary,
     summary_of,
 )
-from concordance.hub.consensus.summary_store import SummaryStore
+from concordance.hub.audit.entries import entries_in, files_in
+from concordance.hub.audit.store import SummaryStore
 from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.catalogue import MAX_CONDITIONS, Catalogue, Condition

@@ -1,6 +1,6 @@
 """The summaries that one replica holds, of every hub's answers, in SQLite.
 
-It holds each volume from block 0 with no gap. summary_blocks.py says what those are.
+It holds each volume from block 0 with no gap. blocks.py says what those are.
 """
 
 import heapq
@@ -21,7 +21,7 @@ from msgspec.structs import astuple
 
 from concordance.durable import make_folder
 from concordance.epoch.store import DiskError, leave_room_for_epochs
-from concordance.hub.consensus.summary_blocks import (
+from concordance.hub.audit.blocks import (
     DAY_S,
     NAMES,
     UNNAMED,
@@ -31,7 +31,7 @@ from concordance.hub.consensus.summary_blocks import (
     names_in,
     summaries_in,
 )
-from concordance.hub.consensus.summary_journal import blocks_from, journal_files
+from concordance.hub.audit.journal_file import blocks_from, journal_files
 from concordance.wire.api import AuditPage, AuditSummary, Candidate, account_of
 from concordance.wire.messages import AuditBlock
 

@@ -27,14 +27,14 @@ from pathlib import Path
 from typing import NamedTuple
 
 from concordance.epoch.store import DiskError
-from concordance.hub.answering.audit_files import FLUSH_S, MAX_WAITING, Entries
-from concordance.hub.answering.audit_journal import Journal
+from concordance.hub.audit.blocks import Packer, StoredSummary, summary_of
+from concordance.hub.audit.entries import FLUSH_S, MAX_WAITING, Entries
+from concordance.hub.audit.exchange import SummaryExchange
+from concordance.hub.audit.journal import Journal
+from concordance.hub.audit.journal_file import Pending, blocks_from, journal_files
+from concordance.hub.audit.store import Counts, SummaryStore
 from concordance.hub.config import AuditConfig
 from concordance.hub.consensus.peers import Peers
-from concordance.hub.consensus.summary_blocks import Packer, StoredSummary, summary_of
-from concordance.hub.consensus.summary_exchange import SummaryExchange
-from concordance.hub.consensus.summary_journal import Pending, blocks_from, journal_files
-from concordance.hub.consensus.summary_store import Counts, SummaryStore
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import UNCHANGED, AuditEntry, AuditPage, AuditSummary
 from concordance.wire.catalogue import Catalogue

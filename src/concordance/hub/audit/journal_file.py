@@ -20,7 +20,7 @@ from pathlib import Path
 import msgspec
 
 from concordance.durable import sync_path
-from concordance.hub.consensus.summary_blocks import DAY_S, Packer, StoredSummary
+from concordance.hub.audit.blocks import DAY_S, Packer, StoredSummary
 from concordance.wire.catalogue import Catalogue
 from concordance.wire.messages import AuditBlock
 
