@@ -18,7 +18,7 @@ from concordance.files.catalogue import read_catalogue
 from concordance.files.documents import ReadOptions
 from concordance.files.giveaways import giveaways
 from concordance.files.questions import in_catalogue, read_questions
-from concordance.hub.calibration.choices import all_as_asked, cases_of
+from concordance.hub.cases.choices import all_as_asked, cases_of
 from concordance.lab.liars.band import Replies
 from concordance.lab.parallel import in_parallel
 from concordance.lab.simulation import SimulatedConsortium

@@ -1,8 +1,8 @@
 import pytest
 
 from concordance.epoch.record import Calibration, CalibrationQuestion, ScoredQuestion
-from concordance.hub.calibration.choices import all_as_asked
-from concordance.hub.calibration.questions import questions_for
+from concordance.hub.cases.choices import all_as_asked
+from concordance.hub.cases.plan import questions_for
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import CalibrationRequest, LabelledQuestion
 

@@ -6,7 +6,7 @@ from types import SimpleNamespace
 import pytest
 
 from concordance.epoch.record import Calibration, Unasked
-from concordance.hub.epochs.editions import Edition
+from concordance.hub.cases.editions import Edition
 from concordance.hub.http.diagnoses import Diagnoses, ServedDiagnoses
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import Candidate

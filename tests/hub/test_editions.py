@@ -11,9 +11,9 @@ from concordance.epoch.codec import decode_calibration, encode_calibration
 from concordance.epoch.record import ConfirmedCases, Unasked
 from concordance.epoch.rule import rank_in
 from concordance.hub.answering.confirmations import Confirmation, Drawn
-from concordance.hub.calibration.choices import cases_of
-from concordance.hub.calibration.confirmed_cases import joined, paid_for, period_for
-from concordance.hub.calibration.questions import questions_for
+from concordance.hub.cases.choices import cases_of
+from concordance.hub.cases.confirmed_cases import joined, paid_for, period_for
+from concordance.hub.cases.plan import questions_for
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import CalibrationRequest, Candidate, LabelledQuestion
 from concordance.wire.catalogue import Condition

@@ -7,8 +7,8 @@ import pytest
 
 from concordance.epoch.codec import decode_calibration, encode_calibration
 from concordance.epoch.rule import rank_in
-from concordance.hub.calibration.confirmed_cases import paid_for
-from concordance.hub.calibration.questions import questions_for
+from concordance.hub.cases.confirmed_cases import paid_for
+from concordance.hub.cases.plan import questions_for
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import CalibrationRequest, LabelledQuestion
 from concordance.wire.catalogue import Condition

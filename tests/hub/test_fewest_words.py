@@ -12,7 +12,7 @@ from concordance.files.documents import ReadOptions
 from concordance.files.questions import read_questions
 from concordance.files.streams import UnreadableFile
 from concordance.hub.answering.confirmations import Sample
-from concordance.hub.answering.spot_checks import unseen
+from concordance.hub.cases.spot_checks import unseen
 from concordance.hub.orders.standing import StandingOrders
 from concordance.node.first_cases import write_cases
 from concordance.wire.api import LAST_MS, LabelledQuestion

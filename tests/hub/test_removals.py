@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from concordance.cli import removed_cases
 from concordance.client.errors import NotFound, NotSaved, NotSent, Unreachable
-from concordance.hub.calibration import removals
+from concordance.hub.cases import removals
 from concordance.hub.consensus.archive import Epoch
 from concordance.hub.consensus.replication import UNDECIDED
 from concordance.hub.orders.removed_cases import RemovedCases

@@ -8,7 +8,7 @@ import msgspec
 import pytest
 
 from concordance.epoch.codec import decode_calibration, encode_calibration
-from concordance.hub.calibration import removals
+from concordance.hub.calibration import panel as panels
 from concordance.hub.nodes.drift import DriftCheck, replay_key
 from concordance.hub.nodes.outcome import Panel
 from concordance.hub.orders.removed_cases import RemovedCases
@@ -73,11 +73,11 @@ def test_a_calibration_waits_for_the_lists_of_all_but_the_budget(tmp_path, monke
         for name in NAMES[2:]:
             bench.connect(name)
         with pytest.raises(HubRefusal, match="2 of"):
-            await removals.hear_witnesses(bench.links, panel)
+            await panels.hear_witnesses(bench.links, panel)
         bench.connect(NAMES[0])
-        await removals.hear_witnesses(bench.links, panel)
+        await panels.hear_witnesses(bench.links, panel)
 
-    monkeypatch.setattr(removals, "_PINS_S", 0.01)
+    monkeypatch.setattr(panels, "_PINS_S", 0.01)
     asyncio.run(run())
 
 

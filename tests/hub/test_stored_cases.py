@@ -5,9 +5,9 @@ import pytest
 
 from concordance.files.questions import read_questions, read_successors
 from concordance.files.streams import UnreadableFile
-from concordance.hub.calibration.choices import cases_of
-from concordance.hub.calibration.questions import questions_for
-from concordance.hub.calibration.stored_cases import listed
+from concordance.hub.cases.choices import cases_of
+from concordance.hub.cases.plan import questions_for
+from concordance.hub.cases.stored_cases import listed
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import CalibrationRequest, LabelledQuestion
 from concordance.wire.catalogue import Condition

@@ -4,7 +4,7 @@ import msgspec
 
 from concordance import Client
 from concordance.epoch.record import Calibration, CalibrationQuestion, ScoredQuestion
-from concordance.hub.answering.spot_checks import SpotChecks, unseen
+from concordance.hub.cases.spot_checks import SpotChecks, unseen
 from concordance.hub.config import SpotCheckConfig
 from concordance.wire.api import CalibrationRequest, LabelledQuestion
 from tests.clusters import calibrate, eventually, labelled

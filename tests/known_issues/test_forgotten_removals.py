@@ -6,7 +6,7 @@ from contextlib import suppress
 import pytest
 
 from concordance.cli import removed_cases
-from concordance.hub.calibration import removals
+from concordance.hub.cases import removals
 from concordance.hub.nodes.drift import DriftCheck, replay_key
 from concordance.hub.orders.removed_cases import RemovedCases
 from concordance.hub.orders.standing import StandingOrders

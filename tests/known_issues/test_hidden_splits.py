@@ -2,7 +2,7 @@
 
 import pytest
 
-from concordance.hub.epochs.lineage import unrelatable
+from concordance.hub.cases.lineage import unrelatable
 from concordance.wire.catalogue import Condition
 
 

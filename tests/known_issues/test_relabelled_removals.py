@@ -2,7 +2,7 @@
 
 import pytest
 
-from concordance.hub.calibration import removals
+from concordance.hub.cases import removals
 from concordance.hub.orders.removed_cases import RemovedCases
 from concordance.hub.orders.standing import StandingOrders
 from concordance.wire.api import LabelledQuestion

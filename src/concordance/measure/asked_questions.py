@@ -11,7 +11,7 @@ from concordance.client.errors import NotFound
 from concordance.errors import ConcordanceError
 from concordance.files.giveaways import objection_to_giveaways
 from concordance.files.questions import QuestionFile, in_catalogue, read_questions
-from concordance.hub.epochs.editions import Edition
+from concordance.hub.cases.editions import Edition
 from concordance.wire.api import EpochSummary, LabelledQuestion, Status
 from concordance.wire.catalogue import Catalogue, CatalogueEdition
 

@@ -6,7 +6,7 @@ from pathlib import Path
 from concordance.epoch.record import CalibrationQuestion
 from concordance.errors import ConcordanceError
 from concordance.files.questions import read_questions
-from concordance.hub.calibration.choices import all_as_asked
+from concordance.hub.cases.choices import all_as_asked
 from concordance.node import snapshots, spare_exclusions
 from concordance.node.config import NodeConfig
 from concordance.node.scorer import OpenScorer, open_configured

@@ -19,7 +19,7 @@ from concordance.durable import write_durably
 from concordance.epoch.record import CalibrationQuestion, ScoredQuestion
 from concordance.errors import ConcordanceError
 from concordance.files.copies import also_in
-from concordance.hub.calibration.choices import cases_of
+from concordance.hub.cases.choices import cases_of
 from concordance.measure.support_table import SupportTable
 from concordance.merge.scaling import UNIT, fits
 from concordance.merge.sparse import MOST_NAMED, fits_sparse

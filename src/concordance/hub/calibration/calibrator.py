@@ -16,7 +16,6 @@ from concordance.epoch.record import (
     ScoredQuestion,
 )
 from concordance.hub.answering.confirmations import ConfirmationStore
-from concordance.hub.calibration import confirmed_cases, removals
 from concordance.hub.calibration.latecomers import Awaited, Latecomers
 from concordance.hub.calibration.pace import usual_floor_per_s, usual_highest_per_s
 from concordance.hub.calibration.panel import (
@@ -24,11 +23,11 @@ from concordance.hub.calibration.panel import (
     catalogue_prepared,
     differs_from,
     given_up_on,
+    hear_witnesses,
     members_of,
     panel_of,
     with_new_scorers,
 )
-from concordance.hub.calibration.questions import CalibrationPlan, questions_for
 from concordance.hub.calibration.report import (
     estimated_size,
     mean_size,
@@ -38,6 +37,8 @@ from concordance.hub.calibration.report import (
 )
 from concordance.hub.calibration.scoring import Scoring, answered_shares, require_caller
 from concordance.hub.calibration.zero_cutoff import explain_zero_cutoff, may_have_zero_cutoff
+from concordance.hub.cases import confirmed_cases, removals
+from concordance.hub.cases.plan import CalibrationPlan, questions_for
 from concordance.hub.config import HubConfig
 from concordance.hub.consensus.archive import Epoch
 from concordance.hub.consensus.ballots import clock_us
@@ -220,7 +221,7 @@ class Calibrator:
         self, plan: _Plan, progress: Progress, abandoned: Callable[[], bool]
     ) -> CalibrationReport:
         request, _, _, parent, questions, panel, outline, heeded, _, awaited = plan
-        await removals.hear_witnesses(self._links, panel)
+        await hear_witnesses(self._links, panel)
         if not self._links.pins.removed_cases.stamps <= heeded:
             raise _Outdated
         previous, stored = parent or (None, None)

@@ -21,6 +21,7 @@ FITTING = "it was still preparing the catalogue"
 _NEVER_REACHED = "never reached"
 _LONGEST_PREPARE_S = 600.0  # since a liar may never be ready
 _CALLER_CHECK_S = 0.5
+_PINS_S = 3.0
 _LAST_PREPARE_S = 15.0  # beyond as long again as the quorum took, whatever a node says
 
 
@@ -37,6 +38,16 @@ def panel_of(
     if len(away) > budget:
         raise too_many_down(away, panel)
     return panel
+
+
+async def hear_witnesses(links: NodeLinks, panel: Panel) -> None:
+    """Waits for the lists of all but the budget, which include a witness of each removal."""
+
+    def unheard() -> list[str]:
+        return [name for name in panel.names if not links.pins.has_heard(name)]
+
+    if not await links.changes.until(lambda: len(unheard()) <= panel.budget, _PINS_S):
+        raise too_many_down(unheard(), panel)
 
 
 def members_of(panel: Panel) -> tuple[Member, ...]:

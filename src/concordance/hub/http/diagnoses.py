@@ -4,7 +4,7 @@ import asyncio
 from contextlib import suppress
 
 from concordance.epoch.record import Calibration
-from concordance.hub.epochs.editions import Edition
+from concordance.hub.cases.editions import Edition
 from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import AuditSummary, Candidate

@@ -15,8 +15,8 @@ from msgspec.structs import replace
 from concordance.epoch.record import Calibration, EpochRecord, encode_record
 from concordance.epoch.rule import support_for_answers
 from concordance.hub.answering.explaining import explain
-from concordance.hub.calibration import removals, stored_cases
-from concordance.hub.calibration.questions import settings_in
+from concordance.hub.cases import removals, stored_cases
+from concordance.hub.cases.plan import settings_in
 from concordance.hub.config import TokenEntry
 from concordance.hub.consensus.archive import PRUNED_BEFORE, stored_form
 from concordance.hub.consensus.ballots import Attempt

@@ -7,9 +7,9 @@ from concordance.hub.answering.answerer import Answerer
 from concordance.hub.answering.confirmations import ConfirmationStore
 from concordance.hub.answering.list_lengths import ListLengths
 from concordance.hub.answering.live_watch import LiveWatch
-from concordance.hub.answering.spot_checks import SpotChecks
 from concordance.hub.audit.record import Audit
 from concordance.hub.calibration.calibrator import Calibrator
+from concordance.hub.cases.spot_checks import SpotChecks
 from concordance.hub.config import HubConfig
 from concordance.hub.consensus.peers import Peers
 from concordance.hub.epochs.lifecycle import Epochs

@@ -10,7 +10,7 @@ given again on purpose. Any other removal is carried out, however late it comes 
 A stamp is a time in microseconds, since epochs' numbers start again after a loss of every disk. An
 older one is the number of the first epoch without the case, and every later epoch has heeded it.
 
-The list holds keyed hashes of cases' names, which no node can test. See calibration/removals.py.
+The list holds keyed hashes of cases' names, which no node can test. See hub/cases/removals.py.
 """
 
 import hmac

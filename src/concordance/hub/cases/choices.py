@@ -11,7 +11,7 @@ from concordance.epoch.record import (
 )
 from concordance.files.copies import also_in, originals
 from concordance.files.questions import WrongCatalogue, in_catalogue
-from concordance.hub.epochs.editions import Edition, require_cases_for_list
+from concordance.hub.cases.editions import Edition, require_cases_for_list
 from concordance.hub.refusal import HubRefusal, refuse_identifiers
 from concordance.wire.api import LabelledQuestion
 from concordance.wire.catalogue import Catalogue, fold, without_respellings

@@ -10,8 +10,8 @@ from concordance.files.copies import also_in, word_count
 from concordance.files.questions import read_questions
 from concordance.hub.answering.answerer import Answerer
 from concordance.hub.answering.coverage_alarm import CoverageAlarm
+from concordance.hub.cases.editions import Edition
 from concordance.hub.config import SpotCheckConfig
-from concordance.hub.epochs.editions import Edition
 from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.epochs.prepared import PreparedEpoch
 from concordance.hub.refusal import HubRefusal

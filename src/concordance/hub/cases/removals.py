@@ -11,26 +11,11 @@ from collections.abc import Iterable, Sequence
 from msgspec.structs import replace
 
 from concordance.epoch.record import Calibration
-from concordance.hub.calibration.scoring import too_many_down
-from concordance.hub.calibration.stored_cases import answers_by_id, without
-from concordance.hub.nodes.links import NodeLinks
-from concordance.hub.nodes.outcome import Panel
+from concordance.hub.cases.stored_cases import answers_by_id, without
 from concordance.hub.orders.removed_cases import RemovedCases
 from concordance.wire.catalogue import fold
 
 log = logging.getLogger(__name__)
-
-_PINS_S = 3.0
-
-
-async def hear_witnesses(links: NodeLinks, panel: Panel) -> None:
-    """Waits for the lists of all but the budget, which include a witness of each removal."""
-
-    def unheard() -> list[str]:
-        return [name for name in panel.names if not links.pins.has_heard(name)]
-
-    if not await links.changes.until(lambda: len(unheard()) <= panel.budget, _PINS_S):
-        raise too_many_down(unheard(), panel)
 
 
 def heeding(calibration: Calibration, stamps: Iterable[int]) -> Calibration:

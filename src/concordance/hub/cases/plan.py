@@ -17,9 +17,9 @@ from concordance.epoch.record import (
 from concordance.files.copies import also_in, word_count
 from concordance.files.drawn_mark import fewest_words_of
 from concordance.files.giveaways import objection_to_giveaways
-from concordance.hub.calibration import stored_cases
-from concordance.hub.calibration.choices import Choices, cases_of, checked_list, not_in, was_scored
-from concordance.hub.epochs.editions import ANY_CONDITION
+from concordance.hub.cases import stored_cases
+from concordance.hub.cases.choices import Choices, cases_of, checked_list, not_in, was_scored
+from concordance.hub.cases.editions import ANY_CONDITION
 from concordance.hub.muting.caps import fewest_to_choose
 from concordance.hub.refusal import HubRefusal, refuse_identifiers
 from concordance.merge.rank import fewest_questions

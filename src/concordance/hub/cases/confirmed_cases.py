@@ -22,10 +22,10 @@ from concordance.epoch.record import (
 from concordance.epoch.rule import rank_in
 from concordance.files.copies import one_patients_wordings
 from concordance.hub.answering.confirmations import Draws
-from concordance.hub.calibration.choices import cases_of, not_in, without_copies
-from concordance.hub.calibration.questions import CalibrationPlan
+from concordance.hub.cases.choices import cases_of, not_in, without_copies
+from concordance.hub.cases.editions import ANY_CONDITION, Edition
+from concordance.hub.cases.plan import CalibrationPlan
 from concordance.hub.consensus.archive import Epoch
-from concordance.hub.epochs.editions import ANY_CONDITION, Edition
 from concordance.hub.muting.caps import costliest, fewest_to_choose
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import MAX_CALIBRATION_QUESTIONS, CalibrationRequest

@@ -9,7 +9,7 @@ from collections.abc import Collection, Iterable, Mapping, Sequence
 from functools import cached_property
 
 from concordance.epoch.record import Calibration, CalibrationQuestion, Unasked
-from concordance.hub.epochs import lineage
+from concordance.hub.cases import lineage
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.catalogue import MAX_CONDITIONS, Catalogue, CatalogueEdition, Condition, fold
 
