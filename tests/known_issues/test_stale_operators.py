@@ -12,7 +12,7 @@ import pytest
 from concordance.cli.commands.access import revoke_member
 from concordance.client.blocking import Client
 from concordance.hub.consensus.ballots import Attempt
-from concordance.hub.muting import driver
+from concordance.hub.muting import by_operator
 from concordance.hub.refusal import HubRefusal
 from concordance.provision.certificates import new_key
 from concordance.provision.founding import found
@@ -46,7 +46,7 @@ def test_revoking_again_from_an_old_copy_of_the_folder_spares_the_new_key(tmp_pa
 
 @pytest.mark.xfail(strict=True, raises=Overreached, reason="an idle lift saves no epoch")
 def test_a_mute_that_stalls_after_its_check_does_not_land_after_a_later_lift(tmp_path, monkeypatch):
-    monkeypatch.setattr(driver, "questions_for_table", lambda *_: 2000)
+    monkeypatch.setattr(by_operator, "questions_for_table", lambda *_: 2000)
 
     async def main(world):
         a, b, _ = await calibrated(world)
@@ -59,12 +59,13 @@ def test_a_mute_that_stalls_after_its_check_does_not_land_after_a_later_lift(tmp
             await resumed.wait()
 
         first, second = (  # these hubs build no rule, which only the reply's wording needs
-            driver.Muting(SimpleNamespace(propose=hub.epochs.propose, active=None), None, False)
-            for hub in (a, b)
+            SimpleNamespace(propose=hub.epochs.propose, active=None) for hub in (a, b)
         )
-        abandoned = asyncio.ensure_future(first.mute(name, "ada", check_and_stall))
+        abandoned = asyncio.ensure_future(by_operator.mute(first, name, "ada", check_and_stall))
         await checked.wait()
-        await second.lift(name, partial(b.access.note, {f"muting/{name}": None}, Attempt()))
+        await by_operator.lift(
+            second, name, partial(b.access.note, {f"muting/{name}": None}, Attempt())
+        )
         resumed.set()
         with suppress(HubRefusal):
             await abandoned

@@ -12,7 +12,7 @@ from concordance.epoch.record import EpochRecord, encode_record
 from concordance.epoch.rule import EpochRule, Responses
 from concordance.hub.consensus.archive import Epoch
 from concordance.hub.epochs.lifecycle import ProposalOutcome
-from concordance.hub.muting import driver
+from concordance.hub.muting import by_operator, driver
 from concordance.hub.muting.caps import CAPS
 from concordance.hub.muting.terms import Mutes
 from concordance.hub.nodes.outcome import Asked, Outcome, Panel
@@ -102,7 +102,7 @@ def test_p1_every_muting_is_saved_with_the_rank_that_pays_for_it(tmp_path, forma
     muting = driver.Muting(epochs, StandingOrders(tmp_path), on_by_default=True)
     if by_hand:
         for name in LIAR_NAMES:
-            asyncio.run(muting.mute(name, "admin", never_overtaken))
+            asyncio.run(by_operator.mute(epochs, name, "admin", never_overtaken))
     else:
         flood(stage, epochs, muting)
         run_until(muting, lambda: epochs.epoch.record.muted or muting.problem)
@@ -112,14 +112,13 @@ def test_p1_every_muting_is_saved_with_the_rank_that_pays_for_it(tmp_path, forma
     assert msgspec.msgpack.decode(encode_record(record), type=EpochRecord) == record
 
 
-def test_p1_an_operator_cannot_mute_more_than_the_questions_pay_for(tmp_path):
+def test_p1_an_operator_cannot_mute_more_than_the_questions_pay_for():
     epochs = Epochs(Stage(SimulatedConsortium(labelled().take(range(150)), 3)))
-    muting = driver.Muting(epochs, StandingOrders(tmp_path), on_by_default=True)
     with pytest.raises(HubRefusal, match="too few calibration questions"):
-        asyncio.run(muting.mute(LIAR_NAMES[0], "admin", never_overtaken))
+        asyncio.run(by_operator.mute(epochs, LIAR_NAMES[0], "admin", never_overtaken))
 
 
-def test_an_operator_is_told_if_absences_would_fill_the_sets_after_a_muting(tmp_path):
+def test_an_operator_is_told_if_absences_would_fill_the_sets_after_a_muting():
     stage = Stage(large=True)
     epochs, scored = Epochs(stage, spare=1), stage.consortium.calibration
     # Five hospitals know these answers: with one muted and three left out, one absence is too many.
@@ -128,8 +127,9 @@ def test_an_operator_is_told_if_absences_would_fill_the_sets_after_a_muting(tmp_
     muted = Mutes.of(record).muting([record.members[0].name], "operator", "", 0).muted
     rule = EpochRule(replace(record, muted=muted), replace(scored, cutoff=tuple(few)))
     epochs.active = SimpleNamespace(rule=rule)
-    muting = driver.Muting(epochs, StandingOrders(tmp_path), on_by_default=True)
-    message, _ = asyncio.run(muting.mute(record.members[0].name, "admin", never_overtaken))
+    message, _ = asyncio.run(
+        by_operator.mute(epochs, record.members[0].name, "admin", never_overtaken)
+    )
     assert "with 1 of the others absent, sets may now hold every candidate" in message
 
 
@@ -156,19 +156,18 @@ def test_a_muting_that_cannot_be_saved_is_reported_and_tried_again(tmp_path):
     assert "cannot change who is muted: no majority" in problems
 
 
-def test_muting_a_node_by_hand_is_no_way_to_unmute_one_that_was_never_calibrated(tmp_path):
+def test_muting_a_node_by_hand_is_no_way_to_unmute_one_that_was_never_calibrated():
     epochs = Epochs(Stage())
     record = epochs.epoch.record
     absent = replace(record.members[0], fingerprint="")
     record = Mutes().muting([absent.name], "down", "", 0).applied_to(record, 2000)
     epochs.epoch.record = replace(record, number=1, members=(absent, *record.members[1:]))
-    muting = driver.Muting(epochs, StandingOrders(tmp_path), on_by_default=True)
-    asyncio.run(muting.mute(absent.name, "admin", never_overtaken))
+    asyncio.run(by_operator.mute(epochs, absent.name, "admin", never_overtaken))
     with pytest.raises(HubRefusal, match="down at calibration"):
-        asyncio.run(muting.lift(absent.name, never_overtaken))
+        asyncio.run(by_operator.lift(epochs, absent.name, never_overtaken))
 
 
-def test_nor_one_that_was_linked_but_scored_no_case(tmp_path):
+def test_nor_one_that_was_linked_but_scored_no_case():
     epochs = Epochs(Stage())
     members = tuple(replace(each, fingerprint="known") for each in epochs.epoch.record.members)
     epochs.epoch.record = replace(epochs.epoch.record, members=members)
@@ -176,10 +175,9 @@ def test_nor_one_that_was_linked_but_scored_no_case(tmp_path):
     calibration = epochs.epoch.calibration
     cutoff = tuple(replace(each, replies=(None, *each.replies[1:])) for each in calibration.cutoff)
     epochs.epoch.calibration = replace(calibration, cutoff=cutoff)
-    muting = driver.Muting(epochs, StandingOrders(tmp_path), on_by_default=True)
     for name in (silent, sound):
-        asyncio.run(muting.mute(name, "admin", never_overtaken))
-    asyncio.run(muting.lift(sound, never_overtaken))
+        asyncio.run(by_operator.mute(epochs, name, "admin", never_overtaken))
+    asyncio.run(by_operator.lift(epochs, sound, never_overtaken))
     with pytest.raises(HubRefusal, match=r"down at calibration.*`concordance calibrate`"):
-        asyncio.run(muting.lift(silent, never_overtaken))
+        asyncio.run(by_operator.lift(epochs, silent, never_overtaken))
     assert [each.name for each in epochs.epoch.record.muted] == [silent]

@@ -26,6 +26,7 @@ from concordance.hub.http.actions import attempt_of
 from concordance.hub.http.bodies import ReceivedRequest, Response, as_json, decode_body, read_body
 from concordance.hub.http.services import Services
 from concordance.hub.http.status import status_of
+from concordance.hub.muting import by_operator
 from concordance.hub.muting.driver import AUTOMATIC_MUTING
 from concordance.hub.orders.addresses import moving, unordered
 from concordance.hub.orders.standing import Values, key_of
@@ -196,13 +197,13 @@ class Operating:
 
     async def mute(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """PUT or DELETE /v1/mutes/NAME, which makes a new epoch."""
-        name, muting = name_in(request), self._hub.muting
+        name, epochs = name_in(request), self._hub.epochs
         # The epoch says who is muted. This order only puts the operators' requests in order.
         wish = {key_of("muting", name): None if request.method == "DELETE" else "muted"}
         check = partial(self._access.note, wish, attempt_of(request))
         if request.method == "DELETE":
-            return done(caller, *await muting.lift(name, check))
-        return done(caller, *await muting.mute(name, caller.name, check))
+            return done(caller, *await by_operator.lift(epochs, name, check))
+        return done(caller, *await by_operator.mute(epochs, name, caller.name, check))
 
     async def automatic_muting(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """PUT or DELETE /v1/automatic-muting, to switch it on or off on every hub."""

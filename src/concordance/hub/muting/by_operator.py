@@ -1,0 +1,91 @@
+"""Carries out operators' orders to mute and unmute, each in a new epoch."""
+
+import time
+from collections.abc import Awaitable, Callable
+
+from concordance.epoch.rule import questions_for_table
+from concordance.hub.consensus.archive import Epoch
+from concordance.hub.epochs.lifecycle import Epochs
+from concordance.hub.muting.terms import Mutes
+from concordance.hub.refusal import HubRefusal
+
+Check = Callable[[], Awaitable[None]]  # it refuses an operator's request that has been overtaken
+
+
+async def mute(epochs: Epochs, name: str, operator: str, check: Check) -> tuple[str, str | None]:
+    """Mutes a node for an operator, in a new epoch. Returns the outcome and any remark."""
+
+    def change(epoch: Epoch) -> Mutes:
+        mutes = Mutes.of(record := epoch.record)
+        if any((mute.name, mute.cause) == (name, "operator") for mute in mutes.muted):
+            return mutes
+        mutes = mutes.muting([name], "operator", f"muted by {operator}", time.time())
+        if mutes.free_places(record.budget) < 0:
+            detail = f"at most {record.budget} nodes may be muted; unmute one first"
+            raise HubRefusal("conflict", detail)
+        return mutes
+
+    where, remark = await _order(epochs, name, change, check)
+    message = f"{name} is muted {where}"
+    active = epochs.active
+    if active and active.rule.smallest_cutoff == 0:
+        message += "; the smallest cutoff is now zero, so sets may hold every candidate"
+    elif active and active.rule.smallest_with_spare == 0:
+        absent = active.rule.table.absences_that_fill
+        message += f"; with {absent} of the others absent, sets may now hold every candidate"
+    return message, remark
+
+
+async def lift(epochs: Epochs, name: str, check: Check) -> tuple[str, str | None]:
+    """Unmutes a node in a new epoch. One that was down at calibration is refused."""
+
+    def change(epoch: Epoch) -> Mutes:
+        cause = next((each.cause for each in epoch.record.muted if each.name == name), None)
+        if cause == "down":
+            detail = f"{name} was down at calibration, so only calibrating again unmutes it"
+            raise HubRefusal("conflict", detail)
+        if cause == "operator" and _was_down(name, epoch):  # that cause hides the other
+            detail = (
+                f"{name} was down at calibration; run `concordance calibrate`, without "
+                "--if-changed, while it answers, and then lift the muting"
+            )
+            raise HubRefusal("conflict", detail)
+        return Mutes.of(epoch.record).releasing([name])
+
+    where, remark = await _order(epochs, name, change, check)
+    return f"{name} is not muted {where}", remark
+
+
+async def _order(
+    epochs: Epochs, name: str, change: Callable[[Epoch], Mutes], check: Check
+) -> tuple[str, str | None]:
+    """Returns where the change now holds, and a remark if that epoch is not acknowledged."""
+
+    async def apply(newest: Epoch | None) -> Epoch:
+        if newest is None:
+            raise HubRefusal("not_calibrated", "there is no epoch; run `concordance calibrate`")
+        record = newest.record
+        if all(member.name != name for member in record.members):
+            raise HubRefusal("not_found", f"{name} is not a member of epoch {record.number}")
+        await check()
+        if (mutes := change(newest)) == Mutes.of(record):
+            return newest
+        draft = mutes.applied_to(record, questions_for_table(*newest))
+        if not draft.rank:
+            detail = "too few calibration questions to keep coverage with so many nodes muted"
+            raise HubRefusal("conflict", f"{detail}; add more, or use `quarantine`")
+        return Epoch(draft, newest.calibration)
+
+    record, acknowledged, is_new = await epochs.propose(apply)
+    remark = None if acknowledged else "that epoch is saved but not yet served everywhere"
+    if not is_new:
+        return f"in epoch {record.number}, so nothing changed", remark
+    return f"from epoch {record.number}", remark
+
+
+def _was_down(name: str, epoch: Epoch) -> bool:
+    """Whether the member answered under half of the calibration questions."""
+    seat = [member.name for member in epoch.record.members].index(name)
+    unanswered = sum(each.replies[seat] is None for each in epoch.calibration.cutoff)
+    is_unknown = not epoch.record.members[seat].fingerprint
+    return is_unknown or 2 * unanswered > len(epoch.calibration.cutoff)
