@@ -7,10 +7,11 @@ import msgspec
 
 from concordance.errors import ConcordanceError
 
-FORMAT = 3
+FORMAT = 4
+INDEX_FORMAT = 3  # of the arrays, which format 4 left as they were, and so the fingerprints too
 FILE_NAME = "snapshot.json"
 
-_READABLE = (2, FORMAT)
+_READABLE = (2, 3, FORMAT)
 
 
 class _Versioned(msgspec.Struct, frozen=True):
@@ -31,8 +32,8 @@ class Manifest(_Versioned, frozen=True):
 
 
 def digest_of(files: list[Path], without_patient: int) -> str:
-    """The digest of a format 3 index. It reads the files, and takes a second for 1.5 GB."""
-    digest = hashlib.sha256(f"{FORMAT} {without_patient}".encode())
+    """The digest of an index. It reads the files, and takes a second for 1.5 GB."""
+    digest = hashlib.sha256(f"{INDEX_FORMAT} {without_patient}".encode())
     for path in files:
         with path.open("rb") as file:
             digest.update(hashlib.file_digest(file, "sha256").digest())
@@ -45,7 +46,7 @@ def read_manifest(snapshot: Path) -> Manifest:
         content = (snapshot / FILE_NAME).read_bytes()
         found = msgspec.json.decode(content, type=_Versioned).format
         if found not in _READABLE:
-            raise unusable(snapshot, f"it has format {found}, and this version reads 2 and 3")
+            raise unusable(snapshot, f"it has format {found}, and this version reads 2 to 4")
         manifest = msgspec.json.decode(content, type=Manifest)
         for name, size in manifest.file_bytes.items():
             if (snapshot / name).stat().st_size != size:
@@ -53,6 +54,13 @@ def read_manifest(snapshot: Path) -> Manifest:
     except (OSError, ValueError) as error:
         raise unusable(snapshot, str(error)) from None
     return manifest
+
+
+def add_file(snapshot: Path, name: str) -> None:
+    """Lists another file of a snapshot that is being built, which then can't open without it."""
+    manifest = read_manifest(snapshot)
+    manifest.file_bytes[name] = (snapshot / name).stat().st_size
+    (snapshot / FILE_NAME).write_bytes(msgspec.json.encode(manifest))
 
 
 def unusable(snapshot: Path, cause: str) -> ConcordanceError:

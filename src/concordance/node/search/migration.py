@@ -22,7 +22,13 @@ from concordance.files.documents import Document
 from concordance.node.search.index import mapped
 from concordance.node.search.indexing import write_snapshot
 from concordance.node.search.layout import Column
-from concordance.node.search.manifest import FILE_NAME, FORMAT, Manifest, read_manifest, unusable
+from concordance.node.search.manifest import (
+    FILE_NAME,
+    INDEX_FORMAT,
+    Manifest,
+    read_manifest,
+    unusable,
+)
 
 _WORDS = Column("words.bin", np.dtype("<u4"))  # numbers in the lexicon, passage by passage
 _PASSAGES = np.dtype([("end", "<u8"), ("patient", "<u4"), ("relative_length", "<f4")])
@@ -57,7 +63,7 @@ def migrated(snapshot: Path) -> Path:
 
 
 def _index_in(snapshot: Path) -> Path:
-    return snapshot / f"format-{FORMAT}"
+    return snapshot / f"format-{INDEX_FORMAT}"
 
 
 def _documents(snapshot: Path, manifest: Manifest) -> Iterator[Document]:
