@@ -1,0 +1,1 @@
+"""The ledger, in which replicas agree on the order of writes. core.py says how."""

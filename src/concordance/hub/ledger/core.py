@@ -1,0 +1,245 @@
+"""One replica's part in the ledger, with no sockets, disks or clocks.
+
+The ledger is a second instance of the epochs' `Replica`. Its records are entries, each the child of
+the highest that a majority knew of. So the saved entries form one chain, and every replica that
+reads it makes the same decisions.
+
+A *command* names the *revision* that its caller had seen. It enters the chain only if none of its
+keys has been given another value since. A write that is abandoned, stalled or copied therefore
+can't undo a later one, whenever it arrives. Even a command that changes nothing makes an entry, so
+that it shuts out the earlier ones. A command also has a request id, and enters the chain only once.
+
+A saved entry's values go into the replica's map, where every other part of the hub reads them. A
+*restriction* only takes trust away, and can't wait for a majority. It goes straight into the map,
+just above the value that it ends, and so below every later entry.
+
+A majority of disks can be lost, and a backup then brings back an older chain. Numbers keep above
+the time, so a later entry still beats a lost one if that turns up in another backup.
+
+The caller has two duties. It passes the map between replicas. And the first `must_store` changes of
+the map must be on disk before a message is sent, even to this replica itself.
+"""
+
+from collections.abc import Mapping, Sequence
+from typing import NamedTuple, Protocol
+
+from concordance.epoch.protocol import Replica, VoteReply, VoteRequest
+from concordance.epoch.state import Entry, Promise, State
+from concordance.hub.ledger.chain import (
+    ENTRY,
+    PROMISE,
+    SAVED,
+    Chain,
+    Record,
+    Values,
+    Write,
+    encode,
+    entry_named,
+    key_of_entry,
+    version_of,
+)
+from concordance.wire.messages import HIGHEST_VERSION, Order
+
+NO_REVISION = -1  # what a caller expects who names none: that the keys were never written
+_MOST_CHARACTERS = 128 << 10  # in an entry, and one command more, so that it fits a frame
+_UNKNOWN = object()  # a claimed value
+
+
+class Map(Protocol):
+    """A replica's values. For each key, it keeps the highest version."""
+
+    entries: dict[str, Order]
+    log: list[str]  # each key, every time that it changes
+
+    def merge(self, entries: Mapping[str, Order]) -> None:
+        """Takes each value that beats the one held under its key."""
+
+
+class Command(NamedTuple):
+    """A request to write. Every copy of it has the same id."""
+
+    request: str
+    values: Values
+    expects: int = NO_REVISION
+    is_private: bool = False  # the chain gets only its keys, and its caller then stores the values
+
+
+class Ledger:
+    """Decides commands. After any change to the map or to `waiting`, call `step`."""
+
+    def __init__(self, name: str, replicas: Sequence[str], run: str, held: Map) -> None:
+        """`run` must differ from that of every other start of every replica."""
+        self.waiting: list[Command] = []
+        self.offered: dict[str, Entry] = {}  # the last entry that each request was put in
+        self.must_store = 0
+        self.chain = Chain()
+        self._name = name
+        self._map = held
+        self._read = 0  # a place in the map's log
+        self._highest_version = 0  # of the values that can still be replaced
+        # Its holder is not stored. A restart makes the number nobody's, which is always safe.
+        promised = held.entries[PROMISE].version if PROMISE in held.entries else 0
+        self.replica = Replica(name, replicas, run, State(Promise(promised)))
+        self._stored = self.replica.state
+        self.step()
+
+    @property
+    def revision(self) -> int:
+        """Every command that is made from now on gets a higher version than this."""
+        return version_of(self.chain.saved) + 1
+
+    @property
+    def covers_map(self) -> bool:
+        """False if the map has values from an earlier release or a backup, above `revision`."""
+        return self._highest_version <= self.revision
+
+    @property
+    def has_work(self) -> bool:
+        """Whether a command waits, or an entry is neither saved nor overtaken."""
+        return self.chain.highest > self.chain.saved or any(map(self._is_open, self.waiting))
+
+    @property
+    def needs_number(self) -> bool:
+        """Whether the work can't be done by asking for votes on what is already proposed."""
+        state = self.replica.state
+        is_offered = state.promise.number == state.written.number > self.chain.saved.number
+        return self.has_work and not (self.replica.reserving or is_offered)
+
+    @property
+    def is_contended(self) -> bool:
+        """Whether a new number would outbid one that another replica may be about to use."""
+        return self.replica.state.promise.number > self.chain.highest.number
+
+    def saved_as(self, command: Command) -> int:
+        """The version that the command was saved with, or 0."""
+        return self.chain.requests.get(command.request, 0)
+
+    def is_undecided(self, command: Command) -> bool:
+        """Whether this replica has put it in an entry that may yet be saved."""
+        return self.offered.get(command.request, Entry()) > self.chain.saved
+
+    def is_refused(self, command: Command) -> bool:
+        """Whether this copy of it has had no effect, and never will."""
+        return not (self.saved_as(command) or self.is_undecided(command) or self._is_open(command))
+
+    def is_overtaken(self, command: Command) -> bool:
+        """Whether one of its keys has got another value since its revision, or since its entry."""
+        return self._conflicts(command._replace(expects=self.saved_as(command) or command.expects))
+
+    def restrict(self, values: Values) -> None:
+        """Puts restrictions in force. They end what this replica knows of, and nothing later."""
+        for key, value in values.items():
+            known = self._map.entries.get(key)
+            if known is None or (known.value is None) != (value is None):
+                self._map.merge({key: Order(known.version + 1 if known else 0, value)})
+
+    def reserve(self, now_us: int) -> None:
+        """Starts on a new number, whose version is above the time and all that the map holds."""
+        self._merge(State(Promise(max(now_us, self._highest_version) // 2)))
+        self.replica.reserve()
+        self._store()
+
+    def ask(self) -> VoteRequest:
+        """The request to send to every replica, and to this one."""
+        return self.replica.ask()
+
+    def reply(self, ask: VoteRequest) -> VoteReply:
+        """Answers a request that `receive` has taken."""
+        return self.replica.reply(ask, has_record=True)
+
+    def receive(self, sender: str, message: VoteRequest | VoteReply) -> bool:
+        """False if it must wait until the map has the entry that it names, and the ancestors."""
+        self._follow()
+        if not self.chain.holds(message.state.written):
+            return False
+        self.replica.receive(sender, message)
+        self.step()
+        return True
+
+    def step(self) -> None:
+        """Reads what is new in the map, applies what is saved, and writes if it has a number."""
+        self._follow()
+        self._apply(self.replica.saved)
+        if number := self.replica.reserved:
+            if version_of(Entry(number)) > self._highest_version:
+                self._write(number)
+            else:  # a backup has arrived meanwhile
+                self.reserve(version_of(Entry(number)) + 2)
+        self._store()
+
+    def _follow(self) -> None:
+        held = self._map
+        for key in held.log[self._read :]:
+            item = held.entries[key]
+            if key.startswith(ENTRY) and item.value:
+                self.chain.add(entry_named(key), item.value)
+            elif key != PROMISE and item.version < HIGHEST_VERSION:
+                self._highest_version = max(self._highest_version, item.version)
+        self._read = len(held.log)
+        # An entry was written under a reserved number, so it is as good as its writer's message.
+        if (highest := self.chain.highest) > self.replica.state.written:
+            self._merge(State(Promise(highest.number), highest))
+        if (saved := held.entries.get(SAVED)) and saved.value:
+            self._apply(entry_named(saved.value))
+
+    def _apply(self, saved: Entry) -> None:
+        if saved > self.chain.saved and self.chain.holds(saved):
+            self._map.merge({SAVED: Order(version_of(saved), key_of_entry(saved))})
+            for version, values in self.chain.save(saved):
+                self._map.merge({key: Order(version, value) for key, value in values.items()})
+
+    def _write(self, number: int) -> None:
+        parent = self.replica.state.written
+        requests, ahead = set[str](), dict[str, tuple[int, object]]()
+
+        def note(version: int, write: Write) -> None:
+            requests.add(write.request)
+            ahead.update({key: (version, value) for key, value in write.values.items()})
+            ahead.update(dict.fromkeys(write.claims, (version, _UNKNOWN)))
+
+        for entry, record in self.chain.unsaved(parent):
+            for write in record.writes:
+                note(version_of(entry), write)
+        writes, characters = [], 0
+        for command in self.waiting:
+            is_new = command.request not in requests and self._is_open(command, ahead)
+            if is_new and characters < _MOST_CHARACTERS:
+                writes.append(write := _write_of(command))
+                note(version_of(Entry(number)), write)
+                characters += len(repr(write))
+        entry, text = encode(Record(number, parent, tuple(writes)))
+        self.offered |= {each.request: entry for each in self.waiting if each.request in requests}
+        self.replica.write(entry)
+        self._map.merge({key_of_entry(entry): Order(0, text)})
+        self._follow()
+
+    def _is_open(self, command: Command, ahead: Mapping[str, tuple[int, object]] = {}) -> bool:
+        return not self.saved_as(command) and not self._conflicts(command, ahead)
+
+    def _conflicts(self, command: Command, ahead: Mapping[str, tuple[int, object]] = {}) -> bool:
+        """`ahead` has what the entries that are not yet saved would write."""
+        for key, wanted in command.values.items():
+            held = self._map.entries.get(key)
+            version, value = max(
+                (held.version, held.value) if held else (NO_REVISION, None),
+                (self.chain.claims.get(key, NO_REVISION), _UNKNOWN),
+                ahead.get(key, (NO_REVISION, None)),
+                key=lambda each: each[0],
+            )
+            if version > command.expects and value != wanted:
+                return True
+        return False
+
+    def _merge(self, state: State) -> None:
+        self.replica.receive(self._name, VoteRequest(self.replica.run, state))
+
+    def _store(self) -> None:
+        if (state := self.replica.state) != self._stored:
+            self._map.merge({PROMISE: Order(state.promise.number, None)})
+            self._stored, self.must_store = state, len(self._map.log)
+
+
+def _write_of(command: Command) -> Write:
+    if command.is_private:
+        return Write(command.request, {}, tuple(command.values))
+    return Write(command.request, command.values)

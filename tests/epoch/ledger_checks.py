@@ -1,0 +1,58 @@
+"""What the ledger promises, checked from its stored entries by code that shares none of its own."""
+
+import base64
+import json
+
+from concordance.wire.messages import Order
+from tests.epoch.observer import Violation
+
+ROOT = "entry/0000000000000000-"
+
+
+class MemoryMap:
+    def __init__(self, entries=()):
+        self.entries, self.log = {}, []
+        self.merge(dict(entries))
+
+    def merge(self, entries):
+        def rank(item):
+            return item.version, item.value is not None, item.value or ""
+
+        for key, item in entries.items():
+            if key not in self.entries or rank(item) > rank(self.entries[key]):
+                self.entries[key] = item
+                self.log.append(key)
+
+
+def name_of(entry):
+    return f"entry/{entry.number:016x}-{entry.digest.hex()}"
+
+
+def ancestry(head, texts):
+    """The entry's name and record, after those of its ancestors."""
+    path = []
+    while head != ROOT:
+        number, (parent, digest), writes = json.loads(texts[head])
+        path.append((head, number, writes))
+        head = f"entry/{parent:016x}-{base64.b64decode(digest).hex()}"
+    return path[::-1]
+
+
+def check_chain(saved, texts, commands):
+    """`saved` names every entry that a replica ever took as saved. Returns the values they give."""
+    path = ancestry(max(saved, default=ROOT), texts)
+    if forked := set(saved) - {ROOT, *(name for name, _, _ in path)}:
+        raise Violation(f"fork: {min(forked)} was saved, and is not in the chain")
+    values, requests = {}, set()
+    for _, number, writes in path:
+        for request, *_ in writes:
+            if request in requests:
+                raise Violation(f"twice: {request} is in the chain twice")
+            requests.add(request)
+            command = commands[request]
+            for key, value in command.values.items():
+                last = values.get(key)
+                if last and last.version > command.expects and last.value != value:
+                    raise Violation(f"undone: {request} replaced a write that it had not seen")
+                values[key] = Order(2 * number, value)
+    return values, requests
