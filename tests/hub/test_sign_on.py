@@ -161,6 +161,24 @@ def test_an_odd_entry_in_the_key_set_keeps_no_withdrawn_key_alive(site, hub, odd
     asyncio.run(run())
 
 
+def test_keys_that_share_a_name_each_sign_with_their_own_algorithm(site, hub):
+    published = [("RS256", KEYS["RS256"]), ("ES256", KEYS["ES256"]), ("RS256", KEYS["PS256"])]
+    site.published = []
+    site.odd = [
+        jwt.get_algorithm_by_name(name).to_jwk(key.public_key(), True) | {"kid": "one"}
+        for name, key in published
+    ]
+
+    async def run():
+        hub.add(site.url)
+        for name, key in published:
+            assert await hub.outcome(site.token(name, key, {"kid": "one"})) == "north/ann"
+        for name in ("PS256", "EdDSA"):
+            assert await hub.outcome(site.token(name, header={"kid": "one"})) == "unauthorized"
+
+    asyncio.run(run())
+
+
 def test_no_error_in_a_fetch_ends_the_renewal_of_keys(site):
     provider = Provider("north", Issuer(site.url, "hubs", authority="# Autorité"))
     asyncio.run(provider.fetch())

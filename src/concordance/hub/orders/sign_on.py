@@ -6,6 +6,7 @@ can change afterwards: the issuer's order, the key, the token's end, and any bar
 
 import asyncio
 from collections import OrderedDict
+from contextlib import suppress
 from typing import Any, NamedTuple
 
 import jwt
@@ -36,6 +37,7 @@ class _Unverified(msgspec.Struct):
 
     iss: str | None = None
     kid: str | None = None
+    alg: str | None = None
 
 
 class SignOn:
@@ -107,19 +109,19 @@ class SignOn:
             return False
         try:
             header, payload, _ = token.split(".")
-            url, key_id = _peek(payload).iss, _peek(header).kid
+            url, named = _peek(payload).iss, _peek(header)
         except _MALFORMED:
             return False
         provider = next((each for each in providers if each.issuer.url == url), None)
         if provider is None:
             return False
         try:
-            signed, tried = _decode(token, key_id, provider), set(provider.keys)
+            signed, tried = _decode(token, named, provider), set(provider.keys)
             if signed is None and not await provider.refreshed():
                 detail = f"this hub can't learn the keys of the issuer {provider.name} just now"
                 raise HubRefusal("provider_unavailable", detail)
             if signed is None and provider.keys.keys() != tried:
-                signed = _decode(token, key_id, provider)
+                signed = _decode(token, named, provider)
             if signed is None:
                 raise ValueError("none of its keys signed it")
             key, claims = signed
@@ -152,24 +154,31 @@ def _peek(part: str) -> _Unverified:
     return msgspec.json.decode(jwt.utils.base64url_decode(part), type=_Unverified)
 
 
-def _decode(token: str, key_id: object, provider: Provider) -> tuple[Key, dict[str, Any]] | None:
+def _decode(
+    token: str, header: _Unverified, provider: Provider
+) -> tuple[Key, dict[str, Any]] | None:
     """The key that signed the token, and its claims. None if the hub holds no such key."""
     issuer = provider.issuer
-    named = [key for key in provider.keys if key_id in (key.kid, None)]
-    if len(named) != 1:  # a token need name its key only if there are several
+    # Keys may share a name (RFC 7517, section 4.5), and each serves only its own algorithm.
+    named = {
+        key: public
+        for key, public in provider.keys.items()
+        if header.kid in (key.kid, None) and header.alg == public.algorithm_name
+    }
+    if header.kid is None and len(named) > 1:  # a token need name its key only if there are several
         return None
-    try:
-        return named[0], jwt.decode(
-            token,
-            provider.keys[named[0]],
-            [provider.keys[named[0]].algorithm_name],
-            {"require": ["exp"], "enforce_minimum_key_length": True},
-            audience=[issuer.audience, issuer.page_client_id or issuer.audience],
-            issuer=issuer.url,
-            leeway=_SKEW_S,
-        )
-    except jwt.InvalidSignatureError:  # the provider may have a new key under the old name
-        return None
+    for key, public in named.items():
+        with suppress(jwt.InvalidSignatureError):  # it may be by a new key, under the old name
+            return key, jwt.decode(
+                token,
+                public,
+                [public.algorithm_name],
+                {"require": ["exp"], "enforce_minimum_key_length": True},
+                audience=[issuer.audience, issuer.page_client_id or issuer.audience],
+                issuer=issuer.url,
+                leeway=_SKEW_S,
+            )
+    return None
 
 
 def _person(claims: dict[str, Any], issuer: Issuer) -> str:
