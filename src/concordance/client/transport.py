@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import Any, TypeVar, cast
 from urllib.parse import unquote, urlsplit
 from urllib.request import getproxies, proxy_bypass
+from weakref import WeakKeyDictionary
 
 import aiohttp
 import msgspec
@@ -19,6 +20,7 @@ from aiohttp.connector import Connection
 from concordance.client.errors import ConnectionBroke, NotSent, Unreachable, refusal_for
 from concordance.client.pacing import KEEP_ALIVE_S, Pacer
 from concordance.client.profile import ProfileError
+from concordance.client.tally import Tally
 from concordance.wire.api import PREFER_PROCESSING, Problem
 from concordance.wire.keepalive import keep_alive
 
@@ -27,6 +29,8 @@ Reply = tuple[int, bytes]  # the status and the body
 
 # The event loop holds its tasks only weakly.
 _keepers: set[asyncio.Task[None]] = set()
+# A connection forgets its transport when it breaks, which may be before its reply is read.
+_tallies = WeakKeyDictionary[Connection, Tally]()
 
 
 @dataclass(slots=True)
@@ -73,7 +77,7 @@ class Transport:
                 **proxy,
             ) as response:
                 body = await response.read()
-                if cast(_Response, response).is_followed:  # so either could be another's
+                if not cast(_Response, response).is_alone:  # so it could be another's
                     raise ConnectionBroke(f"{url}: the connection broke (two replies came)")
                 status = response.status
                 return status, body
@@ -127,13 +131,14 @@ class Transport:
 
 class _Response(aiohttp.ClientResponse):
     async def start(self, connection: Connection) -> aiohttp.ClientResponse:
-        self._unread = connection.protocol
+        self._tally = _tallies[connection]
+        self._number = self._tally.requests
         return await super().start(connection)
 
     @property
-    def is_followed(self) -> bool:
-        """Whether another reply came with this one. Ask as soon as the body has been read."""
-        return bool(len(self._unread or ()))
+    def is_alone(self) -> bool:
+        """Whether this request got one reply. Ask as soon as the body has been read."""
+        return self._number <= self._tally.replies <= self._tally.requests
 
 
 class _Connector(aiohttp.TCPConnector):
@@ -144,7 +149,9 @@ class _Connector(aiohttp.TCPConnector):
                 connection = await super().connect(*arguments, **options)
             except Exception as error:  # not only ClientError: a look-up may find no thread
                 raise NotSent(_cause(error)) from None
-            if not len(connection.protocol or ()):  # the replies that it holds unread
+            tally = _tallies[connection] = Tally.of(connection.transport)
+            if tally.replies == tally.requests:
+                tally.requests += 1
                 return connection
             connection.close()
 
