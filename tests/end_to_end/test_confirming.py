@@ -100,13 +100,17 @@ def test_only_the_asker_or_an_admin_confirms_and_only_the_question_that_was_aske
             stranger.confirm(answer.answer_id, case.question, held.id)
         with pytest.raises(errors.Forbidden):
             stranger.erase_confirmation(answer.answer_id)
+        with pytest.raises(errors.Forbidden):
+            stranger.confirmation(answer.answer_id)
         theirs = stranger.ask(case.question)
+    assert client.confirmation(theirs.answer_id).answer is None
     assert client.confirm(theirs.answer_id, case.question, held.id).covered  # as an admin
 
     absent = next(each.text for each in client.catalogue() if not answer.holds(each.text))
     said = run(cluster, "confirm", answer.answer_id, absent, "--question", case.question).stdout
     assert "missed" in said
     assert client.audit_summary(answer.answer_id).diagnosis.text == absent
+    assert client.confirmation(answer.answer_id).answer.text == absent
     assert run(cluster, "confirm", answer.answer_id, absent, check=False).returncode == 2
 
 

@@ -44,6 +44,15 @@ def test_a_set_still_held_a_condition_that_has_since_been_merged(name):
     assert after([old], [("heart failure", "I50")]).read(name, [Candidate(*old)])[1]
 
 
+def test_a_synonym_is_taken_for_a_hit_and_a_miss_alike_unless_conditions_share_it():
+    rows = [("gout", "1", ("podagra", "GT")), ("goitre", "2", ("struma", "GT"))]
+    now, held = after(rows, rows), [Candidate("gout", "1")]
+    assert now.read("Podagra", held) == (Candidate("gout", "1"), True)
+    assert now.read("struma", held) == (Candidate("goitre", "2"), False)
+    with pytest.raises(HubRefusal, match="both 'goitre' and 'gout'"):
+        now.read("GT", held)
+
+
 OLD = [("gout", "A10"), ("croup", "B20"), ("dropsy", "C30")]
 NEW = [("urate arthritis", "X1"), ("laryngotracheitis", "Y2")]
 

@@ -157,6 +157,11 @@ class AsyncClient:
         with _telling_doubts() as doubts:
             return await _patiently(lambda: self._as_asker(request, api.Confirmed, doubts))
 
+    async def confirmation(self, answer_id: str) -> api.Held:
+        """The diagnosis that the hubs hold for the answer, if any."""
+        request = Request("GET", f"/v1/confirmations/{_segment(answer_id)}", self._any_token)
+        return await self._as_asker(request, api.Held, [])
+
     async def erase_confirmation(self, answer_id: str) -> api.Done:
         """Erases the question and its diagnosis from every hub. It can't be confirmed again."""
         request = Request("DELETE", f"/v1/confirmations/{_segment(answer_id)}", self._any_token)

@@ -165,6 +165,7 @@ class Client:
         return self._run(self._client.calibrate(request, news.put), follow)
 
     confirm = _blocking(AsyncClient.confirm)
+    confirmation = _blocking(AsyncClient.confirmation)
     erase_confirmation = _blocking(AsyncClient.erase_confirmation)
     status = _blocking(AsyncClient.status)
     statuses = _blocking(AsyncClient.statuses)

@@ -185,6 +185,15 @@ class Confirmed(Struct):
     sampled: bool  # only then does it count, and is the question kept
 
 
+class Held(Struct):
+    """GET /v1/confirmations/{answer_id}: what the hubs hold, after every write that was saved."""
+
+    answer_id: str
+    answer: Candidate | None  # None: it was never confirmed, or is erased
+    covered: bool
+    erased: bool
+
+
 class LiveCoverage(Struct):
     """How often sets held the confirmed diagnosis, among the newest sampled answers."""
 
@@ -432,6 +441,7 @@ class Status(Struct, kw_only=True):
     revocations: list[str] | None = None  # of certificates and keys, in hexadecimal
     stored_epoch: int | None = None  # the newest on its disk, which after a restore may not serve
     addresses_number: int = 0  # of the newest `hub move`, `add` or `remove` that it knows
+    caller: str | None = None  # the name under which the hub knows whoever asked for this
 
 
 class Done(Struct, omit_defaults=True):

@@ -62,7 +62,9 @@ class Asking:
 
     async def status(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """GET /v1/status: this hub's view of the consortium."""
-        return as_json(status_of(self._hub))
+        status = status_of(self._hub)
+        status.caller = caller.name
+        return as_json(status)
 
     async def catalogue(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """GET /v1/catalogue: the epoch's conditions, or none if it is not open."""

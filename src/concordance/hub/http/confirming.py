@@ -23,6 +23,7 @@ from concordance.wire.api import (
     ConfirmationRequest,
     Confirmed,
     Done,
+    Held,
     account_of,
     time_of_answer,
 )
@@ -57,10 +58,20 @@ class Confirming:
         async with self._places.of(caller.name):
             return await self._confirm(request, caller)
 
-    async def erase(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
-        """DELETE /v1/confirmations/ID. It works after the answer's summary has expired too."""
+    async def read_or_erase(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
+        """GET or DELETE /v1/confirmations/ID. They work after the summary has expired too."""
+        answer_id, audit = request.path_params["id"], self._hub.required_audit()
         async with self._places.of(caller.name):
-            return await self._erase(request, caller)
+            await self._catch_up(caller)
+            if not self._store.is_erased(answer_id):
+                known = self._store.sample.confirmation(answer_id)
+                asker = known.asker if known else (await self._summary(audit, answer_id)).caller
+                _require_asker(caller, asker)
+            if request.method == "DELETE":
+                return await self._erase(answer_id, caller)
+            if held := self._store.sample.confirmation(answer_id):
+                return as_json(Held(answer_id, held.diagnosis, held.covered, False))
+            return as_json(Held(answer_id, None, False, self._store.is_erased(answer_id)))
 
     async def _confirm(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         given, audit = await read_body(request, ConfirmationRequest), self._hub.required_audit()
@@ -81,13 +92,7 @@ class Confirming:
         log.info("%s: answer %s is confirmed", caller.name, summary.answer_id)
         return as_json(Confirmed(summary.answer_id, diagnosis, covered, is_sampled))
 
-    async def _erase(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
-        answer_id, audit = request.path_params["id"], self._hub.required_audit()
-        await self._catch_up(caller)
-        if not self._store.is_erased(answer_id):
-            known = self._store.sample.confirmation(answer_id)
-            asker = known.asker if known else (await self._summary(audit, answer_id)).caller
-            _require_asker(caller, asker)
+    async def _erase(self, answer_id: str, caller: TokenEntry) -> Response:
         behind = await self._store.erase(answer_id)
         log.info("%s: the confirmation of %s is erased", caller.name, answer_id)
         outcome = "the confirmation is erased, though older backups keep it"

@@ -10,7 +10,7 @@ from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import AuditSummary, Candidate
 from concordance.wire.catalogue import Catalogue, Condition, fold
 
-_UNKNOWN = "the diagnosis is no id or text in the catalogue"
+_UNKNOWN = "the diagnosis is no id or text in the catalogue, nor a synonym"
 _PASSED = "an edition has passed this id to another condition; send the text"
 
 
@@ -56,14 +56,16 @@ class Diagnoses:
         if catalogue is None or edition is None:
             return by_id or Candidate(name.strip()), by_id is not None
         is_earlier = fold(name) in edition.former or fold(name) in edition.successors
-        is_known = is_earlier or catalogue.place_of(name) is not None
+        is_listed = catalogue.place_of(name) is not None
+        is_synonym = not is_listed and bool(catalogue.find(name))
+        is_known = is_earlier or is_listed or is_synonym
         place = catalogue.place_of(edition.read(name)[0]) if is_known else None
         if self.is_reused(name):
             at = then.place_of(name) if then else None
             was = then.conditions[at] if then and at is not None else None
             if was is None or edition.place_of(was.id, was.text) != place:
                 raise HubRefusal("invalid_request", _PASSED)
-        elif is_earlier and not by_id:
+        elif (is_earlier or is_synonym) and not by_id:
             edition.require_clear([name])
         if by_id:
             if place is not None and catalogue.place_of(by_id.text) not in (None, place):

@@ -65,6 +65,9 @@ _OPERATIONS = {
     "confirm": _Operation(
         "post", "/v1/confirmations", "Confirm or correct an answer's diagnosis", api.Confirmed,
         api.ConfirmationRequest, ("not_found", "conflict", "not_saved", "not_calibrated"), "ask"),
+    "confirmation": _Operation(
+        "get", "/v1/confirmations/{answer_id}", "The diagnosis that the hubs hold", api.Held,
+        codes=("forbidden", "conflict", "not_saved", "not_a_replica"), role="ask"),
     "erase_confirmation": _Operation(
         "delete", "/v1/confirmations/{answer_id}", "Erase a confirmation, for good",
         codes=("forbidden", "conflict", "not_saved"), role="ask"),

@@ -35,6 +35,7 @@ PublicEndpoint = Callable[[ReceivedRequest], Awaitable[Response]]
 
 _CHALLENGE = 'Bearer realm="concordance"'
 _ANSWERS = "/v1/answers"
+_CONFIRMATION = "/v1/confirmations/{id}"  # only a replica can vouch for what is saved
 _ORDINARY_QUESTION_BYTES = 4096  # enough for a list of 50
 _SAVING_NOTHING = (_ANSWERS, "/v1/explanations")  # though they are POSTs
 
@@ -70,7 +71,7 @@ class Routes:
             route("GET", "/v1/catalogue", "ask", asking.catalogue),
             route("GET", "/v1/edition", "ask", Editions(hub.epochs).current),
             route("POST", "/v1/confirmations", "ask", confirming.confirm),
-            route("DELETE", "/v1/confirmations/{id}", "ask", confirming.erase),
+            route("GET DELETE", _CONFIRMATION, "ask", confirming.read_or_erase),
             route("POST", "/v1/confirmation-ballots", "ask", confirming.ballot),
             route("POST", "/v1/order-ballots", "admin", operating.ballot),
             route("GET", "/metrics", "ask", asking.metrics),
@@ -138,7 +139,8 @@ class Routes:
                 )
                 token = await self._authorized(authorizing, shown, request.caller.address)
                 request.caller.identified(account_of(token.name))
-                if writes and not (self._hub.peers.is_replica or path in _SAVING_NOTHING):
+                needs_replica = writes or path == _CONFIRMATION
+                if needs_replica and not (self._hub.peers.is_replica or path in _SAVING_NOTHING):
                     return self._to_replica(request.head)
                 response = await self._in_turn(endpoint, request, token)
                 if role == "admin" and request.method == "GET":

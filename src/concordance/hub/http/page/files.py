@@ -32,7 +32,7 @@ _CALLED_PATHS = (
 _DEFAULT_PORTS = {"http": ":80", "https": ":443"}
 _REPLY_HEADERS = {"Access-Control-Expose-Headers": "Retry-After"}
 _PREFLIGHT_HEADERS = {
-    "Access-Control-Allow-Methods": "GET, POST",
+    "Access-Control-Allow-Methods": "GET, POST, DELETE",
     "Access-Control-Allow-Headers": "Authorization, Content-Type",
     "Access-Control-Max-Age": "600",
 }
@@ -79,7 +79,7 @@ class Page:
 
     def cross_origin_headers(self, head: Head) -> Mapping[str, str]:
         """Empty, unless the request is one that the page makes, and comes from a hub's origin."""
-        if head.path in _CALLED_PATHS:
+        if head.path in _CALLED_PATHS or head.path.startswith("/v1/confirmations/"):
             for origin in map(_origin_of, self._hub_urls()):
                 if origin == head.headers["origin"]:
                     more = _PREFLIGHT_HEADERS if head.method == "OPTIONS" else _REPLY_HEADERS
