@@ -9,7 +9,7 @@ from tests.clusters import calibrate
 from tests.end_to_end import scenarios
 from tests.end_to_end.switchable import FACTORY
 
-pytestmark = pytest.mark.long
+pytestmark = [pytest.mark.long, pytest.mark.large]
 
 LIES = ("hide", "plant", "flood", "garbage", "stall", "obey")
 

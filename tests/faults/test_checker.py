@@ -21,6 +21,8 @@ from concordance.lab.chaos.rig import one_way, two_way
 from concordance.wire.api import KeptCandidate
 from tests.faults.histories import FAILING, NODES, RARE, open_history, sound_history, tricky_history
 
+pytestmark = pytest.mark.quick
+
 SAMPLE = Path(__file__).parents[1] / "samples" / "history-1.json.gz"
 # Calls at multiples of ten are traced. Odd ones are by plain HTTP.
 UNTRACED = [index for index in range(1200) if index % 10]

@@ -19,7 +19,7 @@ from concordance.wire.api import Issuer, TokenRequest
 from tests.clusters import calibrate, labelled
 from tests.providers import provider
 
-pytestmark = pytest.mark.long
+pytestmark = [pytest.mark.long, pytest.mark.large]
 
 SECONDS, RATE_PER_S = 5, 20
 

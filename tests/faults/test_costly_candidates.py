@@ -13,7 +13,7 @@ from concordance.lab.synth.workload import write_workload
 from concordance.lab.synth.world import FINDINGS
 from tests.clusters import calibrate, labelled
 
-pytestmark = pytest.mark.long
+pytestmark = [pytest.mark.long, pytest.mark.large]
 
 DURATION_S, HOSTILE_PER_S, OTHERS_PER_S = 10, 80, 100
 DICE = random.Random(0)

@@ -143,6 +143,7 @@ def test_p3_a_hub_that_dies_while_saving_leaves_one_agreed_epoch(make_rig, after
     assert all(call.answer for call in rig.history.calls if call.caller in LIBRARY)
 
 
+@pytest.mark.large
 def test_p2_calibration_finishes_with_eight_nodes_down_and_fails_with_nine(make_rig):
     rig = make_rig(40)
     nodes = rig.cluster.nodes

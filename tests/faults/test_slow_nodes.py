@@ -26,7 +26,7 @@ from tests.faults.trials import (
     surprises,
 )
 
-pytestmark = pytest.mark.long
+pytestmark = [pytest.mark.long, pytest.mark.large]
 
 OVERRUN_S = 1.1 * PATIENT_DEADLINE_MS / 1000
 CALIBRATION, HELDOUT = 2500, 3000
@@ -71,7 +71,6 @@ def test_p1_six_fast_liars_do_not_displace_fourteen_slower_honest_nodes(make_rig
     assert coverage(rig, calls) >= 0.95
 
 
-@pytest.mark.alone
 def test_p1_five_liars_and_the_three_best_informed_nodes_late_on_each_question(make_rig):
     rig, honest = scripted_rig(make_rig, liars=5, concurrency=1024)
     late = best_informed(rig.cluster, honest, 3)
@@ -93,7 +92,6 @@ def test_p1_five_liars_and_the_three_best_informed_nodes_late_on_each_question(m
     assert coverage(rig, calls) >= 0.95
 
 
-@pytest.mark.alone
 def test_p1_p2_questions_that_half_the_scorers_overrun_on_are_refused(make_rig):
     rig, honest = scripted_rig(make_rig, liars=8, concurrency=1024)
     new_epoch(rig, count=CALIBRATION)

@@ -82,6 +82,7 @@ async def statuses(cluster, cases):
 
 
 @pytest.mark.long
+@pytest.mark.large
 def test_a_hub_that_is_short_of_cpu_answers_or_refuses_promptly(make_cluster):
     raise_descriptor_limit()
     cluster = make_cluster(hubs=1, deadline_ms=400)

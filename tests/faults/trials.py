@@ -14,7 +14,7 @@ from concordance.lab.chaos.sightings import client_of, watching_replicas
 from concordance.wire.api import CalibrationRequest
 from tests.clusters import eventually, labelled
 
-FORTY = pytest.param(40, marks=pytest.mark.long)
+FORTY = pytest.param(40, marks=[pytest.mark.long, pytest.mark.large])
 LIBRARY = ("library-0", "library-1")
 
 

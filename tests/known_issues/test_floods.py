@@ -20,7 +20,7 @@ from concordance.wire.api import DEFAULT_DEADLINE_MS, TokenRequest
 from tests.clusters import calibrate, labelled
 from tests.faults.scorers import FACTORY
 
-pytestmark = [pytest.mark.long, pytest.mark.xfail(reason="a known issue")]
+pytestmark = [pytest.mark.long, pytest.mark.large, pytest.mark.xfail(reason="a known issue")]
 
 
 async def offer(cluster, token, rate_per_s, seconds, new_candidates=0):

@@ -41,6 +41,7 @@ def test_the_histogram_filter_catches_high_calibration_but_not_blending_in():
     assert not caught["blend"] & set(LIARS)
 
 
+@pytest.mark.long
 def test_compare_finds_the_attack_that_breaks_each_unsafe_rule(tmp_path):
     save(tmp_path, "labelled", made_up(640))
     arguments = ["--budget", BUDGET, "--draws", 2, "--survey-draws", 1, "--json"]

@@ -15,6 +15,8 @@ from concordance.merge.votes import cap_in_support
 from tests.clusters import calibrate, concordance, eventually, labelled, node_status
 from tests.lab.exact_prices import largest_set
 
+pytestmark = pytest.mark.small
+
 LIARS = ("hospital-01", "hospital-04")
 
 

@@ -1,0 +1,61 @@
+"""A pytest plug-in that marks each test with its lane, by what it needs of the machine.
+
+quick      Suits two cores. `make test` runs these. A few cluster tests ask to be among them.
+computing  Is marked `long`, and starts no cluster.
+small      Starts a small cluster or a browser.
+large      Needs `LARGE_CORES` of its own, for 40 nodes or a flood. It must say so itself.
+"""
+
+import os
+
+import pytest
+
+from concordance.merge.workers import usable_cores
+
+LARGE_CORES = 8
+_LONG_LIMIT_S = 1800
+_CLUSTER_FIXTURES = {"make_cluster", "make_rig", "shared_cluster"}
+_CLUSTER_FOLDERS = {"end_to_end", "faults", "page"}
+
+
+def pytest_addoption(parser):
+    parser.addoption("--own-cores", action="store_true", help="pin each worker to its own cores")
+
+
+def pytest_configure(config):
+    if config.getoption("own_cores") and (worker := getattr(config, "workerinput", None)):
+        cores = sorted(os.sched_getaffinity(0))
+        os.sched_setaffinity(0, cores[int(worker["workerid"][2:]) :: worker["workercount"]])
+
+
+@pytest.hookimpl(tryfirst=True)  # before `-m` and xdist read the marks
+def pytest_collection_modifyitems(items):
+    for item in items:
+        item.add_marker(_lane(item))
+        if item.get_closest_marker("long"):
+            item.add_marker(pytest.mark.timeout(_LONG_LIMIT_S))
+        if _shares_a_module_fixture(item):
+            item.add_marker(pytest.mark.xdist_group(f"{item.path.parent.name}-{item.path.stem}"))
+        if item.get_closest_marker("large") and usable_cores() < LARGE_CORES:
+            item.add_marker(pytest.mark.skip(reason=f"needs {LARGE_CORES} cores"))
+
+
+def _lane(item):
+    marks = {mark.name for mark in item.iter_markers()}
+    if "large" in marks:
+        return "large"
+    if "quick" in marks:
+        return "quick"
+    in_folder = item.path.parent.name in _CLUSTER_FOLDERS
+    if "small" in marks or in_folder or _CLUSTER_FIXTURES & {*item.fixturenames}:
+        return "small"
+    return "computing" if "long" in marks else "quick"
+
+
+def _shares_a_module_fixture(item):
+    """Such tests go to one worker, in order. The others go to whichever is free."""
+    definitions = item._fixtureinfo.name2fixturedefs
+    return any(
+        found[-1].scope == "module" and not name.startswith("_")
+        for name, found in definitions.items()
+    )

@@ -1,0 +1,66 @@
+"""Runs every test. With enough cores the lanes run side by side, each pinned to its own.
+
+Usage: python -m tests.run_lanes [PYTEST_OPTION...]. It exits with 1 if any lane fails.
+"""
+
+import os
+import subprocess
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+from typing import NamedTuple
+
+from tests.lanes import LARGE_CORES
+
+
+class Lane(NamedTuple):
+    marks: str
+    share: float  # of the cores, when the lanes run side by side
+    cores_per_worker: float
+    options: tuple[str, ...] = ()
+
+
+LANES = (
+    Lane("large", 16 / 32, LARGE_CORES, ("--own-cores",)),
+    Lane("small", 10 / 32, 2),
+    Lane("quick or computing", 6 / 32, 1),
+)
+
+
+def plan(cores):
+    """The lanes that run at once, each with its cores. Large tests decide how many that can be."""
+    if len(cores) * LANES[0].share < LARGE_CORES:
+        return [[(lane, cores)] for lane in reversed(LANES)]
+    together, first = [], 0
+    for lane in LANES:
+        count = round(len(cores) * lane.share)
+        together.append((lane, cores[first : first + count]))
+        first += count
+    return [together]
+
+
+def run(lane, cores):
+    """Its output comes in one piece, when it ends."""
+    workers = max(int(len(cores) / lane.cores_per_worker), 1)
+    command = [
+        *("taskset", "--cpu-list", ",".join(map(str, cores)), sys.executable, "-m", "pytest"),
+        *("-m", lane.marks, "--numprocesses", str(workers), "--dist", "loadgroup"),
+        *("--durations", "15", "-rfEs", *lane.options, *sys.argv[1:]),
+    ]
+    started_s = time.monotonic()
+    done = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+    minutes = (time.monotonic() - started_s) / 60
+    verdict = "failed" if done.returncode else "passed"
+    print(f"{done.stdout}Lane `{lane.marks}` {verdict}: {minutes:.1f} min on {len(cores)} cores.\n")
+    sys.stdout.flush()
+    return done.returncode
+
+
+if __name__ == "__main__":
+    with ThreadPoolExecutor(len(LANES)) as threads:
+        codes = [
+            code
+            for together in plan(sorted(os.sched_getaffinity(0)))
+            for code in threads.map(run, *zip(*together, strict=True))
+        ]
+    sys.exit(any(codes))
