@@ -20,6 +20,7 @@ import msgspec
 from msgspec.structs import replace
 
 from concordance import Client
+from concordance.files.exclusions import Exclusions
 from concordance.files.settings import read_settings
 from concordance.hub.config import HubConfig
 from concordance.lab.cluster.layout import LAYOUT_FILE, Layout, Recipe
@@ -30,6 +31,7 @@ from concordance.lab.synth.sizes import CALIBRATION_QUESTIONS, DEFAULT_DOCUMENTS
 from concordance.lab.synth.world import make_world
 from concordance.node import snapshots
 from concordance.node.config import BUILT_IN_SCORER, NodeConfig, ScorerConfig
+from concordance.node.exclusions_file import ExclusionsFile
 from concordance.provision.authority import Authority
 from concordance.provision.certificates import DEFAULT_DAYS
 from concordance.provision.founding import HUB_CONFIG, PROFILE, found
@@ -80,6 +82,7 @@ def write_indexes(options):
         with tempfile.TemporaryDirectory(dir=kit) as snapshot:
             snapshots.write_snapshot(Path(snapshot), notes(world, number))
             snapshots.ensure(kit / "data", Path(snapshot))
+        ExclusionsFile.of(read_settings(kit / NODE_CONFIG, NodeConfig)).write(Exclusions())
 
 
 def announce(options):

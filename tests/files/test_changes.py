@@ -7,13 +7,14 @@ from concordance.files.exclusions import Exclusions
 from concordance.node import snapshots
 from concordance.node.search.documents import stored_documents
 from tests.files.test_exports import attached, deletion, link, meta, ndjson, note, patient
+from tests.node.remembering import build
 
 
 @pytest.fixture
 def indexed(tmp_path):
     def index(*resources, **lists):
         (export := tmp_path / "all.ndjson").write_text(ndjson(*resources))
-        snapshot = snapshots.build(tmp_path, [export], Exclusions(**lists), allow_shrink=True)
+        snapshot = build(tmp_path, [export], Exclusions(**lists), allow_shrink=True)
         return "".join(each.id for each in stored_documents(snapshot))
 
     return index

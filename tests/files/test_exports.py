@@ -16,9 +16,9 @@ from concordance.files.exclusions import ExclusionFilter, Exclusions
 from concordance.files.omissions import Omissions
 from concordance.files.streams import UnreadableFile
 from concordance.files.visits import MOST_DIAGNOSES
-from concordance.node import snapshots
 from concordance.node.search.documents import labels, stored_documents
 from concordance.wire.catalogue import Condition
+from tests.node.remembering import build
 from tests.search.corpora import scorer_of, snapshot_of, supported
 
 ICD = "http://hl7.org/fhir/sid/icd-10-cm"
@@ -355,9 +355,9 @@ def test_a_patient_is_excluded_by_any_of_their_names(tmp_path):
 def test_an_excluded_patient_stays_out_when_the_patient_resources_are_missing(tmp_path):
     export, others = tmp_path / "a.ndjson", [note("a", "7"), note("b", "old"), note("c", "8")]
     export.write_text(ndjson(*others, SEVEN | {"link": link("replaces", "old")}))
-    snapshots.build(tmp_path, [export], Exclusions(patients={"A1"}))
+    build(tmp_path, [export], Exclusions(patients={"A1"}))
     export.write_text(ndjson(*others))
-    assert [each.id for each in stored_documents(snapshots.build(tmp_path, [export]))] == ["c"]
+    assert [each.id for each in stored_documents(build(tmp_path, [export]))] == ["c"]
 
 
 def coded(id, code, **fields):

@@ -7,14 +7,14 @@ from pathlib import Path
 import pytest
 
 from concordance.errors import ConcordanceError
-from concordance.files.documents import ReadOptions, read_documents
-from concordance.files.exclusions import Exclusions, remembered
+from concordance.files.documents import read_documents
+from concordance.files.exclusions import Exclusions
 from concordance.files.omissions import Omissions
 from concordance.files.streams import UnreadableFile
 from concordance.node import snapshots
-from concordance.node.first_cases import write_cases
 from concordance.node.search.documents import stored_documents
 from tests.files.test_exports import ndjson, note, patient
+from tests.node.remembering import build, draw_into, ensure, remembered
 
 
 def sources(folder, numbers, in_table):
@@ -34,7 +34,7 @@ def people(paths):
 def indexed(folder, numbers, in_table, listed):
     (export, table), omissions = sources(folder, numbers, in_table), Omissions()
     exclusions = Exclusions(patients=frozenset([listed]))
-    snapshot = snapshots.build(folder / "data", [export, table], exclusions, omissions=omissions)
+    snapshot = build(folder / "data", [export, table], exclusions, omissions=omissions)
     assert omissions.counts == {"notes of excluded patients": 2}
     return {each.id for each in stored_documents(snapshot)}
 
@@ -59,7 +59,7 @@ def test_the_record_with_that_id_stays_in_later_snapshots(tmp_path):
     indexed(tmp_path, ["p1", "M1"], ["p1", "M1"], "Patient/p0")
     export, table = sources(tmp_path, ["p1", "M1"], ["p1", "M1"])
     for paths, kept in ([export, table], ["l1", "d1"]), ([export], ["d1"]):
-        snapshot = snapshots.build(data, paths, tell=told.append, allow_shrink=True)
+        snapshot = build(data, paths, tell=told.append, allow_shrink=True)
         assert [each.id for each in stored_documents(snapshot)] == kept
         later = remembered(data).plus(Exclusions(patients=frozenset(["stranger"])))
         assert not snapshots.holds_excluded(snapshot, later)
@@ -69,20 +69,20 @@ def test_the_record_with_that_id_stays_in_later_snapshots(tmp_path):
 @pytest.mark.parametrize("has_export", [False, True])
 def test_i3_a_drawn_number_stays_out_with_no_patient_record_in_the_run(tmp_path, has_export):
     data, (export, table) = tmp_path / "data", overlapping(tmp_path)
-    write_cases(data, [export, table], tmp_path / "cases.jsonl", ReadOptions(), None, 1, print)
+    draw_into(data, [export, table], tmp_path / "cases.jsonl")
     export.write_text(ndjson(note("d1", "p1")))
     paths, omissions = [table, export] if has_export else [table], Omissions()
-    snapshot = snapshots.build(data, paths, omissions=omissions)
+    snapshot = build(data, paths, omissions=omissions)
     assert [each.id for each in stored_documents(snapshot)] == ["l1", "l2"]
     assert omissions.counts == {"notes under an excluded patient's record number": len(paths)}
     with pytest.raises(ConcordanceError, match="no visit gave a case"):
-        write_cases(data, paths, tmp_path / "more.jsonl", ReadOptions(), None, 1, print)
+        draw_into(data, paths, tmp_path / "more.jsonl")
 
 
 @pytest.mark.parametrize("number", ["M0", "p1"])
 def test_i3_their_number_stays_excluded_when_the_table_comes_alone(tmp_path, number):
     indexed(tmp_path, [number, "M1"], [number, "M1"], "Patient/p0")
-    alone = snapshots.build(tmp_path / "data", [tmp_path / "letters.csv"], allow_shrink=True)
+    alone = build(tmp_path / "data", [tmp_path / "letters.csv"], allow_shrink=True)
     assert [each.id for each in stored_documents(alone)] == ["l1"]
 
 
@@ -144,11 +144,11 @@ def overlapping(folder):
 def test_i3_a_letter_stays_out_though_its_number_was_remembered_as_an_id(tmp_path):
     data, (export, table) = tmp_path / "data", overlapping(tmp_path)
     (early := tmp_path / "early.ndjson").write_text(ndjson(note("d0", "p0"), note("d1", "p1")))
-    write_cases(data, [early, table], tmp_path / "cases.jsonl", ReadOptions(), None, 1, print)
+    draw_into(data, [early, table], tmp_path / "cases.jsonl")
     assert remembered(data).ids == {"Patient/p1"}
     for _ in range(2):  # and the doubt spreads to nobody else
         omissions = Omissions()
-        snapshot = snapshots.build(data, [export, table], omissions=omissions)
+        snapshot = build(data, [export, table], omissions=omissions)
         assert [each.id for each in stored_documents(snapshot)] == ["l2"]  # l1 is p1's
         assert omissions.counts["notes of patients whose number is an excluded record's id"] == 2
         assert remembered(data).ids == {"Patient/p1", "Borrowed/p2"}  # p1's own number
@@ -157,8 +157,8 @@ def test_i3_a_letter_stays_out_though_its_number_was_remembered_as_an_id(tmp_pat
 def test_a_draw_that_knew_the_record_costs_nobody_else(tmp_path):
     data, (export, table) = tmp_path / "data", overlapping(tmp_path)
     table.write_text(table.read_text().replace("l0,p1", "l0,p2").replace("l1,p2", "l1,p1"))
-    write_cases(data, [export, table], tmp_path / "cases.jsonl", ReadOptions(), None, 1, print)
-    snapshot = snapshots.build(data, [export, table])
+    draw_into(data, [export, table], tmp_path / "cases.jsonl")
+    snapshot = build(data, [export, table])
     assert [each.id for each in stored_documents(snapshot)] == ["l1", "l2", "d0"]
 
 
@@ -167,7 +167,7 @@ def test_a_case_from_the_table_loses_the_name_that_the_record_gives(tmp_path):
     export.write_text(ndjson(patient("p0", "mrn|M0") | {"name": [{"family": "Okonjo"}]}))
     table.write_text("id,patient,text,diagnoses\nl0,M0,Okonjo has a hot toe. Plan: rest.,gout\n")
     out = tmp_path / "cases.jsonl"
-    write_cases(tmp_path / "data", [export, table], out, ReadOptions(), None, 1, print)
+    draw_into(tmp_path / "data", [export, table], out)
     assert json.loads(out.read_text())["question"].lower() == "has a hot toe."
 
 
@@ -176,10 +176,10 @@ def test_a_drawn_patient_stays_out_after_a_merge_that_drops_their_record(tmp_pat
     table.write_text("id,patient,text,diagnoses\nl0,old,Hot toe. Plan: rest.,gout\n")
     other = patient("other", "plan|shared"), note("d1", "other")
     export.write_text(ndjson(patient("old", "mrn|M0", "plan|shared", birthDate="1950"), *other))
-    write_cases(data, [export, table], tmp_path / "cases.jsonl", ReadOptions(), None, 1, print)
+    draw_into(data, [export, table], tmp_path / "cases.jsonl")
     assert "M0" not in str(remembered(data))
     export.write_text(ndjson(patient("new", "mrn|M9", "mrn|M0"), note("d0", "new"), *other))
-    assert [each.id for each in stored_documents(snapshots.build(data, [export]))] == ["d1"]
+    assert [each.id for each in stored_documents(build(data, [export]))] == ["d1"]
 
 
 def test_a_corpus_loses_a_drawn_patient_under_both_names(tmp_path):
@@ -191,7 +191,7 @@ def test_a_corpus_loses_a_drawn_patient_under_both_names(tmp_path):
     (corpus / "export.ndjson").write_text(ndjson(*people))
     rows = (f"l{n},M{n},Hot toe for {n} days. Assessment: gout.,gout\n" for n in range(5))
     (corpus / "letters.csv").write_text("id,patient,text,diagnoses\n" + "".join(rows))
-    snapshots.ensure(data, corpus)
-    write_cases(data, [corpus], tmp_path / "cases.jsonl", ReadOptions(), None, 1, print)
-    snapshots.ensure(data, corpus)
+    ensure(data, corpus)
+    draw_into(data, [corpus], tmp_path / "cases.jsonl")
+    ensure(data, corpus)
     assert len(list(stored_documents(snapshots.listed(data)[-1]))) == 8

@@ -4,9 +4,9 @@ import pytest
 
 from concordance.files.exclusions import Exclusions
 from concordance.files.streams import UnreadableFile
-from concordance.node import snapshots
 from concordance.node.search.documents import stored_documents
 from tests.files.test_other_names import people, sources
+from tests.node.remembering import build
 from tests.node.test_stored_names import APART, hospital, without_records
 
 
@@ -24,6 +24,6 @@ def test_numbers_are_not_read_as_ids_when_the_export_lacks_one_of_them(tmp_path)
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a draw keeps identifiers")
 def test_i3_a_listed_patient_stays_out_of_an_export_that_lacks_their_record(tmp_path):
     data, export = tmp_path / "data", hospital(tmp_path, APART)["export"]
-    snapshots.build(data, export, Exclusions(patients=frozenset(["Patient/p0"])))
-    held = stored_documents(snapshots.build(data, without_records(*export)))
+    build(data, export, Exclusions(patients=frozenset(["Patient/p0"])))
+    held = stored_documents(build(data, without_records(*export)))
     assert "d0" not in [each.id for each in held]

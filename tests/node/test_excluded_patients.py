@@ -11,9 +11,10 @@ from msgspec.structs import replace
 from concordance.client.blocking import Client
 from concordance.errors import ConcordanceError
 from concordance.files.documents import ReadOptions
-from concordance.files.exclusions import memory_files, read_exclusions
+from concordance.files.exclusions import read_exclusions
 from concordance.node import snapshots, versions
 from concordance.node.config import NodeConfig, ScorerConfig
+from concordance.node.exclusions_file import ExclusionsFile
 from concordance.node.first_cases import write_cases
 from concordance.node.search.documents import stored_documents
 from concordance.node.search.scorer import open_scorer
@@ -28,17 +29,21 @@ NODE = "hospital-00"
 @pytest.fixture
 def config(tmp_path, monkeypatch):
     monkeypatch.setattr(versions, "_LOOK_AT_DISK_S", 0.01)
-    return NodeConfig(name="north", data_dir=tmp_path / "data", tls=None, consortium=None)
+    (kept := tmp_path / "excluded.json").write_text("{}")
+    return NodeConfig(
+        name="north", data_dir=tmp_path / "data", exclusions=kept, tls=None, consortium=None
+    )
 
 
 def index(config, *exclusions):
-    return snapshots.build(config.data_dir, [write_notes(config.data_dir.parent)], *exclusions)
+    notes, kept = write_notes(config.data_dir.parent), ExclusionsFile.of(config)
+    return snapshots.build(config.data_dir, [notes], *exclusions, kept=kept)
 
 
 def draw(config):
-    folder = config.data_dir.parent
-    out = folder / "cases.jsonl"
-    write_cases(config.data_dir, [write_notes(folder)], out, ReadOptions(), None, 4, print)
+    folder, kept = config.data_dir.parent, ExclusionsFile.of(config)
+    notes, out = write_notes(folder), folder / "cases.jsonl"
+    write_cases(config.data_dir, [notes], out, ReadOptions(), None, 4, print, kept=kept)
     return True
 
 
@@ -46,22 +51,32 @@ def patients_in(snapshot):
     return {each.patient for each in stored_documents(snapshot)}
 
 
-@pytest.mark.parametrize("copy", [0, 1])
-def test_one_lost_or_damaged_copy_of_the_exclusions_loses_nobody(config, copy):
+@pytest.mark.parametrize("fault", ["lost", "damaged"])
+def test_with_no_sound_file_of_exclusions_a_node_neither_indexes_nor_calibrates(config, fault):
     draw(config)
-    lost = memory_files(config.data_dir)[copy]
-    lost.write_text("")
-    with pytest.raises(ConcordanceError, match="delete it, as the node has a second copy"):
+    index(config)
+    [old] = ScorerVersions(config).fingerprints
+    config.exclusions.write_text("") if fault == "damaged" else config.exclusions.unlink()
+    with pytest.raises(ConcordanceError, match="cannot tell whom this node excludes"):
         index(config)
-    lost.unlink()
+    assert (served := ScorerVersions(config)).find(old)
+    assert not served.find("")
+
+
+@pytest.mark.parametrize("fault", ["lost", "damaged"])
+def test_a_lost_or_damaged_count_of_them_loses_nobody(config, fault):
+    draw(config)
+    count = config.data_dir / "exclusions.count"
+    count.write_bytes(b"\xff") if fault == "damaged" else count.unlink()
     assert len(patients_in(index(config))) == 16
-    assert lost.exists()
+    assert count.read_text() == "4\n"
 
 
 def test_the_list_beside_the_cases_makes_up_for_a_lost_disk(config, tmp_path):
     draw(config)
     before = patients_in(index(config))
     shutil.rmtree(config.data_dir)
+    config.exclusions.write_text("{}")
     listing = tmp_path / "cases.jsonl.exclusions.json"
     assert listing.stat().st_mode & 0o077 == 0
     assert patients_in(index(config, read_exclusions(listing, "either"))) == before
@@ -81,6 +96,7 @@ def test_a_wiped_node_that_is_given_its_list_keeps_them_out_of_its_corpus(config
     config = replace(config, corpus=write_notes(tmp_path))
     draw(config)
     shutil.rmtree(config.data_dir)
+    config.exclusions.write_text("{}")
     index(config, read_exclusions(tmp_path / "cases.jsonl.exclusions.json", "either"))
     assert len(patients_in(ScorerVersions(config).find("").snapshot)) == 16
 

@@ -7,14 +7,16 @@ import pytest
 
 from concordance.errors import ConcordanceError
 from concordance.files.documents import Document, ReadOptions
-from concordance.files.exclusions import Exclusions, remembered
+from concordance.files.exclusions import Exclusions
 from concordance.files.omissions import Omissions
 from concordance.files.questions import read_questions
 from concordance.node import first_cases, snapshots
+from concordance.node.exclusions_file import ExclusionsFile
 from concordance.node.first_cases import CaseCutter, draw_visits, write_cases
 from concordance.node.search.documents import stored_documents
 from concordance.wire.catalogue import Catalogue, Condition
 from tests.clusters import concordance
+from tests.node.remembering import build, draw_into, kept_in, remembered
 
 CATALOGUE = Catalogue([Condition("Gout", "M10"), Condition("Heart failure", "I50", ("CHF",))])
 
@@ -152,7 +154,9 @@ def test_what_is_left_out_is_counted_and_not_excluded(tmp_path):
         {"id": "c", "patient": "c", "text": "Mrs\nOkafor aches. Plan: rest", "diagnoses": ["M10"]},
     ]
     notes, out, said = write_notes(tmp_path, *others), tmp_path / "cases.jsonl", []
-    write_cases(tmp_path, [notes], out, ReadOptions(), CATALOGUE, 99, said.append)
+    write_cases(
+        tmp_path, [notes], out, ReadOptions(), CATALOGUE, 99, said.append, kept=kept_in(tmp_path)
+    )
     assert sum(line.startswith("Left out drawn visits") for line in said) == 2
     assert f"Wrote 21 cases to {out}, from 23 visits drawn at random." in said
     assert remembered(tmp_path).patients == {"b", *(f"p{n}" for n in range(20))}
@@ -203,7 +207,7 @@ def test_what_a_fhir_export_says_of_who_a_patient_is_stays_out_of_their_case(tmp
 
 def test_no_file_appears_unless_its_patients_are_remembered(tmp_path, monkeypatch):
     def draw():
-        write_cases(tmp_path, [write_notes(tmp_path)], out, ReadOptions(), None, 5, print)
+        draw_into(tmp_path, [write_notes(tmp_path)], out, 5)
 
     def fail(*_):
         raise OSError("the disk is full")
@@ -211,10 +215,11 @@ def test_no_file_appears_unless_its_patients_are_remembered(tmp_path, monkeypatc
     out = tmp_path / "cases.jsonl"
     with snapshots.locked(tmp_path), pytest.raises(ConcordanceError, match="already indexing"):
         draw()
-    monkeypatch.setattr(first_cases, "remember", fail)
+    monkeypatch.setattr(ExclusionsFile, "write", fail)
     with pytest.raises(OSError, match="full"):
         draw()
-    assert {each.name for each in tmp_path.iterdir()} == {"notes.jsonl", "snapshots"}
+    left = {"notes.jsonl", "snapshots", "excluded.json", "exclusions.count"}
+    assert {each.name for each in tmp_path.iterdir()} == left
 
 
 def test_the_command_draws_new_patients_each_time_and_the_next_index_lacks_them(
@@ -233,7 +238,8 @@ def test_the_command_draws_new_patients_each_time_and_the_next_index_lacks_them(
     drawn = {f"p{int(each.question.split()[2]) % 20}" for each in cases}
     assert [len(each.question.split()) for each in cases] == [4] * 4 + [3] * 6
     assert len(drawn) == 4 + 6
-    kept = {each.patient for each in stored_documents(snapshots.build(data_dir, [notes]))}
+    concordance("node", "index", config, notes)
+    kept = {each.patient for each in stored_documents(snapshots.listed(data_dir)[-1])}
     assert kept == {f"p{n}" for n in range(20)} - drawn
 
 
@@ -252,15 +258,15 @@ def test_by_default_a_case_is_no_longer_than_a_typed_question(tmp_path, make_clu
 
 def test_notes_that_a_draw_took_are_no_sign_of_a_failed_export(tmp_path):
     notes, said = write_notes(tmp_path), []
-    snapshots.build(tmp_path, [notes])
-    write_cases(tmp_path, [notes], tmp_path / "c.jsonl", ReadOptions(), None, 15, said.append, 32)
+    build(tmp_path, [notes])
+    draw_into(tmp_path, [notes], tmp_path / "c.jsonl", 15, said.append, 32)
     assert "Their patients have 75% of the notes, which the index loses." in said
     assert any(each.startswith("Cases that have under 32 words: 15.") for each in said)
 
     (part := tmp_path / "part.jsonl").write_text("\n".join(notes.read_text().splitlines()[:20]))
     with pytest.raises(snapshots.Collapse, match=r"only 5 documents, where .* has 15"):
-        snapshots.build(tmp_path, [part])
+        build(tmp_path, [part])
     with pytest.raises(snapshots.Collapse):
         kept = sorted({f"p{n}" for n in range(20)} - remembered(tmp_path).patients)
-        snapshots.build(tmp_path, [notes], Exclusions(patients=frozenset(kept[1:])))
-    assert len(list(stored_documents(snapshots.build(tmp_path, [notes])))) == 15
+        build(tmp_path, [notes], Exclusions(patients=frozenset(kept[1:])))
+    assert len(list(stored_documents(build(tmp_path, [notes])))) == 15

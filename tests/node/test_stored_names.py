@@ -7,12 +7,11 @@ from pathlib import Path
 import pytest
 
 from concordance.errors import ConcordanceError
-from concordance.files.documents import ReadOptions
-from concordance.files.exclusions import Exclusions, remembered
+from concordance.files.exclusions import Exclusions
 from concordance.node import snapshots
-from concordance.node.first_cases import write_cases
 from concordance.node.search.documents import stored_documents
 from tests.files.test_exports import ndjson, note, patient
+from tests.node.remembering import build, draw_into, ensure, remembered
 
 SOURCES = ["table", "export", "both"]
 APART, OVERLAPPING = ["M0", "M1", "M2", "M3"], ["p3", "p0", "p1", "M3"]
@@ -35,7 +34,7 @@ def hospital(folder, numbers):
 
 
 def draw(folder, sources):
-    write_cases(folder / "data", sources, folder / "cases.jsonl", ReadOptions(), None, 1, print)
+    draw_into(folder / "data", sources, folder / "cases.jsonl")
 
 
 def people(snapshot):
@@ -46,13 +45,13 @@ def people(snapshot):
 @pytest.mark.parametrize(("indexed", "drawn"), list(itertools.product(SOURCES, SOURCES)))
 def test_i3_a_drawn_patient_is_found_under_any_name(tmp_path, numbers, indexed, drawn):
     sources, data = hospital(tmp_path, numbers), tmp_path / "data"
-    before = snapshots.build(data, sources[indexed])
+    before = build(data, sources[indexed])
     draw(tmp_path, sources[drawn])
     assert snapshots.holds_excluded(before, remembered(data))
-    after = snapshots.build(data, sources[indexed], allow_shrink=True)
+    after = build(data, sources[indexed], allow_shrink=True)
     assert 0 not in people(after)
     assert numbers is OVERLAPPING or people(after) == {1, 2, 3}
-    assert people(snapshots.build(data, sources[indexed])) == people(after)
+    assert people(build(data, sources[indexed])) == people(after)
     stranger = Exclusions(patients=frozenset(["stranger"]))
     assert not snapshots.holds_excluded(after, remembered(data).plus(stranger))
 
@@ -62,7 +61,7 @@ def test_a_drawn_number_costs_no_record_with_that_id(tmp_path, drawn):
     sources = hospital(tmp_path, OVERLAPPING)
     draw(tmp_path, sources[drawn])
     for each in ("export", "both"):
-        assert people(snapshots.build(tmp_path / "data", sources[each])) == {1, 2, 3}
+        assert people(build(tmp_path / "data", sources[each])) == {1, 2, 3}
 
 
 @pytest.mark.parametrize("drawn", SOURCES)
@@ -70,17 +69,17 @@ def test_i3_so_they_are_in_a_table_that_states_the_system(tmp_path, drawn):
     sources, data = hospital(tmp_path, APART), tmp_path / "data"
     [table] = sources["table"]
     table.write_text(table.read_text().replace(",M", ",mrn|M"))
-    before = [snapshots.build(data, sources[each]) for each in SOURCES]
+    before = [build(data, sources[each]) for each in SOURCES]
     draw(tmp_path, sources[drawn])
     assert all(snapshots.holds_excluded(each, remembered(data)) for each in before)
-    assert people(snapshots.build(data, [table])) == {1, 2, 3}
+    assert people(build(data, [table])) == {1, 2, 3}
 
 
 def test_a_corpus_loses_a_patient_who_was_drawn_from_its_table_alone(tmp_path):
     sources, data = hospital(tmp_path, APART), tmp_path / "data"
-    snapshots.ensure(data, tmp_path / "corpus")
+    ensure(data, tmp_path / "corpus")
     draw(tmp_path, sources["table"])
-    snapshots.ensure(data, tmp_path / "corpus")
+    ensure(data, tmp_path / "corpus")
     assert people(again := snapshots.listed(data)[-1]) == {1, 2, 3}
     assert snapshots.holds_excluded(again, Exclusions(patients=frozenset(["M1"])))
 
@@ -88,13 +87,13 @@ def test_a_corpus_loses_a_patient_who_was_drawn_from_its_table_alone(tmp_path):
 @pytest.mark.parametrize("first", ["export", "both"])
 def test_a_second_index_drops_no_stranger(tmp_path, first):
     sources, data = hospital(tmp_path, OVERLAPPING), tmp_path / "data"
-    snapshots.build(data, sources[first], Exclusions(patients=frozenset(["mrn|p3"])))
+    build(data, sources[first], Exclusions(patients=frozenset(["mrn|p3"])))
     for _ in range(2):
-        assert people(snapshots.build(data, sources["both"])) == {1, 2, 3}
+        assert people(build(data, sources["both"])) == {1, 2, 3}
 
 
 def test_the_names_are_digests_and_a_damaged_file_clears_nothing(tmp_path):
-    snapshot = snapshots.build(tmp_path / "data", hospital(tmp_path, APART)["both"])
+    snapshot = build(tmp_path / "data", hospital(tmp_path, APART)["both"])
     names = snapshot / "other-names.json"
     assert "M0" not in names.read_text()
     names.write_text("")
@@ -103,7 +102,7 @@ def test_the_names_are_digests_and_a_damaged_file_clears_nothing(tmp_path):
 
 
 def test_a_saved_file_of_names_is_read(tmp_path):
-    snapshot = snapshots.build(tmp_path / "data", hospital(tmp_path, list("abcd"))["both"])
+    snapshot = build(tmp_path / "data", hospital(tmp_path, list("abcd"))["both"])
     sample = Path(__file__).parents[1] / "samples" / "other-names-1.json"
     shutil.copy(sample, snapshot / "other-names.json")
     assert snapshots.holds_excluded(snapshot, Exclusions(patients=frozenset(["M0"])))
@@ -114,18 +113,16 @@ def test_nor_does_a_linked_record_whose_id_is_a_strangers_number(tmp_path):
     link = {"link": [{"type": "replaced-by", "other": {"reference": "Patient/p0"}}]}
     sources[0].write_text(sources[0].read_text() + "\n" + ndjson(patient("old") | link))
     for listed in (["Patient/p0"], []):
-        snapshot = snapshots.build(
-            tmp_path / "data", sources, Exclusions(patients=frozenset(listed))
-        )
+        snapshot = build(tmp_path / "data", sources, Exclusions(patients=frozenset(listed)))
         assert people(snapshot) == {1, 2, 3}
 
 
 def test_i3_a_record_that_repeats_its_id_as_an_identifier_frees_no_excluded_number(tmp_path):
     data, (export, table) = tmp_path / "data", hospital(tmp_path, ["p3", *APART[1:]])["both"]
-    snapshots.build(data, [export, table], Exclusions(patients=frozenset(["Patient/p0"])))
+    build(data, [export, table], Exclusions(patients=frozenset(["Patient/p0"])))
     others = [patient(f"p{n}", f"mrn|M{n}", f"ehr|p{n}") for n in (1, 2, 3)]
     export.write_text(ndjson(*others, *(note(f"d{n}", f"p{n}") for n in (1, 2, 3))))
-    assert 0 not in people(snapshots.build(data, [export, table], allow_shrink=True))
+    assert 0 not in people(build(data, [export, table], allow_shrink=True))
 
 
 def without_records(export):
@@ -137,17 +134,17 @@ def without_records(export):
 
 def test_i3_a_drawn_patient_stays_out_of_an_export_that_lacks_their_record(tmp_path):
     draw(tmp_path, sources := hospital(tmp_path, APART)["export"])
-    assert people(snapshots.build(tmp_path / "data", without_records(*sources))) == {1, 2, 3}
+    assert people(build(tmp_path / "data", without_records(*sources))) == {1, 2, 3}
 
 
 def test_i3_a_letter_is_found_though_the_snapshots_export_lacked_its_patient(tmp_path):
     data, (export, table) = tmp_path / "data", hospital(tmp_path, APART)["both"]
     earlier = tmp_path / "earlier.ndjson"
     earlier.write_text(ndjson(patient("p1", "mrn|M1"), note("d1", "p1")))
-    before = snapshots.build(data, [earlier, table])
+    before = build(data, [earlier, table])
     draw(tmp_path, [export])
     assert snapshots.holds_excluded(before, remembered(data))
-    after = snapshots.build(data, [earlier, table], allow_shrink=True)
+    after = build(data, [earlier, table], allow_shrink=True)
     assert people(after) == {1, 2, 3}
     stranger = Exclusions(patients=frozenset(["stranger"]))
     assert not snapshots.holds_excluded(after, remembered(data).plus(stranger))

@@ -21,7 +21,10 @@ plug_in = open_scorer
 @pytest.fixture
 def config(tmp_path, monkeypatch):
     monkeypatch.setattr(versions, "_LOOK_AT_DISK_S", 0.01)
-    config = NodeConfig(name="north", data_dir=tmp_path / "data", tls=None, consortium=None)
+    (kept := tmp_path / "excluded.json").write_text("{}")
+    config = NodeConfig(
+        name="north", data_dir=tmp_path / "data", exclusions=kept, tls=None, consortium=None
+    )
     index(config, "gout")
     return config
 

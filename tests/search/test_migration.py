@@ -9,12 +9,13 @@ import pytest
 
 from concordance.errors import ConcordanceError
 from concordance.files.documents import Document
-from concordance.files.exclusions import Exclusions, remember
+from concordance.files.exclusions import Exclusions
 from concordance.node import snapshots
 from concordance.node.search import migration
 from concordance.node.search.documents import stored_documents
 from concordance.node.search.manifest import read_manifest
 from concordance.node.search.scorer import open_scorer
+from tests.node.remembering import ensure, kept_in
 from tests.search.corpora import supported
 
 SAMPLE = Path(__file__).parents[1] / "samples" / "snapshot-2-ward"
@@ -93,6 +94,6 @@ def test_a_migrated_snapshot_is_adopted_unless_the_node_has_exclusions(snapshot,
     fingerprint = opened(snapshot).fingerprint
     snapshots.ensure(tmp_path / "node", snapshot)
     assert opened(snapshots.listed(tmp_path / "node")[0]).fingerprint == fingerprint
-    remember(tmp_path, Exclusions(patients=frozenset({"a0"})))
+    kept_in(tmp_path).write(Exclusions(patients=frozenset({"a0"})))
     with pytest.raises(ConcordanceError, match="index again"):
-        snapshots.ensure(tmp_path, snapshot)
+        ensure(tmp_path, snapshot)

@@ -16,6 +16,7 @@ from concordance.node.scorer import open_configured
 from concordance.node.search.documents import stored_documents
 from concordance.node.search.scorer import open_scorer
 from tests.clusters import concordance
+from tests.node.remembering import build, ensure
 from tests.search.corpora import snapshot_of, supported
 
 
@@ -203,15 +204,15 @@ def test_an_export_that_lost_its_codes_or_patients_is_a_collapse(tmp_path, patie
 def test_a_node_remembers_its_exclusions_until_it_is_told_to_forget(tmp_path):
     def index(listed="", **options):
         exclusions = Exclusions(patients=set(listed))
-        return patients_in(snapshots.build(tmp_path, [notes], exclusions, **options))
+        return patients_in(build(tmp_path, [notes], exclusions, **options))
 
     notes = patients_file(tmp_path, "abcde")
     assert index("af") == index() == "bcde"
     with pytest.raises(ConcordanceError, match="only 'c'"):
         index("C")
     assert index("b") == "cde"
-    snapshots.ensure(tmp_path, patients_file(tmp_path, "abcdef"))
+    ensure(tmp_path, patients_file(tmp_path, "abcdef"))
     assert patients_in(snapshots.listed(tmp_path)[-1]) == "cde"
     with pytest.raises(ConcordanceError, match="notes that this node excludes"):
-        snapshots.ensure(tmp_path, snapshots.build(tmp_path / "far", [notes]))
+        ensure(tmp_path, snapshots.build(tmp_path / "far", [notes]))
     assert index("c", forget_exclusions=True) == index() == "abdef"

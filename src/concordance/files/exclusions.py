@@ -1,4 +1,4 @@
-"""The notes and patients that the operator keeps out of an index, and a node's memory of them."""
+"""The notes and patients that the operator keeps out of an index."""
 
 import hashlib
 import re
@@ -8,7 +8,7 @@ from typing import Literal
 
 import msgspec
 
-from concordance.durable import make_folder, write_durably
+from concordance.durable import write_durably
 from concordance.errors import ConcordanceError
 from concordance.files.documents import Document
 from concordance.files.ids import is_rounded, loosely
@@ -17,7 +17,6 @@ from concordance.files.omissions import Omissions
 from concordance.files.plain import BORROWED
 from concordance.files.streams import UnreadableFile, read_text
 
-_FILE_NAME = "exclusions.json"
 _PATIENT, _NOTE = "Patient/", "DocumentReference/"
 DIGEST = "identifier-sha256:"
 
@@ -74,37 +73,9 @@ def digest_of_number(value: str) -> str:
     return digest_of(BORROWED + loosely(value))
 
 
-def memory_files(data_dir: Path) -> tuple[Path, Path]:
-    """A node keeps two copies, since nothing can replace them."""
-    return data_dir / _FILE_NAME, data_dir / "snapshots" / _FILE_NAME
-
-
 def read_copy(path: Path) -> Exclusions:
     """A file that a node wrote. One that is damaged is never taken for a list of ids."""
     return _decoded(path, read_text(path))
-
-
-def remembered(data_dir: Path) -> Exclusions:
-    """What this node keeps out of every index: all that either copy has."""
-    found = Exclusions()
-    copies = [path for path in memory_files(data_dir) if path.exists()]
-    for path in copies:
-        try:
-            found = found.plus(read_copy(path))
-        except UnreadableFile as error:
-            spare = "delete it, as the node has a second copy, or " if copies[1:] else ""
-            raise UnreadableFile(
-                f"{error}; {spare}run `node index` with --forget-exclusions and every list of ids"
-            ) from None
-    return found
-
-
-def remember(data_dir: Path, exclusions: Exclusions) -> None:
-    """Replaces what the node remembers. The caller holds the lock on its snapshots."""
-    if exclusions.ids or any(map(Path.exists, memory_files(data_dir))):
-        for path in memory_files(data_dir):
-            make_folder(path.parent, 0o700)
-            write_exclusions(path, exclusions)
 
 
 def _decoded(path: Path, text: str) -> Exclusions:

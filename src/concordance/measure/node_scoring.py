@@ -7,8 +7,9 @@ from concordance.epoch.record import CalibrationQuestion
 from concordance.errors import ConcordanceError
 from concordance.files.questions import read_questions
 from concordance.hub.cases.choices import all_as_asked
-from concordance.node import snapshots, spare_exclusions
+from concordance.node import snapshots
 from concordance.node.config import NodeConfig
+from concordance.node.exclusions_file import ExclusionsFile
 from concordance.node.scorer import OpenScorer, open_configured
 from concordance.wire.catalogue import Catalogue
 
@@ -24,8 +25,7 @@ def read_labelled(
 def newest_scorer(config: NodeConfig, catalogue: Catalogue | None = None) -> OpenScorer:
     """The scorer that this node would calibrate with. It is safe beside the running node."""
     if config.corpus is not None and not snapshots.listed(config.data_dir):
-        spare_exclusions.recall(config)
-        snapshots.ensure(config.data_dir, config.corpus, config.reading)
+        snapshots.ensure(config.data_dir, config.corpus, config.reading, ExclusionsFile.of(config))
     scorer = open_configured(config, max(snapshots.listed(config.data_dir), default=None))
     return scorer.for_catalogue(catalogue) if catalogue else scorer
 

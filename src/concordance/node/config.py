@@ -34,7 +34,7 @@ class NodeConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     name: Name
     data_dir: Path
     corpus: Path | None = None  # indexed at start, unless a snapshot was built from it
-    exclusions: Path | None = None  # their spare copy, if it is not to be beside the key
+    exclusions: Path | None = None  # their file, if it is not to be beside the key
     min_patients: Annotated[int, Meta(ge=1)] = DEFAULT_MIN_PATIENTS
     # The operator vouches that notes with no patient are of different people.
     # Such notes are then indexed, not refused; the gain was not measured. Off because one person's

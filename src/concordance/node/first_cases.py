@@ -24,8 +24,6 @@ from concordance.files.exclusions import (
     digest_of,
     digest_of_number,
     read_exclusions,
-    remember,
-    remembered,
     write_exclusions,
 )
 from concordance.files.fhir_details import Details
@@ -37,6 +35,7 @@ from concordance.files.plain import BORROWED, KnownAs
 from concordance.files.questions import check_new_file
 from concordance.files.spellings import conditions_of
 from concordance.node import excerpts, snapshots
+from concordance.node.exclusions_file import ExclusionsFile
 from concordance.node.names import Names, folded_words
 from concordance.node.reading import Reader, contexts
 from concordance.node.search.cases import EARLY
@@ -85,12 +84,11 @@ def write_cases(
     count: int | None,
     tell: Callable[[str], None],
     words: int | None = None,
-    keep: Callable[[Exclusions], None] = lambda exclusions: None,
+    kept: ExclusionsFile | None = None,
 ) -> None:
-    """The node remembers the cases' patients as excluded, and only then writes the file.
+    """The cases' patients are `kept` as excluded, and only then is the file written.
 
     Beside it goes all that the node then excludes, for the day when the node's disk is lost.
-    `keep` is given the same before the node remembers it.
     """
     check_new_file(out)
     if any(each.is_dir() and out.resolve().is_relative_to(each.resolve()) for each in sources):
@@ -99,7 +97,7 @@ def write_cases(
     earlier_list = read_exclusions(listing, "either") if listing.exists() else Exclusions()
     omissions, cutter = Omissions(), CaseCutter(catalogue, words)
     with snapshots.locked(data_dir) as scratch, replacing(out) as file:
-        earlier = earlier_list.plus(remembered(data_dir))
+        earlier = earlier_list.plus(kept.read() if kept else Exclusions())
         excluding = ExclusionFilter(earlier, sources=True)
         people = _People(excluding.known_as)
         hearers = people.known_as, cutter.described_as
@@ -117,8 +115,8 @@ def write_cases(
         if not cases:
             raise ConcordanceError("no visit gave a case, so nothing was written or excluded")
         excluded = earlier.plus(newly := people.of(list(cases)))
-        keep(excluded)
-        remember(data_dir, excluded)
+        if kept:
+            kept.write(excluded)
         write_exclusions(listing, excluded)
         file.write(msgspec.json.Encoder().encode_lines(cases.values()))
     tell(f"Wrote {len(cases):,} cases to {out}, from {len(drawn):,} visits drawn at random.")
@@ -126,7 +124,7 @@ def write_cases(
     tell(f"Their patients have {share:.0%} of the notes, which the index loses.")
     tell(
         f"{listing} names the excluded patients. Keep it in the hospital, off the node's disk, "
-        "and give it to `node index --exclude` if that disk is lost."
+        "and give it to `node init --exclude` if that disk is lost."
     )
     for remark, cases_with_it in cutter.remarks.items():
         tell(f"Cases that {remark}: {cases_with_it:,}.")

@@ -4,8 +4,9 @@ import asyncio
 import sys
 from contextlib import AbstractContextManager, nullcontext
 
-from concordance.node import running, spare_exclusions
+from concordance.node import running, snapshots
 from concordance.node.config import NodeConfig
+from concordance.node.exclusions_file import ExclusionsFile
 from concordance.node.job import Job
 from concordance.node.links import HubLinks
 from concordance.node.removals import KeptRemovals
@@ -30,7 +31,7 @@ class Node:
         self._config = config
         self._credentials = Credentials(config.tls)
         running.lock(config.data_dir)
-        spare_exclusions.recall(config)
+        snapshots.upgrade_exclusions(ExclusionsFile.of(config))
         self._versions = ScorerVersions(config)
         # Former settings keep their own limits: that scorer may not be safe in more threads.
         self._workers: dict[tuple[str, int, int], Workers] = {}

@@ -20,14 +20,10 @@ import numpy as np
 from concordance.durable import make_folder, sync_path, write_durably
 from concordance.errors import ConcordanceError
 from concordance.files.documents import ReadOptions, read_documents, source_files
-from concordance.files.exclusions import (
-    ExclusionFilter,
-    Exclusions,
-    remember,
-    remembered,
-)
+from concordance.files.exclusions import ExclusionFilter, Exclusions
 from concordance.files.omissions import Omissions
 from concordance.node import stored_names
+from concordance.node.exclusions_file import ExclusionsFile
 from concordance.node.search import layout
 from concordance.node.search.documents import stored_documents
 from concordance.node.search.indexing import write_snapshot
@@ -64,7 +60,7 @@ def build(
     options: ReadOptions | None = None,
     omissions: Omissions | None = None,
     tell: Callable[[str], None] = log.info,
-    keep: Callable[[Exclusions], None] = lambda exclusions: None,
+    kept: ExclusionsFile | None = None,
     # Accepts a snapshot that is empty or under half of the last; the gain was not measured. Off
     # because that usually means a broken export: an empty file once replaced 5,877 coded notes with
     # none. Turn it on for one run when the cut is meant. See journal/exports.md.
@@ -74,14 +70,14 @@ def build(
     # lists that still apply. See journal/export-identity.md.
     forget_exclusions: bool = False,
 ) -> Path:
-    """Index the sources as the newest snapshot, less these exclusions and those of earlier runs.
+    """Index the sources as the newest snapshot, less these exclusions and those that are `kept`.
 
     `omissions` hears of all that is left out, and `tell` of what else the operator should know.
-    `keep` is given the exclusions before the node remembers them.
+    Only a folder that is no node's has no `kept`, and remembers nothing.
     """
     omissions = omissions or Omissions()
     with _new_snapshot(data_dir) as directory:
-        earlier = Exclusions() if forget_exclusions else remembered(data_dir)
+        earlier = kept.read() if kept and not forget_exclusions else Exclusions()
         exclusions = earlier.plus(exclusions or Exclusions())
         excluding = ExclusionFilter(exclusions, sources=True)
         names = stored_names.StoredNames(excluding.known_as)
@@ -95,17 +91,22 @@ def build(
                 raise Collapse("no document is left to index; --allow-shrink accepts that")
             _check_sizes(data_dir, sizes, earlier)
         exclusions = exclusions.plus(excluding.learnt())
-        keep(exclusions)
-        remember(data_dir, exclusions)
+        if kept:
+            kept.write(exclusions)
         _mark_cleared(directory, exclusions)
-    if exclusions.ids:
+    if kept and exclusions.ids:
         tell(f"The node remembers {len(exclusions.ids):,} ids to exclude from every later index.")
     if unmatched := excluding.unmatched:
         tell(f"{len(unmatched):,} ids to exclude matched nothing, such as {min(unmatched)!r}.")
     return listed(data_dir)[-1]
 
 
-def ensure(data_dir: Path, corpus: Path, options: ReadOptions | None = None) -> None:
+def ensure(
+    data_dir: Path,
+    corpus: Path,
+    options: ReadOptions | None = None,
+    kept: ExclusionsFile | None = None,
+) -> None:
     """Serve this corpus alone, unless the snapshots here already descend from it.
 
     The corpus is a source of documents, or a snapshot that was built elsewhere. If it has
@@ -114,14 +115,17 @@ def ensure(data_dir: Path, corpus: Path, options: ReadOptions | None = None) -> 
     marker, digest = data_dir / "snapshots" / "corpus.sha256", _corpus_digest(corpus)
     older = listed(data_dir)
     if older and _says(marker, digest.encode()):
-        _drop_excluded(data_dir, older[-1])
+        if kept:
+            _drop_excluded(older[-1], kept)
         return
     omissions = Omissions()
     try:
         if _is_snapshot(corpus):
-            _adopt(data_dir, corpus, options is not None and options.without_patient == "refuse")
+            if options and options.without_patient == "refuse":
+                check_patients(corpus)
+            _adopt(data_dir, corpus, kept)
         else:
-            build(data_dir, [corpus], options=options, omissions=omissions)
+            build(data_dir, [corpus], options=options, omissions=omissions, kept=kept)
     except Collapse as error:
         if not older:
             raise
@@ -134,6 +138,16 @@ def ensure(data_dir: Path, corpus: Path, options: ReadOptions | None = None) -> 
     for snapshot in older:
         retire(snapshot)
     write_durably(marker, digest.encode())
+
+
+def upgrade_exclusions(kept: ExclusionsFile) -> None:
+    """Makes the file from the copies that version 0.4.0 kept. Any index or draw does so too."""
+    try:
+        if kept.is_upgrading():
+            with locked(kept.data_dir):
+                kept.write(kept.read())
+    except (ConcordanceError, OSError) as error:
+        log.warning("%s is not made yet: %s", kept.path, error)
 
 
 def holds_excluded(snapshot: Path, exclusions: Exclusions) -> bool:
@@ -186,12 +200,13 @@ def _mark_cleared(snapshot: Path, exclusions: Exclusions) -> None:
         write_durably(snapshot / _CLEARED, _digest_of(exclusions))
 
 
-def _drop_excluded(data_dir: Path, snapshot: Path) -> None:
+def _drop_excluded(snapshot: Path, kept: ExclusionsFile) -> None:
     """Indexes its notes again if some have since been excluded. It serves on if that fails."""
     try:
-        if holds_excluded(snapshot, remembered(data_dir)):
-            with _new_snapshot(data_dir) as directory:
-                excluding = stored_names.filter_for(snapshot, exclusions := remembered(data_dir))
+        if holds_excluded(snapshot, kept.read()):
+            with _new_snapshot(kept.data_dir) as directory:
+                kept.write(exclusions := kept.read())
+                excluding = stored_names.filter_for(snapshot, exclusions)
                 write_snapshot(directory, excluding.apply(stored_documents(snapshot), Omissions()))
                 if (names := snapshot / stored_names.FILE_NAME).exists():
                     shutil.copyfile(names, directory / names.name)
@@ -261,20 +276,21 @@ def _sizes_without(snapshot: Path, excluded: Exclusions) -> dict[str, int]:
         return _sizes(Path(folder))
 
 
-def _adopt(data_dir: Path, snapshot: Path, needs_patients: bool) -> None:
+def _adopt(data_dir: Path, snapshot: Path, kept: ExclusionsFile | None) -> None:
     """It is copied, since a link would let a write to the original reach the mapped files."""
-    if needs_patients:
-        check_patients(snapshot)
     with _new_snapshot(data_dir) as directory:
+        exclusions = kept.read() if kept else Exclusions()
         _check_intact(snapshot)
-        _check_sizes(data_dir, _sizes(snapshot), remembered(data_dir))
-        if holds_excluded(snapshot, remembered(data_dir)):
+        _check_sizes(data_dir, _sizes(snapshot), exclusions)
+        if holds_excluded(snapshot, exclusions):
             raise ConcordanceError(
                 f"{snapshot} holds notes that this node excludes; build it again without them"
             )
         for path in filter(Path.is_file, snapshot.iterdir()):
             shutil.copyfile(path, directory / path.name)
         read_manifest(directory)  # the original may have been changing
+        if kept:
+            kept.write(exclusions)
 
 
 def _corpus_digest(corpus: Path) -> str:

@@ -18,9 +18,9 @@ from pathlib import Path
 from typing import NamedTuple
 
 from concordance.errors import ConcordanceError
-from concordance.files.exclusions import memory_files, remembered
 from concordance.node import in_use, running, snapshots
 from concordance.node.config import NodeConfig
+from concordance.node.exclusions_file import ExclusionsFile
 from concordance.node.scorer import OpenScorer, open_configured
 from concordance.node.search.manifest import FILE_NAME
 from concordance.node.search.migration import is_outdated
@@ -50,9 +50,9 @@ class ScorerVersions:
     """The open scorers. `run` keeps them in step with the disk and with the pinned epoch."""
 
     def __init__(self, config: NodeConfig) -> None:
-        self._config = config
+        self._config, self._excluded = config, ExclusionsFile.of(config)
         if config.corpus is not None:
-            snapshots.ensure(config.data_dir, config.corpus, config.reading)
+            snapshots.ensure(config.data_dir, config.corpus, config.reading, self._excluded)
         self._seen = _on_disk(config.data_dir)
         self._versions = _open_all(config, self._seen)  # oldest first
         self._versions[:0] = _open_former(config, self._seen)
@@ -127,7 +127,7 @@ class ScorerVersions:
         checked = None
         while True:
             versions = self._versions.copy()
-            files = [_identity(path) for path in memory_files(self._config.data_dir)]
+            files = [_identity(path) for path in self._excluded.files]
             if checked != (state := (files, [each.snapshot for each in versions])):
                 before = self._barred.copy()
                 await in_thread(partial(self._check_exclusions, versions))
@@ -140,7 +140,7 @@ class ScorerVersions:
         """A snapshot that can't be shown to keep them is barred too. This may read every note."""
         for snapshot in filter(None, (each.snapshot for each in reversed(versions))):
             try:
-                snapshots.check_exclusions(snapshot.path, remembered(self._config.data_dir))
+                snapshots.check_exclusions(snapshot.path, self._excluded.read())
             except (ConcordanceError, OSError) as error:
                 if snapshot not in self._barred:
                     log.warning(

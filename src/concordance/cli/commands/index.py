@@ -1,10 +1,10 @@
-"""`concordance node index` and `node cases`, which read the same sources."""
+"""`concordance node init`, `node index` and `node cases`, which decide whom a node indexes."""
 
 from dataclasses import replace
-from functools import partial, reduce
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Literal
 
+import msgspec
 import typer
 from typer import Option
 
@@ -13,6 +13,7 @@ from concordance.cli.terminal import say
 
 if TYPE_CHECKING:
     from concordance.files.documents import ReadOptions
+    from concordance.files.exclusions import Exclusions
     from concordance.files.plain import Columns
     from concordance.node.config import NodeConfig
 
@@ -45,21 +46,46 @@ Quotes = Annotated[
 SkipWithoutPatient = Annotated[
     bool, Option("--skip-without-patient", help="Leave out notes that name no patient.")
 ]
+ExcludePatients = Annotated[
+    list[Path] | None, Option(help="A file of patients to leave out, one id on each line.")
+]
+ExcludeNotes = Annotated[
+    list[Path] | None, Option(help="A file of notes to leave out, one id on each line.")
+]
+Exclude = Annotated[
+    list[Path] | None, Option(help="A file of both kinds of id. None may name one of each.")
+]
+
+
+@node_app.command()
+def init(
+    config: Config,
+    exclude_patients: ExcludePatients = None,
+    exclude_notes: ExcludeNotes = None,
+    exclude: Exclude = None,
+) -> None:
+    """Make the file of ids that this node excludes. Run it by hand: once, and after a lost disk."""
+    from concordance.files.settings import read_settings
+    from concordance.node import snapshots
+    from concordance.node.config import NodeConfig
+    from concordance.node.exclusions_file import ExclusionsFile
+
+    settings = read_settings(config, NodeConfig)
+    kept = ExclusionsFile.of(settings)
+    in_kit = ExclusionsFile.of(msgspec.structs.replace(settings, exclusions=None))
+    with snapshots.locked(kept.data_dir):
+        found = (kept if kept.path.exists() else in_kit).found()
+        kept.write(exclusions := found.plus(_listed(exclude_patients, exclude_notes, exclude)))
+    say(f"The node excludes {len(exclusions.ids):,} ids, which it keeps in {kept.path.name}.")
 
 
 @node_app.command()
 def index(
     config: Config,
     sources: Sources,
-    exclude_patients: Annotated[
-        list[Path] | None, Option(help="A file of patients to leave out, one id on each line.")
-    ] = None,
-    exclude_notes: Annotated[
-        list[Path] | None, Option(help="A file of notes to leave out, one id on each line.")
-    ] = None,
-    exclude: Annotated[
-        list[Path] | None, Option(help="A file of both kinds of id. None may name one of each.")
-    ] = None,
+    exclude_patients: ExcludePatients = None,
+    exclude_notes: ExcludeNotes = None,
+    exclude: Exclude = None,
     # Off by default: see `forget_exclusions` in node/snapshots.py.
     forget_exclusions: Annotated[
         bool, Option("--forget-exclusions", help="Drop the ids that earlier runs excluded.")
@@ -82,28 +108,18 @@ def index(
     """Index all of the hospital's documents as a new snapshot. The node may keep running."""
     from rich.console import Console
 
-    from concordance.files.exclusions import Exclusions, read_exclusions
     from concordance.files.omissions import Omissions
     from concordance.files.plain import Columns
     from concordance.files.settings import read_settings
-    from concordance.node import running, snapshots, spare_exclusions
+    from concordance.node import running, snapshots
     from concordance.node.config import NodeConfig
+    from concordance.node.exclusions_file import ExclusionsFile
     from concordance.node.search.manifest import read_manifest
-
-    def listed(path: Path, kind: Literal["patients", "notes", "either"]) -> Exclusions:
-        if not (found := read_exclusions(path, kind)).ids:
-            say(f"{path} lists no ids to exclude.")
-        return found
 
     settings = read_settings(config, NodeConfig)
     columns = Columns(id_column, text_column, patient_column, diagnoses_column)
     options = _reading(settings, columns, quotes, skip_without_patient)
-    lists = [listed(path, "patients") for path in exclude_patients or ()]
-    lists += [listed(path, "notes") for path in exclude_notes or ()]
-    lists += [listed(path, "either") for path in exclude or ()]
-    exclusions = reduce(Exclusions.plus, lists, Exclusions())
-    if not forget_exclusions:
-        spare_exclusions.recall(settings)
+    exclusions = _listed(exclude_patients, exclude_notes, exclude)
     omissions = Omissions()
     try:
         with Console(stderr=True).status("Reading") as status:
@@ -115,7 +131,7 @@ def index(
                 options=options,
                 omissions=omissions,
                 tell=say,
-                keep=partial(spare_exclusions.keep, settings),
+                kept=ExclusionsFile.of(settings),
                 forget_exclusions=forget_exclusions,
                 allow_shrink=allow_shrink,
             )
@@ -158,8 +174,8 @@ def cases(
     from concordance.files.catalogue import read_catalogue
     from concordance.files.plain import Columns
     from concordance.files.settings import read_settings
-    from concordance.node import spare_exclusions
     from concordance.node.config import NodeConfig
+    from concordance.node.exclusions_file import ExclusionsFile
     from concordance.node.first_cases import write_cases
     from concordance.wire.catalogue import Catalogue
 
@@ -167,9 +183,8 @@ def cases(
     columns = Columns(id_column, text_column, patient_column, diagnoses_column)
     options = _reading(settings, columns, quotes, skip_without_patient)
     conditions = Catalogue(read_catalogue(catalogue)) if catalogue else None
-    spare_exclusions.recall(settings)
-    keep, paths = partial(spare_exclusions.keep, settings), _paths(sources)
-    write_cases(settings.data_dir, paths, out, options, conditions, count, say, words, keep)
+    kept, paths = ExclusionsFile.of(settings), _paths(sources)
+    write_cases(settings.data_dir, paths, out, options, conditions, count, say, words, kept)
     say(
         "The node remembers these patients as excluded. Its index still holds them until "
         "`concordance node index` runs again, and until then it takes no part in a calibration."
@@ -182,6 +197,20 @@ def cases(
         f"These cases can't stand for questions of under {words} words, so hubs that calibrate on "
         "them refuse those. Set --words to the fewest that people will type."
     )
+
+
+def _listed(*files: list[Path] | None) -> "Exclusions":
+    """The lists of patients, of notes and of either."""
+    from concordance.files.exclusions import Exclusions, read_exclusions
+
+    kinds: tuple[Literal["patients", "notes", "either"], ...] = "patients", "notes", "either"
+    exclusions = Exclusions()
+    for kind, paths in zip(kinds, files, strict=True):
+        for path in paths or ():
+            if not (found := read_exclusions(path, kind)).ids:
+                say(f"{path} lists no ids to exclude.")
+            exclusions = exclusions.plus(found)
+    return exclusions
 
 
 def _reading(

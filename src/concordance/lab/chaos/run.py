@@ -6,7 +6,6 @@ import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor, wait
 from dataclasses import dataclass
-from functools import partial
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -28,8 +27,9 @@ from concordance.lab.cluster.layout import Recipe
 from concordance.lab.liars.lies import parse
 from concordance.lab.workload import PARTS
 from concordance.merge.limits import default_budget, default_spare
-from concordance.node import snapshots, spare_exclusions
+from concordance.node import snapshots
 from concordance.node.config import NodeConfig
+from concordance.node.exclusions_file import ExclusionsFile
 from concordance.wire.api import CalibrationRequest, LabelledQuestion
 from concordance.wire.catalogue import Catalogue
 
@@ -196,9 +196,9 @@ class _Run:
                 left_out = {each.id for each in read_documents([corpus]) if draw.random() < 0.1}
                 config = read_settings(self._cluster.config_path(name), NodeConfig)
                 exclusions = Exclusions(notes=frozenset(left_out))
-                keep = partial(spare_exclusions.keep, config)
+                kept = ExclusionsFile.of(config)
                 snapshots.build(
-                    config.data_dir, [corpus], exclusions, keep=keep, forget_exclusions=True
+                    config.data_dir, [corpus], exclusions, kept=kept, forget_exclusions=True
                 )
                 self._reindexed.add(name)
 

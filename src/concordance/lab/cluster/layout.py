@@ -26,7 +26,8 @@ from concordance.wire.api import DEFAULT_DEADLINE_MS
 
 LAYOUT_FILE = "cluster.toml"
 PROCESSES_FILE = "processes.json"
-_OWNED = (LAYOUT_FILE, PROCESSES_FILE, PROFILE, "authority", "kits", "data", "run", "liars")
+_LISTS = "exclusions"  # apart from kits and data, so that a node that loses either comes back
+_OWNED = (LAYOUT_FILE, PROCESSES_FILE, PROFILE, "authority", "kits", "data", "run", "liars", _LISTS)
 _SECRET = b"a test cluster's secret is fixed, so that its calibrations repeat"
 _TOKEN_RATE_PER_S = 1_000_000
 _SCORER_CONCURRENCY = 32  # a plug-in that sleeps must not queue behind itself
@@ -136,10 +137,12 @@ def _adapt_hub(authority: Authority, name: str, recipe: Recipe, members: tuple[s
 def _add_node(authority: Authority, name: str, recipe: Recipe, corpus: Path) -> None:
     kit = authority.kit(name)
     sign_request(authority, make_request(kit, name))
+    write_file(exclusions := authority.directory / _LISTS / f"{name}.json", b"{}\n", private=True)
     config = replace(
         read_settings(kit / NODE_CONFIG, NodeConfig),
         data_dir=authority.directory / "data" / name,
         corpus=corpus,
+        exclusions=exclusions,
         min_patients=recipe.min_patients,
         each_note_is_a_patient=True,
         support_step=1,

@@ -56,6 +56,14 @@ def read_manifest(snapshot: Path) -> Manifest:
     return manifest
 
 
+def is_older(manifest_file: Path) -> bool:
+    """Whether it is surely of an earlier format."""
+    try:
+        return msgspec.json.decode(manifest_file.read_bytes(), type=_Versioned).format < FORMAT
+    except (OSError, ValueError):
+        return False
+
+
 def add_file(snapshot: Path, name: str) -> None:
     """Lists another file of a snapshot that is being built, which then can't open without it."""
     manifest = read_manifest(snapshot)

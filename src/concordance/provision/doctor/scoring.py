@@ -11,10 +11,10 @@ from pathlib import Path
 
 from concordance.errors import ConcordanceError
 from concordance.files.documents import Document
-from concordance.files.exclusions import remembered
 from concordance.merge.sparse import expand
 from concordance.node import snapshots
 from concordance.node.config import BUILT_IN_SCORER, DEFAULT_MIN_PATIENTS, NodeConfig
+from concordance.node.exclusions_file import ExclusionsFile
 from concordance.node.scorer import OpenScorer, open_configured
 from concordance.node.search.indexing import write_snapshot
 from concordance.provision.doctor.results import Verdicts
@@ -37,6 +37,7 @@ def scorer(config: NodeConfig) -> Verdicts:
     if config.corpus and not config.corpus.exists():
         yield "problem", f"the corpus {config.corpus} does not exist"
     elif config.corpus and not found:
+        ExclusionsFile.of(config).read()
         yield "warning", f"not tried: {config.corpus} is indexed when the node first starts"
     else:
         for older in found[:-1]:  # the active epoch may still use one
@@ -47,7 +48,7 @@ def scorer(config: NodeConfig) -> Verdicts:
         yield "ok", f"scored a trial question in {1000 * (time.monotonic() - started_s):,.0f} ms"
         if opened.takes_batches and config.scorer.batch_size > 1:
             yield from _batches(opened)
-        if found and snapshots.holds_excluded(found[-1], remembered(config.data_dir)):
+        if found and snapshots.holds_excluded(found[-1], ExclusionsFile.of(config).read()):
             yield (
                 "problem",
                 "the newest snapshot holds notes that this node excludes, so it takes no part in "

@@ -1,0 +1,30 @@
+"""Indexing and drawing in a folder that remembers its exclusions, as a node's does."""
+
+from concordance.files.documents import ReadOptions
+from concordance.files.exclusions import Exclusions
+from concordance.node import snapshots
+from concordance.node.exclusions_file import ExclusionsFile
+from concordance.node.first_cases import write_cases
+
+
+def kept_in(data_dir):
+    kept = ExclusionsFile(data_dir / "excluded.json", data_dir)
+    if not kept.path.exists():
+        kept.write(Exclusions())
+    return kept
+
+
+def remembered(data_dir):
+    return kept_in(data_dir).read()
+
+
+def build(data_dir, *arguments, **options):
+    return snapshots.build(data_dir, *arguments, kept=kept_in(data_dir), **options)
+
+
+def ensure(data_dir, corpus):
+    snapshots.ensure(data_dir, corpus, kept=kept_in(data_dir))
+
+
+def draw_into(data_dir, sources, out, count=1, tell=print, words=None):
+    write_cases(data_dir, sources, out, ReadOptions(), None, count, tell, words, kept_in(data_dir))
