@@ -9,6 +9,7 @@ from concordance import Client
 from concordance.wire.api import CalibrationRequest
 from tests.clusters import calibrate, eventually
 from tests.end_to_end.test_restoring import (
+    back_up,
     forget_removals,
     lose_the_disk_and_restore,
     operate,
@@ -57,3 +58,30 @@ def test_an_export_waits_for_the_nodes_that_remember_removals(make_cluster, tmp_
     assert not out.exists()
     operate(cluster, *export, "--epoch", "1")
     assert len(out.read_text().splitlines()) == 200
+
+
+def test_more_removals_than_fit_one_page_outlast_a_restore(make_cluster, tmp_path):
+    cluster = make_cluster(hubs=1)
+    calibrate(cluster, 300)
+    back_up(cluster, tmp_path)
+    with Client.from_profile(cluster.profile) as client:
+        removed = client.cases(1)[0]
+        client.calibrate(CalibrationRequest(remove=[removed.id]))
+        # A file replaces these in the same request, so that their removal costs no rank.
+        file = [each.case for each in client.cases(1)[1:]]
+        more = [
+            replace(each, question=f"{each.question} Visit {number}.", lasting_id=None)
+            for each in file
+            for number in range(4)
+        ]
+        cases = client.cases(client.calibrate(CalibrationRequest(more, force=True)).epoch)
+        client.calibrate(CalibrationRequest(file, remove=[each.id for each in cases], force=True))
+    folders = [cluster.processes[name].data_dir for name in cluster.nodes]
+    eventually(lambda: all(any(each.glob("removed-cases-*")) for each in folders))
+    cluster.kill("hub-0")
+    cluster.restart(*cluster.nodes, wait=False)
+    lose_the_disk_and_restore(cluster, tmp_path)
+    with Client.from_profile(cluster.profile) as client:
+        eventually(lambda: not any(node.missing for node in client.status().nodes))
+        epoch = client.calibrate(CalibrationRequest()).epoch
+        assert [each.case for each in client.cases(epoch)] == file

@@ -18,7 +18,7 @@ def test_a_case_that_returns_with_its_whole_file_stays(make_cluster):
         client.calibrate(CalibrationRequest(remove=[cases[0].id], force=True))
         calibrate(cluster, 300)
         last = client.calibrate(CalibrationRequest(force=True)).epoch
-        assert client.cases(last) == cases
+        assert [each.case for each in client.cases(last)] == [each.case for each in cases]
 
 
 def test_nodes_lists_take_no_case_out_of_a_fresh_start(make_cluster):
@@ -43,6 +43,7 @@ def test_a_case_that_is_relabelled_by_a_removal_stays(make_cluster):
     with Client.from_profile(cluster.profile) as client:
         wrong = client.cases(first)[0]
         right = replace(wrong.case, answer=min(set(wrong.case.candidates) - {wrong.case.answer}))
+        right.lasting_id = None
         request = CalibrationRequest(questions=[right], add=True, remove=[wrong.id], force=True)
         client.calibrate(request)
         client.calibrate(CalibrationRequest(force=True))

@@ -173,7 +173,7 @@ def remove_a_relabelled_case(cluster, folder):
         before = ids_of(client, case)
         client.calibrate(CalibrationRequest(catalogue=edition))
         ids = ids_of(client, case)
-    assert ids != before
+    assert ids == before
     operate(cluster, "cases", "remove", *ids)
     return case
 

@@ -78,11 +78,15 @@ class PlayedNode:
     send = send_now
 
 
-def make_bench(folder):
+def make_bench(folder, has_heard=NAMES):
+    """Those in `has_heard` have shown their removals on an earlier link."""
     consortium, keys = make_consortium(1)
     orders = StandingOrders(folder)
     pins = OrderPins(orders, b"secret")
     pins.allow_asking()
+    for name in has_heard:
+        pins.take(name, OrdersPin(b"", 0, 0, True))
+        pins.forget(name)
     links = NodeLinks(consortium, orders, pins)
 
     def connect(name, support=lambda question: bytes(2 * len(question.candidates)), **standing):

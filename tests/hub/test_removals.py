@@ -1,5 +1,7 @@
 """What the hubs and a profile note of a removal, and which cases that takes out of a backup."""
 
+import hashlib
+import json
 from unittest import mock
 
 import pytest
@@ -9,14 +11,13 @@ from concordance.cli import removed_cases
 from concordance.client.errors import NotFound, NotSaved, NotSent, Unreachable
 from concordance.hub.cases import removals
 from concordance.hub.consensus.archive import Epoch
-from concordance.hub.consensus.replication import UNDECIDED
 from concordance.hub.orders.removed_cases import RemovedCases
 from concordance.hub.orders.standing import StandingOrders
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import CalibrationRequest, LabelledQuestion
 from concordance.wire.catalogue import Condition
 from tests.epoch.world import story
-from tests.hub.test_stored_cases import after, cases_in
+from tests.hub.test_stored_cases import after, cases_in, without_ids
 
 ANSWERS = ["dropsy", "flu", "gout"]
 OLD = [Condition(text, f"code-{text}") for text in ANSWERS]
@@ -52,20 +53,95 @@ def test_a_removal_takes_no_other_patient_of_its_wording_out_of_a_backup(tmp_pat
 
     profile, request = tmp_path / "client.toml", CalibrationRequest(remove=ids)
     with removed_cases.noting(restored_client(BACKUP, stored), profile, request) as keys:
-        removed_cases.remember(profile, request, keys, 3)
+        removed_cases.remember(profile, keys, 3)
     assert removed_cases.brought_back(restored_client(BACKUP), profile) == gone
 
 
-def not_saved(detail):
-    return NotSaved(HubRefusal("not_saved", detail).problem)
+def pains(stored, *answers):
+    return after(stored, questions=[LabelledQuestion("pain", e) for e in answers], catalogue=OLD)
+
+
+def left_out_of(backup, stored, ids, folder):
+    """What the nodes' tombstones take out of the backup. The profile's alone must take the same."""
+    removed = RemovedCases(StandingOrders(folder), b"secret")
+    removed.note(removals.names_to_note(stored, ids), 1 << 50)
+    profile, request = folder / "client.toml", CalibrationRequest(remove=ids)
+    with removed_cases.noting(restored_client(backup, stored), profile, request) as keys:
+        removed_cases.remember(profile, keys, 3)
+    left_out = removals.brought_back(backup, 1, removed)
+    assert set(removed_cases.brought_back(restored_client(backup), profile)) == left_out
+    return left_out
+
+
+@pytest.mark.parametrize("has_ids", [True, False], ids=["with ids", "from version 0.4.0"])
+@pytest.mark.parametrize("corrected", [("gout", "flu"), ("flu", "gout")])
+def test_a_relabelled_case_of_a_shared_wording_stays_out_of_a_backup(tmp_path, corrected, has_ids):
+    backup = pains(None, "dropsy", "flu")
+    backup = backup if has_ids else without_ids(backup)
+    stored = pains(backup, *corrected)
+    left_out = left_out_of(backup, stored, ids_in(stored, ["gout"]), tmp_path)
+    assert left_out == set(ids_in(backup, ["dropsy"]))
+
+
+def test_a_profile_alone_keeps_out_a_shared_case_whose_answer_was_reworded(tmp_path):
+    backup = after(
+        None,
+        questions=[LabelledQuestion("pain", each) for each in ("dropsy", "flu")],
+        catalogue=[Condition("dropsy"), Condition("flu")],
+    )
+    edition = [Condition("oedema"), Condition("flu")]
+    reworded = after(backup, catalogue=edition, successors={"dropsy": "oedema"})
+    (was,) = (each.id for each in cases_in(backup) if each.case.answer == "dropsy")
+    (now,) = (each.id for each in cases_in(reworded) if each.case.answer == "oedema")
+    assert left_out_of(backup, reworded, [now], tmp_path) == {was}
+
+
+def test_a_case_that_was_reworded_in_an_export_stays_out_under_its_first_wording(tmp_path):
+    first, *others = cases_in(BACKUP)
+    stored = after(BACKUP, questions=[replace(first.case, question="an ache")], add=True)
+    assert len(stored.cutoff) == 1 + len(others)
+    assert left_out_of(BACKUP, stored, [first.id], tmp_path) == {first.id}
+
+
+def test_a_patient_who_left_and_came_back_as_a_new_case_stays_out_as_the_earlier_one(tmp_path):
+    backup, other = pains(None, "dropsy"), [LabelledQuestion("a cough", "flu")]
+    stored = pains(after(backup, questions=other), "gout")
+    (now,), (was,) = ids_in(stored, ["gout"]), ids_in(backup, ["dropsy"])
+    assert now != was and left_out_of(backup, stored, [now], tmp_path) == {was}
+
+
+def test_what_version_0_4_noted_of_a_shared_wording_still_counts(tmp_path):
+    backup, (gone,) = without_ids(BACKUP), ids_in(BACKUP, ["flu"])
+    removed = RemovedCases(StandingOrders(tmp_path), b"secret")
+    removed.note(["pain \0 flu"], 1 << 50)
+    assert removals.brought_back(backup, 1, removed) == {gone}
+    wording, answer, id = (
+        hashlib.sha256(each).hexdigest() for each in (b"pain", b"code-flu", b"pain\nflu")
+    )
+    for key in id[:12], f"{wording[:16]}-{id[:12]}", f"{wording[:16]}-{answer[:16]}":
+        (tmp_path / "client.removed-cases.json").write_text(json.dumps({key: 2}))
+        assert removed_cases.brought_back(restored_client(backup), tmp_path / "client.toml") == [
+            gone
+        ]
+
+
+def test_a_profile_forgets_only_the_case_that_it_has_given_again(tmp_path):
+    profile, gone = tmp_path / "client.toml", ids_in(BACKUP, ANSWERS[:2])
+    removed_cases.remember(profile, gone, 2)
+    removed_cases.forget_given(restored_client(pains(None, *ANSWERS[1:])), profile, 1)
+    assert removed_cases.brought_back(restored_client(BACKUP), profile) == gone[:1]
+
+
+def not_saved(cause):
+    return NotSaved(HubRefusal("not_saved", "in any words", cause=cause).problem)
 
 
 @pytest.mark.parametrize(
     ("failure", "may_have_acted"),
     [
-        (not_saved(UNDECIDED.format(2)), True),
+        (not_saved("undecided"), True),
         (Unreachable("the hub died"), True),
-        (not_saved("nothing was saved"), False),
+        (not_saved(None), False),
         (NotSent("no connection"), False),
     ],
 )

@@ -13,10 +13,11 @@ from concordance.hub.nodes.drift import DriftCheck, replay_key
 from concordance.hub.nodes.outcome import Panel
 from concordance.hub.orders.removed_cases import RemovedCases
 from concordance.hub.orders.standing import StandingOrders
+from concordance.hub.orders.witnesses import Witnesses
 from concordance.hub.refusal import HubRefusal
 from concordance.node.removals import FILE_NAME, KeptRemovals
-from concordance.wire.messages import OrdersPin
-from tests.hub.benches import NAMES, make_bench, until
+from concordance.wire.messages import MAX_NODE_FRAME_BYTES, OrdersPin
+from tests.hub.benches import NAMES, PlayedNode, make_bench, until
 from tests.hub.test_drift import faithful, make_epoch
 
 SAMPLES = Path(__file__).parents[1] / "samples"
@@ -69,7 +70,7 @@ def test_a_node_keeps_its_highest_list_unless_that_is_damaged(tmp_path):
 
 def test_a_calibration_waits_for_the_lists_of_all_but_the_budget(tmp_path, monkeypatch):
     async def run():
-        bench, panel = make_bench(tmp_path), Panel(0, NAMES, [""] * len(NAMES), 1, 100)
+        bench, panel = make_bench(tmp_path, ()), Panel(0, NAMES, [""] * len(NAMES), 1, 100)
         for name in NAMES[2:]:
             bench.connect(name)
         with pytest.raises(HubRefusal, match="2 of"):
@@ -100,3 +101,84 @@ def test_no_removed_case_is_replayed_from_a_restored_epoch(tmp_path):
         running.cancel()
 
     asyncio.run(run())
+
+
+def test_a_node_that_missed_a_removal_is_not_replayed_the_case_before_a_witness_links(tmp_path):
+    async def run():
+        bench, (record, calibration) = make_bench(tmp_path, ()), make_epoch(1, "first")
+        kept, *gone = (each.asked.question for each in calibration.cutoff)
+        lost = RemovedCases(StandingOrders(tmp_path), b"secret")
+        lost.note(gone, 1 << 50)
+        node = bench.connect("a", faithful)
+        bench.connect("b", faithful)
+        replays = DriftCheck(bench.links, bench.fanout)
+        running = asyncio.create_task(replays.run())
+        await replays.include(record, calibration)
+        assert not node.asked
+        witness = PlayedNode(bench.links, "c", faithful)
+        bench.links.opened(witness)
+        bench.links.received(witness, [OrdersPin(b"", 1, 1, True, lost.sealed)])
+        await until(lambda: bench.links.absence("a", "fingerprint", replay_key(record)) is None)
+        running.cancel()
+        assert gone and set(node.asked) == {kept}
+
+    asyncio.run(run())
+
+
+def hub_with(folder, count=0, secret=b"secret"):
+    removed = RemovedCases(StandingOrders(folder), secret)
+    for first in range(0, count, 1_000):
+        removed.note(map(str, range(first, min(first + 1_000, count))), (1 << 50) + first)
+    return removed, Witnesses(removed)
+
+
+def link(witnesses, kept, *, is_old=False):
+    """Plays a node's link until neither side has more to say. Returns the pins that it took."""
+    witnesses.forget("a")
+    page, shown, pins = kept.sealed, None, 0
+    while page or shown != kept.names:
+        pin = OrdersPin(b"", 1, 1, True, page, None if is_old else kept.names)
+        pin = msgspec.msgpack.decode(sent := msgspec.msgpack.encode(pin), type=OrdersPin)
+        assert len(sent) < MAX_NODE_FRAME_BYTES
+        page, shown, pins = b"", kept.names, pins + 1
+        if witnesses.take("a", pin):
+            news = witnesses.to_tell("a")
+            assert witnesses.is_heard("a") == (not news.wanted_page)
+            kept.take(news.newest, news.full_pages)
+            page = kept.full_pages.get(news.wanted_page, b"")
+    return pins
+
+
+@pytest.mark.parametrize("count", [1, 2_046, 2_047, 4_092, 4_093, 40_000])
+def test_a_node_brings_every_removal_to_a_restored_hub(tmp_path, count):
+    (_, lost), (restored, witnesses) = hub_with(tmp_path, count), hub_with(tmp_path)
+    link(lost, KeptRemovals(tmp_path))
+    link(witnesses, kept := KeptRemovals(tmp_path))
+    assert len(restored.among(map(str, range(count + 5)), 1)) == count
+    assert not witnesses.unheard("a") and set(kept.names) == restored.full_pages.keys()
+    assert link(witnesses, kept) == 1
+
+
+def test_a_node_of_version_0_4_is_given_and_shows_the_newest_page(tmp_path):
+    (_, lost), (restored, witnesses) = hub_with(tmp_path, 3_000), hub_with(tmp_path)
+    kept = KeptRemovals()
+    for hub in lost, witnesses:
+        link(hub, kept, is_old=True)
+    assert not kept.full_pages and witnesses.is_heard("a")
+    assert len(restored.among(map(str, range(3_000)), 1)) == 2_046
+
+
+def test_false_pages_hide_no_real_one_and_keep_no_hub_busy(tmp_path):
+    (lost, _), (restored, witnesses) = hub_with(tmp_path, 3_000), hub_with(tmp_path)
+    (kept := KeptRemovals()).take(
+        lost.sealed, [b"of another consortium", *lost.full_pages.values()]
+    )
+    link(witnesses, kept)
+    assert len(restored.among(map(str, range(3_000)), 1)) == 3_000
+    kept.take(b"", [b"false %d" % each for each in range(2_000)])
+    assert link(witnesses, kept) == 1 + 16
+    owed = []
+    for names in [(), kept.names] * 3:  # it keeps saying that it has lost its pages
+        owed.append(witnesses.take("a", OrdersPin(b"", 1, 1, True, b"unasked", names)))
+        witnesses.to_tell("a")
+    assert owed == [True] + [False] * 5

@@ -2,6 +2,7 @@ from types import SimpleNamespace
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from concordance.files.questions import read_questions, read_successors
 from concordance.files.streams import UnreadableFile
@@ -24,6 +25,12 @@ def cases_in(stored):
     return listed(SimpleNamespace(confirmed=None), stored)
 
 
+def without_ids(stored):
+    """As version 0.4.0 would have stored it."""
+    bare = (replace(e, asked=replace(e.asked, id="", source="", cohort="")) for e in stored.cutoff)
+    return replace(stored, cutoff=tuple(bare))
+
+
 def labelled(*answers):
     return [LabelledQuestion(f"case {n}", answer) for n, answer in enumerate(answers)]
 
@@ -36,7 +43,9 @@ def test_an_export_reads_back_whole_even_where_patients_look_like_copies(tmp_pat
     lines = msgspec.json.Encoder().encode_lines(each.case for each in cases_in(stored))
     (path := tmp_path / "cases.jsonl").write_bytes(lines * 2)
     assert len(stored.cutoff) == 162
-    assert after(None, questions=read_questions(path).questions) == stored
+    assert after(stored, questions=read_questions(path).questions) == stored
+    elsewhere = after(None, questions=read_questions(path).questions)
+    assert [e.case for e in cases_in(elsewhere)] == [e.case for e in cases_in(stored)]
 
 
 def test_a_removal_and_what_came_meanwhile_both_last():

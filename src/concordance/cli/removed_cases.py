@@ -1,11 +1,11 @@
 """Removed cases, noted beside the operator's profile, where no loss of disks reaches.
 
-A restore brings back any case that was removed after the backup. Running nodes tell the hubs of
-those (hub/orders/removed_cases.py), and this is for when they have all restarted too.
+A restore brings back any case that was removed after the backup. Nodes tell the hubs of those
+(hub/orders/witnesses.py), and this is for when they have lost their disks too.
 
-The file maps the hash of a case's wording to the first epoch without it. An id would not do, as it
-changes when an edition rewords the answer. If other patients of that wording stay, the hash is
-followed by the id in one key, and by a hash of the listed answer in another. Older files have ids.
+The file maps a case's id to the first epoch without it. If no other patient of that wording stays,
+a hash of the wording is a key too. Version 0.4.0 wrote that hash, followed by an id or by a hash of
+the answer.
 """
 
 import hashlib
@@ -17,14 +17,12 @@ import msgspec
 
 from concordance.cli.terminal import warn
 from concordance.client.blocking import Client
-from concordance.client.errors import NotFound, NotSaved, NotSent, Unreachable
+from concordance.client.errors import NotFound, NotSent, Refusal, Unreachable
 from concordance.client.profile import profile_path
 from concordance.durable import write_durably
 from concordance.errors import ConcordanceError
 from concordance.wire.api import CalibrationRequest
 from concordance.wire.catalogue import fold
-
-_UNDECIDED = "may still take effect"
 
 
 @contextmanager
@@ -34,45 +32,37 @@ def noting(
     """Gives what to `remember` once the request is saved. Notes that if its outcome is unknown."""
     newest = client.status().stored_epoch if request.remove and not request.trial else None
     stored, ids = _stored(client, newest) if newest else {}, set(request.remove)
-    staying = {names[0] for id, names in stored.items() if id not in ids}
-    removed = (stored[id] for id in ids & stored.keys())
-    gone = [key for names in removed for key in (names[1:] if names[0] in staying else names[:1])]
+    staying = {key for id, keys in stored.items() if id not in ids for key in keys}
+    gone = [key for id in ids & stored.keys() for key in stored[id][:2] if key not in staying]
     try:
         yield gone
-    except (NotSaved, Unreachable) as failure:
-        is_sent = isinstance(failure, Unreachable) and not isinstance(failure, NotSent)
-        if newest and (is_sent or _UNDECIDED in str(failure)):
-            remember(profile, CalibrationRequest(), gone, newest + 1)
+    except (Refusal, Unreachable) as failure:
+        if newest and _may_take_effect(failure):
+            remember(profile, gone, newest + 1)
         raise
 
 
-def remember(
-    profile: Path | None, request: CalibrationRequest, gone: list[str], epoch: int
-) -> None:
-    """Notes the first epoch without these cases, and forgets the wordings that were given again."""
-    path = _path(profile)
-    before, given = _read(path), [*(request.questions or ()), *(request.extra_questions or ())]
-    again = {_hash(each.question) for each in given}
-    noted = before | dict.fromkeys(gone, epoch)
-    after = {key: at for key, at in noted.items() if key.partition("-")[0] not in again}
-    try:
-        if after != before:
-            write_durably(path, msgspec.json.encode(after))
-    except OSError as error:
-        warn(
-            f"warning: {path} can't be written ({error.strerror}), so a restore "
-            "of an earlier backup could bring removed cases back: back up now"
-        )
+def remember(profile: Path | None, gone: list[str], epoch: int) -> None:
+    """Notes the first epoch without these cases."""
+    if gone:
+        _write(path := _path(profile), _read(path) | dict.fromkeys(gone, epoch))
+
+
+def forget_given(client: Client, profile: Path | None, epoch: int) -> None:
+    """Drops the notes of cases that this profile's own calibration has, and so gave again."""
+    if before := _read(path := _path(profile)):
+        held = {key for keys in _stored(client, epoch).values() for key in keys}
+        if held & before.keys():
+            _write(path, {key: at for key, at in before.items() if key not in held})
 
 
 def brought_back(client: Client, profile: Path | None) -> list[str]:
     """The ids of removed cases that are stored again because the removing epoch was lost."""
     if not (removed := _read(_path(profile))) or not (newest := client.status().stored_epoch):
         return []
-    stored = _stored(client, newest)
-    noted = {id: max(removed.get(key, 0) for key in (id, *names)) for id, names in stored.items()}
-    keys = {id: removed.keys() & names or {names[0]} for id, names in stored.items()}
-    lost = {epoch for epoch in set(noted.values()) if epoch and _is_lost(client, epoch)}
+    keys = {id: removed.keys() & names for id, names in _stored(client, newest).items()}
+    noted = {id: max(removed[key] for key in found) for id, found in keys.items() if found}
+    lost = {epoch for epoch in set(noted.values()) if _is_lost(client, epoch)}
     back = {id: epoch for id, epoch in noted.items() if epoch in lost}
     with suppress(NotFound):  # one that an epoch since then was without has been added on purpose
         while any(epoch < newest for epoch in back.values()):
@@ -82,13 +72,19 @@ def brought_back(client: Client, profile: Path | None) -> list[str]:
     return list(back)
 
 
+def _may_take_effect(failure: Refusal | Unreachable) -> bool:
+    if isinstance(failure, Refusal):
+        return failure.problem.cause == "undecided"
+    return not isinstance(failure, NotSent)
+
+
 def _stored(client: Client, epoch: int) -> dict[str, tuple[str, ...]]:
-    """The keys that each case may be noted under, by its id. The wording alone comes first."""
+    """The keys that each case may be noted under, by its id. Only the first two are written."""
     keys: dict[str, tuple[str, ...]] = {}
     for each in client.cases(epoch):
         if each.kind != "confirmed":
             wording, answer = _hash(each.case.question), _hash(each.case.answer)
-            keys[each.id] = wording, f"{wording}-{each.id}", f"{wording}-{answer}"
+            keys[each.id] = each.id, wording, f"{wording}-{each.id}", f"{wording}-{answer}"
     return keys
 
 
@@ -101,7 +97,7 @@ def _is_lost(client: Client, epoch: int) -> bool:
     try:
         client.epoch(epoch)
     except NotFound as refusal:
-        return "pruned" not in refusal.problem.detail
+        return refusal.problem.cause != "pruned"
     return False
 
 
@@ -116,3 +112,13 @@ def _read(path: Path) -> dict[str, int]:
         return {}
     except msgspec.DecodeError as error:
         raise ConcordanceError(f"{path} is damaged: {error}") from error
+
+
+def _write(path: Path, noted: dict[str, int]) -> None:
+    try:
+        write_durably(path, msgspec.json.encode(noted))
+    except OSError as error:
+        warn(
+            f"warning: {path} can't be written ({error.strerror}), so a restore "
+            "of an earlier backup could bring removed cases back: back up now"
+        )

@@ -11,6 +11,7 @@ from collections.abc import Callable, Iterator, Sequence
 from typing import Any, Literal
 
 import msgspec
+from msgspec.structs import astuple, replace
 
 from concordance.epoch.record import Calibration, CalibrationQuestion, ScoredQuestion, Unasked
 from concordance.merge.sparse import compact, expand
@@ -26,6 +27,9 @@ class _StoredQuestion(msgspec.Struct, array_like=True):
     candidates: list[int]  # indices into the calibration's `texts`
     answer: int
     replies: list[bytes | None]  # sparse
+    id: str = ""  # hubs before version 0.5.0 skip these
+    source: str = ""
+    cohort: str = ""
 
 
 class _Outline(msgspec.Struct):
@@ -47,17 +51,19 @@ def encode_calibration(calibration: Calibration) -> Iterator[bytes]:
     """Yields the stored form in small pieces, in the calibration's own format."""
     if calibration.format_version == 1:
         yield _map_header(3)
-        for name in ("cutoff", "set_aside", "default_candidates"):
-            yield from _list_field(name, getattr(calibration, name))
+        for name in ("cutoff", "set_aside"):
+            part = getattr(calibration, name)
+            yield from _list_field(name, part, lambda each: (_fields(each.asked), each.replies))
+        yield from _list_field("default_candidates", calibration.default_candidates)
         return
     texts: dict[str, int] = {}
 
-    def stored(scored: ScoredQuestion) -> _StoredQuestion:
+    def stored(scored: ScoredQuestion) -> tuple[object, ...]:
         asked, replies = scored.asked, list(scored.replies)
         if asked.candidates:
             replies = [reply and compact(reply) for reply in replies]
         indices = [texts.setdefault(text, len(texts)) for text in asked.candidates]
-        return _StoredQuestion(asked.question, indices, asked.answer, replies)
+        return asked.question, indices, asked.answer, replies, *_fields(asked)[3:]
 
     has_unasked = calibration.unasked != Unasked()  # older calibrations keep their bytes
     yield _map_header(7 + has_unasked)
@@ -69,7 +75,8 @@ def encode_calibration(calibration: Calibration) -> Iterator[bytes]:
     catalogue = calibration.catalogue
     yield from _list_field("catalogue", catalogue.conditions if catalogue else ())
     if has_unasked:
-        yield _encode("unasked") + _encode(calibration.unasked)
+        lacking = tuple(map(_fields, calibration.unasked.lacking))
+        yield _encode("unasked") + _encode(replace(calibration.unasked, lacking=lacking))
 
 
 def decode_calibration(data: bytes | memoryview) -> Calibration:
@@ -110,8 +117,14 @@ class Decoding:
         candidates, replies = tuple([texts[at] for at in stored.candidates]), stored.replies
         if candidates:
             replies = [None if each is None else expand(each, len(candidates)) for each in replies]
-        asked = CalibrationQuestion(stored.question, candidates, stored.answer)
+        identity = stored.id, stored.source, stored.cohort
+        asked = CalibrationQuestion(stored.question, candidates, stored.answer, *identity)
         return ScoredQuestion(asked, tuple(replies))
+
+
+def _fields(asked: CalibrationQuestion) -> Any:
+    """With no identity if it has none, so that older calibrations keep their bytes."""
+    return astuple(asked) if asked.id else astuple(asked)[:3]
 
 
 def _list_field(

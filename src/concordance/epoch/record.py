@@ -32,6 +32,10 @@ class CalibrationQuestion(msgspec.Struct, frozen=True, array_like=True, gc=False
     # Sorted, so that a position says nothing about the answer. Empty in an open epoch.
     candidates: tuple[str, ...]
     answer: int  # an index into `candidates`, or into the catalogue
+    # From version 0.5.0: see hub/cases/identity.py. No node is sent these.
+    id: str = ""
+    source: str = ""  # whoever gave it, if that is known
+    cohort: str = ""
 
 
 class ScoredQuestion(msgspec.Struct, frozen=True, array_like=True, gc=False):

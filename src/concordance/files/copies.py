@@ -1,8 +1,8 @@
 """Tells the copies of a case from patients whose cases read alike.
 
 Each case is a patient. Many come with just "chest pain", and those are the hard ones, so counting
-them once would set cutoffs on too easy a mixture. But a copy is no new evidence. Cases have no ids,
-so the wordings that can be only one patient's show how much was copied, and the rest follow them.
+them once would set cutoffs on too easy a mixture. But a copy is no new evidence. In a file with no
+ids, the wordings that can be only one patient's show how much was copied, and the rest follow them.
 """
 
 import re
@@ -24,10 +24,10 @@ _CASES_IN_A_COPIED_FILE = 5
 Case = tuple[str, str]  # a question and its answer
 
 
-def originals(cases: Sequence[Case], occurrences: Sequence[int | None] = ()) -> list[int]:
+def originals(cases: Sequence[Case], occurrences: Sequence[object] = ()) -> list[int]:
     """For each case, its own index or, if it is a copy, that of the first case like it.
 
-    An export numbers the patients whose cases read alike, and then nothing has to be estimated.
+    An export gives each patient an id or a number, and then nothing has to be estimated.
     """
     cases = _folded(cases)
     if occurrences and all(occurrences):

@@ -16,9 +16,11 @@ from concordance.files.drawn_mark import words_in
 from concordance.files.rows import NULLS, CsvRows, is_json, json_objects, split_cell
 from concordance.files.streams import UnreadableFile, error_at, read_text
 from concordance.wire.api import (
+    CASE_ID_PATTERN,
     MAX_CANDIDATE_CHARACTERS,
     MAX_CANDIDATES,
     MAX_QUESTION_CHARACTERS,
+    NAME_PATTERN,
     LabelledQuestion,
 )
 from concordance.wire.catalogue import Catalogue, fold
@@ -26,6 +28,7 @@ from concordance.wire.identifiers import identifiers_in, objection_to_identifier
 
 _CANDIDATE_COLUMN = re.compile(r"candidates?[\W_]*((no|nr|number)?[\W_]*\d+|[\W_][a-z])?\W*")
 
+_EXPORTED = "fewest_words", "lasting_id", "given_by"
 _BLANKS = NULLS - {"None"}  # which may be a real answer
 
 _fold = lru_cache(1 << 16)(fold)  # the same candidates come in row after row
@@ -53,6 +56,8 @@ class _Row(msgspec.Struct):
     group: str | int | None = None
     occurrence: int | None = None
     fewest_words: int | str | None = None
+    lasting_id: str | None = None
+    given_by: str | None = None
 
 
 def read_questions(
@@ -101,9 +106,14 @@ def read_questions(
         raise UnreadableFile(f"{path}: the file holds no questions")
     indices: dict[int, int] = {}
     cases = [(each.question, each.answer) for each in questions]
-    found = originals(cases, [each.occurrence for each in questions])
+    found = originals(cases, told_apart(questions))
     rows = [indices.setdefault(original, len(indices)) for original in found]
     return QuestionFile([questions[at] for at in indices], len(rows) - len(indices), rows)
+
+
+def told_apart(labelled: Sequence[LabelledQuestion]) -> list[str | int | None]:
+    """What an export has given each case, to tell its patient from others that read alike."""
+    return [each.lasting_id or each.occurrence for each in labelled]
 
 
 def in_catalogue(
@@ -194,7 +204,18 @@ def _checked(
     candidates = list(own.values()) if own else None
     named = None if group in _BLANKS or words_in(group) else group
     fewest_words = _fewest_words(row) or words_in(group)
-    return LabelledQuestion(question, answer, candidates, named, row.occurrence, fewest_words)
+    case = LabelledQuestion(question, answer, candidates, named, row.occurrence, fewest_words)
+    case.lasting_id = _cell(row.lasting_id, CASE_ID_PATTERN, "lasting_id", "id from an export")
+    case.given_by = _cell(row.given_by, NAME_PATTERN, "given_by", "member's name")
+    return case
+
+
+def _cell(cell: str | None, pattern: str, column: str, what: str) -> str | None:
+    if not (cell := (cell or "").strip()) or cell in _BLANKS:
+        return None
+    if not re.match(pattern, cell):
+        raise ValueError(f"{column} is {cell[:80]!r}, which is no {what}")
+    return cell
 
 
 def _fewest_words(row: _Row) -> int:
@@ -224,7 +245,7 @@ def _by_folded(texts: list[str]) -> dict[str, str]:
 
 def _csv_rows(path: Path, text: str) -> Iterator[tuple[int, _Row]]:
     table = CsvRows(path, io.StringIO(text), [("question", "answer")])
-    table.check_distinct("question", "answer", "candidates", "group", "fewest_words")
+    table.check_distinct("question", "answer", "candidates", "group", *_EXPORTED)
     singles = _columns_of_one_candidate(table)
     for line, cells in table:
         named = dict(zip(table.names, cells, strict=True))
@@ -233,8 +254,9 @@ def _csv_rows(path: Path, text: str) -> Iterator[tuple[int, _Row]]:
         except ValueError as error:
             raise error_at(path, line, error) from None
         candidates += [cells[place] for place in singles if cells[place].strip() not in _BLANKS]
-        group, words = named.get("group"), named.get("fewest_words")
-        yield line, _Row(named["question"], named["answer"], candidates, group, None, words)
+        words, id, giver = map(named.get, _EXPORTED)
+        rest = named.get("group"), None, words, id, giver
+        yield line, _Row(named["question"], named["answer"], candidates, *rest)
 
 
 def _columns_of_one_candidate(table: CsvRows) -> list[int]:

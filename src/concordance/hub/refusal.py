@@ -21,12 +21,14 @@ class HubRefusal(ConcordanceError):
         epoch: int | None = None,
         missing: list[str] | None = None,
         retry_after_s: float | None = None,
+        cause: str | None = None,
     ) -> None:
         super().__init__(detail)
         title = code.replace("_", " ").capitalize()
         self.problem = Problem(
             f"urn:concordance:problem:{code}", title, STATUSES[code], code, detail, epoch, missing
         )
+        self.problem.cause = cause
         self.retry_after_s = retry_after_s or _RETRY_AFTER_S.get(code)
 
     def __reduce__(self) -> tuple[object, ...]:

@@ -137,7 +137,7 @@ class HubLinks:
                 self._links[channel].texts = message.texts
             elif type(message) is Announcement:
                 self._take_announcement(channel, message)
-                self._show_orders(channel)
+                self._show_orders(channel, self._removals.full_pages.get(message.wanted_page, b""))
             elif type(message) is CataloguesWanted:
                 self._catalogues.want(channel, message.preparations)
             elif type(message) is CataloguePiece:
@@ -183,13 +183,14 @@ class HubLinks:
         for channel in self._links:
             channel.send(self.standing())
 
-    def _show_orders(self, channel: Channel) -> None:
+    def _show_orders(self, channel: Channel, page: bytes = b"") -> None:
         """A hub that has missed a standing order learns so before it gets any reply."""
         link = self._links[channel]
         if link.orders_probe:
             pin = self._pin.show_orders(link.orders_probe)
-            if pin != link.orders_shown:
-                removals = b"" if link.orders_shown else self._removals.sealed
+            pin.kept_pages = self._removals.names
+            if page or pin != link.orders_shown:
+                removals = page if link.orders_shown else self._removals.sealed
                 channel.send(replace(pin, removals=removals))
                 link.orders_shown = pin
 
@@ -204,8 +205,9 @@ class HubLinks:
         name = channel.peer.name
         vouches = announcement.vouches and self._consortium.has_replica(name)
         self._pin.take(name, activation, vouches, announcement.orders_mark)
-        if announcement.removals and self._consortium.has_replica(name):
-            self._removals.take(announcement.removals)
+        has_removals = announcement.removals or announcement.full_pages
+        if has_removals and self._consortium.has_replica(name):
+            self._removals.take(announcement.removals, announcement.full_pages)
         self._links[channel].orders_probe = announcement.orders_probe
         self._links[channel].digest = activation.digest if activation else None
         if announcement.fingerprint and self._agrees(channel):

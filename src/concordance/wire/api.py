@@ -20,6 +20,7 @@ PREFER_PROCESSING = "processing"
 
 # Python's `$` also matches before a final newline, and JSON Schema has no `\Z`.
 NAME_PATTERN = r"^[A-Za-z0-9][A-Za-z0-9._-]{0,62}(?!\n)$"
+CASE_ID_PATTERN = r"^[0-9a-f]{12}(?!\n)$"
 
 Name = Annotated[str, Meta(pattern=NAME_PATTERN)]
 QuestionText = Annotated[str, Meta(min_length=1, max_length=MAX_QUESTION_CHARACTERS)]
@@ -74,6 +75,8 @@ class Problem(Struct, omit_defaults=True):
     missing: list[str] | None = None
     identifiers: list[str] | None = None  # the kinds that the request held, such as "a name"
     replica: str | None = None  # with `not_a_replica`: the URL of the hub to ask instead
+    # "undecided": the calibration may still take effect. "pruned": the epoch did exist.
+    cause: str | None = None
 
 
 class Candidate(Struct, forbid_unknown_fields=True, omit_defaults=True):
@@ -215,15 +218,19 @@ class LabelledQuestion(Struct, omit_defaults=True):
     occurrence: int | None = None  # numbers the patients whose questions read alike, from 1
     # Only for a case that was cut from a note, and so stands for no question with fewer words.
     fewest_words: Annotated[int, Meta(ge=0, le=MAX_QUESTION_CHARACTERS)] = 0
+    # As an export gives it. The case is then that stored one, whatever its wording and answer.
+    lasting_id: Annotated[str, Meta(pattern=CASE_ID_PATTERN)] | None = None
+    given_by: Name | None = None  # the hospital
 
 
 class StoredCase(Struct, omit_defaults=True):
-    """One of GET /v1/epochs/N/cases. Cases with the same wording and answer share an id."""
+    """One of GET /v1/epochs/N/cases. Its id outlasts new labels and editions."""
 
     id: str
     kind: Literal["file", "extra", "confirmed"]
     case: LabelledQuestion
     is_removed: bool = False  # by a later epoch, which a restore may have lost
+    cohort: str = ""  # shared by the cases that first came together
 
 
 class ConfirmedRequest(Struct, forbid_unknown_fields=True, omit_defaults=True):

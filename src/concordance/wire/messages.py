@@ -4,6 +4,7 @@ The first frame each way is a `Hello`, whose shape never changes. A later releas
 with defaults at the end of a message without raising `PROTOCOL`: older peers skip them.
 """
 
+import hashlib
 from typing import Annotated, Literal
 
 from msgspec import Meta, Raw, Struct
@@ -15,6 +16,7 @@ PROTOCOL = 1
 MAX_NODE_FRAME_BYTES = 64 << 10
 MAX_HUB_FRAME_BYTES = 4 << 20
 MAX_REMOVALS_BYTES = 32 << 10
+MAX_REMOVAL_PAGES = 2_048
 MAX_FINGERPRINTS = 16
 MAX_PREPARATIONS = 16
 CATALOGUE_PIECE_BYTES = 256 << 10
@@ -25,6 +27,12 @@ CALIBRATION = 0
 
 Fingerprint = Annotated[str, Meta(pattern=r"\A[0-9a-f]{32}\Z")]
 Digest = Annotated[bytes, Meta(min_length=32, max_length=32)]
+PageName = Annotated[bytes, Meta(min_length=8, max_length=8)]
+
+
+def name_of_page(page: bytes) -> bytes:
+    """Names a full page of removals."""
+    return hashlib.sha256(page).digest()[:8]
 
 
 class Hello(Struct):
@@ -59,7 +67,9 @@ class Announcement(Message, tag=1):
     orders_mark: bytes = b""  # names the standing orders that it knows to be saved
     orders_probe: int = 0  # for an `OrdersPin` to echo.
     addresses: str = ""  # once a hub has moved, the signed `Addresses` as JSON
-    removals: bytes = b""  # if they have changed: see hub/orders/removed_cases.py
+    removals: bytes = b""  # the newest page, if it has changed: see hub/orders/witnesses.py
+    full_pages: tuple[bytes, ...] = ()  # of removals, which the node lacks
+    wanted_page: bytes = b""  # the name of one that the hub lacks
 
 
 class Question(Struct, array_like=True, gc=False):
@@ -211,8 +221,9 @@ class OrdersPin(Message, tag=12):
     probe: int  # this hub's latest
     epoch: int  # the pinned one
     confirmed: bool
-    # Only in a link's first: the highest that any hub has announced.
+    # In a link's first, the highest that any hub has announced. Later, a page that was wanted.
     removals: Annotated[bytes, Meta(max_length=MAX_REMOVALS_BYTES)] = b""
+    kept_pages: Annotated[tuple[PageName, ...], Meta(max_length=MAX_REMOVAL_PAGES)] | None = None
 
 
 class CataloguesWanted(Message, tag=8):

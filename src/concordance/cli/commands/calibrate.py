@@ -193,7 +193,9 @@ def run_calibration(
     else:
         _say_report(report)
     if report.epoch and not request.trial:
-        removed_cases.remember(profile, request, gone, report.epoch)
+        removed_cases.remember(profile, gone, report.epoch)
+        if request.questions or request.extra_questions:
+            removed_cases.forget_given(client, profile, report.epoch)
     if report.outcome == "saved":
         raise ConcordanceError(
             f"epoch {report.epoch} is saved, but too few nodes have pinned it yet; see `status`"

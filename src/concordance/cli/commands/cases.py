@@ -33,8 +33,11 @@ def list_cases(
         cases = client.cases(number)
     if as_json:
         return say_json({"cases": cases})
-    rows = [(each.id, each.kind, each.case.answer, each.case.question) for each in cases]
-    return say_table([("Id", "Kind", "Answer", "Question"), *rows])
+    rows = [
+        (e.id, e.kind, e.case.given_by or "", e.cohort, e.case.answer, e.case.question)
+        for e in cases
+    ]
+    return say_table([("Id", "Kind", "Given by", "Cohort", "Answer", "Question"), *rows])
 
 
 @cases_app.command()

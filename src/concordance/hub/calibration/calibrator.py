@@ -2,8 +2,8 @@
 
 import logging
 import time
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager, suppress
 from functools import partial
 from typing import NamedTuple
 
@@ -141,13 +141,26 @@ class Calibrator:
         finally:
             self.progress = None
 
-    async def _noting_removals(self, plan: _Plan) -> Callable[[], None]:
-        """What to do once its epoch is written, since that may take effect without this hub."""
+    @asynccontextmanager
+    async def _noting_removals(self, plan: _Plan) -> AsyncIterator[Callable[[], None]]:
+        """Gives what to do once its epoch is written. That may take effect without this hub."""
         names: set[str] = set()
         if (ids := plan.request.remove) and plan.parent:
             stored = _without_replies(confirmed_cases.from_files(plan.parent))
             names = await self._tables.compute(removals.names_to_note, stored, ids)
-        return partial(self._links.pins.removed_cases.note, names, plan.stamp)
+        is_written = False
+
+        def on_written() -> None:
+            nonlocal is_written
+            is_written = True
+            self._links.pins.removed_cases.note(names, plan.stamp)
+
+        try:
+            yield on_written
+        except HubRefusal as refusal:
+            if is_written:
+                refusal.problem.cause = "undecided"
+            raise
 
     async def _cases_from_files(self, epoch: Epoch, request: CalibrationRequest) -> Calibration:
         stored = _without_replies(confirmed_cases.from_files(epoch))
@@ -374,7 +387,8 @@ class Calibrator:
         if request.trial:
             await change(await self._epochs.newest())
         else:
-            outcome = await self._epochs.propose(change, await self._noting_removals(plan))
+            async with self._noting_removals(plan) as on_written:
+                outcome = await self._epochs.propose(change, on_written)
         draft, notes, nodes = drafts[-1]
         rule = await self._tables.rule(draft, calibration)
         report = report_on(draft, calibration, rule, await mean_size(calibration, rule))

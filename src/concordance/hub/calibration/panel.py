@@ -44,7 +44,7 @@ async def hear_witnesses(links: NodeLinks, panel: Panel) -> None:
     """Waits for the lists of all but the budget, which include a witness of each removal."""
 
     def unheard() -> list[str]:
-        return [name for name in panel.names if not links.pins.has_heard(name)]
+        return [name for name in panel.names if not links.pins.witnesses.is_heard(name)]
 
     if not await links.changes.until(lambda: len(unheard()) <= panel.budget, _PINS_S):
         raise too_many_down(unheard(), panel)

@@ -10,8 +10,9 @@ from concordance.epoch.record import (
     CalibrationQuestion,
 )
 from concordance.files.copies import also_in, originals
-from concordance.files.questions import WrongCatalogue, in_catalogue
+from concordance.files.questions import WrongCatalogue, in_catalogue, told_apart
 from concordance.hub.cases.editions import Edition, require_cases_for_list
+from concordance.hub.cases.identity import every_case, recognised
 from concordance.hub.refusal import HubRefusal, refuse_identifiers
 from concordance.wire.api import LabelledQuestion
 from concordance.wire.catalogue import Catalogue, fold, without_respellings
@@ -40,23 +41,39 @@ class Choices:
         """Given cases, without their copies."""
         if self.edition:
             self.edition.require_clear(each.answer for each in labelled)
-        asked = self._as_asked(labelled, noun)
-        occurrences = [each.occurrence for each in labelled]
-        if not all(occurrences):
-            return without_copies(asked, self._catalogue)
+        asked = [
+            replace(each, id=case.lasting_id or "", source=case.given_by or "")
+            for each, case in zip(self._as_asked(labelled, noun), labelled, strict=True)
+        ]
+        if not all(marks := told_apart(labelled)):
+            return _one_to_an_id(without_copies(asked, self._catalogue))
         # An export's numbers go with its own answers, which a later edition may have merged.
-        found = originals([(each.question, each.answer) for each in labelled], occurrences)
-        return [asked[at] for at in dict.fromkeys(found)]
+        found = originals([(each.question, each.answer) for each in labelled], marks)
+        return _one_to_an_id([asked[at] for at in dict.fromkeys(found)])
+
+    def identified(self, cases: Sequence[CalibrationQuestion]) -> list[CalibrationQuestion]:
+        """The plan's cases, each with the id of the stored one that it is, or with a new one."""
+        stored, now = self._stored, Calibration((), (), catalogue=self._catalogue)
+
+        def stored_answer(was: CalibrationQuestion) -> str:
+            if self.edition and stored.catalogue:
+                return now.answer_text(self.edition.carried(was))
+            return stored.answer_text(was)
+
+        return recognised(cases, now.answer_text, every_case(stored), stored_answer)
 
     def carried(self, old: Sequence[CalibrationQuestion]) -> list[CalibrationQuestion]:
         """Stored cases, on the new list or catalogue."""
         stored, noun = self._stored, "stored question"
         if not (self.edition and stored.catalogue):
-            scored = (each for each in old if was_scored(each, stored))
+            scored = [each for each in old if was_scored(each, stored)]
             again = [
                 LabelledQuestion(e.question, stored.answer_text(e), [*e.candidates]) for e in scored
             ]
-            return self._as_asked(again, noun)
+            return [
+                replace(was, candidates=now.candidates, answer=now.answer)
+                for was, now in zip(scored, self._as_asked(again, noun), strict=True)
+            ]
         carried = list(map(self.edition.carried, old))
         were_scored = [e for e, was in zip(carried, old, strict=True) if not was.candidates]
         self._refuse_most_lacking(
@@ -167,8 +184,19 @@ def not_in(
     catalogue: Catalogue | None,
 ) -> list[CalibrationQuestion]:
     """Those of the questions whose patients are not among the others."""
+    shared = {each.id for each in questions if each.id} & {each.id for each in others}
+    questions, others = ([e for e in part if e.id not in shared] for part in (questions, others))
     found = also_in(cases_of(questions, catalogue), cases_of(others, catalogue))
     return [each for each, is_there in zip(questions, found, strict=True) if not is_there]
+
+
+def _one_to_an_id(cases: list[CalibrationQuestion]) -> list[CalibrationQuestion]:
+    first: dict[str | int, CalibrationQuestion] = {}
+    for at, each in enumerate(cases):
+        if first.setdefault(each.id or at, each) != each:
+            detail = f"two cases differ, and have the lasting_id {each.id}. Give a new patient none"
+            raise HubRefusal("invalid_request", detail)
+    return list(first.values())
 
 
 def _open(labelled: LabelledQuestion, catalogue: Catalogue, place: str) -> CalibrationQuestion:

@@ -24,11 +24,12 @@ from concordance.files.copies import one_patients_wordings
 from concordance.hub.answering.confirmations import Draws
 from concordance.hub.cases.choices import cases_of, not_in, without_copies
 from concordance.hub.cases.editions import ANY_CONDITION, Edition
+from concordance.hub.cases.identity import id_from
 from concordance.hub.cases.plan import CalibrationPlan
 from concordance.hub.consensus.archive import Epoch
 from concordance.hub.muting.caps import costliest, fewest_to_choose
 from concordance.hub.refusal import HubRefusal
-from concordance.wire.api import MAX_CALIBRATION_QUESTIONS, CalibrationRequest
+from concordance.wire.api import MAX_CALIBRATION_QUESTIONS, CalibrationRequest, account_of
 from concordance.wire.catalogue import Catalogue, fold
 from concordance.wire.identifiers import identifiers_in
 
@@ -74,10 +75,13 @@ def joined(
         period = replace(period, arrive_regardless=False)
     edition = Edition(catalogue, plan.with_replies([]), {})
     # One that was confirmed before its draw reached the replica has no question.
-    confirmed = [(e.question, e.diagnosis) for _, e, *_ in sampled if e and e.question]
-    clean = [(text, each) for text, each in confirmed if not identifiers_in(text, ())]
-    places = [(text, edition.place_of(each.id, each.text)) for text, each in clean]
-    known = [CalibrationQuestion(text, (), place) for text, place in places if place is not None]
+    confirmed = [(time_ms, e.question, e) for time_ms, e, *_ in sampled if e and e.question]
+    clean = [each for each in confirmed if not identifiers_in(each[1], ())]
+    known = [
+        CalibrationQuestion(text, (), place, id_from(text, time_ms), account_of(each.asker))
+        for time_ms, text, each in clean
+        if (place := edition.place_of(each.diagnosis.id, each.diagnosis.text)) is not None
+    ]
     answers = (catalogue.texts[each.answer] for each in known)
     if split := [each for each in answers if each in plan.split]:
         detail = f"the catalogue splits {split[0]!r}, which {len(split):,} confirmed cases have; "

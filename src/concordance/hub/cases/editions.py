@@ -8,6 +8,8 @@ operator has to give the file again.
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from functools import cached_property
 
+from msgspec.structs import replace
+
 from concordance.epoch.record import Calibration, CalibrationQuestion, Unasked
 from concordance.hub.cases import lineage
 from concordance.hub.refusal import HubRefusal
@@ -197,8 +199,8 @@ class Edition:
         else:
             place, names = self._places[asked.answer], _names(self._old.conditions[asked.answer])
         if place is None:
-            return CalibrationQuestion(asked.question, names, 0)
-        return CalibrationQuestion(asked.question, (), place)
+            return replace(asked, candidates=names, answer=0)
+        return replace(asked, candidates=(), answer=place)
 
     @cached_property
     def added(self) -> list[Condition]:

@@ -20,6 +20,7 @@ from concordance.files.giveaways import objection_to_giveaways
 from concordance.hub.cases import stored_cases
 from concordance.hub.cases.choices import Choices, cases_of, checked_list, not_in, was_scored
 from concordance.hub.cases.editions import ANY_CONDITION
+from concordance.hub.cases.identity import with_ids
 from concordance.hub.muting.caps import fewest_to_choose
 from concordance.hub.refusal import HubRefusal, refuse_identifiers
 from concordance.merge.rank import fewest_questions
@@ -69,6 +70,7 @@ class CalibrationPlan(NamedTuple):
         def asked(*parts: Sequence[ScoredQuestion]) -> Counter[CalibrationQuestion]:
             return Counter(each.asked for part in parts for each in part)
 
+        stored = with_ids(stored)
         return (
             (self.default_candidates, self.catalogue)
             == (stored.default_candidates, stored.catalogue)
@@ -108,7 +110,7 @@ def questions_for(
     adds, notes = request.add or request.questions is None, []
     if adds and not stored:
         raise HubRefusal("not_calibrated", "no questions are stored yet; give a file of them")
-    stored = stored or Calibration((), ())
+    stored, first = with_ids(stored or Calibration((), ())), first and with_ids(first)
     if request.remove:
         stored = stored_cases.without(stored, request.remove)
         notes.append("Earlier epochs and backups hold the removed cases until they are pruned")
@@ -134,6 +136,8 @@ def questions_for(
     newer, older = (given, kept) if adds else (kept, given)
     cases = newer + not_in(older, newer, catalogue)
     extra_cases = not_in(given_extra + not_in(kept_extra, given_extra, catalogue), cases, catalogue)
+    named = choices.identified(cases + extra_cases)
+    cases, extra_cases = named[: len(cases)], named[len(cases) :]
     questions, extras = map(choices.answerable, (cases, extra_cases))
     held = {fold(each.question) for each in cases + extra_cases}
     if dropped := sum(fold(each.asked.question) not in held for each in stored.extra):
@@ -241,7 +245,7 @@ def _objection_to(catalogue: Catalogue | None, *parts: Sequence[CalibrationQuest
 def _added(first: Calibration, stored: Calibration) -> list[CalibrationQuestion]:
     """What `stored` has beyond `first`, unless it has replaced most of that."""
     before, now = (cases_of(_from_files(each), each.catalogue) for each in (first, stored))
-    if stored is first or 2 * sum(also_in(before, now)) <= len(before):
+    if stored == first or 2 * sum(also_in(before, now)) <= len(before):
         return []
     found = zip(_from_files(stored), also_in(now, before), strict=True)
     return [each for each, is_old in found if not is_old]

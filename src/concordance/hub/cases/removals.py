@@ -1,19 +1,18 @@
 """Keeps a removed case out of a calibration, even if a restore has brought it back.
 
-A removal names a case by its wording, which no edition changes. If other patients of that wording
-stay, it adds the answer, once for each name that the editions have given that.
+A removal is a tombstone on the case's id. If no other patient of that wording stays, there is one
+on the wording too, for a backup in which the patient was an earlier case with another id.
 """
 
 import logging
-from collections import defaultdict
 from collections.abc import Iterable, Sequence
 
 from msgspec.structs import replace
 
 from concordance.epoch.record import Calibration
-from concordance.hub.cases.stored_cases import answers_by_id, without
-from concordance.hub.orders.removed_cases import RemovedCases
-from concordance.wire.catalogue import fold
+from concordance.hub.cases.identity import every_case, with_ids
+from concordance.hub.cases.stored_cases import without
+from concordance.hub.orders.removed_cases import RemovedCases, names_of
 
 log = logging.getLogger(__name__)
 
@@ -26,19 +25,20 @@ def heeding(calibration: Calibration, stamps: Iterable[int]) -> Calibration:
 
 def names_to_note(stored: Calibration, ids: Sequence[str]) -> set[str]:
     """What tells the cases with these ids from those that stay."""
-    cases, wanted = _names_by_id(stored), set(ids)
-    staying = {name for id, names in cases.items() if id not in wanted for name in names}
-    noted: set[str] = set()
-    for wording, *answered in (cases[id] for id in wanted & cases.keys()):
-        noted.update(set(answered) - staying or answered if wording in staying else [wording])
-    return noted
+    cases, wanted = every_case(with_ids(stored)), set(ids)
+    staying = {name for each in cases if each.id not in wanted for name in names_of(each)}
+    return {name for each in cases if each.id in wanted for name in names_of(each)} - staying
 
 
 def brought_back(stored: Calibration, made_in: int, removed: RemovedCases) -> set[str]:
     """The ids of the cases that were removed without this calibration's knowledge."""
     if not removed.has_any_after(made_in, heeded := stored.unasked.heeded):
         return set()
-    cases = _names_by_id(stored)
+    # Version 0.4.0 named a case of a shared wording by that and its answer.
+    cases = {
+        each.id: (*names_of(each), f"{each.question} \0 {stored.answer_text(each)}")
+        for each in every_case(with_ids(stored))
+    }
     back = removed.among((name for names in cases.values() for name in names), made_in, heeded)
     return {id for id, names in cases.items() if not back.isdisjoint(names)}
 
@@ -55,14 +55,3 @@ def less_removed(
         return stored
     log.warning("leaving out %d removed cases that a restore brought back", len(ids))
     return without(stored, sorted(ids))
-
-
-def _names_by_id(stored: Calibration) -> dict[str, list[str]]:
-    """The wording alone comes first."""
-    earlier = defaultdict[str, list[str]](list)
-    for name, text in stored.unasked.former:
-        earlier[fold(text)].append(name)
-    return {
-        id: [wording, *(f"{wording} \0 {each}" for each in (answer, *earlier[answer]))]
-        for id, (wording, answer) in answers_by_id(stored).items()
-    }

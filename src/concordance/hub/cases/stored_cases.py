@@ -1,6 +1,5 @@
 """A stored calibration's cases, as an operator lists and removes them."""
 
-import hashlib
 from collections import Counter
 from collections.abc import Sequence
 from typing import Literal
@@ -9,6 +8,7 @@ from msgspec.structs import replace
 
 from concordance.epoch.record import Calibration, CalibrationQuestion, EpochRecord, ScoredQuestion
 from concordance.files.drawn_mark import marked
+from concordance.hub.cases.identity import with_ids
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import LabelledQuestion, StoredCase
 from concordance.wire.catalogue import fold
@@ -16,6 +16,7 @@ from concordance.wire.catalogue import fold
 
 def listed(record: EpochRecord, stored: Calibration) -> list[StoredCase]:
     """Each answer is given by its id, if it has one that no edition gave to another."""
+    stored = with_ids(stored)
     confirmed = record.confirmed.cases if record.confirmed else 0
     parts: dict[Literal["confirmed", "file", "extra"], Sequence[ScoredQuestion]] = {
         "confirmed": stored.cutoff[:confirmed],
@@ -35,17 +36,9 @@ def listed(record: EpochRecord, stored: Calibration) -> list[StoredCase]:
             case = LabelledQuestion(asked.question, answer, candidates, occurrence=seen[wording])
             case.fewest_words = stored.unasked.fewest_words
             case.group = marked(case.fewest_words)
-            cases.append(StoredCase(_id_of(asked, stored), kind, case))
+            case.lasting_id, case.given_by = asked.id, asked.source or None
+            cases.append(StoredCase(asked.id, kind, case, cohort=asked.cohort))
     return cases
-
-
-def answers_by_id(stored: Calibration) -> dict[str, tuple[str, str]]:
-    """Each case's folded wording, and the folded text of its answer."""
-    scored = stored.cutoff + stored.set_aside + stored.extra + lacking_in(stored)
-    return {
-        _id_of(asked, stored): (fold(asked.question), fold(stored.answer_text(asked)))
-        for asked in (each.asked for each in scored)
-    }
 
 
 def lacking_in(stored: Calibration) -> tuple[ScoredQuestion, ...]:
@@ -55,15 +48,16 @@ def lacking_in(stored: Calibration) -> tuple[ScoredQuestion, ...]:
 
 def without(stored: Calibration, ids: Sequence[str]) -> Calibration:
     """The calibration less these cases, which it counts as withheld. It has no confirmed ones."""
+    stored = with_ids(stored)
     parts = stored.cutoff, stored.set_aside, stored.extra, lacking_in(stored)
     unwanted = set(ids)
-    if unknown := unwanted - {_id_of(e.asked, stored) for part in parts for e in part}:
+    if unknown := unwanted - {e.asked.id for part in parts for e in part}:
         raise HubRefusal(
             "invalid_request",
             f"no stored case from a file has the id {min(unknown)[:80]!r}; "
             "a confirmed case is erased with `confirm --erase`",
         )
-    kept = [tuple(e for e in part if _id_of(e.asked, stored) not in unwanted) for part in parts]
+    kept = [tuple(e for e in part if e.asked.id not in unwanted) for part in parts]
     cutoff, set_aside, extra, lacking = kept
     unasked = replace(
         stored.unasked,
@@ -81,9 +75,3 @@ def _name_of_answer(asked: CalibrationQuestion, stored: Calibration) -> str:
         is_reused = stored.catalogue.place_of(asked.candidates[-1]) is not None
         return asked.candidates[0 if is_reused else -1]
     return stored.catalogue.conditions[asked.answer].id or stored.answer_text(asked)
-
-
-def _id_of(asked: CalibrationQuestion, stored: Calibration) -> str:
-    """It comes from the case alone, so it means the same on every hub and in a later epoch."""
-    case = f"{fold(asked.question)}\n{fold(stored.answer_text(asked))}"
-    return hashlib.sha256(case.encode()).hexdigest()[:12]

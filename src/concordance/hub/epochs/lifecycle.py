@@ -229,7 +229,8 @@ class Epochs:
                 if stored := await self._read(entry):
                     return stored
         if number < self._archive.pruned_before:
-            raise HubRefusal("not_found", f"the calibration of epoch {number} was pruned")
+            detail = f"the calibration of epoch {number} was pruned"
+            raise HubRefusal("not_found", detail, cause="pruned")
         raise HubRefusal("not_found", f"no replica within reach has epoch {number}")
 
     async def first_to_use(self, record: EpochRecord) -> int:

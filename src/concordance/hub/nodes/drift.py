@@ -23,6 +23,7 @@ from concordance.hub.nodes.links import SILENT, UNCHECKED, Link, NodeLinks
 from concordance.hub.nodes.outcome import Panel
 from concordance.hub.nodes.repeats import Lean, differs
 from concordance.hub.nodes.suspects import Catch
+from concordance.hub.orders.removed_cases import names_of
 from concordance.wire.bucket import Bucket
 from concordance.wire.catalogue import Catalogue
 from concordance.wire.identifiers import identifiers_in
@@ -178,11 +179,13 @@ class DriftCheck:
         subject.due_s = {
             link: due_s for link, due_s in subject.due_s.items() if not link.channel.close_reason
         }
+        witnesses, record = self._links.pins.witnesses, subject.record
+        if len(witnesses.unheard(each.name for each in record.members)) > record.budget:
+            return []  # this hub may have been restored, and only those may know of a removal
         due = [
             (seat, link)
             for seat, link in self._reachable(subject)
-            if subject.due_s.get(link, 0) <= now_s
-            and self._links.pins.has_heard(link.channel.peer.name)  # it may know of a removed case
+            if subject.due_s.get(link, 0) <= now_s and witnesses.is_heard(link.channel.peer.name)
         ]
         subject.due_s.update((link, float("inf")) for _, link in due)
         return due
@@ -280,9 +283,9 @@ class DriftCheck:
         if len(answered) < _PROBES:  # it was down for most of the calibration
             answered = [each for each in subject.questions if each.replies[seat] is not None]
             answered = self._random.sample(answered, min(_DRAWS, len(answered)))
-        removed, texts = self._links.pins.removed_cases, (e.asked.question for e in answered)
-        gone = removed.among(texts, subject.record.number, subject.heeded)
-        answered = [each for each in answered if each.asked.question not in gone]
+        names = (name for each in answered for name in names_of(each.asked))
+        gone = self._links.pins.removed_cases.among(names, subject.record.number, subject.heeded)
+        answered = [each for each in answered if gone.isdisjoint(names_of(each.asked))]
         answered.sort(key=lambda each: not any(each.replies[seat] or b""))
         clean = (e for e in answered if not identifiers_in(e.asked.question, e.asked.candidates))
         standing = subject.standings[seat]

@@ -22,6 +22,7 @@ from concordance.wire.channel import WITH_NODE, Channel
 from concordance.wire.consortium import Consortium
 from concordance.wire.frames import Violation
 from concordance.wire.messages import (
+    MAX_REMOVALS_BYTES,
     Announcement,
     CataloguePull,
     CataloguesWanted,
@@ -57,7 +58,6 @@ class Link:
     confirmed: bool = False
     fingerprints: tuple[str, ...] = ()
     numbering: bytes = b""  # the digest of the one that it was last sent
-    removals: bytes = b""  # as it was last sent them
     snapshots: tuple[SnapshotFacts, ...] = ()  # oldest first
     prepared: frozenset[tuple[str, bytes]] = frozenset()  # fingerprints, with catalogues' digests
     is_preparing: bool = False  # as it says
@@ -344,10 +344,10 @@ class NodeLinks:
         activation, vouches = self._announced
         may_vouch, mark, probe = self.pins.announcement_to(channel.peer.name)
         self._meters[channel.peer.name].expect_news()
-        link, removals = self.by_name[channel.peer.name], b""
-        if mark and link.removals != self.pins.removed_cases.sealed:
-            link.removals = removals = self.pins.removed_cases.sealed
-        orders = mark, probe, ordered_addresses(self._orders), removals
+        removals = self.pins.witnesses.to_tell(channel.peer.name)
+        if removals.wanted_page:
+            channel.allow(1, MAX_REMOVALS_BYTES, 0)
+        orders = mark, probe, ordered_addresses(self._orders), *removals
         channel.send(Announcement(activation, vouches and may_vouch, fingerprint, *orders))
 
     def _take_standing(self, link: Link, standing: Standing) -> None:

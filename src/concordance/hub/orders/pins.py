@@ -5,6 +5,7 @@ from collections.abc import Iterable
 
 from concordance.hub.orders.removed_cases import RemovedCases
 from concordance.hub.orders.standing import StandingOrders
+from concordance.hub.orders.witnesses import Witnesses
 from concordance.wire.messages import OrdersPin
 
 _SEAL_BYTES = 16
@@ -26,6 +27,7 @@ class OrderPins:
         self.may_vouch = False  # this replica has recovered its orders from all the others
         self.may_ask = False  # since it started, it has shown once that its orders were current
         self.removed_cases = RemovedCases(orders, secret)
+        self.witnesses = Witnesses(self.removed_cases)
         self._orders = orders
         self._key = hmac.digest(secret, b"orders mark", "sha256")
         self._pins: dict[str, OrdersPin] = {}
@@ -71,28 +73,24 @@ class OrderPins:
         self._orders.changes.notify()
 
     def take(self, name: str, pin: OrdersPin) -> bool:
-        """Keeps a node's pin, and says whether it is the link's first.
+        """Keeps a node's pin, and says whether the node is owed an announcement.
 
         Its mark is believed only if it has the hubs' seal.
         """
         before, self._pins[name] = self._pins.get(name), pin
-        if before is None and pin.removals:
-            self.removed_cases.take(pin.removals)
+        is_owed = self.witnesses.take(name, pin)
         mark = pin.mark[:-_SEAL_BYTES]
         is_new = before is None or before.mark != pin.mark
         if is_new and mark and hmac.compare_digest(pin.mark, self._seal(mark)):
             self._unchecked.add(mark)
             self._check()
         self._orders.changes.notify()
-        return before is None
-
-    def has_heard(self, name: str) -> bool:
-        """Whether the node has shown its mark and its list of removed cases, on this link."""
-        return name in self._pins
+        return is_owed
 
     def forget(self, name: str) -> None:
         """Drops the pin of a node whose link has ended."""
         self._pins.pop(name, None)
+        self.witnesses.forget(name)
 
     def echoes(self, probe: int, names: Iterable[str]) -> list[OrdersPin]:
         """The pins that these nodes have sent since they saw the probe."""

@@ -1,8 +1,7 @@
-"""The cases that an operator has removed, which the nodes remember in case the hubs' disks go.
+"""Tombstones on the cases that an operator has removed, sealed for the nodes to keep.
 
-A restore brings back any case that was removed after the backup. So each removal is also an order,
-whose version is the removal's *stamp*. Hubs pass a sealed list of them to the nodes, and a node
-stores the highest list that it is given, and shows it whenever it links.
+A restore brings back any case that was removed after the backup. So each tombstone is an order,
+whose version is the removal's *stamp*, and the nodes keep them all: see witnesses.py.
 
 A calibration records the stamps that it *heeded*. If it has such a case all the same, that was
 given again on purpose. Any other removal is carried out, however late it comes to light.
@@ -10,42 +9,53 @@ given again on purpose. Any other removal is carried out, however late it comes 
 A stamp is a time in microseconds, since epochs' numbers start again after a loss of every disk. An
 older one is the number of the first epoch without the case, and every later epoch has heeded it.
 
-The list holds keyed hashes of cases' names, which no node can test. See hub/cases/removals.py.
+A *page* holds stamps with keyed hashes of cases' names, which no node can test. The newest
+tombstones make one page, which compares as higher after each removal. From the oldest on, they also
+fill *full* pages, which later removals leave as they are.
 """
 
 import hmac
 import struct
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Sequence
 
+from concordance.epoch.record import CalibrationQuestion
 from concordance.hub.orders.standing import StandingOrders, key_of
 from concordance.wire.catalogue import fold
-from concordance.wire.messages import MAX_REMOVALS_BYTES, Order
+from concordance.wire.messages import MAX_REMOVALS_BYTES, Order, name_of_page
 
 _REMOVAL = struct.Struct(">Q8s")  # a stamp and a case
-_END = bytes(_REMOVAL.size)  # so that a list compares as higher than any part of it
+_END = bytes(_REMOVAL.size)  # so that a page compares as higher than any part of it
 _SEAL_BYTES = 16
-_MOST = (MAX_REMOVALS_BYTES - len(_END) - _SEAL_BYTES) // _REMOVAL.size
+_IN_A_PAGE = (MAX_REMOVALS_BYTES - len(_END) - _SEAL_BYTES) // _REMOVAL.size
 _PREFIX = key_of("removed-case", "")
 
 
+def names_of(case: CalibrationQuestion) -> tuple[str, str]:
+    """What a tombstone on this case may bear: its id, or its wording."""
+    return f"\0 {case.id}", fold(case.question)
+
+
 class RemovedCases:
-    """Reads and writes those orders. They only ever rise, so they need no ballots."""
+    """Reads and writes those orders. They only ever rise, so they need no majority."""
 
     def __init__(self, orders: StandingOrders, secret: bytes) -> None:
         self._orders = orders
         self._key = hmac.digest(secret, b"removed cases", "sha256")
         self._orders_read = 0  # a place in `orders.log`
-        self._sealed = b""
+        self._newest = b""
+        self._full: dict[bytes, bytes] = {}
 
     @property
     def sealed(self) -> bytes:
-        """The newest removals, for nodes to keep. Empty if there are none."""
-        log = self._orders.log
-        if any(key.startswith(_PREFIX) for key in log[self._orders_read :]):
-            newest = sorted(self._since(0), reverse=True)[:_MOST]
-            self._sealed = self._seal(b"".join(_REMOVAL.pack(*each) for each in newest) + _END)
-        self._orders_read = len(log)
-        return self._sealed
+        """The page of the newest removals. Empty if there are none."""
+        self._follow()
+        return self._newest
+
+    @property
+    def full_pages(self) -> dict[bytes, bytes]:
+        """By name, oldest first. With `sealed`, they hold every removal."""
+        self._follow()
+        return self._full
 
     @property
     def stamps(self) -> set[int]:
@@ -60,11 +70,13 @@ class RemovedCases:
         """The cases of these names are removed, in an epoch that has heeded this stamp."""
         self._merge((stamp, self._hash(name)) for name in names)
 
-    def take(self, sealed: bytes) -> None:
-        """Takes the list that a node has shown, if it has the hubs' seal."""
-        body = sealed[:-_SEAL_BYTES]
-        if sealed != self.sealed and hmac.compare_digest(sealed, self._seal(body)):
+    def take(self, page: bytes) -> bool:
+        """Takes a page that a node has shown, if it has the hubs' seal. Says whether it has."""
+        body = page[:-_SEAL_BYTES]
+        is_sealed = hmac.compare_digest(page, self._seal(body))
+        if is_sealed and page != self.sealed:
             self._merge(_REMOVAL.iter_unpack(body.removesuffix(_END)))
+        return is_sealed
 
     def has_any_after(self, made_in: int, heeded: Collection[int] = ()) -> bool:
         """Whether the calibration that was made in this epoch can hold a removed case."""
@@ -74,6 +86,19 @@ class RemovedCases:
         """Those of that calibration's cases that were removed without its knowledge."""
         hashes = self._unheeded(made_in, heeded)
         return {each for each in names if self._hash(each) in hashes} if hashes else set()
+
+    def _follow(self) -> None:
+        log = self._orders.log
+        if any(key.startswith(_PREFIX) for key in log[self._orders_read :]):
+            every = sorted(self._since(0))
+            ends = range(_IN_A_PAGE, len(every), _IN_A_PAGE)
+            full = (self._page_of(every[end - _IN_A_PAGE : end]) for end in ends)
+            self._full = {name_of_page(each): each for each in full}
+            self._newest = self._page_of(every[-_IN_A_PAGE:])
+        self._orders_read = len(log)
+
+    def _page_of(self, oldest_first: Sequence[tuple[int, bytes]]) -> bytes:
+        return self._seal(b"".join(_REMOVAL.pack(*each) for each in reversed(oldest_first)) + _END)
 
     def _unheeded(self, made_in: int, heeded: Collection[int]) -> set[bytes]:
         known = set(heeded)

@@ -1,0 +1,95 @@
+"""Who each case is: an id from its birth, the hospital that gave it, and its cohort.
+
+The id outlasts new labels and editions, so a removal can name the case in any backup. It is made
+from the case as it first came. So every hub makes the same one, also for a calibration that was
+stored with none. A *cohort* is the cases that were born in one calibration.
+
+An export carries the ids. In a file that has none, a case is the stored one of its wording that
+nothing else stands for: one with its answer if there is any, and otherwise the next in order.
+"""
+
+import hashlib
+from collections import Counter, defaultdict, deque
+from collections.abc import Callable, Collection, Sequence
+
+from msgspec.structs import replace
+
+from concordance.epoch.record import Calibration, CalibrationQuestion, ScoredQuestion
+from concordance.wire.catalogue import fold
+
+AnswerOf = Callable[[CalibrationQuestion], str]
+
+
+def id_from(*parts: object) -> str:
+    """The id of the case that these tell from all others."""
+    return hashlib.sha256("\n".join(map(str, parts)).encode()).hexdigest()[:12]
+
+
+def every_case(stored: Calibration) -> list[CalibrationQuestion]:
+    """The scored ones, and then those that wait for an edition with their answers."""
+    scored = stored.cutoff + stored.set_aside + stored.extra
+    return [*(each.asked for each in scored), *stored.unasked.lacking]
+
+
+def with_ids(stored: Calibration) -> Calibration:
+    """The calibration itself, unless it is from before version 0.5.0. Such cases have no cohort."""
+    cases = every_case(stored)
+    if all(each.id for each in cases):
+        return stored
+    # Backwards, so that the confirmed cases, which come first, change no other's id.
+    named = _born(cases[::-1], stored.answer_text, ())
+    cutoff, set_aside, extra = (
+        tuple(ScoredQuestion(named.pop(), each.replies) for each in part)
+        for part in (stored.cutoff, stored.set_aside, stored.extra)
+    )
+    unasked = replace(stored.unasked, lacking=tuple(reversed(named)))
+    return replace(stored, cutoff=cutoff, set_aside=set_aside, extra=extra, unasked=unasked)
+
+
+def recognised(
+    cases: Sequence[CalibrationQuestion],
+    answer_of: AnswerOf,
+    stored: Sequence[CalibrationQuestion],
+    stored_answer_of: AnswerOf,
+) -> list[CalibrationQuestion]:
+    """The cases, each with the identity of the stored one that it is, or else with a new one."""
+    by_id, ids = {each.id: each for each in stored}, [each.id for each in cases]
+
+    def pair_by(key: Callable[[CalibrationQuestion, AnswerOf], object]) -> None:
+        if all(ids):
+            return
+        taken, free = set(ids), defaultdict[object, deque[str]](deque)
+        for each in stored:
+            if each.id not in taken:
+                free[key(each, stored_answer_of)].append(each.id)
+        for at, each in enumerate(cases):
+            if not ids[at] and (alike := free.get(key(each, answer_of))):
+                ids[at] = alike.popleft()
+
+    pair_by(lambda case, answer: (fold(case.question), fold(answer(case))))
+    pair_by(lambda case, _: fold(case.question))
+    paired = [replace(each, id=id) for each, id in zip(cases, ids, strict=True)]
+    named = _born(paired, answer_of, by_id.keys())
+    cohort = id_from(*sorted(each.id for each in named if each.id not in by_id))[:6]
+    return [
+        replace(each, source=each.source or was.source, cohort=was.cohort)
+        if (was := by_id.get(each.id))
+        else replace(each, cohort=cohort)
+        for each in named
+    ]
+
+
+def _born(
+    cases: Sequence[CalibrationQuestion], answer_of: AnswerOf, others: Collection[str]
+) -> list[CalibrationQuestion]:
+    """Gives an id to each that has none. The first of its kind gets what version 0.4.0 listed."""
+    taken, tried = {*others, *(each.id for each in cases)}, Counter[tuple[str, str]]()
+
+    def new_id(case: CalibrationQuestion) -> str:
+        kind, id = (fold(case.question), fold(answer_of(case))), None
+        while id is None or id in taken:
+            id = id_from(*kind, tried[kind]) if tried[kind] else id_from(*kind)
+            tried[kind] += 1
+        return id
+
+    return [each if each.id else replace(each, id=new_id(each)) for each in cases]

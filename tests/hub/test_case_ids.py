@@ -1,0 +1,99 @@
+"""A case keeps its id, its source and its cohort, whatever happens to its label."""
+
+import hashlib
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from concordance.epoch.codec import decode_calibration, encode_calibration
+from concordance.files.questions import read_questions
+from concordance.files.streams import UnreadableFile
+from concordance.hub.refusal import HubRefusal
+from concordance.wire.api import LabelledQuestion
+from concordance.wire.catalogue import Condition
+from tests.hub.test_calibration_questions import patients
+from tests.hub.test_editions import ALL, POX, drawn, reopened, with_confirmed
+from tests.hub.test_later_editions import plan_for
+from tests.hub.test_stored_cases import OLD, after, cases_in, labelled, without_ids
+
+SAMPLES = Path(__file__).parents[1] / "samples"
+
+
+def identities(stored):
+    return sorted((e.id, e.case.question, e.case.given_by, e.cohort) for e in cases_in(stored))
+
+
+def test_an_identity_outlasts_editions_lists_and_a_relabelled_file():
+    file = [replace(each, given_by="north") for each in labelled(*ALL)]
+    first = stored = reopened(after(None, questions=file, catalogue=OLD))
+    for request in (
+        {"catalogue": [Condition("podagra", "GOUT"), *OLD[1:3]], "successors": {"ague": "flu"}},
+        {"catalogue": [*OLD[:3], POX], "no_splits": True},
+        {"questions": labelled(*["flu"] * 5)},
+        {"default_candidates": ["flu", "gout"]},
+    ):
+        stored = reopened(after(stored, **request))
+        assert identities(stored) == identities(first)
+    assert {each.case.given_by for each in cases_in(stored)} == {"north"}
+
+
+def test_patients_who_read_alike_are_removed_one_at_a_time():
+    first = after(None, questions=patients("man"))
+    stored = after(first, questions=patients("woman"), add=True)
+    cases = cases_in(stored)
+    assert len({each.id for each in cases}) == 320 and len({each.cohort for each in cases}) == 2
+    assert set(identities(first)) < set(identities(stored))
+    gone = next(each.id for each in cases if each.case.question == "Chest pain")
+    assert identities(after(stored, remove=[gone])) == [
+        each for each in identities(stored) if each[0] != gone
+    ]
+
+
+def test_an_added_row_of_an_export_corrects_its_own_patient():
+    stored = after(None, questions=patients("man"))
+    wrong = cases_in(stored)[110]
+    now = after(stored, questions=[replace(wrong.case, answer="c")], add=True)
+    answers = {each.id: each.case.answer for each in cases_in(stored)} | {wrong.id: "c"}
+    assert {each.id: each.case.answer for each in cases_in(now)} == answers
+
+
+def test_two_cases_may_not_share_an_id():
+    (case,) = (
+        each.case for each in cases_in(after(None, questions=labelled("flu"), catalogue=OLD))
+    )
+    with pytest.raises(HubRefusal, match=f"have the lasting_id {case.lasting_id}"):
+        after(None, questions=[case, replace(case, question="another patient")], catalogue=OLD)
+
+
+def test_a_table_may_give_ids_and_sources_and_its_own_id_column_is_not_sent(tmp_path):
+    rows = "id,question,answer,lasting_id,given_by\n7,pain,flu,0123456789ab,north\n8,rash,flu,,\n"
+    (path := tmp_path / "cases.csv").write_text(rows)
+    assert read_questions(path, None).questions == [
+        LabelledQuestion("pain", "flu", lasting_id="0123456789ab", given_by="north"),
+        LabelledQuestion("rash", "flu"),
+    ]
+    path.write_text(rows.replace("0123456789ab", "1.23E+11"))
+    with pytest.raises(UnreadableFile, match=r"line 2.*no id from an export"):
+        read_questions(path, None)
+
+
+def test_a_confirmed_case_keeps_its_id_when_it_is_corrected_and_names_who_asked():
+    stored = after(None, questions=labelled("gout"), catalogue=OLD)
+    first, second = (with_confirmed(stored, [drawn("puffy", e)])[0].cutoff[0] for e in ALL[:2])
+    assert first.id and (first.id, first.source) == (second.id, "ward")
+
+
+def test_cases_that_were_stored_with_no_ids_keep_those_that_were_listed_and_count_as_unchanged():
+    old = without_ids(after(None, questions=labelled("gout"), catalogue=OLD))
+    assert [each.id for each in cases_in(old)] == [hashlib.sha256(b"case 0\ngout").hexdigest()[:12]]
+    assert identities(after(old)) == identities(old) and plan_for(old).are_those_of(old)
+
+
+def test_a_calibration_with_ids_opens_and_keeps_its_bytes():
+    (path,) = (SAMPLES / "calibration-2-ids").iterdir()
+    stored = decode_calibration(path.read_bytes())
+    assert path.name.endswith(hashlib.sha256(b"".join(encode_calibration(stored))).hexdigest())
+    born = hashlib.sha256(b"case 0\ngout").hexdigest()[:12]
+    first = cases_in(stored)[0]
+    assert (first.id, first.case.answer, first.case.given_by) == (born, "FLU", "north")
