@@ -24,7 +24,8 @@ def test_an_old_view_changes_no_label_and_no_export(make_cluster, monkeypatch, t
     calibrate(cluster, 200, catalogue=coarse)
     with Client.from_profile(cluster.profile) as client:
         old = client.status()
-        calibrate(cluster, 200, catalogue=[*coarse, Condition("left dropsy", "I50.1")])
+        finer = [*coarse, Condition("left dropsy", "I50.1")]
+        calibrate(cluster, 200, catalogue=finer, origins={"I50.1": ["I50"]})
     monkeypatch.setattr(Client, "status", lambda _: old)
     monkeypatch.setattr(Client, "catalogue", lambda _: coarse)
     (added := tmp_path / "add.jsonl").write_text('{"question": "puffy", "answer": "I50.1"}')

@@ -201,3 +201,11 @@ def test_stored_cases_are_listed_removed_exported_and_mapped(make_cluster, tmp_p
     run("calibrate", "--catalogue", "new.jsonl", "--map", "map.csv", "--force")
     assert len(mapped := stored()) == len(others) + 1
     assert mapped[0]["case"]["answer"] in edition[0].values()
+
+    (tmp_path / "new.jsonl").write_text("\n".join(map(json.dumps, [*edition, {"text": "pox"}])))
+    wider = "calibrate", "--catalogue", tmp_path / "new.jsonl", "--force"
+    refused = concordance(*wider, "--profile", cluster.profile, check=False)
+    assert "`pox,new`" in refused.stderr
+    (tmp_path / "origins.csv").write_text("condition,origin\npox,new\n")
+    run(*wider, "--origins", "origins.csv")
+    assert [each["id"] for each in stored()] == [each["id"] for each in mapped]

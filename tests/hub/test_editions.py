@@ -70,7 +70,9 @@ def test_a_wider_edition_is_refused_where_the_cases_for_it_were_never_stored():
         with pytest.raises(HubRefusal, match="give a file with the cases of all patients"):
             after(stored, **request)
         if stored is not on_lists:
-            assert len(after(stored, questions=labelled(*ALL), **request).cutoff) == 5
+            assert (
+                len(after(stored, questions=labelled(*ALL), no_splits=True, **request).cutoff) == 5
+            )
 
 
 def test_an_edition_that_splits_a_condition_or_widens_a_stratum_needs_new_cases():
@@ -81,7 +83,7 @@ def test_an_edition_that_splits_a_condition_or_widens_a_stratum_needs_new_cases(
             after(stored, catalogue=[*edition, *OLD])
     sampled, request = [drawn("puffy", heart.text, heart.id)], {"questions": labelled("gout")}
     with pytest.raises(HubRefusal, match="splits 'heart failure'"):
-        with_confirmed(stored, sampled, catalogue=[heart, left, *OLD], **request)
+        with_confirmed(stored, sampled, catalogue=[heart, left, *OLD], no_splits=True, **request)
 
     rare = [replace(each, stratum="rare") for each in OLD]
     extra = [LabelledQuestion("a swollen toe", "gout")]

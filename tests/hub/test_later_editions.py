@@ -53,9 +53,8 @@ def test_a_file_follows_a_map_given_before_it_or_with_it(name, answer):
 
 def test_a_map_of_texts_that_comes_late_mends_a_file_of_ids():
     file, new = labelled("gout", "I50"), [Condition("weak heart", "W"), *OLD]
-    stored = after(
-        after(None, questions=file, catalogue=[HEART, *OLD]), questions=file, catalogue=new
-    )
+    stored = after(None, questions=file, catalogue=[HEART, *OLD])
+    stored = after(stored, questions=file, catalogue=new, no_splits=True)
     stored = after(stored, catalogue=new, successors={"heart failure": "weak heart"})
     assert answers(stored) == answers(after(stored, questions=file)) == ["gout", "weak heart"]
 
@@ -95,12 +94,13 @@ def test_spot_checks_follow_a_map():
 @pytest.mark.parametrize("name", ["heart failure", "I50"])
 def test_a_map_that_comes_after_a_split_puts_no_broad_case_under_one_part(name):
     parts = [LEFT, Condition("other failure", "I50.9"), *OLD]
+    edition = {"catalogue": parts, "origins": {"*": [name]}}
     late = {"catalogue": parts, "successors": {name: "I50.9"}}
     first = after(None, questions=labelled("gout", "I50.1"), catalogue=[HEART, *OLD])
-    stored = saved_at(100, first, questions=labelled("gout", "I50.1"), catalogue=parts)
+    stored = saved_at(100, first, questions=labelled("gout", "I50.1"), **edition)
     with pytest.raises(HubRefusal, match="give --since a later day"):
         with_confirmed(stored, [drawn("puffy", HEART.text, HEART.id)], **late)
-    stored = saved_at(100, first, questions=labelled("gout", "flu", "I50"), catalogue=parts)
+    stored = saved_at(100, first, questions=labelled("gout", "flu", "I50"), **edition)
     with pytest.raises(HubRefusal, match="'heart failure' have 'other failure'"):
         after(stored, **late)
 
@@ -153,7 +153,7 @@ def test_a_merged_condition_that_comes_back_is_a_split(name):
     stored = after(stored, catalogue=[*OLD[:2], OLD[3]], successors={name: "flu"})
     with pytest.raises(HubRefusal, match="'flu' have 'dropsy'"):
         after(stored, catalogue=OLD)
-    stored = saved_at(100, stored, questions=file, catalogue=OLD)
+    stored = saved_at(100, stored, questions=file, catalogue=OLD, no_splits=True)
     assert answers(stored) == sorted(ALL[:4])
     with pytest.raises(HubRefusal, match="split 'flu'"):
         with_confirmed(stored, [drawn("puffy", "flu", "FLU")])
@@ -205,11 +205,12 @@ def test_a_merged_condition_that_returns_reworded_under_its_id_needs_the_file():
     with pytest.raises(HubRefusal, match="give a file"):
         after(merged, catalogue=back)
     file = labelled("gout", "weak heart", "I50")
-    later = saved_at(100, merged, questions=file[:1], catalogue=back)
+    later = saved_at(100, merged, questions=file[:1], catalogue=back, no_splits=True)
     for stored in merged, later:
         with pytest.raises(HubRefusal, match="'weak heart' is an earlier name"):
             after(stored, questions=file, catalogue=back)
-        mended = after(stored, questions=file, catalogue=back, successors={weak.text: "W"})
+        edition = {"catalogue": back, "successors": {weak.text: "W"}, "no_splits": True}
+        mended = after(stored, questions=file, **edition)
         assert answers(mended) == ["gout", HEART.text, "weak heart (disorder)"]
         assert answers(after(mended, questions=file)) == answers(mended)
 

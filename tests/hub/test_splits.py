@@ -1,7 +1,10 @@
-"""With no codes, a part that is split from a condition looks like any other new condition."""
+"""A part that is split from a condition can look like any new one, so the operator must say."""
 
 import pytest
+from msgspec.structs import replace
 
+from concordance.files.questions import read_origins
+from concordance.files.streams import UnreadableFile
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import LabelledQuestion
 from concordance.wire.catalogue import Condition
@@ -35,6 +38,9 @@ FILE = labelled("gout", "gout", "anaemia")
         ("M10.9", "D64.9", "D56.1"),
         ("274.0", "285.9", "282.4"),
         ("READ|C34..", "READ|D21z.", "READ|D104."),
+        ("M10.9", "I50.0", "I50.1"),  # the broad condition has a narrow code
+        ("M10.9", "R51.9", "G44.2"),  # the part is in another chapter
+        ("M10.9", "D57.40", "D57.1"),
     ],
 )
 def test_p1_stored_cases_are_refused_where_an_added_condition_may_be_a_part(ids):
@@ -42,26 +48,21 @@ def test_p1_stored_cases_are_refused_where_an_added_condition_may_be_a_part(ids)
     stored = after(None, questions=FILE, catalogue=edition[:2])
     finer = {"questions": [LabelledQuestion("pale since birth", "thalassaemia")], "add": True}
     with_one_waiting = after(stored, questions=[*FILE, *finer["questions"]])
-    for before, request in (stored, {}), (stored, finer), (with_one_waiting, {}):
+    file, split = {"questions": labelled(*TEXTS)}, {"thalassaemia": ["anaemia"]}
+    for before, request in (stored, {}), (stored, finer), (stored, file), (with_one_waiting, {}):
         with pytest.raises(HubRefusal, match=r"'thalassaemia'.* --no-splits"):
             plan_for(before, catalogue=edition, **request)
     assert answers(after(stored, catalogue=edition, no_splits=True)) == answers(stored)
-    assert answers(after(stored, catalogue=edition, questions=labelled(*TEXTS))) == sorted(TEXTS)
+    with pytest.raises(HubRefusal, match="'anaemia' have 'thalassaemia'"):
+        plan_for(stored, catalogue=edition, origins=split)
+    assert answers(after(stored, catalogue=edition, origins=split, **file)) == sorted(TEXTS)
 
 
-def test_codes_that_nest_need_no_word_from_the_operator_and_overrule_it():
+def test_codes_that_nest_overrule_the_operators_word():
     first = [Condition("gout", "M10.9"), HEART]
     stored = after(None, questions=labelled("gout", "I50"), catalogue=first)
-    assert not plan_for(stored, catalogue=[*first, Condition("thalassaemia", "D56")]).split
     with pytest.raises(HubRefusal, match="'heart failure' have 'left failure'"):
         plan_for(stored, catalogue=[*first, LEFT], no_splits=True)
-
-
-@pytest.mark.parametrize("ids", [("M10.9", "D56.0", "D56.1"), ("M10.9", "D57.40", "D57.1")])
-def test_a_sibling_of_a_specific_code_needs_no_word_from_the_operator(ids):
-    edition = list(map(Condition, TEXTS, ids))
-    stored = after(None, questions=FILE, catalogue=edition[:2])
-    assert not plan_for(stored, catalogue=edition).split
 
 
 @pytest.mark.parametrize(
@@ -74,7 +75,8 @@ def test_p1_a_split_shows_in_codes_that_are_not_the_ids(ids, code, gout):
     stored = after(None, questions=labelled("anaemia"), catalogue=edition[:2])
     with pytest.raises(HubRefusal, match="'anaemia' have 'thalassaemia'"):
         plan_for(stored, catalogue=edition, no_splits=True)
-    assert "anaemia" in plan_for(stored, catalogue=edition, questions=labelled(*TEXTS)).split
+    plan = plan_for(stored, catalogue=edition, questions=labelled(*TEXTS), no_splits=True)
+    assert "anaemia" in plan.split
 
 
 def test_p1_an_abbreviation_does_not_pass_for_a_code():
@@ -87,12 +89,62 @@ def test_p1_an_abbreviation_does_not_pass_for_a_code():
 def test_p1_a_relabelled_file_does_not_vouch_for_cases_that_were_confirmed_before_it():
     first, case = after(None, questions=FILE, catalogue=BROAD), drawn("pale", "anaemia")
     edition = {"catalogue": [*BROAD, PART], "questions": labelled(*TEXTS)}
-    with pytest.raises(HubRefusal, match="--no-splits"):
-        with_confirmed(first, [case], **edition)
+    unknown = {"origins": {"thalassaemia": ["*"]}}
+    with pytest.raises(HubRefusal, match="Name each origin"):
+        with_confirmed(first, [case], **edition, **unknown)
+    with pytest.raises(HubRefusal, match="which patients have 'thalassaemia'"):
+        plan_for(first, catalogue=edition["catalogue"], **unknown)
     assert with_confirmed(saved_at(100, first, no_splits=True, **edition), [case])[1].cases == 1
-    stored = saved_at(100, first, **edition)
+    stored = saved_at(100, first, **edition, **unknown)
     for request in {}, {"catalogue": [*BROAD, PART, Condition("pox")], "no_splits": True}:
         stored = saved_at(200, stored, **request)
         with pytest.raises(HubRefusal, match="give --since a later day"):
             with_confirmed(stored, [case._replace(time_ms=99)])
         assert with_confirmed(stored, [case._replace(time_ms=100)])[1].cases == 1
+
+
+def test_a_stated_split_costs_only_the_confirmed_cases_of_that_condition():
+    first = after(None, questions=FILE, catalogue=BROAD)
+    edition = {"catalogue": [*BROAD, PART, Condition("pox")], "questions": labelled(*TEXTS)}
+    stored = saved_at(100, first, origins={"thalassaemia": ["Anaemia"]}, no_splits=True, **edition)
+    assert with_confirmed(stored, [drawn("a sore toe", "gout")])[1].cases == 1
+    with pytest.raises(HubRefusal, match="split 'anaemia'"):
+        with_confirmed(stored, [drawn("pale", "anaemia")])
+    assert not plan_for(stored, origins={"thalassaemia": ["anaemia"]}, **edition).split
+
+
+def test_a_case_that_waits_under_a_stated_origin_costs_a_rank_from_then_on():
+    first = after(None, questions=FILE, catalogue=BROAD[:1])
+    assert plan_for(first, catalogue=[BROAD[0], PART], no_splits=True).too_broad == 0
+    edition = {"catalogue": [BROAD[0], PART], "origins": {"thalassaemia": ["anaemia"]}}
+    assert plan_for(first, **edition).too_broad == 1
+    assert plan_for(saved_at(100, first, **edition)).too_broad == 1
+
+
+def test_extra_cases_of_a_condition_that_is_split_must_be_given_again():
+    rare, extra = [BROAD[0], replace(BROAD[1], stratum="rare")], LabelledQuestion("pale", "anaemia")
+    first = after(None, questions=FILE, catalogue=rare, extra_questions=[extra])
+    with pytest.raises(HubRefusal, match="again with --extra"):
+        plan_for(first, questions=FILE, catalogue=[*rare, PART], origins={"*": ["anaemia"]})
+
+
+@pytest.mark.parametrize("origins", [{"typo": []}, {"thalassaemia": ["typo"]}])
+def test_an_origin_that_names_no_condition_is_refused(origins):
+    first = after(None, questions=FILE, catalogue=BROAD)
+    with pytest.raises(HubRefusal, match="'typo'"):
+        plan_for(first, questions=FILE, catalogue=[*BROAD, PART], origins=origins, no_splits=True)
+
+
+def test_the_lines_that_a_refusal_asks_for_are_read(tmp_path):
+    first, path = after(None, questions=FILE, catalogue=BROAD), tmp_path / "origins.csv"
+    edition = {"catalogue": [*BROAD, PART, Condition("pox, small")], "questions": FILE}
+    with pytest.raises(HubRefusal, match="adds 'pox, small', 'thalassaemia', with no") as refusal:
+        plan_for(first, **edition)
+    header, new, part, unknown, others = str(refusal.value).split("`")[1::2]
+    for line, split in (new, set()), (part.replace("EARLIER", "gout"), {"gout"}), (unknown, {""}):
+        path.write_text(f"{header}\n{line}\n{others},New")
+        assert plan_for(first, origins=read_origins(path), **edition).split == split
+    for lines, cause in (f"{new}\n{unknown}", "both new and split"), (f"{new}\npox,", "its origin"):
+        path.write_text(f"{header}\n{lines}")
+        with pytest.raises(UnreadableFile, match=f"line 3.*{cause}"):
+            read_origins(path)

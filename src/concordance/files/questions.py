@@ -157,6 +157,22 @@ def read_successors(path: Path) -> dict[str, str]:
     return successors
 
 
+def read_origins(path: Path) -> dict[str, list[str]]:
+    """A table of each added `condition` and its `origin`: `new`, or one that it is split from."""
+    table = CsvRows(path, io.StringIO(read_text(path)), [("condition", "origin")])
+    table.check_distinct("condition", "origin")
+    origins: dict[str, list[str]] = {}
+    for line, cells in table:
+        name, origin = (cells[table.names.index(e)].strip() for e in ("condition", "origin"))
+        if not (name and origin):
+            cause = "a row needs a condition, and its origin: new, an earlier condition, or *"
+            raise error_at(path, line, cause)
+        if name in origins and (fold(origin) == "new") == bool(origins[name]):
+            raise error_at(path, line, f"{name[:80]!r} is said to be both new and split")
+        origins.setdefault(name, []).extend([] if fold(origin) == "new" else [origin])
+    return origins
+
+
 def check_new_file(path: Path) -> None:
     """A file of cases may have been reviewed, so none is ever replaced."""
     if path.exists():

@@ -14,6 +14,7 @@ MAX_REQUEST_BYTES = 1 << 20
 MAX_CALIBRATION_QUESTIONS = 50_000
 MAX_CALIBRATION_BYTES = 256 << 20
 DEFAULT_DEADLINE_MS = 400
+ANY_ORIGIN = "*"
 LAST_MS = 1 << 48  # a Unix time after every answer's
 # In a Prefer header, it asks for a `102 Processing` each second until the reply.
 PREFER_PROCESSING = "processing"
@@ -260,8 +261,10 @@ class CalibrationRequest(Struct, forbid_unknown_fields=True, omit_defaults=True)
     add: bool = False  # `questions` join the stored ones, and win where they repeat one
     remove: list[str] = []  # the ids of stored cases
     successors: dict[str, str] = {}  # of stored cases' answers in a new `catalogue`, by id or text
-    # The operator's word that no earlier condition covered one that a new `catalogue` adds. Codes
-    # that show a split still refuse it. Off because only a person can know.
+    # Each condition that a new `catalogue` adds, with the earlier ones that it is split from: none
+    # if it is new. As a key `ANY_ORIGIN` is every other added one, and as a value any earlier one.
+    origins: dict[str, list[str]] = {}
+    # Says that all those which `origins` leaves out are new. Off because only a person can know.
     no_splits: bool = False
     # At most one of the next three. With none, the newest epoch's list or catalogue stays.
     default_candidates: CandidateTexts | None = None

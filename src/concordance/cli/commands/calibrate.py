@@ -75,11 +75,15 @@ def calibrate(
             "--map", metavar="FILE", help="With --catalogue: the cases' old and new answers."
         ),
     ] = None,
+    origins: Annotated[
+        Path | None,
+        typer.Option(metavar="FILE", help="With --catalogue: where each added condition is from."),
+    ] = None,
     no_splits: Annotated[
         bool,
         typer.Option(
             "--no-splits",
-            help="With --catalogue: state that no earlier condition covered one that it adds.",
+            help="With --catalogue: state that the other added conditions are all new.",
         ),
     ] = False,
     own_lists: Annotated[
@@ -122,7 +126,12 @@ def calibrate(
     """
     from concordance.client.blocking import Client
     from concordance.files.catalogue import read_catalogue
-    from concordance.files.questions import read_candidates, read_questions, read_successors
+    from concordance.files.questions import (
+        read_candidates,
+        read_origins,
+        read_questions,
+        read_successors,
+    )
     from concordance.wire.api import LAST_MS, CalibrationRequest, ConfirmedRequest
 
     if file and add:
@@ -141,6 +150,7 @@ def calibrate(
         default_candidates=read_candidates(candidates) if candidates else None,
         catalogue=read_catalogue(catalogue) if catalogue else None,
         successors=read_successors(successors) if successors else {},
+        origins=read_origins(origins) if origins else {},
         no_splits=no_splits,
         own_lists=own_lists,
         confirmed=period if confirmed else None,

@@ -11,10 +11,11 @@ from concordance.epoch.record import (
 )
 from concordance.files.copies import also_in, originals
 from concordance.files.questions import WrongCatalogue, in_catalogue, told_apart
-from concordance.hub.cases.editions import Edition, require_cases_for_list
+from concordance.hub.cases.editions import Edition
+from concordance.hub.cases.fair_sample import require_cases_for_edition, require_cases_for_list
 from concordance.hub.cases.identity import every_case, recognised
 from concordance.hub.refusal import HubRefusal, refuse_identifiers
-from concordance.wire.api import LabelledQuestion
+from concordance.wire.api import ANY_ORIGIN, CalibrationRequest, LabelledQuestion
 from concordance.wire.catalogue import Catalogue, fold, without_respellings
 
 
@@ -30,10 +31,12 @@ class Choices:
         default: tuple[str, ...],
         catalogue: Catalogue | None,
         stored: Calibration,
-        successors: dict[str, str],
+        request: CalibrationRequest,
     ) -> None:
         self._default, self._catalogue, self._stored = default, catalogue, stored
-        self.edition = Edition(catalogue, stored, successors) if catalogue else None
+        origins = {ANY_ORIGIN: [], **request.origins} if request.no_splits else request.origins
+        terms = stored, request.successors, origins
+        self.edition = Edition(catalogue, *terms) if catalogue else None
 
     def once_each(
         self, labelled: Sequence[LabelledQuestion], noun: str
@@ -81,12 +84,10 @@ class Choices:
         )
         return carried
 
-    def require_cases(self, *, no_splits: bool) -> None:
+    def require_cases(self) -> None:
         """Refuses unless the stored cases are a fair sample for the new list or catalogue."""
-        if self.edition:
-            self.edition.require_cases(self._stored)
-            if not no_splits and (self._stored.cutoff or self._stored.set_aside):
-                self.edition.require_no_parts()
+        if self.edition and self._catalogue:
+            require_cases_for_edition(self.edition, self._catalogue, self._stored)
         else:
             require_cases_for_list(self._default, self._stored)
 
@@ -101,8 +102,8 @@ class Choices:
         if (unfair := grown.intersection(strata)) and not has_new:
             raise HubRefusal(
                 "invalid_request",
-                f"the stratum {min(unfair)!r} gains conditions that its extra cases were not "
-                "collected for; give them again with --extra",
+                f"the stratum {min(unfair)!r} gains or splits conditions, which its extra cases "
+                "don't show; give them again with --extra",
             )
         return [each for each, stratum in zip(extra, strata, strict=True) if stratum not in grown]
 

@@ -189,13 +189,13 @@ def _refuse_earlier_splits(plan: CalibrationPlan, edition: Edition, sampled: Dra
 
 
 def _refuse_possible_splits(plan: CalibrationPlan, sampled: Draws) -> None:
-    """Where codes can't say which conditions were split, any earlier diagnosis may be too broad."""
+    """If nobody could say which conditions were split, any earlier diagnosis may be too broad."""
     times_ms = [time_ms for time_ms, each, *_ in sampled if each and each.question]
     if times_ms and ANY_CONDITION in plan.split:
         raise HubRefusal(
             "invalid_request",
-            "the catalogue adds conditions that codes can't place. If no earlier condition covered "
-            "any of them, give --no-splits. Otherwise give a file of cases, without --confirmed",
+            "the catalogue may split any condition, so confirmed cases may have too broad an "
+            "answer. Name each origin in place of *, or give a file of cases without --confirmed",
         )
     split_ms = dict(plan.unasked.split_ms).get(ANY_CONDITION, 0)
     if early := sum(time_ms < split_ms for time_ms in times_ms):

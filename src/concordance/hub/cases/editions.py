@@ -1,9 +1,4 @@
-"""Carries cases over to a new catalogue or default list, and refuses where they can't stand for it.
-
-Cases must be a fair sample of the patients whose answers can be given. A new edition changes which
-patients those are, so the cases must change with it. If the hubs don't hold what that takes, the
-operator has to give the file again.
-"""
+"""Follows each condition from one edition of the catalogue to the next, under all its names."""
 
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from functools import cached_property
@@ -11,8 +6,9 @@ from functools import cached_property
 from msgspec.structs import replace
 
 from concordance.epoch.record import Calibration, CalibrationQuestion, Unasked
-from concordance.hub.cases import lineage
+from concordance.hub.cases import lineage, origins
 from concordance.hub.refusal import HubRefusal
+from concordance.wire.api import ANY_ORIGIN
 from concordance.wire.catalogue import MAX_CONDITIONS, Catalogue, CatalogueEdition, Condition, fold
 
 _SEVERAL = ""  # in `former`, for an id that more than one condition has given up
@@ -23,9 +19,16 @@ class Edition:
     """What the names of earlier catalogues mean in this one."""
 
     def __init__(
-        self, catalogue: Catalogue, stored: Calibration | None, given: Mapping[str, str]
+        self,
+        catalogue: Catalogue,
+        stored: Calibration | None,
+        given: Mapping[str, str],
+        stated: origins.Origins | None = None,
     ) -> None:
-        """`given` is the operator's map from the stored catalogue to this one."""
+        """`given` is the operator's map from the stored catalogue to this one.
+
+        `stated` is their word on where conditions come from.
+        """
         self._catalogue = catalogue
         self._old = old = stored.catalogue if stored else None
         places = {each: catalogue.place_of(each) for each in given.values()}
@@ -34,8 +37,8 @@ class Edition:
             raise HubRefusal("invalid_request", detail)
         texts = {each: catalogue.texts[at] for each, at in places.items() if at is not None}
         given = {fold(name): texts[successor] for name, successor in given.items()}
-        self._is_new = old != catalogue
-        moves = given if self._is_new else {}  # so that a command can be run twice
+        is_new = old != catalogue
+        moves = given if is_new else {}  # so that a command can be run twice
         reused = _with_reused_ids(old, catalogue, given) if old else {}
         moves = reused | moves
         # For each place in the stored catalogue, the place in this one.
@@ -44,6 +47,7 @@ class Edition:
         earlier = {name: self._followed(each) for name, each in past.successors}
         self.successors = earlier | reused | given
         self._given = given
+        self._stated = origins.stated(stated, catalogue, self.added) if stated and is_new else {}
 
     @staticmethod
     def as_served(served: CatalogueEdition, catalogue: Catalogue) -> "Edition":
@@ -160,10 +164,14 @@ class Edition:
         has_grown = self._past.widened_ms or self.may_be_wider
         retired = self.former if has_grown else {}
         broad = set(lineage.too_broad(lacking, self._catalogue))
+        split = set(map(fold, self.split_names.union(self.split_ms)))
         return [
             names[-1]
             for names in (each.candidates for each in lacking)
-            if names[-1] in broad or fold(names[0]) in retired or self._catalogue.find(names[0])
+            if names[-1] in broad
+            or fold(names[0]) in retired
+            or fold(names[0]) in split
+            or self._catalogue.find(names[0])
         ]
 
     @cached_property
@@ -217,7 +225,7 @@ class Edition:
         if (old := self._old) is None:
             return False
         successors = set(self._given.values()) if None in self._places else set()
-        return bool(self.added) or any(
+        return bool(self.added or self.parts_of_others) or any(
             old.place_of(each.text) is None
             and (not each.id or _is_row(each.id) or not old.find(each.id))
             for each in self._catalogue.conditions
@@ -226,22 +234,50 @@ class Edition:
 
     @cached_property
     def split(self) -> dict[int, Condition]:
-        """By its place now, each earlier condition that an added one was filed under."""
-        now = ((self._places[was], each) for was, each in self._subdivided().items())
+        """By its place now, each earlier condition that held the patients of another."""
+        now = ((self._places[was], each) for was, each in self.subdivided.items())
         return {place: each for place, each in now if place is not None} | self._back_in_parts()
 
     @cached_property
-    def possible_parts(self) -> list[Condition]:
-        """The added conditions that, for all that codes show, an earlier one may have covered."""
-        return lineage.unrelatable(self.added, self._old.conditions) if self._old else []
+    def parts_of_others(self) -> dict[str, Condition]:
+        """As `split`, by name, for a stated origin that is retired, lacking or `ANY_CONDITION`."""
+        return {
+            was: each
+            for each, names in self._stated.items()
+            for was in map(self._origin, names)
+            if isinstance(was, str)
+        }
+
+    def require_origins(self) -> None:
+        """Refuses unless the operator has said of each added condition where it comes from."""
+        if self._old and (unstated := [each for each in self.added if each not in self._stated]):
+            raise origins.refusal_of(unstated)
+
+    def _origin(self, name: str) -> int | str:
+        """Its place in the stored catalogue, or else the name under which cases may wait."""
+        if name == ANY_ORIGIN:
+            return ANY_CONDITION
+        text = self._past_names.get(fold(name))
+        for each in filter(None, (name, text)):
+            if self._old and (place := self._old.place_of(each)) is not None:
+                return place
+        if not text:
+            detail = f"the origin {name[:80]!r} is no id or text in an earlier catalogue or a case"
+            raise HubRefusal("invalid_request", detail)
+        return text
+
+    @cached_property
+    def _past_names(self) -> dict[str, str]:
+        waiting = (each.candidates for each in self._past.lacking)
+        return {fold(e): names[0] for names in waiting for e in names} | dict(self._past.former)
 
     @property
     def split_names(self) -> frozenset[str]:
         """The texts of those. One that is gone has all its names, which a later map may use."""
         old = self._old.conditions if self._old else ()
-        gone = (old[was] for was in self._subdivided() if self._places[was] is None)
+        gone = (old[was] for was in self.subdivided if self._places[was] is None)
         texts = (self._catalogue.texts[place] for place in self.split)
-        return frozenset(texts).union(*map(_names, gone))
+        return frozenset(texts).union(*map(_names, gone), self.parts_of_others)
 
     def _back_in_parts(self) -> dict[int, Condition]:
         """Retired conditions that return to find narrower ones, which came after them."""
@@ -255,8 +291,12 @@ class Edition:
             for key in sorted(lineage.keys_of(each) & below.keys())
         }
 
-    def _subdivided(self) -> dict[int, Condition]:
-        """As `split`, by the stored place, and also where the broader condition itself is gone."""
+    @cached_property
+    def subdivided(self) -> dict[int, Condition]:
+        """As `split`, by the stored place, and also where the broader condition itself is gone.
+
+        Hubs filed a diagnosis by its code and by the maps, so those count whatever was stated.
+        """
         if (old := self._old) is None:
             return {}
         above = [(old.place_of(each.id), each) for each in self.added if each.id]
@@ -269,64 +309,28 @@ class Edition:
                 names.append(fold(each.id))
             above += [(old.place_of(merged[name]), each) for name in names if name in merged]
         by_codes = {was: each for each in self.added for was in lineage.filed_in(old, each)}
-        return by_codes | {
+        by_word = {
             was: each
-            for was, each in above
-            if was is not None and (not each.id or old.conditions[was].id != each.id)
+            for each, names in self._stated.items()
+            for was in map(self._origin, names)
+            if isinstance(was, int)
         }
-
-    def require_cases(self, stored: Calibration) -> None:
-        """Refuses unless the stored cases show every patient of this edition as they are."""
-        cases = [each.asked for each in stored.cutoff + stored.set_aside]
-        for was in stored.unasked.lacking:
-            if not (now := self.carried(was)).candidates:
-                condition = self._catalogue.conditions[now.answer]
-                if lineage.is_narrower(condition, was.candidates):
-                    broad = was.candidates[0]
-                    raise _needs_the_file(f"which patients with {broad!r} have {condition.text!r}")
-        if not (self._is_new and cases):
-            return
-        added, split = self.added, self.split
-        if self._old is None:
-            if any(each.candidates != stored.default_candidates for each in cases):
-                raise _needs_the_file("the patients whose lists lacked their answers")
-            listed = set(map(self._catalogue.place_of, stored.default_candidates))
-            added = [each for at, each in enumerate(self._catalogue.conditions) if at not in listed]
-        if added and not stored.unasked.is_whole:
-            raise _needs_the_file(f"patients with {added[0].text!r}, as the catalogue adds it")
-        subdivided = self._subdivided()
-        for each in cases:
-            if self._old and each.answer in subdivided:
-                broad, narrow = self._old.texts[each.answer], subdivided[each.answer].text
-                raise _needs_the_file(f"which patients with {broad!r} have {narrow!r}")
-        for each in map(self.carried, [*cases, *self._waiting()] if split else ()):
-            if not each.candidates and each.answer in split:
-                broad, narrow = self._catalogue.texts[each.answer], split[each.answer].text
-                raise _needs_the_file(f"which patients with {broad!r} have {narrow!r}")
-
-    def require_no_parts(self) -> None:
-        """Refuses a condition that stored cases may have under a broader name.
-
-        Lacking cases that have it prove nothing, since others may be labelled less finely.
-        """
-        if parts := self.possible_parts:
-            raise HubRefusal(
-                "invalid_request",
-                f"the catalogue adds {len(parts):,} conditions that codes can't place, such as "
-                f"{parts[0].text[:80]!r}. If no earlier condition covered any of them, give "
-                "--no-splits. Otherwise give a file of relabelled cases, from `cases export`",
-            )
-
-    def _waiting(self) -> list[CalibrationQuestion]:
-        """The unscored cases that bear a retired condition's name, and not their file's answer."""
-        former = dict(self._past.former)
-        return [each for each in self._past.lacking if fold(each.candidates[0]) in former]
+        return (
+            by_word
+            | by_codes
+            | {
+                was: each
+                for was, each in above
+                if was is not None and (not each.id or old.conditions[was].id != each.id)
+            }
+        )
 
     @property
     def grown_strata(self) -> set[str]:
-        """The strata that gain conditions, which their extra cases were not collected for."""
+        """The strata that gain or split conditions, which their extra cases don't show."""
         old = self._old.conditions if self._old else ()
         before = {(place, each.stratum) for place, each in zip(self._places, old, strict=True)}
+        before = {each for each in before if each[0] not in self.split}
         now = ((place, each.stratum) for place, each in enumerate(self._catalogue.conditions))
         return {stratum for place, stratum in now if stratum and (place, stratum) not in before}
 
@@ -340,16 +344,6 @@ class Edition:
         was = self._old.place_of(successor) if self._old else None
         place = None if was is None else self._places[was]
         return successor if place is None else self._catalogue.texts[place]
-
-
-def require_cases_for_list(default: Sequence[str], stored: Calibration) -> None:
-    """Refuses a default list with answers that the stored cases could not have had."""
-    known = stored.catalogue.texts if stored.catalogue else stored.default_candidates
-    cases = stored.cutoff + stored.set_aside
-    if any(each.asked.candidates in ((), stored.default_candidates) for each in cases):
-        folded = set(map(fold, known))
-        if added := [each for each in default if fold(each) not in folded]:
-            raise _needs_the_file(f"patients with {added[0]!r}, as the default list adds it")
 
 
 def _with_reused_ids(old: Catalogue, new: Catalogue, given: Collection[str]) -> dict[str, str]:
@@ -376,11 +370,3 @@ def _is_row(id: str | None) -> bool:
 
 def _names(condition: Condition) -> tuple[str, ...]:
     return (condition.text, condition.id) if condition.id else (condition.text,)
-
-
-def _needs_the_file(what: str) -> HubRefusal:
-    return HubRefusal(
-        "invalid_request",
-        f"the stored cases can't show {what}; give a file with the cases of all patients. "
-        "If none was left out or filed under a broader answer, `cases export` writes that file",
-    )

@@ -105,8 +105,10 @@ def questions_for(
     has_strata = bool(catalogue and catalogue.strata)
     if request.extra_questions and not has_strata:
         raise HubRefusal("invalid_request", "extra cases need a catalogue that has a stratum")
-    if request.successors and (request.catalogue is None or not (stored and stored.catalogue)):
-        raise HubRefusal("invalid_request", "successors need a stored catalogue and a new one")
+    has_editions = request.catalogue is not None and stored and stored.catalogue
+    if (request.successors or request.origins) and not has_editions:
+        detail = "successors and origins need a stored catalogue and a new one"
+        raise HubRefusal("invalid_request", detail)
     adds, notes = request.add or request.questions is None, []
     if adds and not stored:
         raise HubRefusal("not_calibrated", "no questions are stored yet; give a file of them")
@@ -114,7 +116,7 @@ def questions_for(
     if request.remove:
         stored = stored_cases.without(stored, request.remove)
         notes.append("Earlier epochs and backups hold the removed cases until they are pruned")
-    choices = Choices(default, catalogue, stored, request.successors)
+    choices = Choices(default, catalogue, stored, request)
     given = choices.once_each(request.questions or (), "question")
     given_extra = choices.once_each(request.extra_questions or (), "extra case")
 
@@ -130,7 +132,9 @@ def questions_for(
     clean = [[e for e in part if not _identifies(e)] for part in (old, old_extra)]
     kept, kept_extra = map(choices.carried, clean)
     if adds:
-        choices.require_cases(no_splits=request.no_splits)
+        choices.require_cases()
+    if choices.edition:
+        choices.edition.require_origins()
     identifying = len(old) + len(old_extra) - sum(map(len, clean))
     kept_extra = choices.still_fair(kept_extra, has_new=has_extra)
     newer, older = (given, kept) if adds else (kept, given)
@@ -199,11 +203,10 @@ def questions_for(
         )
     plan = CalibrationPlan(questions, extras, default, catalogue, bands, repeats, notes)
     split = edition.split_names if edition else frozenset()
-    if edition and edition.possible_parts and not request.no_splits:
-        split |= {ANY_CONDITION}
+    if ANY_CONDITION in split:
         notes.append(
             "Answers that were confirmed until now can join no calibration, as the catalogue may "
-            "split their conditions. If it splits none, saving it with --no-splits avoids that"
+            "split their conditions. Naming each origin, in place of *, avoids that"
         )
     is_wider = bool(edition and edition.may_be_wider)
     return plan._replace(
