@@ -323,6 +323,8 @@ def test_a_mixture_of_references_that_nothing_resolves_is_refused(read_fhir, oth
         ([patient(id, "policy|1", birthDate=f"200{n}") for n, id in enumerate("abc")], "abc"),
         ([patient(id, "ssn|999-99-9999") for id in "abcdefghijk"], "abc"),
         ([patient("b", link=link("replaces", "a")), deletion("Patient/a")], "bc"),
+        ([patient("a", link=link("replaced-by", "b")), deletion("Patient/b")], "c"),
+        ([patient("a", link=link("refer", "b")), deletion("Patient/b")], "bc"),  # a is in use
     ],
 )
 def test_one_persons_records_count_as_one_patient(read_fhir, records, people):

@@ -2,17 +2,19 @@
 
 import json
 import os
+import re
 from pathlib import Path
 
 import pytest
 
 from concordance.errors import ConcordanceError
-from concordance.files.documents import read_documents
-from concordance.files.exclusions import Exclusions
+from concordance.files.documents import ReadOptions, read_documents
+from concordance.files.exclusions import DIGEST, Exclusions
 from concordance.files.omissions import Omissions
 from concordance.files.streams import UnreadableFile
 from concordance.node import snapshots
 from concordance.node.search.documents import stored_documents
+from tests.clusters import concordance
 from tests.files.test_exports import ndjson, note, patient
 from tests.node.remembering import build, draw_into, ensure, remembered
 
@@ -27,14 +29,18 @@ def sources(folder, numbers, in_table):
     return [export, table]
 
 
-def people(paths):
-    return [each.patient for each in read_documents(paths)]
+def people(paths, **table_ids):
+    return [each.patient for each in read_documents(paths, ReadOptions(table_ids=table_ids))]
 
 
-def indexed(folder, numbers, in_table, listed):
+def named(data):
+    return {id for id in remembered(data).ids if not id.startswith(DIGEST)}
+
+
+def indexed(folder, numbers, in_table, listed, ids=None):
     (export, table), omissions = sources(folder, numbers, in_table), Omissions()
     exclusions = Exclusions(patients=frozenset([listed]))
-    snapshot = build(folder / "data", [export, table], exclusions, omissions=omissions)
+    snapshot = build(folder / "data", [export, table], exclusions, omissions=omissions, ids=ids)
     assert omissions.counts == {"notes of excluded patients": 2}
     return {each.id for each in stored_documents(snapshot)}
 
@@ -46,20 +52,20 @@ def test_their_letters_are_left_out_with_their_notes(tmp_path, listed, in_table)
 
 
 def test_a_record_whose_id_is_their_number_is_somebody_else(tmp_path):
-    assert indexed(tmp_path, ["p1", "M1"], ["p0", "p1"], "Patient/p0") == {"d1", "l1"}
+    assert indexed(tmp_path, ["p1", "M1"], ["p0", "p1"], "Patient/p0", "id") == {"d1", "l1"}
 
 
 def test_their_number_is_excluded_although_it_is_another_records_id(tmp_path):
-    assert indexed(tmp_path, ["p1", "M1"], ["p1", "M1"], "Patient/p0") == {"d1", "l1"}
-    assert remembered(tmp_path / "data").ids == {"Patient/p0", "Borrowed/p1"}
+    assert indexed(tmp_path, ["p1", "M1"], ["p1", "M1"], "Patient/p0", "mrn") == {"d1", "l1"}
+    assert named(tmp_path / "data") == {"Patient/p0", "Borrowed/p1"}
 
 
 def test_the_record_with_that_id_stays_in_later_snapshots(tmp_path):
     data, told = tmp_path / "data", []
-    indexed(tmp_path, ["p1", "M1"], ["p1", "M1"], "Patient/p0")
+    indexed(tmp_path, ["p1", "M1"], ["p1", "M1"], "Patient/p0", "mrn")
     export, table = sources(tmp_path, ["p1", "M1"], ["p1", "M1"])
     for paths, kept in ([export, table], ["l1", "d1"]), ([export], ["d1"]):
-        snapshot = build(data, paths, tell=told.append, allow_shrink=True)
+        snapshot = build(data, paths, tell=told.append, allow_shrink=True, ids="mrn")
         assert [each.id for each in stored_documents(snapshot)] == kept
         later = remembered(data).plus(Exclusions(patients=frozenset(["stranger"])))
         assert not snapshots.holds_excluded(snapshot, later)
@@ -69,7 +75,7 @@ def test_the_record_with_that_id_stays_in_later_snapshots(tmp_path):
 @pytest.mark.parametrize("has_export", [False, True])
 def test_i3_a_drawn_number_stays_out_with_no_patient_record_in_the_run(tmp_path, has_export):
     data, (export, table) = tmp_path / "data", overlapping(tmp_path)
-    draw_into(data, [export, table], tmp_path / "cases.jsonl")
+    draw_into(data, [export, table], tmp_path / "cases.jsonl", ids="mrn")
     export.write_text(ndjson(note("d1", "p1")))
     paths, omissions = [table, export] if has_export else [table], Omissions()
     snapshot = build(data, paths, omissions=omissions)
@@ -81,7 +87,7 @@ def test_i3_a_drawn_number_stays_out_with_no_patient_record_in_the_run(tmp_path,
 
 @pytest.mark.parametrize("number", ["M0", "p1"])
 def test_i3_their_number_stays_excluded_when_the_table_comes_alone(tmp_path, number):
-    indexed(tmp_path, [number, "M1"], [number, "M1"], "Patient/p0")
+    indexed(tmp_path, [number, "M1"], [number, "M1"], "Patient/p0", "mrn")
     alone = build(tmp_path / "data", [tmp_path / "letters.csv"], allow_shrink=True)
     assert [each.id for each in stored_documents(alone)] == ["l1"]
 
@@ -90,7 +96,6 @@ def test_i3_their_number_stays_excluded_when_the_table_comes_alone(tmp_path, num
     ("numbers", "in_table"),
     [
         (["M0", "M1"], ["M0", "M1"]),
-        (["M0", "M1"], ["M0", "p1"]),
         (["007", "008"], ["7", "8"]),
         (["m0", "M0"], ["m0", "M0"]),
         (["p1", "p0"], ["mrn|p1", "Patient/p1"]),
@@ -113,12 +118,61 @@ def test_v4_so_they_are_in_an_omop_table_and_in_a_pipe(tmp_path):
 
 @pytest.mark.parametrize(
     ("numbers", "in_table"),
-    [(["p1", "M1"], ["p1"]), (["p1", "M1"], ["p0", "p1", "M1"])],
+    [
+        (["p1", "M1"], ["p1"]),
+        (["p1", "M1"], ["p1", "M1"]),
+        (["p1", "M1"], ["p1", "p0"]),  # the second may be a number that the export lacks
+        (["p1", "M1"], ["p0", "p1", "M1"]),
+        (["M0", "M1"], ["M0", "p1"]),
+    ],
 )
-def test_a_name_that_could_be_either_of_two_people_is_refused(tmp_path, numbers, in_table):
-    export, table = sources(tmp_path, numbers, in_table)
-    with pytest.raises(UnreadableFile, match="Patient/p0 or its Patient/p1"):
-        people([export, table])
+def test_a_table_that_could_hold_either_kind_of_id_is_refused(tmp_path, numbers, in_table):
+    setting = 'table_ids = { "letters.csv" = KIND }`. KIND is one of "id", "mrn", or "own"'
+    with pytest.raises(UnreadableFile, match=re.escape(setting)):
+        people(sources(tmp_path, numbers, in_table))
+
+
+@pytest.mark.parametrize(
+    ("said", "read"),
+    [
+        ("mrn", ["p0", "mrn|p0", "p1"]),
+        ("id", ["p1", "p0", "M1"]),
+        ("own", ["own|p1", "own|p0", "M1"]),
+    ],
+)
+@pytest.mark.parametrize("pattern", ["letters.csv", "let*"])
+def test_the_operator_says_which_it_holds(tmp_path, pattern, said, read):
+    paths = sources(tmp_path, ["p1", "M1"], ["p1", "p0", "M1"])
+    assert people(paths, **{"other.csv": "nhs", pattern: said})[:3] == read
+
+
+def test_a_table_may_hold_several_kinds_but_not_one_that_fits_nobody(tmp_path):
+    paths = sources(tmp_path, ["M0", "M1"], ["M0", "p1"])
+    assert people(paths, **{"*": ["id", "mrn"]})[:2] == ["p0", "p1"]
+    with pytest.raises(UnreadableFile, match="any of its patients by 'MRN'"):
+        people(paths, **{"*": "MRN"})
+
+
+def test_the_setting_that_a_refusal_gives_works_in_node_toml(tmp_path, make_cluster):
+    config = make_cluster(start=False).config_path("hospital-00")
+    command = "node", "index", config, *sources(tmp_path, ["p1", "M1"], ["p1", "M1"])
+    refusal = " ".join(concordance(*command, check=False).stderr.split())
+    setting = re.search("`(table_ids.*?)`", refusal)[1].replace("KIND", '"mrn"')
+    config.write_text(f"{setting}\n{config.read_text()}")
+    assert "holds 4 documents" in concordance(*command).stdout
+
+
+@pytest.mark.parametrize("later", ["same", "table", "recorded"])
+def test_i3_a_drawn_stranger_whose_number_is_a_records_id_stays_out(tmp_path, later):
+    data, (export, table) = tmp_path / "data", sources(tmp_path, ["M0", "M1"], [])
+    table.write_text("id,patient,text,diagnoses\nl0,p0,Hot toe. Plan: rest.,gout\nl1,M1,Well,\n")
+    draw_into(data, [export, table], tmp_path / "cases.jsonl", ids="mrn")
+    if later == "recorded":
+        export.write_text(export.read_text() + "\n" + ndjson(patient("p2", "mrn|p0")))
+    paths = [table] if later == "table" else [export, table]
+    held = {each.id for each in stored_documents(build(data, paths, ids="mrn"))}
+    # The record p0 is spared once a Patient resource shows whose number that is.
+    assert held == {"same": {"l1", "d1"}, "table": {"l1"}, "recorded": {"l1", "d0", "d1"}}[later]
 
 
 @pytest.mark.parametrize("name", ["M0", "mrn|M0"])
@@ -145,20 +199,20 @@ def test_i3_a_letter_stays_out_though_its_number_was_remembered_as_an_id(tmp_pat
     data, (export, table) = tmp_path / "data", overlapping(tmp_path)
     (early := tmp_path / "early.ndjson").write_text(ndjson(note("d0", "p0"), note("d1", "p1")))
     draw_into(data, [early, table], tmp_path / "cases.jsonl")
-    assert remembered(data).ids == {"Patient/p1"}
+    assert named(data) == {"Patient/p1"}
     for _ in range(2):  # and the doubt spreads to nobody else
         omissions = Omissions()
-        snapshot = build(data, [export, table], omissions=omissions)
+        snapshot = build(data, [export, table], omissions=omissions, ids="mrn")
         assert [each.id for each in stored_documents(snapshot)] == ["l2"]  # l1 is p1's
         assert omissions.counts["notes of patients whose number is an excluded record's id"] == 2
-        assert remembered(data).ids == {"Patient/p1", "Borrowed/p2"}  # p1's own number
+        assert named(data) == {"Patient/p1", "Borrowed/p2"}  # p1's own number
 
 
 def test_a_draw_that_knew_the_record_costs_nobody_else(tmp_path):
     data, (export, table) = tmp_path / "data", overlapping(tmp_path)
     table.write_text(table.read_text().replace("l0,p1", "l0,p2").replace("l1,p2", "l1,p1"))
-    draw_into(data, [export, table], tmp_path / "cases.jsonl")
-    snapshot = build(data, [export, table])
+    draw_into(data, [export, table], tmp_path / "cases.jsonl", ids="mrn")
+    snapshot = build(data, [export, table], ids="mrn")
     assert [each.id for each in stored_documents(snapshot)] == ["l1", "l2", "d0"]
 
 

@@ -43,14 +43,7 @@ def test_it_stays_until_a_file_of_typed_questions_replaces_the_cases(tmp_path):
     assert unseen(None, stored, checks) == checks[1:]
 
 
-def as_version_0_3_sends(lines):
-    """It knows these fields of a case, and drops the rest."""
-    known = "question", "answer", "candidates", "group", "occurrence"
-    rows = map(json.loads, lines.splitlines())
-    return [LabelledQuestion(**{name: row[name] for name in known if name in row}) for row in rows]
-
-
-def test_a_command_that_drops_the_field_keeps_the_limit(tmp_path):
+def test_drawn_cases_keep_the_limit_through_files_of_any_version(tmp_path):
     note = "He has had a red and swollen toe since Monday, and can not walk on it. Assessment: gout"
     rows = (
         {
@@ -64,11 +57,11 @@ def test_a_command_that_drops_the_field_keeps_the_limit(tmp_path):
     (notes := tmp_path / "notes.jsonl").write_text("\n".join(map(json.dumps, rows)))
     out = tmp_path / "cases.jsonl"
     write_cases(tmp_path / "node", [notes], out, ReadOptions(), Catalogue(OLD), 5, print, words=12)
-    stored = after(None, questions=as_version_0_3_sends(out.read_bytes()), catalogue=OLD)
+    stored = after(None, questions=read_questions(out, None).questions, catalogue=OLD)
     assert stored.unasked.fewest_words == 12
-    export = msgspec.json.Encoder().encode_lines(each.case for each in cases_in(stored))
-    assert after(stored, questions=as_version_0_3_sends(export)).unasked.fewest_words == 12
-    out.write_bytes(msgspec.json.Encoder().encode_lines(as_version_0_3_sends(export)))
+    out.write_bytes(msgspec.json.Encoder().encode_lines(each.case for each in cases_in(stored)))
+    assert after(stored, questions=read_questions(out, None).questions).unasked.fewest_words == 12
+    out.write_text('{"question": "A hot toe", "answer": "gout", "group": "cut at 12 words"}')
     assert {(e.group, e.fewest_words) for e in read_questions(out, None).questions} == {(None, 12)}
 
 

@@ -18,13 +18,16 @@ def remembered(data_dir):
     return kept_in(data_dir).read()
 
 
-def build(data_dir, *arguments, **options):
-    return snapshots.build(data_dir, *arguments, kept=kept_in(data_dir), **options)
+def build(data_dir, *arguments, ids=None, **options):
+    """`ids` is what the operator says that a table holds."""
+    reading = ReadOptions(table_ids={"*": ids} if ids else {})
+    return snapshots.build(data_dir, *arguments, options=reading, kept=kept_in(data_dir), **options)
 
 
 def ensure(data_dir, corpus):
     snapshots.ensure(data_dir, corpus, kept=kept_in(data_dir))
 
 
-def draw_into(data_dir, sources, out, count=1, tell=print, words=None):
-    write_cases(data_dir, sources, out, ReadOptions(), None, count, tell, words, kept_in(data_dir))
+def draw_into(data_dir, sources, out, count=1, tell=print, words=None, ids=None):
+    reading = ReadOptions(table_ids={"*": ids} if ids else {})
+    write_cases(data_dir, sources, out, reading, None, count, tell, words, kept_in(data_dir))

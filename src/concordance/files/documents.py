@@ -3,7 +3,7 @@
 import os
 import re
 import tempfile
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from contextlib import ExitStack
 from dataclasses import dataclass, field
 from functools import cached_property
@@ -21,7 +21,7 @@ from concordance.files.omissions import Omissions
 from concordance.files.other_names import OtherNames
 from concordance.files.parquet import ParquetRows
 from concordance.files.plain import MAX_DOCUMENT_CHARACTERS as MAX_DOCUMENT_CHARACTERS
-from concordance.files.plain import Columns, KnownAs, Table
+from concordance.files.plain import Columns, KnownAs, LacksRecord, Table
 from concordance.files.rows import NULLS, CsvRows
 from concordance.files.streams import (
     JSON_LINES_SUFFIXES,
@@ -67,6 +67,7 @@ class ReadOptions:
     quoted: bool | None = None  # as in CsvRows
     without_patient: Literal["keep", "skip", "refuse"] = "keep"
     folders_are_patients: bool | None = None  # of text files
+    table_ids: Mapping[str, str | list[str]] = field(default_factory=dict)  # as in OtherNames
 
 
 def read_documents(
@@ -76,6 +77,7 @@ def read_documents(
     scratch: Path | None = None,
     known_as: KnownAs = lambda patient, names: None,
     described_as: "DescribedAs | None" = None,
+    lacks_record: LacksRecord = lambda name: None,
 ) -> Iterator[Document]:
     """Every document of every source. A missing source is found before any is read.
 
@@ -86,7 +88,7 @@ def read_documents(
     options, omissions = options or ReadOptions(), omissions or Omissions()
     listed = [(source, source_files(source, omissions)) for source in sources]
     with ExitStack() as spools:
-        reader = _Reader(options, omissions, scratch, spools, known_as, described_as)
+        reader = _Reader(options, omissions, scratch, spools, known_as, described_as, lacks_record)
         for origin, notes in reader.read(listed):
             for id, written, patient, diagnoses in notes:
                 try:
@@ -165,6 +167,7 @@ class _Reader:
         spools: ExitStack,
         known_as: KnownAs,
         described_as: "DescribedAs | None",
+        lacks_record: LacksRecord,
     ) -> None:
         self._options = options
         self._omissions = omissions
@@ -172,6 +175,7 @@ class _Reader:
         self._spools = spools
         self._known_as = known_as
         self._described_as = described_as
+        self._lacks_record = lacks_record
         self._exports: dict[str, FhirExport | OmopExport] = {}
 
     def read(
@@ -183,11 +187,11 @@ class _Reader:
             yield from ((origin, notes) for _, origin, notes in self._plain_runs(listed))
             yield from ((name, self._exported(name)) for name in self._exports)
             return
-        others = OtherNames(self._spool(), self._known_as, self._omissions)
+        others = OtherNames(self._spool(), self._known_as, self._omissions, self._options.table_ids)
         self._known_as = others.known_as
         for run in self._plain_runs(listed):
             others.hold(*run)
-        others.hold(_OMOP, _OMOP, self._exported(_OMOP))
+        others.hold(Path("OMOP"), _OMOP, self._exported(_OMOP))
         rest = self._exported(_FHIR)
         first = list(islice(rest, 1))  # the export says who is who before it gives a note
         yield from ((origin, [note]) for origin, note in others.notes())
@@ -309,7 +313,9 @@ class _Reader:
     def _fhir(self) -> "FhirExport":
         from concordance.files.fhir import FhirExport
 
-        export = FhirExport(self._spool, self._omissions, self._known_as, self._described_as)
+        export = FhirExport(
+            self._spool, self._omissions, self._known_as, self._lacks_record, self._described_as
+        )
         self._exports[_FHIR] = export
         return export
 

@@ -2,7 +2,7 @@
 
 from array import array
 from collections import defaultdict
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
 from itertools import chain
 from typing import IO, NamedTuple
 
@@ -11,7 +11,8 @@ import numpy as np
 from concordance.files.fhir_copies import Copies
 from concordance.files.fhir_details import DescribedAs, Details, details_of
 from concordance.files.fhir_resources import URN, Identifier, Meta, Patient, value_of
-from concordance.files.plain import KnownAs
+from concordance.files.ids import BY_ID
+from concordance.files.plain import KnownAs, LacksRecord
 from concordance.files.spool import Spool
 from concordance.files.streams import UnreadableFile
 
@@ -56,39 +57,53 @@ class Patients:
             if other := link.other.name("Patient"):
                 gives_way = link.type in ("replaced-by", "refer")
                 self._links.append((patient.id, other) if gives_way else (other, patient.id))
-                if gives_way or link.type == "replaces":
+                if link.type in ("replaced-by", "replaces"):  # one that refers stays in use
                     self._merged_into.append(self._links[-1])
 
     def delete(self, name: str, meta: Meta) -> None:
         """`meta` is that of the list of deletions."""
         self._deletions.append((name, meta))
 
-    def resolve(self, names: Collection[str], known_as: KnownAs) -> tuple[list[str], list[bool]]:
-        """The id of the person whom each name means, and whether that record is deleted.
-
-        `known_as` hears of each person's other names.
-        """
+    def resolve(
+        self, names: Collection[str], known_as: KnownAs, lacks_record: LacksRecord
+    ) -> tuple[list[str], list[bool]]:
+        """The id of the person whom each name means, and whether that record is deleted."""
         holders = self._holders(names)
         self._join_records(holders)
         records = [self._record(name, holders) for name in names]
         people = [self._person(record) for record in records]
         _refuse_mixture(names, people)
-        for id, _, identifiers, details in self._records:
-            if self._described_as and details:
-                self._described_as(value_of(self._person(id)), details)
-            others = [name for each in identifiers for name in each.names[:1]]
-            known_as(value_of(self._person(id)), [id, *others, *map(value_of, others)])
-        joined: dict[str, list[str]] = defaultdict(list)
-        for record in self._successors:
-            joined[self._person(record)] += [value_of(record), f"Patient/{value_of(record)}"]
-        for person, others in joined.items():
+        unrecorded = dict.fromkeys(filter(None, people))
+        for person, others in self._names():
             known_as(value_of(person), others)
-        for person in people:
-            if "|" not in person:  # a record's id, though the export may lack that record
+            unrecorded.pop(person, None)
+        for person in unrecorded:
+            if "|" not in person:
                 known_as(person, [])
+            is_id = "|" not in person or person.startswith(URN)
+            lacks_record(BY_ID + value_of(person) if is_id else person)
         deleted = self._deleted(holders)
         gone = [deleted.issuperset(holders.get(name) or [name]) for name in names]
         return list(map(value_of, people)), gone
+
+    def _names(self) -> Iterator[tuple[str, list[str]]]:
+        """Each person once, with all that their records call them."""
+        ids, counts = np.unique(self._copies.ids, return_counts=True)
+        repeated = set(ids[counts > 1].tolist())
+        gathered: dict[str, list[str]] = defaultdict(list)
+        for record in self._successors:
+            gathered[self._person(record)] += [value_of(record), BY_ID + value_of(record)]
+        for id, _, identifiers, details in self._records:
+            person = self._person(id)
+            if self._described_as and details:
+                self._described_as(value_of(person), details)
+            others = [name for each in identifiers for name in each.names[:1]]
+            names = [id, *others, *map(value_of, others)]
+            if person in gathered or hash(id) in repeated:
+                gathered[person] += names
+            else:
+                yield person, names
+        yield from gathered.items()
 
     def _deleted(self, holders: dict[str, set[str]]) -> set[str]:
         """The records that are deleted, or were merged into one that is. A duplicate lives on."""

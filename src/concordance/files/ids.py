@@ -6,6 +6,9 @@ from decimal import Decimal
 
 from concordance.files.rows import NULLS
 
+# A *scheme* is what stands before a patient's name: this for a record's id, or else `SYSTEM|`.
+BY_ID = "Patient/"
+
 # pandas writes 7.0 or 7,0, a decimal column 7.0000000000, and R 1e+05. But 7.000 may be 7000.
 _WHOLE_NUMBER = re.compile(r"\d+([.,]0|\.00|\.0{4,})|\d(\.\d+)?e\+\d\d")
 _ROUNDED = re.compile(r"\d[.,]\d+E\+\d+")
@@ -38,3 +41,11 @@ def loosely(id: str) -> str:
     if not (id.isalnum() and id.isascii()):
         id = _DECORATION.sub("", as_id(unicodedata.normalize("NFKC", id)))
     return id.lstrip("0") or id[:1]
+
+
+def parted(name: str) -> tuple[str, str]:
+    """The scheme that a name states, if any, and the rest."""
+    if name.startswith(BY_ID):
+        return BY_ID, name.removeprefix(BY_ID)
+    system, bar, value = name.rpartition("|")
+    return system + bar, value

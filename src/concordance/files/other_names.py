@@ -4,24 +4,25 @@ A table of letters may call the export's `Patient/7` by a record number. That is
 privacy floor, to the draw of cases and to an exclusion, so the table's notes wait for the export,
 and come out under its id.
 
-Ids and record numbers may both be numbers, so one name can fit two people. A *scheme* is the
-records' ids, or one system of identifiers. Such a name is read by the scheme that has all the
-source's other names that the export knows. With no such scheme it is refused, and never guessed.
-A number that two records share is a slip in the export, and costs only the notes under it.
+Ids and record numbers may both be numbers, so one name can fit two people. Then the operator says
+in `table_ids` which the source holds, and nothing is guessed. A number that two records share is a
+slip in the export, and costs only the notes under it.
 """
 
 import pickle
 from collections import defaultdict
-from collections.abc import Hashable, Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
+from fnmatch import fnmatchcase
+from pathlib import Path
 from typing import IO
 
 from concordance.files.diagnoses import Note
-from concordance.files.ids import loosely
+from concordance.files.ids import BY_ID, loosely, parted
 from concordance.files.omissions import Omissions
 from concordance.files.plain import BORROWED, KnownAs
 from concordance.files.streams import UnreadableFile
 
-_BY_ID = "Patient/"  # a scheme is what stands before a name in it; the others end with `|`
+_OWN = "own|"  # the scheme of a source whose names have nothing to do with the export's
 
 _Readings = dict[str, set[str]]  # the people whom a name fits, by scheme
 _People = dict[str, str | None]  # by name, with None for one that two records share
@@ -30,27 +31,34 @@ _People = dict[str, str | None]  # by name, with None for one that two records s
 class OtherNames:
     """Holds the other sources' notes until it has heard the export's names."""
 
-    def __init__(self, file: IO[bytes], known_as: KnownAs, omissions: Omissions) -> None:
+    def __init__(
+        self,
+        file: IO[bytes],
+        known_as: KnownAs,
+        omissions: Omissions,
+        table_ids: Mapping[str, str | list[str]],
+    ) -> None:
+        self._table_ids = table_ids
         self._file, self._tell, self._omissions = file, known_as, omissions
         self._count = 0
-        self._names: dict[Hashable, set[str]] = defaultdict(set)  # by source
+        self._names: dict[Path, set[str]] = defaultdict(set)  # by source
         self._fits: dict[str, tuple[tuple[str, str, str], ...]] = {}  # scheme, spelling and person
 
-    def hold(self, source: Hashable, origin: object, notes: Iterable[Note]) -> None:
+    def hold(self, source: Path, origin: object, notes: Iterable[Note]) -> None:
         """All of a source's files are taken to name patients by one scheme."""
         for note in notes:
             pickle.dump((source, origin, note), self._file)
             self._count += 1
             if (name := note[2]) and name not in self._names[source]:
                 self._names[source].add(name)
-                self._fits.setdefault(loosely(_parted(name)[1]), ())
+                self._fits.setdefault(loosely(parted(name)[1]), ())
 
     def known_as(self, patient: str, names: list[str]) -> None:
         """Hears of one of the export's people, and passes that on."""
         self._tell(patient, names)
         if patient.startswith("DocumentReference/"):
             return
-        for scheme, spelling in map(_parted, [_BY_ID + patient, *names]):
+        for scheme, spelling in map(parted, [BY_ID + patient, *names]):
             if scheme and (key := loosely(spelling)) in self._fits:
                 self._fits[key] = tuple({*self._fits[key], (scheme, spelling, patient)})
 
@@ -60,7 +68,7 @@ class OtherNames:
         self._file.seek(0)
         return self._renamed(people)
 
-    def _renamed(self, people: dict[Hashable, _People]) -> Iterator[tuple[object, Note]]:
+    def _renamed(self, people: dict[Path, _People]) -> Iterator[tuple[object, Note]]:
         for _ in range(self._count):
             source, origin, (id, text, name, diagnoses) = pickle.load(self._file)
             if (person := name and people[source].get(name, name)) is None:
@@ -68,36 +76,56 @@ class OtherNames:
             else:
                 yield origin, (id, text, person, diagnoses)
 
-    def _people(self, source: Hashable, names: set[str]) -> _People:
+    def _people(self, source: Path, names: set[str]) -> _People:
         """The person for each name that the export knows."""
         known = {name: found for name in sorted(names) if (found := self._readings(name))}
-        bare = [set(found) for name, found in known.items() if not _parted(name)[0]]
-        schemes = set.intersection(*bare) if bare else set()
+        bare = {name: found for name, found in known.items() if not parted(name)[0]}
+        stated = self._schemes(source, bare)
         people: _People = {}
         for name, found in known.items():
-            readings = [found[scheme] for scheme in schemes & {*found} or found]
-            fitting = set.union(*readings)
+            readings = [found[each] for each in found if name not in bare or each in stated]
+            fitting = set[str]().union(*readings)
+            if not fitting:
+                if BY_ID in found:  # a stranger, who must not be stored as that record
+                    people[name] = stranger = min(stated) + name
+                    self._tell(stranger, [stranger, name, BORROWED + name])
+                continue
             if len(fitting) > 1 and fitting in readings:
                 people[name] = None
                 continue
             if len(fitting) > 1:
-                raise UnreadableFile(
-                    f"{source}: the patient {name!r} could be the FHIR export's "
-                    f"Patient/{min(fitting)} or its Patient/{max(fitting)}. Write a record's id as "
-                    "Patient/ID and an identifier as SYSTEM|VALUE, or link the two records if "
-                    "they are one person's"
+                either = f"Patient/{min(fitting)} or its Patient/{max(fitting)}"
+                raise _doubt(
+                    source, f"the patient {name!r} could be the FHIR export's {either}", found
                 )
             people[name] = person = fitting.pop()
-            as_id = _BY_ID + name.removeprefix(_BY_ID)
+            as_id = BY_ID + name.removeprefix(BY_ID)
             # Remembered, a name that is another record's id would exclude that record.
-            is_own = self._readings(as_id).get(_BY_ID, set()) <= {person}
+            is_own = self._readings(as_id).get(BY_ID, set()) <= {person}
             if name != person:
                 self._tell(person, [as_id if is_own else BORROWED + name])
         return people
 
+    def _schemes(self, source: Path, bare: dict[str, _Readings]) -> set[str]:
+        """Those by which its bare names are read: what the operator says, or else all that fit."""
+        fitting = {scheme for found in bare.values() for scheme in found}
+        for pattern, said in self._table_ids.items():
+            if fnmatchcase(source.absolute().name, pattern):
+                kinds = [said] if isinstance(said, str) else said
+                stated = {BY_ID if each == "id" else f"{each}|" for each in kinds}
+                if fitting and stated.isdisjoint({_OWN, *fitting}):
+                    cause = f"no Patient resource knows any of its patients by {said!r}"
+                    raise _doubt(source, cause, fitting)
+                return stated
+        ids = [name for name, found in bare.items() if found.keys() == {BY_ID}]
+        if ids and (numbers := [name for name, found in bare.items() if BY_ID not in found]):
+            mixture = f"{ids[0]!r} is a FHIR record's id, but {numbers[0]!r} is an identifier"
+            raise _doubt(source, f"the patient {mixture}", fitting)
+        return fitting
+
     def _readings(self, name: str) -> _Readings:
         """Within a scheme, an exact spelling goes before a near one."""
-        stated, wanted = _parted(name)
+        stated, wanted = parted(name)
         near: _Readings = defaultdict(set)
         exact: _Readings = defaultdict(set)
         for scheme, spelling, person in self._fits.get(loosely(wanted), ()):
@@ -106,9 +134,10 @@ class OtherNames:
         return {**near, **exact}
 
 
-def _parted(name: str) -> tuple[str, str]:
-    """The scheme that a name states, if any, and the rest."""
-    if name.startswith(_BY_ID):
-        return _BY_ID, name.removeprefix(_BY_ID)
-    system, bar, value = name.rpartition("|")
-    return system + bar, value
+def _doubt(source: Path, cause: str, schemes: Iterable[str]) -> UnreadableFile:
+    kinds = ", ".join(f'"{"id" if each == BY_ID else each[:-1]}"' for each in sorted(schemes))
+    return UnreadableFile(
+        f"{source}: {cause}. Say which ids it holds in node.toml, as `table_ids = "
+        f'{{ "{source.absolute().name}" = KIND }}`. KIND is one of {kinds}, or "own" if they have '
+        "nothing to do with the export's. Or write each as Patient/ID or as SYSTEM|VALUE"
+    )

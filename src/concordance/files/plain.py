@@ -18,6 +18,8 @@ MAX_DOCUMENT_CHARACTERS = 1_000_000
 
 # Hears of a patient's other names, or of the ids of a note's versions after `DocumentReference/`.
 KnownAs = Callable[[str, list[str]], None]
+# Hears of a FHIR export's `Patient/ID` or `SYSTEM|VALUE` for which it has no Patient resource.
+LacksRecord = Callable[[str], None]
 # Stands before a table's name for the patient, where that name is also another record's id.
 BORROWED = "Borrowed/"
 Table = CsvRows | ParquetRows

@@ -12,7 +12,6 @@ import msgspec
 from concordance.errors import ConcordanceError
 from concordance.files.catalogue import read_conditions
 from concordance.files.copies import originals
-from concordance.files.drawn_mark import words_in
 from concordance.files.rows import NULLS, CsvRows, is_json, json_objects, split_cell
 from concordance.files.streams import UnreadableFile, error_at, read_text
 from concordance.wire.api import (
@@ -218,8 +217,9 @@ def _checked(
         answer = listed[_fold(answer)]
     group = "" if row.group is None else str(row.group).strip()
     candidates = list(own.values()) if own else None
-    named = None if group in _BLANKS or words_in(group) else group
-    fewest_words = _fewest_words(row) or words_in(group)
+    cut = re.fullmatch(r"cut at ([0-9]{1,4}) words", group)  # as 0.4.0 drew or exported it
+    named = None if group in _BLANKS or cut else group
+    fewest_words = _fewest_words(row) or (int(cut[1]) if cut else 0)
     case = LabelledQuestion(question, answer, candidates, named, row.occurrence, fewest_words)
     case.lasting_id = _cell(row.lasting_id, CASE_ID_PATTERN, "lasting_id", "id from an export")
     case.given_by = _cell(row.given_by, NAME_PATTERN, "given_by", "member's name")

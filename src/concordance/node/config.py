@@ -46,6 +46,9 @@ class NodeConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     # it when other names stop the run: true if each is a patient's, false if not. See
     # journal/export-identity.md.
     folders_are_patients: bool | None = None
+    # By a source's name, what it calls the patients of a FHIR export beside it: "id", a system of
+    # identifiers, or "own". A run asks for it only if a name could mean two people.
+    table_ids: dict[str, str | list[str]] | None = None
     support_step: Annotated[int, Meta(ge=1, le=16)] = 8  # the largest step of rounding
     proxy: Annotated[str, Meta(pattern=r"^http://.")] | None = None
     routes: dict[Name, Address] | None = None  # by hub: where this node dials it instead
@@ -85,6 +88,7 @@ class NodeConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
         return ReadOptions(
             without_patient="refuse" if self.needs_patients else "keep",
             folders_are_patients=self.folders_are_patients,
+            table_ids=self.table_ids or {},
         )
 
     @property

@@ -69,8 +69,9 @@ class ExclusionsFile:
             found = found.plus(_read(path))
         return found
 
-    def write(self, exclusions: Exclusions) -> None:
+    def write(self, listed: Exclusions, learnt: Exclusions | None = None) -> None:
         """Replaces the ids. A file that no node wrote is refused, so it is never written over."""
+        exclusions = listed.plus(learnt or Exclusions())
         make_folder(self.data_dir, 0o700)
         try:
             if not self.path.exists() or _read(self.path) != exclusions:
@@ -80,7 +81,7 @@ class ExclusionsFile:
                 f"nobody can be excluded, as {self.path} can't be written ({error.strerror}); set "
                 "`exclusions` in node.toml to a file that can be, and run `concordance node init`"
             )
-            if not self.is_upgrading() or self.found() != exclusions:
+            if not self.is_upgrading() or self.found() != listed:
                 raise ConcordanceError(problem) from None
             log.warning("%s", problem)
             write_exclusions(self._former_copies[0], exclusions)  # so the next run tries again

@@ -17,24 +17,22 @@ from concordance.durable import replacing
 from concordance.errors import ConcordanceError
 from concordance.files.copies import word_count
 from concordance.files.documents import Document, ReadOptions, read_documents
-from concordance.files.drawn_mark import marked
 from concordance.files.exclusions import (
     ExclusionFilter,
     Exclusions,
     digest_of,
-    digest_of_number,
     read_exclusions,
     write_exclusions,
 )
 from concordance.files.fhir_details import Details
 from concordance.files.giveaways import names_of, words_of
 from concordance.files.headings import assessments
-from concordance.files.ids import loosely
+from concordance.files.ids import BY_ID, loosely
 from concordance.files.omissions import Omissions
-from concordance.files.plain import BORROWED, KnownAs
+from concordance.files.plain import KnownAs
 from concordance.files.questions import check_new_file
 from concordance.files.spellings import conditions_of
-from concordance.node import excerpts, snapshots
+from concordance.node import excerpts, snapshots, stored_names
 from concordance.node.exclusions_file import ExclusionsFile
 from concordance.node.names import Names, folded_words
 from concordance.node.reading import Reader, contexts
@@ -98,9 +96,11 @@ def write_cases(
     omissions, cutter = Omissions(), CaseCutter(catalogue, words)
     with snapshots.locked(data_dir) as scratch, replacing(out) as file:
         earlier = earlier_list.plus(kept.read() if kept else Exclusions())
+        for newest in snapshots.listed(data_dir)[-1:]:
+            stored_names.require(newest)
         excluding = ExclusionFilter(earlier, sources=True)
         people = _People(excluding.known_as)
-        hearers = people.known_as, cutter.described_as
+        hearers = people.known_as, cutter.described_as, excluding.lacks_record
         documents = read_documents(sources, options, omissions, scratch, *hearers)
         documents = cutter.learning_from(people.meeting(excluding.apply(documents, omissions)))
         drawn = draw_visits(documents, count, omissions)
@@ -161,31 +161,25 @@ class _People:
         notes = sum(self._patients[id] for id in patients) + len(drawn.notes)
         return notes / (self._patients.total() + self._lone_notes.total())
 
-    def _other_names(self, drawn: set[str]) -> set[str]:
-        """Their linked records and tables' names, and the identifiers that nobody else has.
-
-        A later export may have only an identifier, after a merge that drops the record. A
-        table that comes without the export has only the identifier's value.
-        """
-        names = {name for id in drawn for name in self._records.get(id, ())}
-        identifiers = {name for name in names if name.find("|") > 0}
-        for id, others in self._records.items():
-            if id not in drawn:
-                identifiers.difference_update(others)
-        records = (each for each in names if each.startswith(("Patient/", BORROWED)))
-        values = filter(None, (each.rpartition("|")[2] for each in identifiers))
-        return {*records, *map(digest_of, identifiers), *map(digest_of_number, values)}
+    def _with_other_names(self, records: list[str]) -> Exclusions:
+        """What an index would learn of these. One that has an identifier is surely a record."""
+        ids = [BY_ID + id for id in records]
+        learning = ExclusionFilter(Exclusions(patients=frozenset(ids)))
+        for id, names in self._records.items():
+            learning.known_as(id, names)
+        sure = (BY_ID + id for id in records if any("|" in name for name in self._records[id]))
+        return learning.learnt().plus(Exclusions(patients=frozenset((*ids, *map(digest_of, sure)))))
 
     def of(self, visits: Sequence[Document]) -> Exclusions:
         """In every spelling. A record's bare id could be someone else's record number too."""
         patients = {loosely(each.patient) for each in visits if each.patient}
         notes = {loosely(each.id) for each in visits if not each.patient}
         spelt = {each for each in self._patients if loosely(each) in patients}
-        ids = (f"Patient/{id}" if id in self._records else id for id in spelt)
-        return Exclusions(
-            patients=frozenset((*ids, *self._other_names(spelt))),
+        others = Exclusions(
+            patients=frozenset(spelt - self._records.keys()),
             notes=frozenset(each for each in self._lone_notes if loosely(each) in notes),
         )
+        return others.plus(self._with_other_names([id for id in spelt if id in self._records]))
 
 
 def draw_visits(
@@ -279,7 +273,7 @@ class CaseCutter:
         }
         self.remarks.update(remark for remark, holds in remarks.items() if holds)
         words = word_count(question)
-        return LabelledQuestion(question, answer, group=marked(words), fewest_words=words)
+        return LabelledQuestion(question, answer, fewest_words=words)
 
     def _main(self, visit: Document) -> _Spellings:
         """The first, unless the assessment opens by affirming another, and no part by the first."""

@@ -27,7 +27,7 @@ from concordance.node.exclusions_file import ExclusionsFile
 from concordance.node.search import layout
 from concordance.node.search.documents import stored_documents
 from concordance.node.search.indexing import write_snapshot
-from concordance.node.search.manifest import FILE_NAME, digest_of, read_manifest, unusable
+from concordance.node.search.manifest import FILE_NAME, add_file, digest_of, read_manifest, unusable
 
 log = logging.getLogger(__name__)
 
@@ -81,7 +81,14 @@ def build(
         exclusions = earlier.plus(exclusions or Exclusions())
         excluding = ExclusionFilter(exclusions, sources=True)
         names = stored_names.StoredNames(excluding.known_as)
-        documents = read_documents(sources, options, omissions, directory, names.known_as)
+        documents = read_documents(
+            sources,
+            options,
+            omissions,
+            directory,
+            names.known_as,
+            lacks_record=excluding.lacks_record,
+        )
         write_snapshot(directory, names.meeting(excluding.apply(documents, omissions)), progress)
         names.write(directory)
         sizes = _sizes(directory)
@@ -90,12 +97,13 @@ def build(
             if not sizes["documents"] and omissions.counts:
                 raise Collapse("no document is left to index; --allow-shrink accepts that")
             _check_sizes(data_dir, sizes, earlier)
-        exclusions = exclusions.plus(excluding.learnt())
+        learnt = excluding.learnt()
         if kept:
-            kept.write(exclusions)
+            kept.write(exclusions, learnt)
+        exclusions = exclusions.plus(learnt)
         _mark_cleared(directory, exclusions)
     if kept and exclusions.ids:
-        tell(f"The node remembers {len(exclusions.ids):,} ids to exclude from every later index.")
+        tell(f"The node remembers {exclusions.named:,} ids to exclude from every later index.")
     if unmatched := excluding.unmatched:
         tell(f"{len(unmatched):,} ids to exclude matched nothing, such as {min(unmatched)!r}.")
     return listed(data_dir)[-1]
@@ -152,9 +160,7 @@ def upgrade_exclusions(kept: ExclusionsFile) -> None:
 
 def holds_excluded(snapshot: Path, exclusions: Exclusions) -> bool:
     """It reads every note, unless the snapshot is known to keep these very exclusions."""
-    if not exclusions.ids:
-        return False
-    if _says(snapshot / _CLEARED, _digest_of(exclusions)):
+    if _is_cleared(snapshot, exclusions):
         return False
     omissions = Omissions()
     excluding = stored_names.filter_for(snapshot, exclusions)
@@ -168,6 +174,8 @@ def check_exclusions(snapshot: Path, exclusions: Exclusions) -> None:
     """Refuses one of this node's snapshots if it holds what the node has since excluded."""
     if holds_excluded(snapshot, exclusions):
         raise ConcordanceError("it holds notes that this node excludes")
+    if not _is_cleared(snapshot, exclusions):
+        stored_names.require(snapshot)
     with suppress(OSError):  # it will only be read again
         _mark_cleared(snapshot, exclusions)
 
@@ -180,6 +188,10 @@ def check_patients(snapshot: Path) -> None:
             "patients. Index again with their patients. Only if every such note is about a "
             "different person, set `each_note_is_a_patient = true` in the node's configuration"
         )
+
+
+def _is_cleared(snapshot: Path, exclusions: Exclusions) -> bool:
+    return not exclusions.ids or _says(snapshot / _CLEARED, _digest_of(exclusions))
 
 
 def _says(marker: Path, digest: bytes) -> bool:
@@ -204,12 +216,14 @@ def _drop_excluded(snapshot: Path, kept: ExclusionsFile) -> None:
     """Indexes its notes again if some have since been excluded. It serves on if that fails."""
     try:
         if holds_excluded(snapshot, kept.read()):
+            stored_names.require(snapshot)
             with _new_snapshot(kept.data_dir) as directory:
                 kept.write(exclusions := kept.read())
                 excluding = stored_names.filter_for(snapshot, exclusions)
                 write_snapshot(directory, excluding.apply(stored_documents(snapshot), Omissions()))
                 if (names := snapshot / stored_names.FILE_NAME).exists():
                     shutil.copyfile(names, directory / names.name)
+                    add_file(directory, names.name)
                 _mark_cleared(directory, exclusions)
     except (ConcordanceError, OSError) as error:
         log.error("the excluded notes could not be taken out of %s: %s", snapshot, error)
@@ -289,6 +303,7 @@ def _adopt(data_dir: Path, snapshot: Path, kept: ExclusionsFile | None) -> None:
         for path in filter(Path.is_file, snapshot.iterdir()):
             shutil.copyfile(path, directory / path.name)
         read_manifest(directory)  # the original may have been changing
+        _mark_cleared(directory, exclusions)
         if kept:
             kept.write(exclusions)
 

@@ -11,14 +11,14 @@ from typing import Literal
 
 import msgspec
 
+from concordance.errors import ConcordanceError
 from concordance.files.documents import Document
 from concordance.files.exclusions import DIGEST, ExclusionFilter, Exclusions, digest_of
-from concordance.files.ids import loosely
+from concordance.files.ids import BY_ID, loosely
 from concordance.files.plain import BORROWED, KnownAs
-from concordance.node.search.manifest import unusable
+from concordance.node.search.manifest import add_file, read_manifest, unusable
 
 FILE_NAME = "other-names.json"
-_PATIENT = "Patient/"
 _KEY_LENGTH = 16  # hex digits
 
 
@@ -54,6 +54,19 @@ class StoredNames:
         """There is no file unless an export said who is who."""
         if any(self._heard.values()):
             (snapshot / FILE_NAME).write_bytes(msgspec.json.encode(_Stored(keys=self._kept)))
+            add_file(snapshot, FILE_NAME)
+
+
+def require(snapshot: Path) -> None:
+    """Refuses one in which a newly excluded patient could hide under another name.
+
+    From format 4 the manifest lists the file. Before, one with none may still be an export's.
+    """
+    if read_manifest(snapshot).format < 4 and not (snapshot / FILE_NAME).exists():
+        raise ConcordanceError(
+            f"snapshot {snapshot.name} is from an earlier version, and does not say what else its "
+            "patients are called; run `concordance node index` first"
+        )
 
 
 def filter_for(snapshot: Path, exclusions: Exclusions) -> ExclusionFilter:
@@ -66,10 +79,10 @@ def filter_for(snapshot: Path, exclusions: Exclusions) -> ExclusionFilter:
         raise unusable(snapshot, f"its {FILE_NAME} is damaged") from None
     wanted: set[str] = set()
     for id in (*exclusions.patients, *exclusions.either):
-        is_bare = not id.startswith((_PATIENT, BORROWED, DIGEST))
-        wanted.update(map(_key, [id, _PATIENT + id, BORROWED + id] if is_bare else [id]))
+        is_bare = not id.startswith((BY_ID, BORROWED, DIGEST))
+        wanted.update(map(_key, [id, BY_ID + id, BORROWED + id] if is_bare else [id]))
     found = frozenset(
-        _PATIENT + patient
+        BY_ID + patient
         for patient, keys in stored.keys.items()
         if any(keys[at : at + _KEY_LENGTH] in wanted for at in range(0, len(keys), _KEY_LENGTH))
     )
@@ -79,6 +92,6 @@ def filter_for(snapshot: Path, exclusions: Exclusions) -> ExclusionFilter:
 def _key(name: str) -> str:
     """The same for an identifier and its listed digest, and for the spellings of any other name."""
     if not name.startswith(DIGEST):
-        kind = next((each for each in (_PATIENT, BORROWED) if name.startswith(each)), "")
+        kind = next((each for each in (BY_ID, BORROWED) if name.startswith(each)), "")
         name = digest_of(name if "|" in name else kind + loosely(name.removeprefix(kind)))
     return name.removeprefix(DIGEST)[:_KEY_LENGTH]

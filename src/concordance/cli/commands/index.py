@@ -76,7 +76,7 @@ def init(
     with snapshots.locked(kept.data_dir):
         found = (kept if kept.path.exists() else in_kit).found()
         kept.write(exclusions := found.plus(_listed(exclude_patients, exclude_notes, exclude)))
-    say(f"The node excludes {len(exclusions.ids):,} ids, which it keeps in {kept.path.name}.")
+    say(f"The node excludes {exclusions.named:,} ids, which it keeps in {kept.path.name}.")
 
 
 @node_app.command()

@@ -15,7 +15,6 @@ from concordance.epoch.record import (
     Unasked,
 )
 from concordance.files.copies import also_in, word_count
-from concordance.files.drawn_mark import fewest_words_of
 from concordance.files.giveaways import objection_to_giveaways
 from concordance.hub.cases import stored_cases
 from concordance.hub.cases.choices import Choices, cases_of, checked_list, not_in, was_scored
@@ -183,7 +182,7 @@ def questions_for(
     keeps_drawn_extras = bool(kept_extra and past.fewest_words and not past.has_typed_extras)
     kept_limit = past.fewest_words if adds or old or keeps_drawn_extras else 0
     fewest_words = _fewest_words(request, kept_limit, kept + kept_extra)
-    has_drawn_extras = any(map(fewest_words_of, request.extra_questions or ()))
+    has_drawn_extras = any(each.fewest_words for each in request.extra_questions or ())
     unasked = Unasked(
         tuple(choices.lacking(cases)),
         bool(catalogue) and (stored.unasked.is_whole or not adds),
@@ -226,7 +225,7 @@ def _fewest_words(
     Nothing says which of the kept cases were drawn, so they all count, but can't raise it.
     """
     given = [*(request.questions or ()), *(request.extra_questions or ())]
-    if not (lengths := [words for words in map(fewest_words_of, given) if words]):
+    if not (lengths := [each.fewest_words for each in given if each.fewest_words]):
         return stored
     joined = lengths + [word_count(each.question) for each in kept if stored]
     return max(stored, min(sorted(each)[3 * len(each) // 4] for each in (lengths, joined)))

@@ -7,7 +7,6 @@ from typing import Literal
 from msgspec.structs import replace
 
 from concordance.epoch.record import Calibration, CalibrationQuestion, EpochRecord, ScoredQuestion
-from concordance.files.drawn_mark import marked
 from concordance.hub.cases.identity import with_ids
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import LabelledQuestion, StoredCase
@@ -35,7 +34,6 @@ def listed(record: EpochRecord, stored: Calibration) -> list[StoredCase]:
                 answer = text
             case = LabelledQuestion(asked.question, answer, candidates, occurrence=seen[wording])
             case.fewest_words = stored.unasked.fewest_words
-            case.group = marked(case.fewest_words)
             case.lasting_id, case.given_by = asked.id, asked.source or None
             cases.append(StoredCase(asked.id, kind, case, cohort=asked.cohort))
     return cases

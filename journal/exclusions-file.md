@@ -1,0 +1,43 @@
+# One file of exclusions
+
+## The problem
+
+At d181029 a node kept its exclusions in three copies, and a mark of its key's `ctime` to notice a kit from a backup. That took three attempts
+([the bug's history](bugs/excluded-patients-return.md)), and drawn patients still came back by two routes, each with a test. A node that has lost
+everything is the same as a new one, so no rule about files can tell them apart. The mark was also wrong about disk snapshots, which keep `ctime`.
+
+## Where the file lies
+
+Only an operator can say that a node is new, so `node init` says it, and nothing else makes the file. The question was then where one file should be. These were
+reasoned through, fault by fault, and only the last was built. "Wrong" means that excluded patients are indexed.
+
+| Fault | d181029 | In `data_dir` | Beside the key | Beside the key, with a count in `data_dir` |
+|---|---|---|---|---|
+| `data_dir` lost | Right | Refused | Right | Refused |
+| `data_dir` from a backup | Right | **Wrong** | Right | Right |
+| Kit from a backup | Right | Right | **Wrong** | Refused |
+| That, and `data_dir` lost | **Wrong** if from before the first index | Refused | **Wrong** if from after `node init` | Refused |
+| Read-only kit, and `data_dir` lost | **Wrong** | Refused | Can't exclude | Can't exclude |
+| Both from one backup | **Wrong** | **Wrong** | **Wrong** | **Wrong** |
+
+My first plan was the plain file beside the key. It would have passed both known issues' tests, and lost two routes that were right before. The count costs about ten lines.
+Ids are only ever added, but for `--forget-exclusions`, so a count orders two copies and the file's format need not change.
+
+**The price** is the first row. A lost `data_dir` with a sound kit can't be told from one with an outdated kit, so a node with default settings now waits for
+one command where it used to recover alone. With `exclusions` set, the file is believed, and the first five rows are right. Test clusters set it.
+
+**The last row has no fix.** A machine that is put back whole is, byte for byte, what it once was. Only a file on another disk survives that.
+
+## Who makes it
+
+Making it in `node request` would have kept a new hospital's commands as they were. But a hospital that has lost its key runs that very command again, and
+a kit that was backed up fresh would hold an empty file. Taking a first `--exclude-patients` as the statement fails too, since a nightly job passes an old list.
+`--forget-exclusions` still makes the file, as it always meant "these lists are all".
+
+## Upgrading
+
+A `data_dir` with the old copies, or with a snapshot of an earlier format, and no count, is 0.4.0's. Its copies are joined and written at the next start, index or draw.
+The file keeps the spare's path. If the kit is read-only the old copy stays in use, so nightly jobs go on, and only new exclusions are refused.
+A node that had never excluded anyone has no copy, which is why the snapshot's format counts.
+
+`tests/node/test_exclusions_file.py` causes each row but the last, with the kit backed up at four moments.
