@@ -9,10 +9,10 @@ from concordance.files.documents import Document, ReadOptions
 from concordance.files.fhir_details import Details
 from concordance.files.markup import plain_text
 from concordance.files.spellings import Spellings
-from concordance.node import snapshots
 from concordance.node.first_cases import CaseCutter, write_cases
 from concordance.node.search.documents import stored_documents
 from tests.files.test_exports import attached, condition, ndjson, note, patient
+from tests.node.remembering import build, draw_into
 from tests.node.test_first_cases import CATALOGUE, case_of
 
 TEXT = "Breathless.\nAssessment: overload."
@@ -94,8 +94,8 @@ def test_any_spelling_of_the_main_diagnosis_finds_the_answer(diagnoses):
 
 def drawn_and_kept(folder, rows, count):
     (source := folder / "notes.ndjson").write_text(ndjson(*rows))
-    write_cases(folder, [source], out := folder / "out.jsonl", ReadOptions(), None, count, print)
-    snapshot = snapshots.build(folder, [source], allow_shrink=True)
+    draw_into(folder, [source], out := folder / "out.jsonl", count, print)
+    snapshot = build(folder, [source], allow_shrink=True)
     return len(out.read_text().splitlines()), len(list(stored_documents(snapshot)))
 
 
