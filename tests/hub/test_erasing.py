@@ -3,6 +3,8 @@
 import random
 import re
 import sqlite3
+import subprocess
+import sys
 from contextlib import closing
 
 import pytest
@@ -14,6 +16,7 @@ from concordance.hub.orders import standing
 from concordance.hub.orders.standing import CONFIRMATIONS_FOLDER, StandingOrders
 from concordance.wire.messages import HIGHEST_VERSION, Order
 from tests.epoch.builders import make_consortium
+from tests.shims import KEEPING_FREED_BYTES, preloading
 
 COUNT = 1500
 ERASED = {f"confirmed/{n:04}": Order(HIGHEST_VERSION, None) for n in range(COUNT) if n % 5}
@@ -53,7 +56,7 @@ def test_no_file_holds_a_question_once_its_erasure_is_on_disk(held, tmp_path):
 def test_an_erasure_that_was_cut_short_is_not_stored_and_a_restart_finishes_it(
     held, tmp_path, monkeypatch
 ):
-    def fail(database):
+    def fail(database, path):
         raise sqlite3.OperationalError("database or disk is full")
 
     with monkeypatch.context() as patch, pytest.raises(DiskError):
@@ -67,10 +70,48 @@ def test_an_erasure_that_was_cut_short_is_not_stored_and_a_restart_finishes_it(
 
 def test_a_hub_clears_what_an_older_version_left_of_its_erasures(held, tmp_path, monkeypatch):
     with monkeypatch.context() as patch:
-        patch.setattr(standing, "_scrub", lambda database: None)
+        patch.setattr(standing, "_scrub", lambda database, path: None)
         save(held, ERASED)
     with closing(sqlite3.connect(tmp_path / CONFIRMATIONS_FOLDER / standing.FILE)) as database:
         database.execute("PRAGMA application_id = 0")
     assert readable(tmp_path) > KEPT
     start_hub(tmp_path)
     assert readable(tmp_path) == KEPT
+
+
+CONFIRM_AND_ERASE = """
+import os, random, sqlite3, sys
+from pathlib import Path
+from concordance.hub.orders.standing import FILE, StandingOrders
+from concordance.wire.messages import HIGHEST_VERSION, Order
+
+def save(numbers, order):
+    held.merge({f"confirmed/{n:04}": order(n) for n in numbers})
+    held.write(*held.unwritten())
+
+folder, dice = Path(sys.argv[1]), random.Random(0)
+held, numbers = StandingOrders(folder), dice.sample(range(500), 500)
+for start in range(0, 500, 100):
+    text = "quokka{:04} {}".format
+    save(numbers[start : start + 100], lambda n: Order(1, text(n, "tired " * dice.randrange(900))))
+if not os.fork():  # a write that a crash cuts short, which leaves its journal to be undone
+    database = sqlite3.connect(folder / FILE)
+    database.executescript("PRAGMA journal_mode = PERSIST; PRAGMA cache_size = 1")
+    database.execute("UPDATE orders SET version = 2")
+    os._exit(0)
+os.wait()
+held = StandingOrders(folder)
+for rest in 1, 2, 3, 4:
+    save(range(rest, 500, 5), lambda n: Order(HIGHEST_VERSION, None))
+"""
+
+
+def test_f4_no_block_that_was_freed_holds_an_erased_question(tmp_path):
+    for name in "freed", "data":
+        (tmp_path / name).mkdir()
+    shim = preloading(KEEPING_FREED_BYTES, tmp_path) | {"FREED": str(tmp_path / "freed")}
+    command = [sys.executable, "-c", CONFIRM_AND_ERASE, tmp_path / "data"]
+    subprocess.run(command, env=shim, check=True)
+    assert any(path.stat().st_size for path in (tmp_path / "freed").iterdir())  # so it can see
+    assert readable(tmp_path / "freed") == set()
+    assert readable(tmp_path / "data") == set(range(0, 500, 5))

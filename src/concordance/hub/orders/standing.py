@@ -11,7 +11,6 @@ import sqlite3
 import threading
 from collections import defaultdict
 from collections.abc import Mapping
-from contextlib import closing
 from pathlib import Path
 from typing import Literal, NamedTuple
 
@@ -19,6 +18,7 @@ import msgspec
 
 from concordance.epoch.store import DiskError
 from concordance.errors import ConcordanceError
+from concordance.hub import erasing
 from concordance.hub.orders import marks
 from concordance.hub.waiting import Changes
 from concordance.wire.messages import HIGHEST_VERSION, Order
@@ -41,7 +41,6 @@ _SUSPECTED = "orders may have been lost, and no calibration has accepted that"  
 _SLIGHT = "only ballots or mutings were lost, and no calibration has followed"
 # The file's `application_id`, while it holds no trace of an erased confirmation.
 _SCRUBBED = 1
-_LOCK_WAIT_S = 60.0  # a backup reads the file, and a scrubbing writes all of it
 _SCHEMA = f"""
     BEGIN;
     CREATE TABLE orders (key TEXT PRIMARY KEY, version INTEGER NOT NULL, value TEXT) WITHOUT ROWID;
@@ -226,17 +225,22 @@ class StandingOrders:
         with self._writing:
             self._write(entries, holdings)
 
+    def write_empty(self) -> None:
+        """Makes the file, with no orders, unless some write has come first. It blocks."""
+        with self._writing:
+            if not self.on_disk.revision:
+                self._write({}, self.on_disk)
+
     def is_rolled_back(self) -> bool:
         """Whether the file is other than the last write left it. It blocks.
 
         A later write hides that here, but the file then fails its checksum when it is read.
         """
-        uri = f"{self._path.resolve().as_uri()}?mode=rw"
         try:
             with self._writing:
                 if not self._path.exists() or not self._path.stat().st_size:
                     return False  # it may never have been written, so a backup judges that itself
-                with closing(sqlite3.connect(uri, _LOCK_WAIT_S, uri=True)) as database:
+                with erasing.opened(self._path) as database:
                     sealed = database.execute("SELECT checksum FROM holdings").fetchone()
                 return bool(sealed != (self.on_disk.checksum,))
         except (sqlite3.Error, OSError, UnicodeError) as error:
@@ -245,9 +249,7 @@ class StandingOrders:
     def _write(self, entries: Mapping[str, Order], holdings: Holdings) -> None:
         rows = [(key, entry.version, entry.value) for key, entry in entries.items()]
         try:
-            with closing(sqlite3.connect(self._path, _LOCK_WAIT_S)) as database, database:
-                database.execute("PRAGMA synchronous = EXTRA")
-                database.execute("PRAGMA secure_delete = ON")  # zeroes what is replaced
+            with erasing.opened(self._path) as database, database:
                 if _is_empty(database):
                     database.executescript(_SCHEMA)
                 database.execute("BEGIN IMMEDIATE")
@@ -257,8 +259,8 @@ class StandingOrders:
                 sealed = holdings.mark, holdings.checksum
                 database.execute("UPDATE holdings SET mark = ?, checksum = ?", sealed)
                 database.commit()
-                _scrub(database)
-        except sqlite3.Error as error:
+                _scrub(database, self._path)
+        except (sqlite3.Error, OSError) as error:
             raise DiskError(f"cannot write to {self._path}: {error}") from error
         self.on_disk = holdings
 
@@ -266,7 +268,7 @@ class StandingOrders:
         if not self._path.exists():
             return
         try:
-            with closing(sqlite3.connect(self._path, _LOCK_WAIT_S)) as database:
+            with erasing.opened(self._path) as database:
                 database.execute("BEGIN")
                 if _is_empty(database):  # the first write never finished
                     return
@@ -277,7 +279,7 @@ class StandingOrders:
                 holdings = database.execute("SELECT mark, checksum FROM holdings").fetchone()
             checked = msgspec.convert(rows, list[tuple[str, int, str | None]])
             self.mark, checksum = msgspec.convert(holdings, tuple[bytes, bytes])
-        except (sqlite3.Error, msgspec.ValidationError, UnicodeError) as error:
+        except (sqlite3.Error, OSError, msgspec.ValidationError, UnicodeError) as error:
             raise _damaged(self._path, error) from error
         self.merge({key: Order(version, value) for key, version, value in checked})
         if checksum != self.holdings.checksum:
@@ -294,14 +296,10 @@ def _erases(database: sqlite3.Connection, key: str) -> bool:
     return key.startswith(key_of("confirmed", "")) and any(database.execute(query, (key,)))
 
 
-def _scrub(database: sqlite3.Connection) -> None:
-    """Writes the file afresh if that is owed, also after a crash or by an older version.
-
-    `secure_delete` misses the copies of a row that SQLite leaves behind when it moves one.
-    """
+def _scrub(database: sqlite3.Connection, path: Path) -> None:
+    """Writes the file afresh if that is owed, also after a crash or by an older version."""
     if database.execute("PRAGMA application_id").fetchone() != (_SCRUBBED,):
-        database.execute("PRAGMA temp_store = MEMORY")  # or every question would go through /tmp
-        database.execute("VACUUM")
+        erasing.scrub(database, path, "orders")
         database.execute(f"PRAGMA application_id = {_SCRUBBED}")
 
 

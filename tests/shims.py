@@ -1,0 +1,43 @@
+"""Small C libraries that a process preloads, to change or watch what its disk does."""
+
+import subprocess
+
+# Syncs wait for as long as the file $HANG_WHILE exists.
+HANGING_SYNCS = """
+static void hang(void) { while (!access(getenv("HANG_WHILE"), F_OK)) usleep(20000); }
+int fsync(int file) { hang(); return syscall(SYS_fsync, file); }
+int fdatasync(int file) { hang(); return syscall(SYS_fdatasync, file); }
+"""
+
+# The folder $FREED gets each tail that is cut off, and each unlinked file as it is at the exit.
+KEEPING_FREED_BYTES = """
+static int unlinked[1000], count, copies;
+static void keep(int file, off_t at) {
+    char bytes[4096];
+    snprintf(bytes, sizeof bytes, "%s/%d-%d", getenv("FREED"), getpid(), copies++);
+    int copy = open(bytes, O_WRONLY | O_CREAT, 0600);
+    for (ssize_t size; (size = pread(file, bytes, sizeof bytes, at)) > 0; at += size)
+        write(copy, bytes, size);
+    close(copy);
+}
+__attribute__((destructor)) static void end(void) { while (count) keep(unlinked[--count], 0); }
+int unlink(const char *path) {
+    unlinked[count++] = open(path, O_RDONLY);
+    return unlinkat(AT_FDCWD, path, 0);
+}
+int ftruncate64(int file, off_t size) {
+    keep(file, size);
+    return syscall(SYS_ftruncate, file, size);
+}
+int ftruncate(int file, off_t length) { return ftruncate64(file, length); }
+"""
+
+_HEADERS = "fcntl", "stdio", "stdlib", "sys/syscall", "unistd"
+
+
+def preloading(source, folder):
+    """Builds a shim, and returns the environment that loads it."""
+    text = "".join(f"#include <{name}.h>\n" for name in _HEADERS) + source
+    command = ["cc", "-w", "-shared", "-fPIC", "-xc", "-", "-o", folder / "shim.so"]
+    subprocess.run(command, input=text, text=True, check=True)
+    return {"LD_PRELOAD": str(folder / "shim.so")}
