@@ -135,7 +135,8 @@ class DriftCheck:
         def can_serve_or_is_checked() -> bool:
             verdicts = [link.verdicts.get(key, UNCHECKED) for _, link in self._reachable(subject)]
             passed, needed = verdicts.count(None), len(record.members) - record.budget
-            return not passed < needed <= passed + verdicts.count(UNCHECKED)
+            is_awaited = passed < needed <= passed + verdicts.count(UNCHECKED)
+            return key not in self._subjects or not is_awaited  # a later epoch may have ended it
 
         # Slow plug-ins that have just started need longer, and no question could do without them.
         longest_s = _MOST_ROUNDS * record.deadline_ms / 1000
