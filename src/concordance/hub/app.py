@@ -10,6 +10,7 @@ from functools import partial
 from typing import Any
 
 from concordance.durable import make_folder
+from concordance.hub import disk
 from concordance.hub.access import Access
 from concordance.hub.answering.answerer import Answerer
 from concordance.hub.answering.confirmations import ConfirmationStore
@@ -126,6 +127,7 @@ class Hub:
         self._audit = audit
         stores = replication, orders, confirmations, audit.summaries if audit else None
         self._duties: list[Duty] = [
+            partial(disk.watch, config.data_dir, peers.tell_stalled),
             listener.run,
             links.run,
             epochs.run,
@@ -157,13 +159,14 @@ class Hub:
             *(partial(_dial, peer, addresses, credentials, peers) for peer in peers.names),
         ]
 
-    async def run(self, stopping: asyncio.Event) -> None:
+    async def run(self, stopping: asyncio.Event, on_stop: Callable[[], object] = tuple) -> None:
         """Serves and runs every part's duty until `stopping`, then saves the audit record."""
         async with asyncio.TaskGroup() as group:
             tasks = [group.create_task(duty()) for duty in self._duties]
             try:
                 await self.server.serve_until(stopping)
             finally:  # also when a duty has crashed
+                on_stop()
                 if self._audit is not None:
                     await self._audit.close()
             for task in tasks:
@@ -179,7 +182,7 @@ async def run(config: HubConfig, stopping: asyncio.Event) -> None:
     log.info(
         "%s takes links on %s, HTTP on %s", config.name, config.link_listen, config.http_listen
     )
-    await hub.run(stopping)
+    await hub.run(stopping, disk.exit_if_stalled)
     log.info("stopped")
 
 

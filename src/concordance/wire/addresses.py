@@ -7,6 +7,7 @@ replicas that it names. Any other hub that it names is an answering-only hub.
 
 import asyncio
 import logging
+import threading
 from collections.abc import Iterable
 from pathlib import Path
 from typing import Annotated, Literal
@@ -66,6 +67,7 @@ class AddressBook:
         self._consortium = consortium
         self._authority = authority
         self._path = folder / FILE_NAME
+        self._storing = threading.Lock()
         self.statement: Addresses | None = None
         self.changed = asyncio.Event()  # for its one reader to clear
         self.hubs: dict[str, HubEntry] = {hub.name: hub for hub in consortium.hubs}
@@ -103,13 +105,27 @@ class AddressBook:
 
     def take(self, encoded: bytes | str) -> None:
         """Follow and store a statement, if it is genuine and newer. Failures are only logged."""
+        if self.follow(encoded):
+            self.store()
+
+    def follow(self, encoded: bytes | str) -> bool:
+        """The half of `take` that writes nothing. Returns whether there is something to store."""
         try:
             addresses = self.verified(encoded)
-            if addresses.number > self.number:
-                self._adopt(addresses)
+        except BadAddresses as error:
+            log.warning("the hubs' addresses were not stored: %s", error)
+            return False
+        if is_newer := addresses.number > self.number:
+            self._adopt(addresses)
+        return is_newer
+
+    def store(self) -> None:
+        """The other half. It blocks, and may run in a thread."""
+        try:
+            with self._storing:
                 make_folder(self._path.parent)
-                write_durably(self._path, msgspec.json.encode(addresses))
-        except (BadAddresses, OSError) as error:
+                write_durably(self._path, msgspec.json.encode(self.statement))
+        except OSError as error:
             log.warning("the hubs' addresses were not stored: %s", error)
 
     def _adopt(self, addresses: Addresses) -> None:

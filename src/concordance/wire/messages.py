@@ -56,6 +56,7 @@ class Heartbeat(Message, tag=0, omit_defaults=True):
 
     # From hub to hub: nodes that have just fallen silent over a question. Older hubs skip it.
     silenced: tuple[str, ...] = ()
+    is_stalled: bool | None = None  # from hub to hub: whether the sender's disk is, if that is news
 
 
 class Announcement(Message, tag=1):

@@ -20,6 +20,7 @@ import msgspec
 
 from concordance.durable import make_folder, sync_path
 from concordance.epoch.store import leave_room_for_epochs
+from concordance.hub import disk
 from concordance.hub.config import AuditConfig
 from concordance.wire.api import AuditEntry, time_of_answer
 
@@ -93,7 +94,7 @@ class Entries:
         async with self._writing:
             while entries := self._waiting[:_ENTRIES_PER_BLOCK]:
                 try:
-                    await asyncio.to_thread(self._append, entries, stopping)
+                    await disk.write(self._append, entries, stopping)
                 except OSError as error:
                     if stopping or not self._error:
                         log.error("cannot write replies in %s: %s", self._config.folder, error)

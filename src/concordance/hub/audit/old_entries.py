@@ -12,6 +12,7 @@ from pathlib import Path
 
 from concordance.durable import write_durably
 from concordance.errors import ConcordanceError
+from concordance.hub import disk
 from concordance.hub.audit.blocks import (
     DAY_S,
     UNNAMED,
@@ -32,16 +33,17 @@ async def summarise_old_entries(store: SummaryStore, epochs: Epochs) -> None:
     """Start it before the hub answers. It reads the newest file first."""
     progress, packer = store.path.with_name("unsummarised"), Packer()
     files, catalogues = files_in(progress.parent), dict[int, Catalogue | None]()
+    first_new = int(files[-1].stem) + 1 if files else 0
     try:
         if not progress.exists():
-            write_durably(progress, b"%d" % (int(files[-1].stem) + 1 if files else 0))
+            await disk.write(write_durably, progress, b"%d" % first_new)
         below = int(progress.read_bytes())
         for path in [each for each in reversed(files) if int(each.stem) < below]:
             for (day, epoch), summaries in await asyncio.to_thread(_summaries_in, path):
                 if epoch not in catalogues:
                     catalogues[epoch] = await _catalogue_of(epochs, epoch) if epoch else None
-                await asyncio.to_thread(store.add, packer.pack(day, catalogues[epoch], summaries))
-            await asyncio.to_thread(write_durably, progress, path.stem.encode())
+                await disk.write(store.add, packer.pack(day, catalogues[epoch], summaries))
+            await disk.write(write_durably, progress, path.stem.encode())
     except (ConcordanceError, OSError, ValueError) as error:
         log.error("old audit entries have no summaries until the hub's next start: %s", error)
 

@@ -12,6 +12,7 @@ from typing import Annotated
 import msgspec
 
 from concordance.epoch.store import BLOB_NAME, Damaged, DiskError, Store, records_among
+from concordance.hub import disk
 from concordance.hub.consensus.peers import Peers
 from concordance.hub.waiting import Changes
 
@@ -109,7 +110,7 @@ class Blobs:
             self._store.write(name, whole)
 
         try:
-            await asyncio.to_thread(write)
+            await disk.write(write)
         except DiskError as error:
             self.disk_error, self._refused_bytes = error, max(self._refused_bytes, size_bytes)
             self._changes.notify()
@@ -120,7 +121,7 @@ class Blobs:
 
     async def move_in(self, other: Store, names: set[str]) -> None:
         """Takes these blobs from another store. They replace any copies here, which may be bad."""
-        await asyncio.to_thread(self._store.move_in, other, names)
+        await disk.write(self._store.move_in, other, names)
         for name in names:
             self._hold(name)
         self._changes.notify()
@@ -138,7 +139,7 @@ class Blobs:
         self._changes.notify()
         for name, path in paths.items():
             try:
-                await asyncio.to_thread(path.unlink, missing_ok=True)
+                await disk.write(path.unlink, missing_ok=True)
                 self._strays.discard(name)
             except OSError as error:
                 failure = DiskError(f"cannot delete {path}: {error.strerror}")
@@ -223,7 +224,7 @@ class Blobs:
             await self._changes.until(lambda: self.disk_error)
             await asyncio.sleep(_RETRY_DISK_S)
             with suppress(DiskError):
-                await asyncio.to_thread(self._store.try_writing, size_bytes := self._refused_bytes)
+                await disk.write(self._store.try_writing, size_bytes := self._refused_bytes)
                 self._note_written(size_bytes)
 
     def _note_written(self, size_bytes: int) -> None:

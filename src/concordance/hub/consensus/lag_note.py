@@ -16,6 +16,7 @@ from pathlib import Path
 
 from concordance.durable import write_durably
 from concordance.epoch.store import Damaged, DiskError, Store
+from concordance.hub import disk
 from concordance.hub.orders.standing import FILE, StandingOrders
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.channel import QUIET_TICKS, TICK_S
@@ -51,8 +52,8 @@ async def keep_note(
                     found = str(error)
             if (cause := lag() or found) != noted:
                 if not (cause or orders.entries or has_orders_file(data_dir)):
-                    orders.write(*orders.unwritten())  # so that having none is not like a lost file
-                await asyncio.to_thread(write_durably, path, cause.encode())
+                    await disk.write(orders.write_empty)  # or that would be like a lost file
+                await disk.write(write_durably, path, cause.encode())
         await asyncio.sleep(_EVERY_S)
 
 

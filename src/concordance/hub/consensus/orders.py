@@ -24,6 +24,7 @@ from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 
 from concordance.epoch.store import DiskError
+from concordance.hub import disk
 from concordance.hub.consensus.peers import Peers
 from concordance.hub.orders.marks import Receipts
 from concordance.hub.orders.standing import StandingOrders, key_of
@@ -121,7 +122,8 @@ class OrderExchange:
     def linked_peers_hold(self, mark: bytes) -> bool:
         """Whether every linked replica that has reported holds at least this mark."""
         reports = self._reports()
-        return all(reports[name].mark >= mark for name in self._peers.linked() if name in reports)
+        awaited = reports.keys() & set(self._peers.linked()) - self._peers.stalled
+        return all(reports[name].mark >= mark for name in awaited)
 
     async def run(self) -> None:
         """Sends, receives and stores orders as they change, until cancelled."""
@@ -256,7 +258,7 @@ class OrderExchange:
         while True:
             await orders.changes.until(lambda: orders.holdings != orders.on_disk)
             try:
-                await asyncio.to_thread(orders.write, *orders.unwritten())
+                await disk.write(orders.write, *orders.unwritten())
             except DiskError as error:
                 if not self.disk_error:
                     log.error("%s", error)

@@ -55,6 +55,7 @@ class Peers:
         self.audit_messages = asyncio.Queue()
         self.keeping_audit: set[str] = set()  # those that do, if this replica does
         self._keeps_audit = keeps_audit
+        self.stalled: set[str] = set()  # whose disks are, so that nothing need wait for them
         self.on_silenced: Callable[[Iterable[str]], None] = lambda names: None
         self.in_doubt: Callable[[], Sequence[str]] = tuple  # each new link is told of these nodes
 
@@ -102,6 +103,11 @@ class Peers:
         for channel in self.channels.values():
             channel.send(Heartbeat(tuple(names)))
 
+    def tell_stalled(self, is_stalled: bool) -> None:
+        """Tells every linked hub whether this one's disk is stalled."""
+        for channel in self.channels.values():
+            channel.send(Heartbeat(is_stalled=is_stalled))
+
     def opened(self, channel: Channel) -> None:
         """Takes a new link in place of any older one, and has both protocols greet the peer."""
         name = channel.peer.name
@@ -115,6 +121,7 @@ class Peers:
         if in_doubt := self.in_doubt():
             channel.send(Heartbeat(tuple(in_doubt)))
         self.keeping_audit.discard(name)
+        self.stalled.discard(name)
         self.without_confirmations.discard(name)
         self.too_old_to_calibrate.discard(name)
         if channel.version in _BEFORE_UNASKED_CASES:
@@ -141,6 +148,8 @@ class Peers:
                 self.order_messages[type(message)].put_nowait((channel, message))
             elif isinstance(message, AuditHeld | AuditBlocks):
                 self.audit_messages.put_nowait((name, message))
+            elif type(message) is Heartbeat and message.is_stalled is not None:
+                (self.stalled.add if message.is_stalled else self.stalled.discard)(name)
             elif type(message) is Heartbeat:
                 self.on_silenced(message.silenced)
                 if message.silenced and name in self.answering:  # it has no link to the others
@@ -163,7 +172,10 @@ class NoMajority(HubRefusal):
     """Too few replicas voted. The message gives the likely cause, and then the `outcome`."""
 
     def __init__(self, peers: Peers, outcome: str) -> None:
-        if away := peers.away():
+        if stalled := sorted(peers.stalled.intersection(peers.linked())):
+            cause = f"the disk of {', '.join(stalled)} is stalled"
+            cause += "".join(f", and {name} is out of reach" for name in peers.away())
+        elif away := peers.away():
             cause = f"cannot reach {', '.join(away)}, and a restarted replica votes only after "
             cause += "hearing from all the others"
         else:

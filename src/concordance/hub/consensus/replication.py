@@ -26,6 +26,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from concordance.epoch.protocol import Replica, VoteReply, VoteRequest, Votes
 from concordance.epoch.state import Entry, State, entry_of, merge, named_in
 from concordance.epoch.store import DiskError, Store
+from concordance.hub import disk
 from concordance.hub.consensus.archive import Archive
 from concordance.hub.consensus.blobs import RETRY_S, Blobs, Piece, Pull
 from concordance.hub.consensus.mirror import Mirror
@@ -159,7 +160,7 @@ class Replication:
     def peers_have_table(self, *, answering: bool) -> bool:
         """Whether every linked replica, or else answering-only hub, has the saved epoch's table."""
         names = self._peers.answering if answering else self._peers.names
-        linked = filter(self._peers.is_connected, names)
+        linked = filter(self._peers.is_connected, set(names) - self._peers.stalled)
         return all(self._tables[peer] >= self.saved.number for peer in linked)
 
     def jitter(self, wait_s: float) -> float:
@@ -364,7 +365,7 @@ class Replication:
             try:
                 if not is_other:
                     await self._merge_restored(restored)
-                await asyncio.to_thread(restored.delete)
+                await disk.write(restored.delete)
                 self._restored, self._orders.is_withheld = None, False
             except DiskError as error:
                 log.error("cannot finish the restore: %s", error)
@@ -387,7 +388,7 @@ class Replication:
     async def _flush(self) -> None:
         state = self.state
         try:
-            await asyncio.to_thread(self._store.write_state, state)
+            await disk.write(self._store.write_state, state)
         except DiskError as error:
             if not self._disk_error:
                 log.error("this replica stops voting until its disk works: %s", error)

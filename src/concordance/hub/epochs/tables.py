@@ -14,6 +14,7 @@ from pickle import PickleBuffer
 
 from concordance.epoch.record import Calibration, EpochRecord
 from concordance.epoch.rule import EpochRule
+from concordance.hub import disk
 from concordance.hub.consensus.archive import stored_form
 from concordance.hub.epochs.building import Builder, Built, Result, key_of
 from concordance.hub.epochs.prepared import PreparedEpoch
@@ -129,7 +130,7 @@ class Tables:
         keys, problem = set(self._in_use), None
         try:
             tables = {built.key: built for built in self._in_use.values()}
-            await asyncio.to_thread(self._files.keep_only, tables)
+            await disk.write(self._files.keep_only, tables)
         except OSError as error:
             if (problem := error.strerror) != last_problem:
                 log.warning("keeping no table on disk, so a restart will be slower: %s", problem)

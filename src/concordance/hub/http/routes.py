@@ -9,6 +9,7 @@ from functools import partial
 from typing import Any
 from urllib.parse import quote
 
+from concordance.hub import disk
 from concordance.hub.config import TokenEntry
 from concordance.hub.http.access_log import AccessLog
 from concordance.hub.http.actions import Endpoint, RepeatedActions
@@ -130,6 +131,9 @@ class Routes:
     def _guarded(self, methods: str, path: str, role: Role, endpoint: Endpoint) -> _Route:
         counting = "ballots" if path.endswith("-ballots") else "requests"
 
+        async def saving(request: ReceivedRequest, token: TokenEntry) -> Response:
+            return await disk.unless_hung(self._hub.config.name, endpoint(request, token))
+
         async def guarded(request: ReceivedRequest) -> Response:
             shown = request.head.headers.get("authorization", "")
             try:
@@ -142,7 +146,8 @@ class Routes:
                 needs_replica = writes or path == _CONFIRMATION
                 if needs_replica and not (self._hub.peers.is_replica or path in _SAVING_NOTHING):
                     return self._to_replica(request.head)
-                response = await self._in_turn(endpoint, request, token)
+                saves = writes and path not in _SAVING_NOTHING
+                response = await self._in_turn(saving if saves else endpoint, request, token)
                 if role == "admin" and request.method == "GET":
                     self._access_log.downloaded(request, token.name)
                 return response

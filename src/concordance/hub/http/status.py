@@ -6,6 +6,7 @@ import time
 from cryptography import x509
 
 from concordance.epoch.record import FORMAT_VERSION
+from concordance.hub import disk
 from concordance.hub.epochs.prepared import PreparedEpoch
 from concordance.hub.http.services import Services
 from concordance.hub.http.upgrading import steps_after_upgrade
@@ -25,7 +26,7 @@ def status_of(hub: Services) -> Status:
     nodes = [_node(hub, epoch, name, name in roster) for name in sorted(names)]
     certificate = x509.load_pem_x509_certificate(hub.credentials.certificate_pem)
     lacks_record = hub.confirmations.problem or (hub.audit and hub.audit.exchange.unrecovered)
-    takes_orders = hub.access.voting and hub.access.can_write
+    takes_orders = hub.access.voting and hub.access.can_write and not disk.stalled()
     status = Status(
         hub=hub.config.name,
         version=__version__,
@@ -90,6 +91,7 @@ def alerts_of(hub: Services, status: Status) -> dict[str, str | None]:
         "muting": hub.muting.problem,
         "certificate_expiring": expiring
         and f"within {EXPIRY_WARNING_DAYS} days for {', '.join(expiring)}",
+        "disk_stalled": (cause := disk.stalled()) and f"{status.hub} does not vote, since {cause}",
         "disk_low": free_bytes < _LOW_DISK_BYTES
         and f"{status.hub} has {free_bytes / 2**30:.1f} GiB free",
         "audit": audit and audit.alert,

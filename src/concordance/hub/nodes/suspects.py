@@ -10,6 +10,7 @@ from typing import Literal
 import msgspec
 
 from concordance.durable import write_durably
+from concordance.hub import disk
 
 log = logging.getLogger(__name__)
 
@@ -59,10 +60,10 @@ async def keep_suspects(data_dir: Path, saved: Suspects, current: Callable[[], S
         while True:
             await asyncio.sleep(_EVERY_S)
             if (suspects := current()) != saved:
-                writing = asyncio.ensure_future(asyncio.to_thread(save, suspects))
+                writing = asyncio.ensure_future(disk.write(save, suspects))
                 await asyncio.shield(writing)
     finally:
         if writing:
             await writing
         if (suspects := current()) != saved:
-            await asyncio.to_thread(save, suspects)
+            await disk.write(save, suspects)

@@ -1,11 +1,13 @@
 """The standing order that says where the hubs are. wire/addresses.py says what it holds."""
 
+import asyncio
 from collections.abc import Callable
 from contextlib import suppress
 
 import msgspec
 from msgspec.structs import replace
 
+from concordance.hub import disk
 from concordance.hub.orders.standing import StandingOrders, Values, key_of
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.addresses import AddressBook, Addresses, BadAddresses
@@ -52,8 +54,9 @@ async def follow_addresses(
 ) -> None:
     """Keeps the book in step with the orders, and tells `admit` of the answering-only hubs."""
     taken = ""
-    while True:
-        if (ordered := ordered_addresses(orders)) != taken:
-            book.take(taken := ordered)
-        admit(book.answering)
-        await orders.changes.next()
+    async with asyncio.TaskGroup() as writes:  # which hold up no later order
+        while True:
+            if (ordered := ordered_addresses(orders)) != taken and book.follow(taken := ordered):
+                writes.create_task(disk.write(book.store))
+            admit(book.answering)
+            await orders.changes.next()

@@ -1,0 +1,51 @@
+"""Syncs hang, with no error, at one of three replicas."""
+
+import signal
+import time
+
+import pytest
+
+from concordance import Client
+from concordance.client.errors import NotSaved
+from concordance.lab.chaos.sightings import client_of
+from concordance.wire.api import CalibrationRequest, TokenRequest
+from tests.clusters import calibrate, eventually, labelled
+from tests.shims import HANGING_SYNCS, preloading
+
+pytestmark = pytest.mark.long
+
+
+def test_one_hung_disk_stops_no_operator(make_cluster, tmp_path):
+    cluster, hung = make_cluster(start=False), tmp_path / "hung"
+    shim = preloading(HANGING_SYNCS, tmp_path) | {"HANG_WHILE": str(hung)}
+    cluster.set_environment("hub-0", shim)
+    cluster.up()
+    calibrate(cluster, 300)
+    case, cases = labelled(cluster)[0], labelled(cluster, "calibration")
+
+    hung.touch()
+    eventually(lambda: not cluster.status("hub-0").voting)  # though it had nothing to write
+    assert any(each.startswith("disk_stalled: hub-0") for each in cluster.status("hub-0").alerts)
+    hung.unlink()
+    eventually(lambda: cluster.status("hub-0").voting)
+
+    hung.touch()
+    for number in range(12):  # each client starts at a random hub, and the first know of no stall
+        with Client.from_profile(cluster.profile) as client:
+            client.issue_token(TokenRequest(f"ward-{number}"))
+    with client_of(cluster, "hub-0") as client:
+        with pytest.raises(NotSaved, match="the disk of hub-0 is hung"):
+            client.calibrate(CalibrationRequest([e for e in cases if e.group != "rare"][:300]))
+        assert client.ask(case.question, case.candidates).answer_id.startswith("hub-0")
+    started_s = time.monotonic()
+    assert calibrate(cluster, 400).outcome == "acknowledged"
+    assert time.monotonic() - started_s < 15  # which is the wait for a replica's table
+    assert [cluster.status(hub).voting for hub in cluster.hubs] == [False, True, True]
+
+    cluster.processes["hub-0"].send(signal.SIGTERM)
+    eventually(lambda: not cluster.processes["hub-0"].running)
+    hung.unlink()
+    cluster.restart("hub-0")
+    with client_of(cluster, "hub-0") as client:
+        assert len([each for each in client.tokens() if each.name.startswith("ward-")]) == 12
+        assert client.ask(case.question, case.candidates).epoch == 2
