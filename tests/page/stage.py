@@ -58,14 +58,14 @@ def start(cluster, *names):
 
 
 @contextmanager
-def visit(browser, cluster, viewport=PHONE):
+def visit(browser, cluster, viewport=PHONE, token=None):
     """Fails on a script error, a breach of the page's policy, or a request to a stranger."""
     page, faults = browser.new_page(viewport=viewport, ignore_https_errors=True), []
     hubs = tuple(f"{url}/" for url in cluster.urls.values())
     page.on("pageerror", faults.append)
     page.on("console", lambda line: "Security Policy" in line.text and faults.append(line.text))
     page.on("request", lambda sent: sent.url.startswith(hubs) or faults.append(sent.url))
-    page.goto(f"{hubs[0]}#token={cluster.token}")
+    page.goto(f"{hubs[0]}#token={token or cluster.token}")
     expect(page.locator("#question")).to_be_focused()
     yield page
     assert page.evaluate("document.documentElement.scrollWidth") <= viewport["width"]
@@ -76,6 +76,19 @@ def visit(browser, cluster, viewport=PHONE):
 def ask(page, question):
     page.locator("#question").fill(question)
     page.locator("#question").press("Enter")
+
+
+def open_form(page, question):
+    """Asks, opens the form for that answer's diagnosis, and gives the answer's id."""
+    ask(page, question)
+    page.get_by_role("button", name="Confirm the diagnosis").click()
+    return page.locator("#answer-id").input_value()
+
+
+def confirm(page, diagnosis):
+    page.locator("#diagnosis").fill(diagnosis)
+    page.locator("#diagnosis").press("Enter")
+    return page.locator("#confirmed")
 
 
 def paste(page, text):

@@ -43,6 +43,55 @@ def test_commas_separate_names_unless_the_clinician_says_otherwise(page):
     expect(names(page, "read")).to_have_text(["secondary psoriasis, recurrent psoriasis", *whole])
 
 
+def test_no_bracket_is_cut(page):
+    whole = ["asthma [mild, allergic]", "gout {acute; left}", "flu (A (H1, H3), B)"]
+    paste(page, ", ".join(whole))
+    assert names(page, "read").all_text_contents() == whole
+
+
+@pytest.mark.parametrize(
+    "pasted", ["trisomy 13, 18, 21", "trisomy 13, 18 or 21", "gout\n18", "J45.9, asthma"]
+)
+def test_a_number_or_a_code_among_names_is_settled_before_anything_is_asked(page, pasted):
+    paste(page, pasted)
+    expect(page.locator("#unknown")).to_contain_text("only a number or a code", timeout=1_000)
+    ask(page, "zzz")
+    expect(page.locator("#outcome")).to_contain_text("Your list can be read in more than one way")
+    paste(page, '"trisomy 13, 18, 21"\nJ45.9')
+    expect(names(page, "read")).to_have_text(["trisomy 13, 18, 21", "J45.9"])
+    expect(page.locator("#unknown")).to_be_hidden()
+
+
+@pytest.mark.parametrize(
+    "pasted",
+    [
+        "J45.9\tasthma\nM10\tgout, acute",
+        "1\tOMIM:600807\tasthma\tlungs\r\n2\t\tgout, acute\tjoints\r\n",
+        'asthma,195967001\n"gout, acute",90560007',
+    ],
+)
+def test_the_clinician_says_which_of_a_tables_columns_has_the_names(page, pasted):
+    paste(page, pasted)
+    assert not names(page, "read").all_text_contents()
+    ask(page, "zzz")
+    expect(page.locator("#outcome")).to_contain_text("Your list can be read in more than one way")
+    page.get_by_role("button", name="Use the column with asthma").click()
+    expect(names(page, "read")).to_have_text(["asthma", "gout, acute"])
+
+
+def test_a_tables_heading_is_left_out_on_request(page):
+    paste(page, "Code\tDiagnosis\nJ45\tasthma\nM10\tgout")
+    page.get_by_label("Its first row is a heading").check()
+    page.get_by_role("button", name="Use the column with Diagnosis").click()
+    expect(names(page, "read")).to_have_text(["asthma", "gout"])
+
+
+def test_row_numbers_and_bullets_make_no_table(page):
+    for pasted in ("1\tasthma\n2\tgout", "•\tasthma\n•\tgout", "a)\tasthma\nb)\tgout\t"):
+        paste(page, pasted)
+        assert names(page, "read").all_text_contents() == ["asthma", "gout"]
+
+
 def test_names_that_nothing_has_checked_are_never_called_supported(page, shared_cluster):
     paste(page, "Diagnosis\nbanana")
     ask(page, common_case(shared_cluster).question)

@@ -36,6 +36,10 @@ UNSEEN = [
     Condition("hand, foot and mouth disease", stratum="unheard of"),
 ]
 QUINCKE, DIABETES, REVERSAL, COLI, MOUTH = texts(UNSEEN)
+UNSEEN += [
+    Condition("glossitis", "K14.0", stratum="unheard of"),
+    Condition("acute glossitis", "K14.1", stratum="unheard of"),
+]
 WAITED_OUT = ("epoch_not_ready", "rate_limited")
 
 
@@ -148,8 +152,32 @@ def test_a_correction_drops_no_other_name_on_its_line(page, between):
     expect(page.locator("#unknown li > bdi")).to_have_text(["zzz"])
 
 
+def test_a_code_beside_its_own_name_needs_no_correction(page):
+    for pasted in ("K14.0 glossitis", "K14.0 - glossitis", "k14.0: Glossitis", "glossitis [K14.0]"):
+        paste(page, pasted)
+        assert names(page, "read").all_text_contents() == ["glossitis"], pasted
+        expect(page.locator("#unknown")).to_be_hidden()
+
+
+def test_a_name_or_code_that_stands_in_the_line_exactly_is_offered_first(page):
+    for pasted, offered in {
+        "likely glossitis": ["glossitis"],
+        "K14.01 glossitis": ["glossitis"],
+        "sore tongue K14.0": ["glossitis"],
+        "likely acute glossitis": ["acute glossitis"],
+        "K14.1 glossitis": ["acute glossitis", "glossitis"],
+        "acut glossitis": ["glossitis", "acute glossitis"],
+        "glosittis": ["glossitis"],
+        "K14.2": [],
+    }.items():
+        paste(page, pasted)
+        assert page.locator("#unknown button bdi").all_text_contents() == offered, pasted
+        expect(names(page, "read")).to_have_count(0)
+
+
 def test_a_correction_keeps_the_other_name_in_a_quoted_cell(page):
     paste(page, '"T2DM, mouth disease"')
+    page.get_by_role("button", name=f"Use {DIABETES}").click()
     page.get_by_role("button", name=f"Use {MOUTH}").click()
     expect(names(page, "read")).to_have_text([DIABETES, MOUTH])
 
@@ -162,6 +190,7 @@ def test_a_correction_keeps_the_other_name_in_a_quoted_cell(page):
         (f"{COLI} (2nd: T2DM)", [], [f"{COLI} (2nd: T2DM)"]),
         (f"{COLI} (E11)", [], [f"{COLI} (E11)"]),
         (f"250.00, 486, {COLI}", [COLI], ["250.00", "486"]),
+        (f"{COLI}, 18, 21", [COLI], ["18", "21"]),
         (f"100\t{COLI}", [COLI], []),
     ],
 )
@@ -259,6 +288,12 @@ def test_the_promise_always_comes_with_its_conditions_and_the_hubs_doubts(page, 
     expect(page.locator("body")).not_to_contain_text(re.compile("guarantee|coverage_low"))
 
 
+def test_a_typed_question_is_warned_of_where_a_program_worded_the_cases(page):
+    reply_with(page, made_up_answer(wording="[cds1d30]"))
+    ask(page, "q")
+    expect(page.locator("#outcome .notice")).to_contain_text("and not on typed ones")
+
+
 def test_what_liars_alone_could_have_backed_is_shown_but_never_called_supported(page):
     pushed = {"text": "pushed", "assured_support": 0}
     reply_with(page, made_up_answer(answers=[kept("gout"), pushed]))
@@ -315,19 +350,6 @@ def test_a_bad_token_is_reported_at_once_and_signing_out_leaves_nothing(page, cl
     page.keyboard.insert_text(cluster.token)
     page.keyboard.press("Enter")
     expect(page.locator("#question")).to_be_focused()
-
-
-def test_a_token_that_is_withdrawn_costs_no_typing(page, cluster, client, case):
-    token = client.issue_token(TokenRequest("locum")).token
-    page.goto(f"{cluster.urls['hub-0']}/#token={token}")
-    expect(page.locator("#question")).to_be_focused()
-    client.revoke_token("locum")
-    ask(page, case[0])
-    expect(page.locator("#token-problem")).to_contain_text("This token is not valid")
-    page.keyboard.insert_text(cluster.token)
-    page.keyboard.press("Enter")
-    expect(page.locator("#question")).to_be_focused()
-    expect(page.locator("#question")).to_have_value(case[0])
 
 
 def test_p4_an_older_epoch_from_another_hub_is_never_shown(page, cluster):

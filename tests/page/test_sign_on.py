@@ -6,8 +6,8 @@ from playwright.sync_api import expect
 from concordance import Client
 from concordance.files.catalogue import read_catalogue
 from concordance.wire.api import Issuer
-from tests.clusters import calibrate, eventually
-from tests.page.stage import ask, chromium_path, https_cluster
+from tests.clusters import calibrate, eventually, labelled
+from tests.page.stage import ask, chromium_path, confirm, https_cluster, open_form
 from tests.providers import provider
 
 
@@ -23,12 +23,12 @@ def cluster(tmp_path_factory, small_workload):
 
 @pytest.fixture
 def page(browser, cluster):
-    page, faults = browser.new_page(ignore_https_errors=True), []
+    page, faults = browser.new_context(ignore_https_errors=True).new_page(), []
     page.on("pageerror", faults.append)
     # The provider's own form would load its styles from the web.
-    page.route(lambda url: "//127.0.0.1:" not in url, lambda route: route.abort())
+    page.context.route(lambda url: "//127.0.0.1:" not in url, lambda route: route.abort())
     yield page
-    page.close()
+    page.context.close()
     assert not faults
 
 
@@ -48,6 +48,31 @@ def test_a_clinician_signs_on_and_asks_under_their_own_name(page, cluster):
     ask(page, "fever")
     with Client.from_profile(cluster.profile) as client:
         eventually(lambda: client.audit(caller="north/ann").answers)
+
+
+@pytest.mark.parametrize("second", ["ann", "bob"])
+def test_signing_on_again_keeps_an_unsaved_diagnosis_for_its_own_clinician(page, cluster, second):
+    def sign_on(window, person):
+        window.locator("input[name=sub]").fill(person)
+        window.get_by_role("button", name="Authorize").click(no_wait_after=True)
+        expect(page.locator("#question")).to_be_focused()
+
+    case, expired = labelled(cluster)[0], {"status": 401, "json": {"code": "unauthorized"}}
+    leave_for_provider(page, cluster)
+    sign_on(page, "ann")
+    answer_id = open_form(page, case.question)
+    page.route("**/v1/confirmations?*", lambda route: route.fulfill(**expired), times=1)
+    confirm(page, case.answer)
+    with page.expect_popup() as opened:
+        page.get_by_role("button", name="Sign in with north").click()
+    sign_on(opened.value, second)
+    if second == "ann":
+        page.locator("#diagnosis").press("Enter")
+        expect(page.locator("#confirmed")).to_contain_text(f"Saved: {case.answer}")
+    else:
+        expect(page.locator("#unsaved")).to_contain_text(answer_id)
+        values = "[...document.querySelectorAll('input[id], textarea')].map((e) => e.value)"
+        assert not {case.question, case.answer} & set(page.evaluate(values))
 
 
 @pytest.mark.parametrize("changed", [("state=", "state=x"), ("issuer%3Dnorth", "issuer%3Dsouth")])

@@ -6,10 +6,13 @@ export function fold(name) {
   return plain.replace(/\s+/g, " ").trim();
 }
 
-const LONGEST_COMPARED = 100;
+const MOST_WORDS = 30; // of a line that are looked at
+const MOST_OFFERS = 4;
+const WORD = /[\p{L}\p{M}\p{N}]+(?:\.\p{N}+)*/gu; // "J45.9" is one, so that J45 doesn't stand in it
 
 export class Catalogue {
   #byName = new Map();
+  #words = null; // every word of a name, with the names that it starts
 
   constructor(conditions) {
     this.size = conditions.length;
@@ -36,51 +39,68 @@ export class Catalogue {
     return [...new Set(names.flatMap((name) => this.#byName.get(name)))];
   }
 
-  // For text that may hold a misspelled name: the condition that shares most of its triples of
-  // letters, and the text `before` and `after` the words that stand for it.
-  nearest(misspelled) {
-    const triples = triplesOf(misspelled);
-    const name = likeliest(this.#byName.keys(), (each) => likeness(triples, each), 0.4);
-    if (!name) return undefined;
-    const words = [...misspelled.slice(0, LONGEST_COMPARED).matchAll(/[\p{L}\p{M}\p{N}]+/gu)];
-    const isPart = words.map(([word]) => this.#mayBePartOf(name, word));
-    const spans = words.flatMap((first, at) =>
-      words
-        .slice(at)
-        .filter((_, more) => !more || isPart.slice(at, at + more + 1).every(Boolean))
-        .map((last) => [first.index, last.index + last[0].length]),
+  // What a line that is no name may mean: each a condition's `text`, with the rest of the line
+  // `before` and `after` it. Names and codes that stand in it exactly come first, and then those
+  // with a slip in some words. Only if there are neither, names that it is a part of.
+  offers(line) {
+    const all = this.#namesIn(line);
+    const isWithin = (inner, outer) =>
+      outer.start <= inner.start && inner.end <= outer.end && outer.length > inner.length;
+    const longest = (rivals) => (each) => !rivals.some((other) => isWithin(each, other));
+    const exact = all.filter(({ isExact }) => isExact);
+    const found = [...exact.filter(longest(exact)), ...all.filter((e) => !e.isExact).filter(longest(all))];
+    const offers = found.flatMap(({ name, start, end }) =>
+      this.#byName.get(name).map(({ text }) => ({ text, before: line.slice(0, start), after: line.slice(end) })),
     );
-    spans.sort((a, b) => a[1] - a[0] - (b[1] - b[0]));
-    const span = likeliest(spans, (each) => likeness(triplesOf(misspelled.slice(...each)), name), 0);
-    const [before, after] = [misspelled.slice(0, span?.[0] ?? 0), misspelled.slice(span?.[1])];
-    return { text: this.#byName.get(name)[0].text, before, after };
+    if (!offers.length && /\p{L}{3}/u.test(line)) {
+      offers.push(...this.search(line).map(({ text }) => ({ text, before: "", after: "" })));
+    }
+    const isFirst = ({ text }, at) => offers.findIndex((each) => each.text === text) === at;
+    return offers.slice(0, 10 * MOST_OFFERS).filter(isFirst).slice(0, MOST_OFFERS);
   }
 
-  // A correction must not swallow a neighbouring word that is another name.
-  #mayBePartOf(name, word) {
-    if (name.includes(fold(word))) return true;
-    const triples = triplesOf(word);
-    const shared = triples.filter((triple) => name.includes(triple));
-    return !this.find(word).length && 3 * shared.length >= triples.length;
+  #namesIn(line) {
+    const index = (this.#words ??= indexOfWords(this.#byName.keys()));
+    const written = [...line.matchAll(WORD)].slice(0, MOST_WORDS);
+    const typed = written.map(([word]) => fold(word));
+    const meant = typed.map((word) =>
+      index.has(word) ? [word] : [...index.keys()].filter((each) => isSlip(word, each)),
+    );
+    return written.flatMap((first, at) =>
+      meant[at]
+        .flatMap((word) => index.get(word))
+        .filter(({ words }) => words.every((word, more) => meant[at + more]?.includes(word)))
+        .map(({ name, words }) => {
+          const last = written[at + words.length - 1];
+          const isExact = words.every((word, more) => word === typed[at + more]);
+          return { name, isExact, length: words.length, start: first.index, end: last.index + last[0].length };
+        }),
+    );
   }
 }
 
-function triplesOf(text) {
-  const folded = fold(text).slice(0, LONGEST_COMPARED);
-  return Array.from(folded.slice(2), (_, at) => folded.slice(at, at + 3));
-}
-
-function likeness(triples, name) {
-  const shared = new Set(triples.filter((triple) => name.includes(triple))).size;
-  return shared / Math.max(triples.length, name.length - 2);
-}
-
-// The first of those that score highest, if that is above `least`.
-function likeliest(options, score, least) {
-  let best;
-  for (const option of options) {
-    const scored = score(option);
-    if (scored > least) [best, least] = [option, scored];
+function indexOfWords(names) {
+  const index = new Map();
+  for (const name of names) {
+    const words = name.match(WORD) ?? [];
+    for (const word of words) if (!index.has(word)) index.set(word, []);
+    index.get(words[0])?.push({ name, words });
   }
-  return best;
+  return index;
+}
+
+// One edit apart, or two in a long word. A code is never taken for its neighbour.
+function isSlip(typed, word) {
+  return word.length > 3 && isWithinEdits(typed, word, word.length > 7 ? 2 : 1) && !/\d/.test(word);
+}
+
+// An edit adds, drops or changes a letter, or swaps two.
+function isWithinEdits(a, b, edits) {
+  if (Math.abs(a.length - b.length) > edits) return false;
+  if (a === b || !edits) return a === b;
+  let at = 0;
+  while (a[at] === b[at]) at++;
+  const skipping = (inA, inB) => isWithinEdits(a.slice(at + inA), b.slice(at + inB), edits - 1);
+  const isSwap = a[at] === b[at + 1] && a[at + 1] === b[at];
+  return skipping(1, 1) || skipping(1, 0) || skipping(0, 1) || (isSwap && skipping(2, 2));
 }

@@ -1,97 +1,163 @@
-// Confirming a diagnosis. That is often days later, and the page stores nothing, so the form takes
-// the answer's id and its question as text.
+// The form that confirms, corrects or erases a diagnosis, and the notices of unfinished saves.
+// That is often days later, and the page stores no question, so the form takes one as text.
+//
+// Everything here is drawn afresh from saving.js, for whichever answer's id the form holds.
 
 import { button, byId, element, show } from "./dom.js";
+import { Confirmation, unfinished } from "./saving.js";
 
 const SUGGESTIONS = 8;
-const NOT_SAVED = "It may not have been saved. Your text is kept, so try again in a while.";
+const READ_AGAIN_MS = 5_000;
 const FIELDS = ["answer-id", "answer-question", "diagnosis"];
 const REFUSALS = {
-  not_found: "No such answer is on record. Check its id. Answers are usually kept for 90 days.",
-  forbidden: "Only the token that asked this question can confirm it.",
-  unauthorized: "This token is not valid. It may be expired or withdrawn.",
+  not_found: "no such answer is on record. Check its id. Answers are usually kept for 90 days",
+  forbidden: "only the token that asked this question can see or change its diagnosis",
+  too_large: "the text is too long",
 };
 
-let shown = null; // the save that the form stands for, until the form changes
-const newest = new Map(); // by answer id: the last save that was sent, while it is open or has failed
+const confirmations = new Map(); // this user's, by answer id
+let signedIn; // gives the hubs, or null
+let isEdited = false; // since the last write, whose outcome then no longer describes the form
+let isOnScreen = false;
+
+const values = () => FIELDS.map((id) => byId(id).value.trim());
+const showStatus = () => byId("confirm-status").scrollIntoView({ block: "nearest" });
+const inForm = () => confirmations.get(values()[0]);
 
 // Suggestions come from the whole catalogue, since the set's own would steer the clinician.
-export function startConfirming(send, search) {
+export function startConfirming(hubs, search, onUnauthorized) {
+  signedIn = hubs;
+  const write = async (fields) => {
+    const through = hubs();
+    isEdited = false;
+    const reply = await opened().write(through, fields);
+    if (isOnScreen) showStatus(); // which has grown
+    if (reply.code === "unauthorized" && through === hubs()) onUnauthorized(reply);
+  };
   byId("diagnosis").addEventListener("input", ({ target }) => {
     const found = target.value.trim() ? search(target.value).slice(0, SUGGESTIONS) : [];
     byId("diagnoses").replaceChildren(...found.map(({ text }) => element("option", { value: text })));
   });
-  byId("confirm").addEventListener("input", () => {
-    if (shown?.hasFailed) newest.delete(shown.id); // the clinician is at the form, and has seen why
-    leaveSave();
-  });
-  byId("confirm").addEventListener("submit", async (event) => {
+  byId("confirm").addEventListener("input", () => ((isEdited = true), draw()));
+  byId("answer-id").addEventListener("change", readAgain);
+  byId("confirm").addEventListener("submit", (event) => {
     event.preventDefault();
-    const fields = FIELDS.map((id) => byId(id).value.trim());
-    const [answer_id, question, answer] = fields;
-    if (!fields.every(Boolean)) return show("confirmed", "Not saved: fill in all three fields.");
-    const save = (shown = { id: answer_id, fields });
-    newest.set(answer_id, save);
-    showUnsaved();
-    show("confirmed", "Saving…");
-    const reply = await send({ answer_id, question, answer });
-    if (newest.get(answer_id) !== save) return;
-    if (shown === save) show("confirmed", outcome(reply));
-    if (reply.code) save.hasFailed = true;
-    else newest.delete(answer_id);
-    showUnsaved();
+    if (values().every(Boolean)) write(values().slice(1));
+    else show("confirmed", "Fill in all three fields.");
+    showStatus();
   });
+  byId("erase").addEventListener("click", () => {
+    byId("erasing").open = false;
+    write();
+  });
+  byId("confirming").addEventListener("toggle", draw);
+  new IntersectionObserver((seen) => {
+    isOnScreen = seen.at(-1).isIntersecting;
+    drawUnsaved();
+  }).observe(byId("confirm-status"));
+  setInterval(() => inForm()?.isUnsure && readAgain(), READ_AGAIN_MS);
+  addEventListener("beforeunload", (event) => hasUnsavedText() && event.preventDefault());
 }
 
-function leaveSave() {
-  shown = null;
-  show("confirmed", "");
-  showUnsaved();
+function opened() {
+  const [id] = values();
+  if (!confirmations.has(id)) confirmations.set(id, new Confirmation(id, draw));
+  return confirmations.get(id);
 }
 
-// A failed save is reported apart once the form has left it, since the form may have been off screen.
-function showUnsaved() {
-  const notice = ([id, { fields }]) => {
-    const dismiss = () => (newest.delete(id), showUnsaved());
+export function readAgain() {
+  if (values()[0] && signedIn()) opened().read(signedIn());
+  draw();
+}
+
+function fill(fields) {
+  emptyForm();
+  fields.forEach((value, at) => (byId(FIELDS[at]).value = value));
+  byId("confirming").open = true;
+  byId(FIELDS[Math.min(fields.length, 2)]).focus();
+  readAgain();
+}
+
+// Beside another patient's question, a form for an earlier answer would pass for this patient's.
+export function closeForm() {
+  byId("confirming").open = false;
+  emptyForm();
+}
+
+export function emptyForm() {
+  byId("confirm").reset();
+  byId("diagnoses").replaceChildren();
+  byId("erasing").open = isEdited = false;
+  draw();
+}
+
+// Whoever signs in next may learn that a save is unfinished, but not what it said.
+export function forgetConfirmations() {
+  confirmations.clear();
+  closeForm();
+}
+
+export const hasUnsavedText = () =>
+  unfinished.ids().some((id) => (confirmations.get(id)?.state.phase ?? "idle") !== "idle");
+
+function draw() {
+  const state = inForm()?.state;
+  const isOutcomeShown = state && (!isEdited || state.phase === "writing");
+  show("confirmed", isOutcomeShown ? outcome(state) : "");
+  show("held", state ? holding(state) : "");
+  byId("confirmed").className = isOutcomeShown && hasFailed(state) ? "notice alarm" : "";
+  byId("save").textContent = state?.held?.answer ? "Replace it" : "Confirm";
+  byId("erasing").hidden = !state || Boolean(state.held?.erased);
+  drawUnsaved();
+}
+
+const hasFailed = ({ phase }) => phase === "refused" || phase === "doubtful";
+const reason = ({ code, detail }) => REFUSALS[code] ?? detail;
+
+function outcome({ phase, last }) {
+  if (phase === "idle") return "";
+  if (phase === "writing") return "Saving…";
+  const { isErasure, reply } = last;
+  const done = isErasure ? "erased" : "saved";
+  if (phase === "refused") return `Not ${done}: ${reason(reply)}.`;
+  if (phase === "doubtful") return `It may not have been ${done}. Your text is kept, so try again.`;
+  if (isErasure) return reply.remark ? `Erased, but ${reply.remark}.` : "Erased.";
+  return `Saved: ${reply.answer.text}.`;
+}
+
+function holding({ phase, last, held, mayChange }) {
+  if (phase === "writing") return "";
+  if (!held) return "Asking what the hubs hold…";
+  const caveat = mayChange ? " A change that got no reply may still take effect." : "";
+  if (held.code in REFUSALS) return held.code === last?.reply.code ? "" : `Not shown: ${reason(held)}.`;
+  if (held.code) return `The hubs can't say what they hold just now.${caveat}`;
+  if (held.erased) return "The hubs hold no diagnosis for this answer, and take no new one.";
+  if (!held.answer) return `The hubs hold no diagnosis for this answer.${caveat}`;
+  return `The hubs hold: ${held.answer.text}. The set ${held.covered ? "held" : "missed"} it.${caveat}`;
+}
+
+// Each unfinished save has a notice, unless the form is telling of it in plain sight.
+function drawUnsaved() {
+  const isInSight = (id) => isOnScreen && byId("confirming").open && inForm()?.id === id;
+  const notice = (id) => {
+    const isWriting = confirmations.get(id)?.state.phase === "writing";
+    if (isWriting) return element("li", {}, `Still saving for the answer ${id}…`);
+    const showAgain = () => fill([id, ...(confirmations.get(id)?.fields ?? [])]);
+    const dismiss = () => (unfinished.delete(id), drawUnsaved());
     return element(
       "li",
       {},
-      `The diagnosis for the earlier answer ${id} may not have been saved. `,
-      fields && button(() => fill(fields), { className: "link" }, "Show it again"),
+      `The change to the diagnosis for the answer ${id} may not have been saved. `,
+      signedIn() && button(showAgain, { className: "link" }, "Show it again"),
       " ",
       button(dismiss, { className: "link" }, "Dismiss"),
     );
   };
-  const failed = [...newest].filter(([, save]) => save.hasFailed && save !== shown);
-  byId("unsaved").replaceChildren(...failed.map(notice));
-  byId("unsaved").hidden = !failed.length;
-}
-
-function fill(fields) {
-  forgetConfirming();
-  fields.forEach((value, at) => (byId(FIELDS[at]).value = value));
-  byId("confirming").open = true;
-  byId("diagnosis").focus();
-}
-
-// Whoever signs in next may learn that a save failed, but not what it said.
-export function forgetSavedText() {
-  for (const save of newest.values()) delete save.fields;
-  showUnsaved();
-}
-
-export function forgetConfirming() {
-  byId("confirm").reset();
-  byId("diagnoses").replaceChildren();
-  leaveSave();
-}
-
-function outcome({ code, detail, answer, covered }) {
-  if (!code) {
-    return `Saved: ${answer.text}. The set ${covered ? "held" : "missed"} it. To correct this, confirm again.`;
-  }
-  const isExplained = code === "invalid_request" || code === "conflict";
-  return isExplained ? `Not saved: ${detail}.` : (REFUSALS[code] ?? NOT_SAVED);
+  const notices = unfinished.ids().filter((id) => !isInSight(id)).map(notice);
+  const said = (items) => items.map((each) => each.textContent).join();
+  // A button that is replaced between the press and the release gets no click.
+  if (said(notices) !== said([...byId("unsaved").children])) byId("unsaved").replaceChildren(...notices);
+  byId("unsaved").hidden = !notices.length;
 }
 
 // What goes under a set.

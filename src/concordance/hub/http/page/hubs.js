@@ -7,6 +7,7 @@ const LIMITED_PAUSE_MS = 1_000;
 const LIMITED_TRIES = 3;
 const BALLOTS = "v1/confirmation-ballots";
 const LACKS_RECORD = "this hub may lack the answer's record"; // as in wire/api.py
+const DELETE = Symbol("in place of a body");
 // Another hub might not refuse with these. If all do, the one that comes first here is reported.
 const PASSING = [
   "too_many_missing",
@@ -20,6 +21,7 @@ const PASSING = [
 ];
 
 const pause = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
+const pathOf = (answerId) => `v1/confirmations/${encodeURIComponent(answerId)}`;
 const isPassing = (reply) => PASSING.includes(reply.code);
 // Behind a load balancer, asking again is how to find a hub that is ready.
 const isUnready = (reply) =>
@@ -61,6 +63,15 @@ export class Hubs {
     if (taken.code && taken.code !== "not_found") return taken;
     const query = taken.code ? "" : `?ballot=${taken.ballot}`; // the hubs may not be upgraded yet
     return post(`v1/confirmations${query}`, JSON.stringify(confirmation));
+  }
+
+  held(answerId) {
+    return this.#onceReady(() => this.#race(pathOf(answerId), undefined, NEXT_HUB_AFTER_MS));
+  }
+
+  // An erasure is final, so no copy of any write can undo it.
+  erase(answerId) {
+    return this.#onceReady(() => this.#race(pathOf(answerId), DELETE, PATIENCE_MS));
   }
 
   async #onceReady(call) {
@@ -115,9 +126,8 @@ export class Hubs {
     const timer = setTimeout(() => giveUp.abort(), PATIENCE_MS + deadlineMs);
     try {
       const response = await fetch(url, {
-        method: body ? "POST" : "GET",
+        ...(body === DELETE ? { method: "DELETE" } : { method: body ? "POST" : "GET", body }),
         headers: { Authorization: `Bearer ${this.#token}`, "Content-Type": "application/json" },
-        body,
         cache: "no-store",
         redirect: "error", // it would drop the token, so the next hub is tried instead
         signal: giveUp.signal,

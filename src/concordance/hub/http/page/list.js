@@ -2,7 +2,7 @@
 
 import { Catalogue } from "./catalogue.js";
 import { button, byId, counted, element, isolated, number, show } from "./dom.js";
-import { asLine, readList } from "./pasted.js";
+import { asLine, columnsOf, readList } from "./pasted.js";
 
 const MATCHES_SHOWN = 8;
 const ENTRIES_SHOWN = 1_000;
@@ -15,6 +15,7 @@ export class ListField {
   #isOpen = false;
   #onChange;
   entries = [];
+  isAmbiguous = false; // then the hospitals must not be asked to weigh it
 
   constructor(onChange) {
     this.#onChange = onChange;
@@ -47,17 +48,24 @@ export class ListField {
   refresh() {
     const [pasted, commasInNames] = [byId("list").value, byId("commas-in-names").checked];
     this.entries = readList(pasted, this.#catalogue, commasInNames && !this.#isOpen);
-    const used = this.entries.filter(({ known }) => known || !this.#isOpen);
-    const unknown = this.entries.filter(({ known }) => !known && this.#isOpen);
-    byId("comma-field").hidden = this.#isOpen || !pasted.includes(",");
-    show("read-title", pasted.trim() && `Read as ${counted(used.length, "condition")}:`);
+    // In an open epoch, whatever is not in the catalogue is shown as such, and never weighed.
+    const isChecked = this.#isOpen || this.entries.every(({ known }) => known);
+    const columns = isChecked ? [] : columnsOf(pasted, this.entries);
+    const isUsed = ({ known, isStray }) => (this.#isOpen ? known : !isStray);
+    const used = columns.length ? [] : this.entries.filter(isUsed);
+    const unused = columns.length ? [] : this.entries.filter((each) => !isUsed(each));
+    this.isAmbiguous = !isChecked && used.length < this.entries.length;
+    byId("comma-field").hidden = this.#isOpen || !pasted.includes(",") || columns.length > 0;
+    show("read-title", pasted.trim() && !columns.length ? `Read as ${counted(used.length, "condition")}:` : "");
     byId("read").replaceChildren(...used.slice(0, ENTRIES_SHOWN).map((each) => this.#chip(each)));
-    const more = unknown.length - UNKNOWN_SHOWN;
-    byId("unknown").hidden = !unknown.length;
-    byId("unknown").replaceChildren(
-      ...unknown.slice(0, UNKNOWN_SHOWN).map((entry) => this.#correction(entry)),
-      ...(more > 0 ? [element("li", {}, `Nor are ${number(more)} more.`)] : []),
-    );
+    const more = unused.length - UNKNOWN_SHOWN;
+    const notices = [
+      columns.length && this.#columnChoice(columns),
+      ...unused.slice(0, UNKNOWN_SHOWN).map((each) => (this.#isOpen ? this.#correction(each) : stray(each))),
+      more > 0 && element("li", {}, `The same goes for ${number(more)} more.`),
+    ].filter(Boolean);
+    byId("unknown").hidden = !notices.length;
+    byId("unknown").replaceChildren(...notices);
     this.#showMatches();
   }
 
@@ -79,21 +87,33 @@ export class ListField {
   }
 
   #correction(entry) {
-    const nearest = this.#catalogue.nearest(entry.text);
-    // Words that the correction doesn't account for may be other names, so they stay on the list.
+    // Words that a correction doesn't account for may be other names, so they stay on the list.
     const rest = (text) => readList(text.replace(LOOSE_ENDS, ""), this.#catalogue, false);
-    const correct = () => {
-      const { before, text, after } = nearest;
-      const named = [...rest(before), { text, known: true }, ...rest(after)];
-      this.#rewrite(this.entries.flatMap((each) => (each === entry ? named : each)), "list");
+    const offer = ({ before, text, after }) => {
+      const correct = () => {
+        const named = [...rest(before), { text, known: true }, ...rest(after)];
+        this.#rewrite(this.entries.flatMap((each) => (each === entry ? named : each)), "list");
+      };
+      return button(correct, { className: "link" }, "Use ", isolated(text));
     };
+    const offers = this.#catalogue.offers(entry.text).map(offer);
+    return element("li", {}, "“", isolated(entry.text), "” is not among the consortium's conditions. ", ...offers);
+  }
+
+  #columnChoice(columns) {
+    const heading = element("input", { type: "checkbox" });
+    const choice = (chosen, ...label) => {
+      const cells = () => chosen.flat().filter(({ row }) => row || !heading.checked);
+      return button(() => this.#rewrite(cells(), "list"), { className: "link" }, ...label);
+    };
+    const first = (column) => isolated(column[0].text);
     return element(
       "li",
       {},
-      "“",
-      isolated(entry.text),
-      "” is not among the consortium's conditions. ",
-      nearest && button(correct, { className: "link" }, "Use ", isolated(nearest.text)),
+      "This is a table. Which column has the conditions?",
+      element("label", { className: "hint" }, heading, " Its first row is a heading"),
+      ...columns.slice(0, UNKNOWN_SHOWN).map((each) => choice([each], "Use the column with ", first(each))),
+      choice(columns, "Use them all"),
     );
   }
 
@@ -113,6 +133,13 @@ export class ListField {
     const rest = more > 0 ? `${number(more)} more match. Type more of the name.` : "";
     show("match-count", query && !matches.length ? "No condition matches." : rest);
   }
+}
+
+function stray({ text }) {
+  const advice =
+    "” is only a number or a code. If it is part of a name, put that name in double quotes. " +
+    "Otherwise take it out, or give its condition a line of its own.";
+  return element("li", {}, "“", isolated(text), advice);
 }
 
 function wording({ conditions, default_candidates: defaults, longest_list: longest }) {

@@ -1,17 +1,25 @@
 // The clinician's page: signing in, asking, and keeping each set with its own question.
 
-import { forgetConfirming, forgetSavedText, startConfirming } from "./confirm.js";
+import {
+  closeForm,
+  emptyForm,
+  forgetConfirmations,
+  hasUnsavedText,
+  readAgain,
+  startConfirming,
+} from "./confirm.js";
 import { byId, number, show } from "./dom.js";
 import { Hubs } from "./hubs.js";
 import { ListField } from "./list.js";
 import { refusalText, showAnswer, showAsking, showNothing, showRefusal } from "./results.js";
-import { offerIssuers, tokenFor, whenIdle } from "./session.js";
+import { handOver, offerIssuers, tokenFor, whenIdle } from "./session.js";
 
 const LONGEST_QUESTION = 20_000;
 const LONGEST_NAME = 1_000;
 
 let hubs = null; // while signed in
 let status = null; // a hub's newest, with an epoch
+let owner; // whose text the page holds, as the hubs name them
 let turn = null; // the question on show: its text, and then its answer
 const list = new ListField(() => (isOpen() ? showTurn() : forgetTurn()));
 
@@ -47,13 +55,15 @@ async function signIn(token) {
     if (!token.includes(".")) byId("token").value = token; // a provider's token was never typed
     return askForToken(refusal);
   }
+  if (!owner || owner !== status.caller) forgetText();
+  owner = status.caller;
   sessionStorage.setItem("token", token);
   byId("token").value = "";
   showSignedIn(true);
   byId("question").focus();
 }
 
-// The question stays, hidden, so that a token that expires costs no typing.
+// The text stays, hidden, so that a token that expires costs its owner no typing.
 function askForToken(refusal) {
   hubs = status = null;
   if (!refusal || refusal.code === "unauthorized") sessionStorage.removeItem("token");
@@ -67,8 +77,11 @@ function askForToken(refusal) {
 function showSignedIn(isShown) {
   byId("sign-in").hidden = isShown;
   byId("asking").hidden = !isShown;
-  byId("sign-out").hidden = !isShown && !byId("question").value;
+  byId("sign-out").hidden = !isShown && !holdsText();
+  readAgain();
 }
+
+const holdsText = () => Boolean(byId("question").value || byId("answer-id").value) || hasUnsavedText();
 
 function signOut() {
   forgetUser();
@@ -77,12 +90,16 @@ function signOut() {
 
 // Leaves nothing of the clinician or their patients in this copy of the page.
 function forgetUser() {
-  hubs = status = null;
+  hubs = status = owner = null;
+  forgetText();
+  showSignedIn(false);
+}
+
+function forgetText() {
   clear();
-  forgetSavedText();
+  forgetConfirmations();
   byId("token").value = "";
   forgetEdits();
-  showSignedIn(false);
 }
 
 // Undo and redo would bring back what was pasted. A field loses that history as it leaves the page.
@@ -98,11 +115,19 @@ async function takeToken() {
   const reply = new URLSearchParams(location.search);
   history.replaceState(null, "", location.pathname);
   forgetUser();
-  const isBack = reply.has("issuer");
-  if (isBack) sessionStorage.removeItem("token");
-  const token = isBack ? await tokenFor(reply) : (given ?? sessionStorage.getItem("token"));
+  if (reply.has("issuer")) {
+    sessionStorage.removeItem("token");
+    return handOver(reply) ? askForToken({ code: "handed_over" }) : signOn(reply);
+  }
+  const token = given ?? sessionStorage.getItem("token");
   if (token) signIn(token);
-  else askForToken(isBack ? { code: "sign_on_failed" } : null);
+  else askForToken(null);
+}
+
+async function signOn(reply) {
+  const token = await tokenFor(reply);
+  if (token) signIn(token);
+  else askForToken({ code: "sign_on_failed" });
 }
 
 // Asking.
@@ -110,7 +135,7 @@ async function takeToken() {
 function clear() {
   byId("form").reset();
   list.refresh();
-  forgetConfirming();
+  emptyForm();
   forgetTurn();
 }
 
@@ -136,6 +161,7 @@ function objection(question) {
   if ([...question].length > LONGEST_QUESTION) {
     return `The question is too long. Shorten it to ${number(LONGEST_QUESTION)} characters.`;
   }
+  if (list.isAmbiguous) return "Your list can be read in more than one way. Settle that first.";
   if (!isOpen() && !listed.length && !defaults.length) return "List the conditions to weigh.";
   if (listed.length > longest) {
     return `Your list has ${number(listed.length)} conditions. Shorten it to ${number(longest)}.`;
@@ -168,9 +194,7 @@ async function submit(event) {
   event.preventDefault();
   if (turn?.isWaiting) return;
   const mine = (turn = { question: byId("question").value.trim(), isWaiting: true });
-  // Under the new set, a form for an earlier answer would pass for this patient's.
-  forgetConfirming();
-  byId("confirming").open = false;
+  closeForm();
   showAsking();
   const reply = await ask(mine.question, () => turn === mine);
   if (turn !== mine) return;
@@ -190,7 +214,7 @@ byId("sign-in").addEventListener("submit", (event) => {
 });
 byId("sign-out").addEventListener("click", signOut);
 byId("form").addEventListener("submit", submit);
-byId("question").addEventListener("input", forgetTurn);
+byId("question").addEventListener("input", () => (forgetTurn(), closeForm()));
 byId("question").addEventListener("keydown", (event) => {
   if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;
   event.preventDefault();
@@ -200,12 +224,9 @@ byId("clear").addEventListener("click", () => {
   clear();
   byId("question").focus();
 });
-startConfirming(
-  (confirmation) => hubs.confirm(confirmation),
-  (query) => list.search(query),
-);
+startConfirming(() => (status ? hubs : null), (query) => list.search(query), askForToken);
 addEventListener("hashchange", takeToken);
-offerIssuers();
+offerIssuers(holdsText, signOn);
 whenIdle(() => {
   const wasSignedIn = hubs;
   signOut();

@@ -19,6 +19,7 @@ const REFUSALS = {
   not_saved: `The service can't keep its record of answers, so it gives none. ${TRY_AGAIN}`,
   provider_unavailable: `The service can't reach your hospital's sign-on. ${TRY_AGAIN}`,
   sign_on_failed: "Your hospital's sign-on did not finish. Try again.",
+  handed_over: "Go back to the window that you came from. You can close this one.",
   idle: "You were signed out after 15 minutes without use.",
   rate_limited: "This token has asked too often. Wait a few seconds, and try again.",
   unauthorized: "This token is not valid. It may be mistyped, expired or withdrawn.",
@@ -128,7 +129,13 @@ function cautions(answer, { alerts }) {
     "Many of its words are rare or absent in the cases that the service was checked on, and " +
       "the hospitals' records may hold nothing like it.",
   );
-  return [answer.unusual && unusual, ...doubts.map((kind) => caution(DOUBTS[kind]))];
+  const reworded =
+    answer.wording &&
+    caution(
+      "The service was checked only on questions that a program worded, and not on typed ones. " +
+        "So this set may miss the right answer more often than is stated below.",
+    );
+  return [reworded, answer.unusual && unusual, ...doubts.map((kind) => caution(DOUBTS[kind]))];
 }
 
 function narrowing(listed, chosen, hidden) {

@@ -4,6 +4,7 @@ import { button, byId } from "./dom.js";
 
 const IDLE_MS = 15 * 60_000;
 const IDLE_CHECK_MS = 5_000;
+const APART = "apart."; // starts the state of a sign-on in a window of its own
 
 const issuers = JSON.parse(document.querySelector("meta[name=issuers]").content);
 const SWAPPED = { "+": "-", "/": "_", "=": "", "-": "+", _: "/" };
@@ -14,14 +15,32 @@ const random = () => base64url(crypto.getRandomValues(new Uint8Array(32)));
 // Each issuer has an address of its own, so that one can't have another's code sent to it.
 const returnUrl = (name) => `${location.origin}${location.pathname}?issuer=${name}`;
 
-export function offerIssuers() {
-  const offer = (issuer) => button(() => leaveFor(issuer), {}, `Sign in with ${issuer[0]}`);
+// Leaving would lose the page's text, so while `holdsText()` the provider gets another window.
+// What it replies there goes to `onReply`.
+export function offerIssuers(holdsText, onReply) {
+  const offer = (issuer) => {
+    const begin = () => beginAt(issuer, holdsText() && open("", "_blank", "popup"), onReply);
+    return button(begin, {}, `Sign in with ${issuer[0]}`);
+  };
   byId("issuers").append(...issuers.map(offer));
   byId("issuers").hidden = !issuers.length;
 }
 
-async function leaveFor([name, clientId, , authorizeUrl]) {
-  const [state, nonce, verifier, target] = [random(), random(), random(), new URL(authorizeUrl)];
+// In that other window: passes the reply to the page that began the sign-on, and closes.
+export function handOver(reply) {
+  if (!reply.get("state")?.startsWith(APART)) return false;
+  new BroadcastChannel(reply.get("state")).postMessage(reply.toString());
+  close();
+  return true;
+}
+
+async function beginAt([name, clientId, , authorizeUrl], apart, onReply) {
+  const state = (apart ? APART : "") + random();
+  const [nonce, verifier, target] = [random(), random(), new URL(authorizeUrl)];
+  if (apart) {
+    apart.opener = null; // the provider's pages get no hold on this one
+    new BroadcastChannel(state).onmessage = ({ data }) => onReply(new URLSearchParams(data));
+  }
   sessionStorage.setItem("signing-on", JSON.stringify({ name, state, nonce, verifier }));
   const digest = await crypto.subtle.digest("SHA-256", new TextEncoder().encode(verifier));
   const query = {
@@ -36,7 +55,7 @@ async function leaveFor([name, clientId, , authorizeUrl]) {
     prompt: "login", // on a shared computer, the provider may still know the last clinician
   };
   for (const [key, value] of Object.entries(query)) target.searchParams.set(key, value);
-  location.assign(target);
+  (apart || window).location.assign(target);
 }
 
 // Resolves to the clinician's token, or to nothing unless this tab began that very sign-on.
