@@ -3,10 +3,12 @@
     python examples/cds_hooks.py client.toml 8090 [--origin https://ehr.example.org]
 
 It sends no candidates, so the consortium needs an open epoch (`concordance calibrate --catalogue
-FILE`) or a default list (`--candidates FILE`). The guarantee holds only if the calibration
-questions were worded as `question_for` words them. It listens on loopback and checks no caller:
-put it behind a gateway that verifies the EHR's token. It refuses every web page but those at an
-`--origin`, since a page in a browser on this host would otherwise ask with the service's token.
+FILE`) or a default list (`--candidates FILE`). A card claims the guarantee only if the epoch's
+cases were all made by cds_cases.py. It listens on loopback and checks no caller: put it behind a
+gateway that verifies the EHR's token.
+
+It refuses every web page but those at an `--origin`, since a page in a browser on this host would
+otherwise ask with the service's token.
 
 The audit record names the request's `context.userId`, on this service's word. With `--sign-on` it
 asks with the request's own bearer token instead, and the hubs verify that: see docs/sign-on.md.
@@ -14,13 +16,17 @@ asks with the request's own bearer token instead, and the hubs verify that: see 
 
 import argparse
 import asyncio
+import json
 import re
 import string
-from datetime import UTC, datetime, timedelta
+from datetime import UTC, datetime
 
+import aiohttp
 from aiohttp import web
+from yarl import URL
 
 from concordance import AsyncClient, ConcordanceError
+from concordance.files.charts import DAYS, MALFORMED, UnreadableChart, next_page, worded
 
 SERVICE = {
     "id": "differential",
@@ -28,136 +34,56 @@ SERVICE = {
     "title": "Concordance differential",
     "description": "Diagnoses to consider, from the records of the consortium's hospitals.",
     "prefetch": {
-        "findings": "Observation?patient={{context.patientId}}&category=exam&_sort=-date&_count=30"
+        "patient": "Patient/{{context.patientId}}",
+        "findings": "Observation?patient={{context.patientId}}"
+        "&category=exam,vital-signs,laboratory,imaging&_sort=-date&_count=200",
     },
 }
 WAIT_S = 1.5  # the chart is opening, and the client alone would try paused hubs for 10 s
-DAYS = 30  # an older finding is taken to belong to another illness
-
-# An Observation with any other status has no result yet, was withdrawn, or may have been.
-WITH_RESULT = {"preliminary", "final", "amended", "corrected"}
-# SNOMED CT's qualifiers and HL7's interpretations, by code, and then the words for them.
-PRESENT = {"52101004", "10828004", "260373001", "373066001", "pos", "det", "a", "aa", "y"}
-PRESENT |= {"present", "positive", "detected", "yes", "abnormal", "mild", "moderate", "severe"}
-ABSENT = {"2667000", "260385009", "260415000", "373067005", "neg", "nd", "n", "nr"}
-ABSENT |= {"absent", "negative", "not detected", "no", "none", "normal", "non-reactive"}
-NORMAL, ABNORMAL = {"n", "normal"}, {"a", "aa", "abnormal"}
-# With one of these as its code, an Observation's value is the finding.
-ASSERTIONS = {"assertion", "75321-0", "75325-1", "404684003"}
-# In free text, these may be a record number, a date or a person's name.
-PERSONAL = re.compile(r"\d{3}|\d[-/.]\d+[-/.]\d|@|(?:[\w,:]|\b[DM]rs?\.|\bMs\.) [A-Z][a-z]")
+UNREAD = "Concordance could not read this patient's findings"
+MOST_PAGES = 25
+MOST_BYTES = 16 << 20  # of a request, and of each further page
 
 
-class NoFindings(Exception):
-    """The chart's findings could not be read, which is not the same as its having none."""
+async def with_every_page(bundle, hook, days, wait_s):
+    """Fetches the rest of the findings, from the hook's own FHIR server and nowhere else."""
+    if not next_page(bundle, days, now := datetime.now(UTC)):
+        return bundle
+    server = URL((hook.get("fhirServer") or "").rstrip("/") + "/")
+    token = (hook.get("fhirAuthorization") or {}).get("access_token")
+    headers = {"Accept": "application/fhir+json"}
+    headers |= {"Authorization": f"Bearer {token}"} if token else {}
+    try:
+        async with asyncio.timeout(wait_s), aiohttp.ClientSession(headers=headers) as session:
+            for _ in range(MOST_PAGES):
+                page = await fetch(session, on_server(server, next_page(bundle, days, now)))
+                bundle = {**page, "entry": [*bundle.get("entry", []), *page.get("entry", [])]}
+                if not next_page(bundle, days, now):
+                    return bundle
+    except (aiohttp.ClientError, TimeoutError, *MALFORMED):
+        raise UnreadableChart("the EHR did not send the rest of the findings") from None
+    raise UnreadableChart(f"the findings fill over {MOST_PAGES} further pages")
 
 
-def name_of(concept):
-    """A code's own name comes first, since `text` is whatever someone typed."""
-    displays = (coding.get("display") for coding in concept.get("coding", []))
-    return next(filter(None, displays), concept.get("text"))
+def on_server(server, link):
+    """The EHR's token goes with the request, so the link may not lead anywhere else."""
+    url = server.join(URL(link))
+    is_own = server.host and url.host and url.origin() == server.origin()
+    if not is_own or not f"{url.path}/".startswith(server.path) or ".." in url.path:
+        raise UnreadableChart("the rest of the findings is not on the request's `fhirServer`")
+    return url
 
 
-def terms_of(*concepts):
-    """The concepts' codes and words, in lower case."""
-    codings = [coding for concept in concepts for coding in concept.get("coding", [])]
-    terms = [coding.get(field, "") for coding in codings for field in ("code", "display")]
-    return {term.lower().strip() for term in terms + [each.get("text", "") for each in concepts]}
-
-
-def may_identify(name, observation):
-    """Whether a finding's name is free text that could say who the patient is."""
-    concepts = (observation["code"], observation.get("valueCodeableConcept", {}))
-    if any(each.get("display") == name for one in concepts for each in one.get("coding", [])):
-        return False
-    patient = re.findall(r"\w\w+", observation.get("subject", {}).get("display", "").lower())
-    return bool(PERSONAL.search(name) or set(patient) & set(re.findall(r"\w+", name.lower())))
-
-
-def time_of(observation, now):
-    """When it was last seen, or None. A bare year or month counts from its first day.
-
-    A period with no end goes on until `now` or, without that, counts from its start.
-    """
-    period = observation.get("effectivePeriod", {})
-    if period and "end" not in period and now:
-        return now
-    fields = ("effectiveDateTime", "effectiveInstant", "issued")
-    times = (period.get("end"), period.get("start"), *map(observation.get, fields))
-    if written := next(filter(None, times), None):
-        time = datetime.fromisoformat(written + "-01-01"[len(written) - 4 :])
-        return time if time.tzinfo else time.replace(tzinfo=UTC)
-    return None
-
-
-def subject_of(observation):
-    """The concept that names its finding."""
-    is_assertion = terms_of(observation["code"]) & ASSERTIONS
-    return observation.get("valueCodeableConcept", {}) if is_assertion else observation["code"]
-
-
-def codes_of(observation):
-    codings = subject_of(observation).get("coding", [])
-    return {(each.get("system"), each["code"]) for each in codings if each.get("code")}
-
-
-def read_finding(observation):
-    """Its name, and whether the patient has it: None if the Observation doesn't clearly say."""
-    code, value = observation["code"], observation.get("valueCodeableConcept", {})
-    name = name_of(subject_of(observation))
-    if "dataAbsentReason" in observation or "modifierExtension" in observation:
-        return name, None
-    flags = terms_of(*observation.get("interpretation", [])) - {""}
-    said = terms_of(value, {"text": observation.get("valueString", "")}) & (PRESENT | ABSENT)
-    if "valueBoolean" in observation:
-        said = {"yes" if observation["valueBoolean"] is True else "no"}
-    if said:
-        # Bowel sounds that are absent and abnormal are a finding, but their name doesn't say which.
-        is_present = not said & ABSENT
-        return name, None if flags & (NORMAL if is_present else ABNORMAL) else is_present
-    # Interpretations speak for a value that can't, such as a measurement.
-    if flags & (PRESENT | ABSENT):
-        return name, not flags & ABSENT
-    more = ("component", "hasMember", *(() if terms_of(code) & ASSERTIONS else ("value", "_value")))
-    return name, None if flags or any(field.startswith(more) for field in observation) else True
-
-
-def findings_in(bundle, days=DAYS):
-    """Whether the patient has each recent finding, by name. The newest Observation decides.
-
-    An EHR need not sort them. Those with no date come last, in the bundle's order.
-    """
-    resources = [bundle, *(entry.get("resource", {}) for entry in bundle.get("entry", []))]
-    now, dated = datetime.now(UTC), []
-    oldest = now - timedelta(days)
-    for resource in resources:
-        kind = resource.get("resourceType")
-        if kind == "OperationOutcome":
-            severities = {issue.get("severity") for issue in resource.get("issue", [])}
-            if resource is bundle or severities & {"error", "fatal"}:
-                raise NoFindings("The EHR reported an error when it looked for them.")
-        elif kind == "Observation" and resource.get("status", "final") in WITH_RESULT:
-            dated.append((time_of(resource, None) or oldest, resource))
-    findings, names, ended = {}, set(), set()
-    # Those with no date count as just recent enough, and an open period as old as its start.
-    for _, observation in sorted(dated, key=lambda each: each[0], reverse=True):
-        (name, is_present), codes = read_finding(observation), codes_of(observation)
-        is_recent = (time_of(observation, now) or oldest) >= oldest
-        if is_recent and (name or "").lower() not in names:
-            # A later denial with one of its codes may be of this finding, under another name.
-            is_unclear = not name or may_identify(name, observation) or codes & ended
-            findings[name] = None if is_unclear else is_present
-        names.add((name or "").lower())
-        ended |= set() if is_present else codes
-    return findings
-
-
-def question_for(bundle, days=DAYS):
-    """Only the findings' names: every hospital sees the question, and searches for each word.
-
-    Each is a sentence, so that the "no" of "no appetite" doesn't reach the next.
-    """
-    return ". ".join(name for name, is_present in findings_in(bundle, days).items() if is_present)
+async def fetch(session, url):
+    async with session.get(url, allow_redirects=False, raise_for_status=True) as response:
+        body = bytearray()
+        async for piece in response.content.iter_any():
+            body += piece
+            if len(body) > MOST_BYTES:
+                raise ValueError("too large")
+    if (page := json.loads(body))["resourceType"] != "Bundle":
+        raise ValueError("no bundle")
+    return page
 
 
 def as_plain_markdown(text):
@@ -174,20 +100,22 @@ def card(summary, *paragraphs):
     return {"summary": summary, "detail": detail, "indicator": "info", "source": source}
 
 
-async def card_for(client, question, wait_s=WAIT_S, **who):
+async def card_for(client, chart, wait_s=WAIT_S, **who):
     """A failure gets a card too, as silence would read as "nothing to consider"."""
     try:
-        answer = await asyncio.wait_for(client.ask(question, **who), wait_s)
+        answer = await asyncio.wait_for(client.ask(chart.question, **who), wait_s)
     except TimeoutError:
         return card("Concordance could not answer", f"No hub replied within {wait_s:g} s.")
     except ConcordanceError as error:
         return card("Concordance could not answer", as_plain_markdown(str(error)))
-    shown = card_of(answer)
+    shown = card_of(answer, chart.tag)
     detail = f"{shown['detail']}\n\nThe answer's id: {as_plain_markdown(answer.answer_id)}"
-    return {**shown, "detail": detail, "extension": {"concordance.answer_id": answer.answer_id}}
+    # Confirming the diagnosis takes both.
+    extension = {"concordance.answer_id": answer.answer_id, "concordance.question": chart.question}
+    return {**shown, "detail": detail, "extension": extension}
 
 
-def card_of(answer):
+def card_of(answer, tag):
     backed = [each for each in answer.not_excluded if each.backed]
     unbacked = len(answer.not_excluded) - len(backed)
     not_excluded = (
@@ -201,30 +129,33 @@ def card_of(answer):
     note = (
         f"Such lists hold the diagnosis in at least {answer.coverage:.0%} of cases, if it is among "
         f"the conditions that the consortium lists. Epoch {answer.epoch}."
+        if answer.wording == tag
+        else "Such lists have no guarantee, and may often miss the diagnosis: the consortium has "
+        f"not checked them on charts like this. Epoch {answer.epoch}."
     )
     summary = f"Diagnoses to consider: {len(answer.answers)}"
+    summary += "" if answer.wording == tag else ", with no guarantee"
     supported = as_list(each for each in answer.answers if not each.precaution)
     if precautions := as_list(each for each in answer.answers if each.precaution):
-        precautions = f"Kept as a precaution, since hospitals did not finish:\n\n{precautions}"
+        precautions = f"Kept as a precaution, since some hospitals did not reply:\n\n{precautions}"
     unusual = (
         answer.unusual and "These findings are unlike the checked cases: this may mean little."
     )
     return card(summary, unusual, supported, precautions, note, *not_excluded)
 
 
-async def cards_for(client, bundle, wait_s=WAIT_S, days=DAYS, **who):
+async def cards_for(client, hook, wait_s=WAIT_S, days=DAYS, **who):
+    prefetch = hook["prefetch"]
     try:
-        question = question_for(bundle, days)
-        unclear = list(findings_in(bundle, days).values()).count(None)
-        left_out = f"Findings left out, as personal or not clearly present or absent: {unclear}."
-        if unclear and not question:
-            raise NoFindings(left_out)
-    except NoFindings as cause:
-        return [card("Concordance could not read this patient's findings", str(cause))]
-    if not question:
-        return []
-    shown = await card_for(client, question, wait_s, **who)
-    return [{**shown, "detail": f"{shown['detail']}\n\n{left_out}"} if unclear else shown]
+        findings = await with_every_page(prefetch["findings"] or {}, hook, days, wait_s)
+        chart = worded({**prefetch, "findings": findings}, days)
+    except UnreadableChart as cause:
+        return [card(UNREAD, f"No question was asked, since {cause}.")]
+    left_out = f"Findings left out, as personal or not clearly present or absent: {chart.left_out}."
+    if not chart.question:
+        return [card(UNREAD, left_out)] if chart.left_out else []
+    shown = await card_for(client, chart, wait_s, **who)
+    return [{**shown, "detail": f"{shown['detail']}\n\n{left_out}"} if chart.left_out else shown]
 
 
 def make_app(client, origins=(), wait_s=WAIT_S, days=DAYS, sign_on=False):
@@ -241,8 +172,8 @@ def make_app(client, origins=(), wait_s=WAIT_S, days=DAYS, sign_on=False):
                 who["on_behalf_of"] = user
             if "findings" not in prefetch:
                 return web.json_response({"error": "the prefetch `findings` is needed"}, status=412)
-            cards = await cards_for(client, prefetch["findings"] or {}, wait_s, days, **who)
-        except (ValueError, AttributeError, LookupError, TypeError, RecursionError):
+            cards = await cards_for(client, body, wait_s, days, **who)
+        except MALFORMED:
             error = "not a CDS Hooks request with a FHIR bundle"
             return web.json_response({"error": error}, status=400)
         return web.json_response({"cards": cards})
@@ -266,7 +197,7 @@ def make_app(client, origins=(), wait_s=WAIT_S, days=DAYS, sign_on=False):
             response.headers["Access-Control-Allow-Methods"] = "GET, POST"
             response.headers["Access-Control-Allow-Headers"] = "Authorization, Content-Type"
 
-    app = web.Application(middlewares=[check_origin])
+    app = web.Application(middlewares=[check_origin], client_max_size=MOST_BYTES)
     app.router.add_get("/cds-services", discover)
     app.router.add_post(f"/cds-services/{SERVICE['id']}", call)
     app.router.add_options("/cds-services{rest:.*}", preflight)
@@ -284,7 +215,7 @@ if __name__ == "__main__":
     parser.add_argument(
         "--origin", action="append", default=[], help="a web origin to allow; by default, none"
     )
-    parser.add_argument("--wait", type=float, default=WAIT_S, help="seconds to wait for the hubs")
+    parser.add_argument("--wait", type=float, default=WAIT_S, help="seconds, for the EHR or hubs")
     parser.add_argument("--days", type=int, default=DAYS, help="how old a finding may be")
     # With --sign-on the hubs verify who asked, and don't take this service's word; the gain was not
     # measured. Off because a hook's token usually stands for the EHR, not the clinician. Turn it on

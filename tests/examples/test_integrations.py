@@ -9,18 +9,20 @@ import sys
 import urllib.error
 import urllib.request
 from contextlib import suppress
-from datetime import UTC, datetime, timedelta, timezone
 
 import pytest
+from aiohttp import web
 from aiohttp.test_utils import TestClient, TestServer
 
-from concordance import Client
+from concordance import AsyncClient, Client, ConcordanceError
 from concordance.files.catalogue import read_catalogue
+from concordance.files.charts import worded
 from concordance.lab.cluster.ports import claim_port
 from concordance.wire.api import KeptCandidate, NotExcluded
-from examples import cds_hooks
+from examples import cds_cases, cds_hooks
+from tests.charts import ago, bundle_of, concept
 from tests.client.scripted_hub import problem, scripted
-from tests.clusters import calibrate, eventually, labelled
+from tests.clusters import calibrate, concordance, eventually, labelled
 
 
 def observation(name, present=True):
@@ -46,8 +48,8 @@ def test_the_cds_service_shows_the_set_for_a_patients_findings(make_cluster, is_
     else:
         calibrate(cluster, default_candidates=case.candidates)
     bundle = {"entry": [observation(case.question), observation("fever", present=False)]}
-    question = cds_hooks.question_for(bundle)
-    assert question == case.question
+    question = worded({"findings": bundle}).question
+    assert case.question in question
     with Client.from_profile(cluster.profile) as client:
         expected = sorted(kept.text for kept in client.ask(question).answers)
 
@@ -84,118 +86,73 @@ def test_the_cds_service_shows_the_set_for_a_patients_findings(make_cluster, is_
         if line[:2] == "- "
     ]
     assert expected and sorted(listed) == expected
+    assert "no guarantee" in card["summary"] and "95%" not in card["detail"]
+
+
+@pytest.mark.long
+def test_a_card_claims_the_guarantee_only_while_every_case_is_in_its_wording(
+    make_cluster, tmp_path
+):
+    def prefetch(case):
+        return {"patient": None, "findings": {"entry": [observation(case.question)]}}
+
+    def shown(**settings):
+        async def run():
+            async with AsyncClient.from_profile(cluster.profile) as client:
+                return await cds_hooks.cards_for(
+                    client, {"prefetch": prefetch(live)}, 30, **settings
+                )
+
+        return asyncio.run(run())[0]["detail"]
+
+    cluster = make_cluster(hubs=1)
+    live, *past = (each for each in labelled(cluster) if each.group == "common")
+    charts = [{"prefetch": prefetch(e), "time": ago(0), "answer": e.answer} for e in past[:400]]
+    (tmp_path / "charts.jsonl").write_text("".join(json.dumps(each) + "\n" for each in charts))
+    made = subprocess.check_output([sys.executable, cds_cases.__file__, tmp_path / "charts.jsonl"])
+    (tmp_path / "cases.jsonl").write_bytes(made)
+    catalogue, profile = cluster.workload / "catalogue.jsonl", str(cluster.profile)
+    concordance(
+        *("calibrate", tmp_path / "cases.jsonl", "--catalogue", catalogue),
+        env={"CONCORDANCE_PROFILE": profile},
+    )
+    assert "at least 95%" in shown()
+    assert "no guarantee" in shown(days=7)
+    calibrate(cluster, questions=5, add=True)
+    assert "no guarantee" in shown()
+
+
+def test_cases_are_made_of_the_charts_that_the_service_would_ask_about():
+    def line(findings, **fields):
+        prefetch = {"patient": None, "findings": findings}
+        return json.dumps({"prefetch": prefetch, "time": ago(0), "answer": "flu"} | fields)
+
+    fever = line(bundle_of({}))
+    cases, unasked = cds_cases.cases_in([fever, line(None), "", fever])
+    assert ([each["occurrence"] for each in cases], unasked) == ([1, 2], 1)
+    for bad in (
+        "{",
+        line(None, time="soon"),
+        line(None, prefetch={"findings": None}),
+        line(bundle_of({}) | {"link": [{"relation": "next", "url": "more"}]}),
+    ):
+        with pytest.raises(ConcordanceError, match="line 2"):
+            cds_cases.cases_in([fever, bad])
 
 
 def test_a_card_escapes_markdown_and_never_hides_a_refusal():
+    chart = worded({"findings": bundle_of({})})
+
     async def run():
         async with scripted() as (client, hubs):
             for hub in hubs:
                 hub.reply.answers = [KeptCandidate("[a](b)", 0.5)]
-            assert r"- \[a\]\(b\)" in (await cds_hooks.card_for(client, "q", 30))["detail"]
+            assert r"- \[a\]\(b\)" in (await cds_hooks.card_for(client, chart, 30))["detail"]
             for hub in hubs:
                 hub.reply = problem("too_many_missing")
-            assert "could not answer" in (await cds_hooks.card_for(client, "q", 30))["summary"]
+            assert "could not answer" in (await cds_hooks.card_for(client, chart, 30))["summary"]
 
     asyncio.run(run())
-
-
-def concept(code=None, text=None):
-    return {"coding": [{"code": code}]} if code else {"text": text}
-
-
-def bundle_of(*observations):
-    fever = {"resourceType": "Observation", "status": "final", "code": concept(text="fever")}
-    return {
-        "resourceType": "Bundle",
-        "entry": [{"resource": fever | each} for each in observations],
-    }
-
-
-PRESENT = [
-    {},
-    {"status": "corrected", "valueBoolean": True},
-    {"valueCodeableConcept": concept("52101004")},
-    {"valueString": "Present"},
-    {"valueQuantity": {"value": 39}, "interpretation": [concept("A")]},
-    {"code": concept("ASSERTION"), "valueCodeableConcept": concept(text="fever")},
-]
-NOT_PRESENT = [
-    *({"status": status, "valueBoolean": True} for status in ("cancelled", "entered-in-error")),
-    {"status": "registered"},
-    {"valueBoolean": False},
-    {"valueCodeableConcept": concept("2667000")},
-    {"valueCodeableConcept": concept(text="Absent"), "interpretation": [concept("A")]},
-    {"valueString": "denies"},
-    {"valueQuantity": {"value": 37}},
-    {"interpretation": [concept("NEG")]},
-    *({"interpretation": [concept(flag)]} for flag in ("IND", "NR")),
-    {"valueString": "Present", "interpretation": [concept("N")]},
-    {
-        "code": concept("ASSERTION"),
-        "valueCodeableConcept": concept(text="fever"),
-        "component": [{"code": concept(text="Presence"), "valueString": "Absent"}],
-    },
-    {"dataAbsentReason": concept("not-performed")},
-    {"modifierExtension": [{"url": "urn:negated"}]},
-]
-
-
-@pytest.mark.parametrize("fields", PRESENT + NOT_PRESENT, ids=str)
-def test_only_a_finding_that_the_patient_has_is_asked(fields):
-    asked = "fever" if fields in PRESENT else ""
-    assert cds_hooks.question_for(bundle_of(fields)) == asked
-
-
-def test_the_newest_valid_observation_of_a_finding_decides():
-    assert not cds_hooks.question_for(bundle_of({"valueBoolean": False}, {}))
-    assert cds_hooks.question_for(bundle_of({"valueBoolean": False, "status": "cancelled"}, {}))
-
-
-def ago(hours, zone=UTC):
-    return (datetime.now(zone) - timedelta(hours=hours)).isoformat()
-
-
-def test_dates_decide_which_is_newest_whatever_the_order_and_the_zone():
-    earlier = {"effectiveDateTime": ago(3, timezone(timedelta(hours=10))), "issued": ago(0)}
-    for later in ({"effectiveInstant": ago(1)}, {"effectivePeriod": {"start": ago(2)}}):
-        for present in (True, False):
-            both = [earlier | {"valueBoolean": not present}, later | {"valueBoolean": present}]
-            for order in (both, both[::-1]):
-                assert cds_hooks.question_for(bundle_of(*order)) == "fever" * present
-
-
-def test_a_later_denial_ends_a_finding_under_any_name_and_in_an_open_period():
-    def coded(display):
-        return {"code": {"coding": [{"code": "386661006", "display": display}]}}
-
-    ongoing = coded("Fever") | {"effectivePeriod": {"start": ago(9000)}}
-    denial = coded("Pyrexia") | {"effectiveDateTime": ago(24), "valueBoolean": False}
-    assert cds_hooks.question_for(bundle_of(ongoing)) == "Fever"
-    assert not cds_hooks.question_for(bundle_of(ongoing, denial))
-    assert cds_hooks.question_for(bundle_of(coded("Rash"), coded("Cough"))) == "Rash. Cough"
-
-
-@pytest.mark.parametrize(
-    "fields",
-    [
-        *({"effectiveDateTime": each} for each in ("2015", "2015-03", "2015-03-01", ago(31 * 24))),
-        {"effectivePeriod": {"start": "2015", "end": "2016-01-01T10:00:00Z"}},
-        {"issued": "2015-03-01T10:00:00.123+01:00"},
-    ],
-)
-def test_an_old_finding_is_not_asked(fields):
-    assert not cds_hooks.question_for(bundle_of(fields))
-    assert cds_hooks.question_for(bundle_of(fields), days=100_000) == "fever"
-
-
-@pytest.mark.parametrize(
-    "text", ["rash, MRN 8812345", "rash, born 1/2/80", "rash on Mr. Doe", "roe has a rash"]
-)
-def test_free_text_that_may_identify_the_patient_is_not_asked(text):
-    typed = {"code": {"text": text}, "subject": {"display": "R. Roe"}}
-    assert cds_hooks.question_for(bundle_of({}, typed)) == "fever"
-    typed["code"]["coding"] = [{"display": "Positive Murphy sign"}]
-    assert cds_hooks.question_for(bundle_of({}, typed)) == "fever. Positive Murphy sign"
 
 
 def with_service(test, **settings):
@@ -205,8 +162,8 @@ def with_service(test, **settings):
             TestClient(TestServer(cds_hooks.make_app(client, **{"wait_s": 30, **settings}))) as ehr,
         ):
 
-            async def cards(findings):
-                body = {"prefetch": {"findings": findings}}
+            async def cards(findings, **hook):
+                body = {"prefetch": {"findings": findings}, **hook}
                 return (await (await ehr.post("/cds-services/differential", json=body)).json())[
                     "cards"
                 ]
@@ -231,12 +188,50 @@ def test_findings_that_cannot_be_read_get_a_card_that_says_so():
     with_service(test)
 
 
+def test_further_pages_are_fetched_from_the_callers_own_server_and_no_other():
+    def page(name, link=None):
+        links = [{"relation": "next", "url": link}] if link else []
+        return bundle_of({"code": concept(text=name)}) | {"link": links}
+
+    def server(seen):
+        async def serve(request):
+            seen.append((request.path_qs, request.headers.get("Authorization")))
+            wanted = request.query.get("page")
+            if wanted == "moved":
+                raise web.HTTPFound(request.query["to"])
+            pages = {"2": page("rash", "Observation?page=3"), "3": page("cough")}
+            pages["loop"] = page("rash", str(request.url))
+            return web.json_response(pages.get(wanted, {}), status=200 if wanted in pages else 500)
+
+        app = web.Application()
+        app.router.add_get("/{path:.*}", serve)
+        return TestServer(app)
+
+    async def test(ehr, cards, hubs):
+        async with server(at_own := []) as own, server(at_other := []) as other:
+            base, elsewhere = str(own.make_url("/fhir")), str(other.make_url("/fhir?page=3"))
+            hook = {"fhirServer": base, "fhirAuthorization": {"access_token": "t"}}
+            for link in (elsewhere, f"{base}2?page=3", f"{base}/../other?page=3"):
+                assert "not on the request's" in (await cards(page("a", link), **hook))[0]["detail"]
+            assert "could not read" in (await cards(page("a", f"{base}?page=3")))[0]["summary"]
+            assert not at_own
+            for query in ("broken", "loop", f"moved&to={other.make_url('/')}"):
+                [card] = await cards(page("fever", f"{base}?page={query}"), **hook)
+                assert "could not read" in card["summary"]
+            assert not at_other and not any(hub.calls for hub in hubs)
+            [card] = await cards(page("fever", f"{base}?page=2"), **hook)
+            assert card["extension"]["concordance.question"].endswith(" fever. rash. cough.")
+            assert at_own[-1] == ("/fhir/Observation?page=3", "Bearer t")
+
+    with_service(test)
+
+
 def test_what_is_not_excluded_is_shown_apart_from_the_set():
     async def test(ehr, cards, hubs):
         for hub in hubs:
             hub.reply.not_excluded = [NotExcluded("b", None, True), NotExcluded("c", None, False)]
         [card] = await cards(bundle_of({}))
-        assert card["summary"] == "Diagnoses to consider: 1"
+        assert card["summary"] == "Diagnoses to consider: 1, with no guarantee"
         the_set, rest = card["detail"].split("Not ruled out")
         assert "- a" in the_set and "- b" in rest and "- c" not in card["detail"]
         assert rest.endswith("nor rule out: 1.\n\nThe answer's id: id")
@@ -249,7 +244,7 @@ def test_a_precaution_counts_in_the_set_and_is_listed_last():
         for hub in hubs:
             hub.reply.answers = [KeptCandidate("a", 0, precaution=True), KeptCandidate("b", 0.5)]
         [card] = await cards(bundle_of({}))
-        assert card["summary"] == "Diagnoses to consider: 2"
+        assert card["summary"] == "Diagnoses to consider: 2, with no guarantee"
         supported, rest = card["detail"].split("Kept as a precaution")
         assert supported.strip() == "- b" and "- a" in rest
 

@@ -166,6 +166,9 @@ class Answer(Struct, omit_defaults=True):
     unusual: bool = field(default_factory=_always_sent_false)
     # It was drawn at random, and the hubs want its diagnosis confirmed.
     sampled: bool = field(default_factory=_always_sent_false)
+    wording: str | None = (
+        None  # the tag, such as `[cds1d30]`, that all the epoch's cases start with
+    )
 
     def holds(self, candidate: str) -> bool:
         """Whether the set has a candidate with this text or id."""

@@ -175,6 +175,7 @@ class Answerer:
             [epoch.panel.names[seat] for seat in responses.unfinished],
             decision.liars_tolerated,
             epoch.vocabulary is not None and epoch.vocabulary.is_unusual(request.question),
+            wording=epoch.vocabulary.wording if epoch.vocabulary else None,
         )
 
 

@@ -1,0 +1,122 @@
+"""How often the CDS Hooks service's cards hold the diagnosis, by the wording of the epoch's cases.
+
+    python benchmarks/cds_coverage.py [--seed 1] [--earlier OLD/examples/cds_hooks.py]
+
+Each synthetic question is turned back into a FHIR chart: age and sex in a Patient, signs and
+denials as examinations, and tests as flagged results. How long the illness has lasted is lost.
+"""
+
+import argparse
+import asyncio
+import json
+import re
+import runpy
+import tempfile
+from datetime import UTC, datetime
+from pathlib import Path
+from statistics import fmean
+
+from aiohttp.test_utils import TestClient, TestServer
+
+from concordance import AsyncClient
+from concordance.files.catalogue import read_catalogue
+from concordance.files.questions import read_questions
+from concordance.lab.cluster.cluster import Cluster
+from concordance.lab.cluster.layout import Recipe
+from concordance.lab.synth.workload import write_workload
+from concordance.merge.binomial import wilson_interval
+from concordance.wire.api import CalibrationRequest, LabelledQuestion
+
+EXAMPLES = Path(__file__).parents[1] / "examples"
+TYPED = re.compile(
+    r"(\d+)-year-old (\w+) with (.*) for \d \w+\.(?: (?:No|Denies|Negative for) (.*)\.)? What.*"
+)
+
+
+def observation(finding, is_present):
+    level, _, test = finding.partition(" ")
+    name, fields = finding, {"valueBoolean": is_present}
+    if level in ("raised", "low"):
+        flag = {"raised": "H", "low": "L"}[level] if is_present else "N"
+        name = test
+        fields = {"valueQuantity": {"value": 1}, "interpretation": [{"coding": [{"code": flag}]}]}
+    elif finding.endswith(" antibodies"):
+        fields = {"valueCodeableConcept": {"text": "Positive" if is_present else "Negative"}}
+    code = {"coding": [{"display": name}]}
+    return {"resource": {"resourceType": "Observation", "code": code, **fields}}
+
+
+def prefetch_for(question):
+    age, sex, present, denied = TYPED.fullmatch(question).groups()
+    entries = [observation(each, True) for each in re.split(", | and ", present)]
+    entries += [observation(each, False) for each in (denied or "").split(" or ") if each]
+    born = f"{datetime.now(UTC).year - int(age)}-01-01"
+    patient = {"birthDate": born, "gender": {"woman": "female", "man": "male"}[sex]}
+    return {"patient": patient, "findings": {"resourceType": "Bundle", "entry": entries}}
+
+
+async def typed_sets(client, cases):
+    return [([each.text for each in (await client.ask(e.question)).answers], True) for e in cases]
+
+
+async def card_sets(client, cases, service):
+    """Each card's set, and whether it claims the guarantee. A chart with no card has no set."""
+    sets = []
+    async with TestClient(TestServer(runpy.run_path(service)["make_app"](client, (), 30))) as ehr:
+        for case in cases:
+            body = {"prefetch": prefetch_for(case.question)}
+            cards = (await (await ehr.post("/cds-services/differential", json=body)).json())[
+                "cards"
+            ]
+            detail = cards[0]["detail"].replace("\\", "") if cards else ""
+            assert not cards or "could not answer" not in cards[0]["summary"], detail
+            listed = re.findall(r"^- (.*)", detail.split("Not ruled out")[0], re.M)
+            sets.append((listed, "at least 95%" in detail))
+    return sets
+
+
+def report(title, cases, sets):
+    held = sum(case.answer in listed for case, (listed, _) in zip(cases, sets, strict=True))
+    low, high = wilson_interval(held, len(cases))
+    print(
+        f"  {title:16} covered {held / len(cases):.1%} ({low:.1%} to {high:.1%}), "
+        f"size {fmean(len(listed) for listed, _ in sets):.1f}, "
+        f"95% claimed for {sum(claims for _, claims in sets)} of {len(cases)}",
+        flush=True,
+    )
+
+
+async def measure(cluster, services, count):
+    typed = read_questions(cluster.workload / "calibration.jsonl").questions
+    cases = read_questions(cluster.workload / "heldout.jsonl").questions[:count]
+    catalogue, now = read_catalogue(cluster.workload / "catalogue.jsonl"), datetime.now(UTC)
+    charts = [
+        json.dumps({"prefetch": prefetch_for(e.question), "time": str(now), "answer": e.answer})
+        for e in typed
+    ]
+    made, _ = runpy.run_path(EXAMPLES / "cds_cases.py")["cases_in"](charts)
+    async with AsyncClient.from_profile(cluster.profile) as client:
+        for name, questions in ("typed", typed), ("charts", [LabelledQuestion(**e) for e in made]):
+            await client.calibrate(CalibrationRequest(questions=questions, catalogue=catalogue))
+            print(f"Calibrated on {len(questions)} cases: {name}")
+            if name == "typed":
+                report("typed questions", cases, await typed_sets(client, cases))
+            for title, service in services.items():
+                report(title, cases, await card_sets(client, cases, service))
+            services = {"the service": services["the service"]}
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__.partition("\n")[0])
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--cases", type=int, default=1000)
+    parser.add_argument("--earlier", help="another release's service, to compare")
+    given = parser.parse_args()
+    services = {"the service": EXAMPLES / "cds_hooks.py"}
+    services |= {"the earlier one": given.earlier} if given.earlier else {}
+    with tempfile.TemporaryDirectory() as folder:
+        write_workload(workload := Path(folder, "workload"), 10, 5000, given.seed, indexed=True)
+        recipe = Recipe(workload, hubs=1, budget=2, deadline_ms=2000)
+        with Cluster.create(Path(folder, "cluster"), recipe) as cluster:
+            cluster.up()
+            asyncio.run(measure(cluster, services, given.cases))

@@ -1,0 +1,175 @@
+"""The question that a FHIR chart becomes."""
+
+from datetime import UTC, datetime, timedelta, timezone
+
+import pytest
+
+from concordance.files.charts import UnreadableChart, worded
+from concordance.wire.identifiers import identifiers_in
+from tests.charts import ago, bundle_of, concept
+
+THEN = datetime(2026, 6, 15, 12, tzinfo=UTC)
+
+
+def asked(bundle, **settings):
+    """Without its tag and its last full stop."""
+    return worded({"findings": bundle}, **settings).question.partition(" ")[2].removesuffix(".")
+
+
+PRESENT = [
+    {},
+    {"status": "corrected", "valueBoolean": True},
+    {"valueCodeableConcept": concept("52101004")},
+    {"valueString": "Present"},
+    {"interpretation": [concept("A")]},
+    {"code": concept("ASSERTION"), "valueCodeableConcept": concept(text="fever")},
+]
+NOT_PRESENT = [
+    *({"status": status, "valueBoolean": True} for status in ("cancelled", "entered-in-error")),
+    {"status": "registered"},
+    {"valueBoolean": False},
+    {"valueCodeableConcept": concept("2667000")},
+    {"valueCodeableConcept": concept(text="Absent"), "interpretation": [concept("A")]},
+    {"valueString": "denies"},
+    {"valueQuantity": {"value": 37}},
+    {"interpretation": [concept("NEG")]},
+    *({"interpretation": [concept(flag)]} for flag in ("IND", "NR")),
+    {"valueString": "Present", "interpretation": [concept("N")]},
+    {
+        "code": concept("ASSERTION"),
+        "valueCodeableConcept": concept(text="fever"),
+        "component": [{"code": concept(text="Presence"), "valueString": "Absent"}],
+    },
+    {"dataAbsentReason": concept("not-performed")},
+    {"modifierExtension": [{"url": "urn:negated"}]},
+]
+
+
+@pytest.mark.parametrize("fields", PRESENT + NOT_PRESENT, ids=str)
+def test_only_a_finding_that_the_patient_has_is_asked(fields):
+    assert asked(bundle_of(fields)) == ("fever" if fields in PRESENT else "")
+
+
+def test_the_newest_valid_observation_of_a_finding_decides():
+    assert not asked(bundle_of({"valueBoolean": False}, {}))
+    assert asked(bundle_of({"valueBoolean": False, "status": "cancelled"}, {}))
+
+
+def test_dates_decide_which_is_newest_whatever_the_order_and_the_zone():
+    earlier = {"effectiveDateTime": ago(3, timezone(timedelta(hours=10))), "issued": ago(0)}
+    for later in ({"effectiveInstant": ago(1)}, {"effectivePeriod": {"start": ago(2)}}):
+        for present in (True, False):
+            both = [earlier | {"valueBoolean": not present}, later | {"valueBoolean": present}]
+            for order in (both, both[::-1]):
+                assert asked(bundle_of(*order)) == "fever" * present
+
+
+def test_a_later_denial_ends_a_finding_under_any_name_and_in_an_open_period():
+    def coded(display):
+        return {"code": {"coding": [{"code": "386661006", "display": display}]}}
+
+    ongoing = coded("Fever") | {"effectivePeriod": {"start": ago(9000)}}
+    denial = coded("Pyrexia") | {"effectiveDateTime": ago(24), "valueBoolean": False}
+    assert asked(bundle_of(ongoing)) == "Fever"
+    assert not asked(bundle_of(ongoing, denial))
+    assert asked(bundle_of(coded("Rash"), coded("Cough"))) == "Rash. Cough"
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [
+        *({"effectiveDateTime": each} for each in ("2015", "2015-03", "2015-03-01", ago(31 * 24))),
+        {"effectivePeriod": {"start": "2015", "end": "2016-01-01T10:00:00Z"}},
+        {"issued": "2015-03-01T10:00:00.123+01:00"},
+    ],
+)
+def test_an_old_finding_is_not_asked(fields):
+    assert not asked(bundle_of(fields))
+    assert asked(bundle_of(fields), days=100_000) == "fever"
+
+
+@pytest.mark.parametrize(
+    "text", ["rash, MRN 8812345", "rash, born 1/2/80", "rash on Mr. Doe", "roe has a rash"]
+)
+def test_free_text_that_may_identify_the_patient_is_not_asked(text):
+    typed = {"code": {"text": text}, "subject": {"display": "R. Roe"}}
+    assert asked(bundle_of({}, typed)) == "fever"
+    typed["code"]["coding"] = [{"display": "Positive Murphy sign"}]
+    assert asked(bundle_of({}, typed)) == "fever. Positive Murphy sign"
+
+
+def measured(value, *flags, unit="mmol/L", **fields):
+    code = {"coding": [{"display": "Potassium [Moles/volume]"}]}
+    quantity = {"value": value, "unit": unit}
+    return {
+        "code": code,
+        "valueQuantity": quantity,
+        "interpretation": [*map(concept, flags)],
+        **fields,
+    }
+
+
+RANGE = [{"low": {"value": 3.5, "unit": "mmol/L"}, "high": {"value": 5, "unit": "mmol/L"}}]
+
+
+@pytest.mark.parametrize(
+    ("result", "words"),
+    [
+        *((measured(7, flag), "High Potassium") for flag in ("H", "HH", "HU")),
+        *((measured(2, flag), "Low Potassium") for flag in ("L", "LL")),
+        (measured(7, "A", "H"), "High Potassium"),
+        (measured(7, "A"), "Abnormal Potassium"),
+        (measured(4, "N"), "No abnormal Potassium"),
+        (measured(7, referenceRange=RANGE), "High Potassium"),
+        (measured(2, referenceRange=RANGE), "Low Potassium"),
+        (measured(5, referenceRange=RANGE), "No abnormal Potassium"),
+        ({"code": concept(text="panel"), "component": [measured(7, "H")]}, "High Potassium"),
+        ({"code": concept(text="cough"), "valueBoolean": False}, "No cough"),
+        (measured(20, unit="mg/dL", referenceRange=RANGE), None),
+        (measured(7, referenceRange=RANGE * 2), None),
+        (measured(7, "IND", referenceRange=RANGE), None),
+    ],
+)
+def test_results_and_denials_are_worded_or_counted_as_left_out(result, words):
+    chart = worded({"patient": None, "findings": bundle_of({}, result)})
+    assert chart.question == (f"[cds1d30] fever. {words}." if words else "[cds1d30] fever.")
+    assert chart.left_out == (words is None)
+
+
+@pytest.mark.parametrize(
+    ("patient", "words"),
+    [
+        ({"birthDate": "1981-06-15", "gender": "female"}, "45 year old woman"),
+        ({"birthDate": "1981-06-16", "gender": "male"}, "44 year old man"),
+        ({"birthDate": "2016", "gender": "female"}, "10 year old girl"),
+        ({"birthDate": "2026-01-20", "gender": "unknown"}, "4 month old"),
+        ({"birthDate": "1921-01-01", "gender": "male"}, "90 year old man"),
+        ({"gender": "male"}, "man"),
+    ],
+)
+def test_of_the_patient_only_age_and_sex_are_asked(patient, words):
+    named = {"name": [{"family": "Roe"}], **patient}
+    question = worded({"patient": named, "findings": bundle_of({})}, at=THEN).question
+    assert question == f"[cds1d30] {words}. fever."
+    assert not identifiers_in(question, [])
+
+
+def test_each_way_of_reading_has_its_own_tag():
+    findings, patient = {"findings": bundle_of({})}, {"patient": {}}
+    charts = worded(findings), worded(findings | patient), worded(findings | patient, days=7)
+    assert len({each.tag for each in charts}) == 3
+
+
+def test_a_past_chart_is_read_as_it_stood_then():
+    rash = {"code": concept(text="rash"), "effectiveDateTime": "2026-06-14"}
+    later = {"effectiveDateTime": "2026-06-14", "issued": "2026-06-16T08:00:00Z"}
+    assert asked(bundle_of(rash, later), at=THEN) == "rash"
+
+
+def test_a_chart_with_a_page_to_come_is_refused_unless_that_can_only_be_older():
+    link = {"link": [{"relation": "next", "url": "more"}]}
+    new, old = ({"effectiveDateTime": ago(hours)} for hours in (1, 40 * 24))
+    assert asked(bundle_of(new, old) | link) == "fever"
+    for observations in ([new], [old], [old, new], [{}]):
+        with pytest.raises(UnreadableChart, match="only some"):
+            asked(bundle_of(*observations) | link)
