@@ -4,6 +4,8 @@
 
 Each synthetic question is turned back into a FHIR chart: age and sex in a Patient, signs and
 denials as examinations, and tests as flagged results. How long the illness has lasted is lost.
+A service gets only the categories that its prefetch asks for. Another `--workload` brings its own
+charts.jsonl, each line a question and its prefetch.
 """
 
 import argparse
@@ -28,31 +30,46 @@ from concordance.merge.binomial import wilson_interval
 from concordance.wire.api import CalibrationRequest, LabelledQuestion
 
 EXAMPLES = Path(__file__).parents[1] / "examples"
+GIVEN = {}
 TYPED = re.compile(
     r"(\d+)-year-old (\w+) with (.*) for \d \w+\.(?: (?:No|Denies|Negative for) (.*)\.)? What.*"
 )
 
 
-def observation(finding, is_present):
+def observation(finding, is_present, is_test=False):
     level, _, test = finding.partition(" ")
-    name, fields = finding, {"valueBoolean": is_present}
-    if level in ("raised", "low"):
+    name, category = finding, "imaging" if is_test else "exam"
+    fields = {"valueBoolean": is_present}
+    if level in ("raised", "low") and (is_test or " " not in test):
         flag = {"raised": "H", "low": "L"}[level] if is_present else "N"
-        name = test
+        name, category = test, "laboratory"
         fields = {"valueQuantity": {"value": 1}, "interpretation": [{"coding": [{"code": flag}]}]}
     elif finding.endswith(" antibodies"):
+        category = "laboratory"
         fields = {"valueCodeableConcept": {"text": "Positive" if is_present else "Negative"}}
-    code = {"coding": [{"display": name}]}
-    return {"resource": {"resourceType": "Observation", "code": code, **fields}}
+    fields |= {"code": {"coding": [{"display": name}]}, "category": [{"text": category}]}
+    return {"resource": {"resourceType": "Observation", **fields}}
+
+
+def chart(age, is_woman, entries):
+    born = f"{datetime.now(UTC).year - age}-01-01"
+    patient = {"birthDate": born, "gender": "female" if is_woman else "male"}
+    return {"patient": patient, "findings": {"resourceType": "Bundle", "entry": entries}}
 
 
 def prefetch_for(question):
+    if question in GIVEN:
+        return GIVEN[question]
     age, sex, present, denied = TYPED.fullmatch(question).groups()
     entries = [observation(each, True) for each in re.split(", | and ", present)]
     entries += [observation(each, False) for each in (denied or "").split(" or ") if each]
-    born = f"{datetime.now(UTC).year - int(age)}-01-01"
-    patient = {"birthDate": born, "gender": {"woman": "female", "man": "male"}[sex]}
-    return {"patient": patient, "findings": {"resourceType": "Bundle", "entry": entries}}
+    return chart(int(age), sex == "woman", entries)
+
+
+def as_asked_for(prefetch, query):
+    entries = prefetch["findings"]["entry"]
+    wanted = [each for each in entries if each["resource"]["category"][0]["text"] in query]
+    return prefetch | {"findings": {"entry": wanted}}
 
 
 async def typed_sets(client, cases):
@@ -60,22 +77,25 @@ async def typed_sets(client, cases):
 
 
 async def card_sets(client, cases, service):
-    """Each card's set, and whether it claims the guarantee. A chart with no card has no set."""
-    sets = []
-    async with TestClient(TestServer(runpy.run_path(service)["make_app"](client, (), 30))) as ehr:
+    """Each card's set, and whether it claims the guarantee. A chart with no set gives None."""
+    sets, service = [], runpy.run_path(service)
+    query = service["SERVICE"]["prefetch"]["findings"]
+    async with TestClient(TestServer(service["make_app"](client, (), 30))) as ehr:
         for case in cases:
-            body = {"prefetch": prefetch_for(case.question)}
+            body = {"prefetch": as_asked_for(prefetch_for(case.question), query)}
             cards = (await (await ehr.post("/cds-services/differential", json=body)).json())[
                 "cards"
             ]
             detail = cards[0]["detail"].replace("\\", "") if cards else ""
             assert not cards or "could not answer" not in cards[0]["summary"], detail
             listed = re.findall(r"^- (.*)", detail.split("Not ruled out")[0], re.M)
-            sets.append((listed, "at least 95%" in detail))
+            sets.append((listed, "at least 95%" in detail) if "answer's id" in detail else None)
     return sets
 
 
 def report(title, cases, sets):
+    cases = [case for case, shown in zip(cases, sets, strict=True) if shown]
+    sets = [shown for shown in sets if shown]
     held = sum(case.answer in listed for case, (listed, _) in zip(cases, sets, strict=True))
     low, high = wilson_interval(held, len(cases))
     print(
@@ -109,13 +129,17 @@ async def measure(cluster, services, count):
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__.partition("\n")[0])
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--workload", type=Path)
     parser.add_argument("--cases", type=int, default=1000)
     parser.add_argument("--earlier", help="another release's service, to compare")
     given = parser.parse_args()
     services = {"the service": EXAMPLES / "cds_hooks.py"}
     services |= {"the earlier one": given.earlier} if given.earlier else {}
     with tempfile.TemporaryDirectory() as folder:
-        write_workload(workload := Path(folder, "workload"), 10, 5000, given.seed, indexed=True)
+        if workload := given.workload:
+            GIVEN.update(map(json.loads, (workload / "charts.jsonl").read_text().splitlines()))
+        else:
+            write_workload(workload := Path(folder, "workload"), 10, 5000, given.seed, indexed=True)
         recipe = Recipe(workload, hubs=1, budget=2, deadline_ms=2000)
         with Cluster.create(Path(folder, "cluster"), recipe) as cluster:
             cluster.up()
