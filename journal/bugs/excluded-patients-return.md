@@ -1,5 +1,7 @@
 # Labelled patients got back into the index
 
+The copies and the mark below were replaced by [one file](../exclusions-file.md).
+
 Found by the review that opened the round. All ten drawn patients were in the snapshot that the next calibration used, by each of
 four routes. The tester of clients found a fifth.
 

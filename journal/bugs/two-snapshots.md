@@ -13,10 +13,43 @@ index every night, so the snooper also averages several snapshots from before an
 | 35.1% | 29.4% | 35.5% | 38.8% |
 
 It would pass the benchmark and leak more in use, since noise that is averaged away takes the rounding with it. It was not shipped. Fitted
-models do draw such lots, and were not attacked over many nights. Holding new patients back until several have come would need the
-last snapshot's state, and a node that loses its disk could then not rebuild its scores. That was not built.
+models do draw such lots, and were not attacked over many nights.
 
 `tests/known_issues/test_two_snapshots.py` shows the leak.
+
+## Batches of the floor were tried, and change nothing
+
+The idea was to admit new patients only five or more at a time, so that no two snapshots differ by one. It was measured before it was built.
+`experiments/fitted/batches.py` attacks the same 2,000 patients with lists, at d181029, in 40 hospitals of about 4,000 notes. Each share is good to about 2 points, and
+each gain, which is paired, has its standard error.
+
+| Admitted together | Diagnoses guessed | Gain over one at a time | Came with another of the same disease |
+|---|---|---|---|
+| 1, as today | 35.2% | | 0% |
+| 5 | 35.2% | 0.0 ± 0.5 | 7% |
+| 25 | 33.8% | 1.4 ± 0.7 | 30% |
+| 100 | 33.9% | 1.3 ± 0.9 | 68% |
+| 300 | 29.5% | 5.7 ± 1.1 | 92% |
+
+The snooper watches only the five forms of the patient's disease. The other four in a batch nearly always have other diseases, so they hide nothing. Only a batch
+in which most diseases move helps. Here that is 300, and against it a trained snooper still got 32.8%. These snoopers know nothing of the rest of the batch, and one who did would do better.
+
+**Batches of one diagnosis** hide the first four, and give the fifth away for certain. So counting is enough: `batches_by_diagnosis.py`, on 12,000 patients.
+
+| A diagnosis is admitted | Patients who complete a batch | Guessed | Patients who are kept waiting |
+|---|---|---|---|
+| By fives | 16.4% | 33.1% | 32.6% |
+| At 5, 10, 20, 40 and so on | 12.7% | 30.2% | 39.4% |
+| By tens | 5.1% | 24.0% | 59.5% |
+
+That is the general case. If a condition's scores are the same for the same notes, and change at least once in every *m* of its patients, then one patient in *m* tips them. A snooper who
+knows the other notes then guesses at least 20% + 80%/*m*: 36% for fives, at a common condition. So a rule meets the target only by ignoring more patients at a time than the floor, and those that
+did here kept two in five out of the index. What that costs in set size was not measured. It would also need one diagnosis for each patient, known before any catalogue is.
+
+**Removed and changed patients** leak as much. A removal is the same two snapshots in the other order. A note that gains its diagnosis a night later gave 36.5% of 1,000.
+Neither can wait for a batch: an excluded patient must go before the next calibration, and a withdrawn note should go at once. Dropping four others with them is a batch of five again.
+
+So nothing was built, and the same notes still give the same scores, with no memory of earlier snapshots. A hospital that fears this snooper should index seldom.
 
 ## One exact count was found and closed
 
