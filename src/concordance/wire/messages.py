@@ -56,7 +56,6 @@ class Heartbeat(Message, tag=0, omit_defaults=True):
 
     # From hub to hub: nodes that have just fallen silent over a question. Older hubs skip it.
     silenced: tuple[str, ...] = ()
-    is_stalled: bool | None = None  # from hub to hub: whether the sender's disk is, if that is news
 
 
 class Announcement(Message, tag=1):
@@ -157,6 +156,12 @@ class Consensus(Message, tag=6):
 
     payload: bytes
     keeps_audit: bool = False  # only such a hub may be sent the next two messages
+
+
+class DiskStalled(Message, tag=50):
+    """Hub to hub, from version 0.5.0: each second while its disk is, and once when that ends."""
+
+    is_so: bool
 
 
 class AuditHeld(Message, tag=24):
@@ -291,4 +296,5 @@ ToNode = (
     Heartbeat | Announcement | Questions | NumberedTexts | CataloguesWanted | CataloguePiece | Probe
 )
 FromNode = Heartbeat | Standing | Reply | Decline | CataloguePull | Receipt | OrdersPin
-BetweenHubs = Heartbeat | Consensus | Orders | Confirmations | AuditHeld | AuditBlocks
+AboutDisks = DiskStalled | AuditHeld | AuditBlocks
+BetweenHubs = Heartbeat | Consensus | Orders | Confirmations | AboutDisks

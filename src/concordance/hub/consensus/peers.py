@@ -18,6 +18,7 @@ from concordance.wire.messages import (
     BetweenHubs,
     Confirmations,
     Consensus,
+    DiskStalled,
     Heartbeat,
     Orders,
 )
@@ -28,6 +29,7 @@ MAJORITY_S = 10.0  # the wait for a majority that is out of reach, or does not v
 _BEFORE_CONFIRMATIONS = ("0.2.0",)  # it would close a link that carried one
 _BEFORE_UNASKED_CASES = (*_BEFORE_CONFIRMATIONS, "0.3.0")
 _HAND_IN_S = 2.0
+BEFORE_DISK_NEWS = "0.2.0", "0.3.0", "0.4.0"  # they would close a link that carried any
 
 
 class Peers:
@@ -106,7 +108,8 @@ class Peers:
     def tell_stalled(self, is_stalled: bool) -> None:
         """Tells every linked hub whether this one's disk is stalled."""
         for channel in self.channels.values():
-            channel.send(Heartbeat(is_stalled=is_stalled))
+            if channel.version not in BEFORE_DISK_NEWS:
+                channel.send(DiskStalled(is_stalled))
 
     def opened(self, channel: Channel) -> None:
         """Takes a new link in place of any older one, and has both protocols greet the peer."""
@@ -144,12 +147,12 @@ class Peers:
                 if self._keeps_audit and message.keeps_audit and name not in self.keeping_audit:
                     self.keeping_audit.add(name)
                     self.audit_messages.put_nowait((name, None))
+            elif type(message) is DiskStalled:
+                (self.stalled.add if message.is_so else self.stalled.discard)(name)
             elif isinstance(message, Orders):
                 self.order_messages[type(message)].put_nowait((channel, message))
             elif isinstance(message, AuditHeld | AuditBlocks):
                 self.audit_messages.put_nowait((name, message))
-            elif type(message) is Heartbeat and message.is_stalled is not None:
-                (self.stalled.add if message.is_stalled else self.stalled.discard)(name)
             elif type(message) is Heartbeat:
                 self.on_silenced(message.silenced)
                 if message.silenced and name in self.answering:  # it has no link to the others
