@@ -17,14 +17,14 @@ from pathlib import Path
 import numpy as np
 
 from concordance.epoch.record import Calibration, ScoredQuestion
-from concordance.epoch.rule import EpochRule, Responses
+from concordance.epoch.rule import EpochRule
 from concordance.lab.first_epoch import first_epoch
 from concordance.lab.liars.band import Band
 from concordance.lab.liars.lies import CALIBRATIONS
 from concordance.lab.parallel import in_parallel
 from concordance.measure.score_files import load_scores
 from concordance.measure.support_table import SupportTable
-from concordance.merge.limits import default_budget, default_spare
+from concordance.merge.limits import default_budget, slack_of
 from concordance.merge.votes import NO_CAP
 
 WAYS = ("honest", "high", "zero", "cliff", "steer", "hush")
@@ -41,7 +41,7 @@ class Epoch:
         self.budget = default_budget(len(scores.nodes))
         nodes = np.random.default_rng(seed).permutation(len(scores.nodes)).tolist()
         self.liars, self.honest = nodes[: self.budget], nodes[self.budget :]
-        self.absences = [self.honest[:n] for n in range(default_spare(self.budget) + 1)]
+        self.absences = [self.honest[:n] for n in range(slack_of(self.budget) + 1)]
         labelled = Band(f"flood:{way}", self.liars, self.known, next_cap=cap).calibrate(self.known)
         self.calibration = Calibration(labelled.as_records(), (), catalogue=scores.catalogue)
         self.record = first_epoch(self.calibration, self.budget, cap)
@@ -56,7 +56,7 @@ class Epoch:
         for each in sent:
             heard = [None if n in absent + unfinished else r for n, r in enumerate(each.replies)]
             choices = self.calibration.choices(each.asked)
-            yield dict(self.rule.decision(Responses(heard, unfinished), choices).kept)
+            yield dict(self.rule.decision(heard, choices).kept)
 
     def size(self, sent: Sequence[ScoredQuestion], absent: list[int], unfinished=()) -> float:
         return float(np.mean(list(map(len, self.sets(sent, absent, list(unfinished))))))

@@ -109,7 +109,7 @@ class Trial:
     def size(self, muted: list[int]) -> float:
         waits_ms = np.zeros(self.live.support.shape[:2])
         waits_ms[:, self.stalled] = np.nan
-        rule = self.consortium.rule(frozenset(muted), with_spare=True)
+        rule = self.consortium.rule(frozenset(muted))
         seen = observations(self.live, Replies.honest(self.live), waits_ms)
         return float(np.mean([len(rule.decision(e.responses, e.choices).kept) for e in seen]))
 

@@ -5,7 +5,7 @@
 Load is 300 questions a second through the client library, open loop, with the default deadline and
 with live muting off. A refusal is an infinite wait. Coverage and size count each distinct question
 once. During *stalls*, 1 to 3 honest nodes are paused at every moment, each for 50 ms to 2 s.
-For comparison, it also runs with version 0.1.0 installed.
+For comparison, it also runs with version 0.4.0 installed.
 """
 
 import argparse
@@ -47,8 +47,7 @@ class Bench:
     def calibrate(self):
         questions = read_questions(self.options.workload / "calibration.jsonl").questions
         with Client.from_profile(self.cluster.profile) as client:
-            spare = {} if self.options.spare is None else {"spare": self.options.spare}
-            client.calibrate(CalibrationRequest(questions, force=True, **spare))
+            client.calibrate(CalibrationRequest(questions, force=True))
 
     def unmuted(self):
         muted = self.cluster.status("hub-0").epoch.muted
@@ -88,10 +87,7 @@ def describe(history):
     yield f"cover {fmean(a.holds(history.questions[q].answer) for q, a in first.items()):.1%}"
     yield f"size {fmean(len(a.answers) for a in first.values()):.2f},"
     yield f"muted {len(answers[-1].muted)} missing {fmean(bool(a.missing) for a in answers):.2%}"
-    if hasattr(answers[0], "unfinished"):
-        yield f"unfinished {fmean(bool(a.unfinished) for a in answers):.2%},"
-        yield f"firm {fmean(sum(not k.precaution for k in a.answers) for a in first.values()):.2f}"
-        yield f"exact {fmean(a.exact for a in answers):.0%},"
+    yield f"firm {fmean(sum(not k.precaution for k in a.answers) for a in first.values()):.2f},"
 
 
 def calm(bench):
@@ -183,7 +179,6 @@ def main():
     parser.add_argument("workload", type=lambda text: Path(text).resolve())
     parser.add_argument("cases", nargs="+", choices=CASES)
     parser.add_argument("--seconds", type=float, default=20)
-    parser.add_argument("--spare", type=int)
     parser.add_argument("--min-patients", type=int, default=5)
     options = parser.parse_args()
     import_path = [sys.path[0], *os.environ.get("PYTHONPATH", "").split(os.pathsep)]

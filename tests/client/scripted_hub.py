@@ -40,7 +40,7 @@ def status(voting=True):
 
 def summary(number):
     settings = dict.fromkeys(["parent", "budget", "rank", "deadline_ms", "power", "questions"], 1)
-    settings |= {"digest": "", "members": [], "muted": [], "alpha": 0.05, "strict": True}
+    settings |= {"digest": "", "members": [], "muted": [], "alpha": 0.05}
     return api.EpochSummary(number=number, longest_list=1, default_candidates=[], **settings)
 
 

@@ -94,16 +94,16 @@ def test_status_names_a_removed_hub_that_a_restore_lets_back_in(make_cluster, tm
     assert "revocation_lost" not in operate(cluster, "status").stdout
 
 
-def test_a_revoked_member_takes_no_spare_place_until_it_is_taken_back(make_cluster):
+def test_a_revoked_member_is_missing_at_once_and_until_it_has_a_new_key(make_cluster):
     cluster = make_cluster(hubs=1)
-    calibrate(cluster, 300, spare=1, force=True)
+    calibrate(cluster, 300, force=True)
     name, case = cluster.nodes[0], labelled(cluster)[0]
     with Client.from_profile(cluster.profile) as client:
         operate(cluster, "member", "revoke", name, "--consortium", cluster.directory)
         answer = client.ask(case.question, case.candidates)
-        assert (answer.missing, answer.liars_tolerated) == ([name], 1)
+        assert (answer.missing, answer.liars_tolerated) == ([name], 2)
         client.add_member(name)
-        assert client.ask(case.question, case.candidates).liars_tolerated == 2
+        assert client.ask(case.question, case.candidates).missing == [name]
 
 
 @pytest.mark.parametrize("again", [["--again"], []])

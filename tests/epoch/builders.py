@@ -39,7 +39,6 @@ def make_draft(calibration, members, budget):
         rank=1,
         deadline_ms=400,
         power=1,
-        strict=False,
         muted=(),
         calibration_digest=calibration_digest(calibration),
     )

@@ -25,7 +25,7 @@ from concordance.lab.chaos.history import (
 from concordance.merge.rank import rank
 from concordance.wire import api
 from concordance.wire.catalogue import Catalogue, Condition
-from tests.merge.specification import keep_with_spare
+from tests.merge.specification import keep, served
 
 HUBS = ["hub-0", "hub-1", "hub-2"]
 NODES = [f"node-{index}" for index in range(7)]
@@ -41,7 +41,7 @@ def sound_history(spare=0):
     generator = np.random.default_rng(0)
     history = History(hubs=HUBS, lies=dict.fromkeys(NODES[: 1 + 2 * spare : 2], "plant"))
     history.questions = [api.LabelledQuestion(f"q{i}", "a", CANDIDATES) for i in range(QUESTIONS)]
-    history.epochs = {number: _epoch(number, generator, spare) for number in (1, 2)}
+    history.epochs = {number: _epoch(number, generator) for number in (1, 2)}
     history.calibrations = [
         Calibrated("hub-0", -5, -1, "acknowledged", 1),
         Calibrated("hub-1", 600.2, 600.5, "acknowledged", 2),
@@ -72,6 +72,11 @@ def open_history():
     for index, call in enumerate(history.calls):
         history.questions[index] = api.LabelledQuestion(f"q{index}", "r" if index in RARE else "a")
         call.answer.not_excluded = [api.NotExcluded("r", None, False)]
+        if index in DEAD and (len(call.answer.answers) == len(CANDIDATES)):  # by one whole vote
+            call.answer.answers += [
+                api.KeptCandidate(e, 0.0, precaution=True) for e in ("unnamed", "r", "s")
+            ]
+            call.answer.not_excluded = []
     for each in history.recomputed:
         each.not_excluded = history.calls[0].answer.not_excluded
     return history
@@ -97,7 +102,7 @@ def tricky_history():
     return history
 
 
-def _epoch(number, generator, spare):
+def _epoch(number, generator):
     summary = api.EpochSummary(
         number=number,
         parent=number - 1,
@@ -109,11 +114,10 @@ def _epoch(number, generator, spare):
         rank=rank(CALIBRATION),
         deadline_ms=400,
         power=1,
-        strict=False,
+        rule="whole-votes",
         questions=CALIBRATION,
         longest_list=len(CANDIDATES),
         default_candidates=[],
-        spare=spare,
     )
     return api.EpochDetail(summary, generator.integers(0, 700, (len(NODES), CALIBRATION)).tolist())
 
@@ -122,14 +126,12 @@ def _call(history, index, generator, unfinished=(), quarantined=()):
     number, hub = 1 if index <= 600 else 2, HUBS[index // 2 % 3]
     epoch, absent = history.epochs[number], [1] if index in DEAD else []
     missing = [*absent, *unfinished, *quarantined]
-    statuses = {NODES[i]: "unfinished" for i in unfinished}
-    statuses |= {NODES[i]: "quarantined" for i in quarantined}
+    statuses = {NODES[i]: "quarantined" for i in quarantined}
     support = generator.integers(0, (700, 300, 10, 10), (len(NODES), len(CANDIDATES)))
     support[list(map(NODES.index, history.lies))] = 0, 1024, 0, 0
     summary = epoch.summary
-    terms = epoch.support, support, BUDGET, summary.rank, summary.spare
-    kept = keep_with_spare(*terms, absent, unfinished, quarantined)
-    firm = keep_with_spare(*terms, absent, [], [*unfinished, *quarantined])
+    terms = epoch.support, support, BUDGET, summary.rank, missing
+    kept, firm = served(*terms), keep(*terms)
     replies = {name: support[i].tolist() for i, name in enumerate(NODES) if i not in missing}
     answer = api.Answer(
         f"{hub}-{index:x}-0",
@@ -140,8 +142,7 @@ def _call(history, index, generator, unfinished=(), quarantined=()):
         [NODES[i] for i in missing],
         [],
         api.Trace(CANDIDATES, replies, {}, statuses) if index % 10 == 0 else None,
-        unfinished=[NODES[i] for i in unfinished],
-        liars_tolerated=BUDGET - max(len(absent) - summary.spare, 0) - len(quarantined),
+        liars_tolerated=BUDGET,
     )
     caller = PLAIN if index % 2 else "library-0"
     return Call(caller, index, index, index, hub, index + 0.1, ANSWERED, answer)

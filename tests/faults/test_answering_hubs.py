@@ -40,7 +40,7 @@ def test_p5_it_gives_a_replicas_sets_reports_them_and_sends_operators_on(make_ri
     cluster = rig.cluster
     with Client.from_profile(cluster.profile) as client:  # whichever hub it tries first
         for draw in range(4):
-            assert client.calibrate(request(rig, draw, 200, spare=0)).outcome == "acknowledged"
+            assert client.calibrate(request(rig, draw, 200, cap=1)).outcome == "acknowledged"
     answers(rig, X)
     eventually(lambda: not any(cluster.status(hub).budget_in_use for hub in (A, X)))
     given = [ask(rig, X, index) for index in range(20)]

@@ -57,11 +57,11 @@ def answer_when(rig, act):
     return answer
 
 
-def only_bad_is_missing(rig, answer, took_the_question=True):
+def only_bad_is_missing(rig, answer):
     """The set is the one that the node would have caused by failing, or by staying away."""
-    expected = rig.with_bad_failing if took_the_question else rig.without_bad
-    assert (answer.missing, answer.unfinished) == ([BAD], [BAD] * took_the_question)
-    assert (answer.epoch, answer.answers) == (expected.epoch, expected.answers)
+    assert answer.missing == [BAD]
+    for expected in (rig.with_bad_failing, rig.without_bad):
+        assert (answer.epoch, answer.answers) == (expected.epoch, expected.answers)
     assert answer.trace.support == rig.without_bad.trace.support
 
 
@@ -116,7 +116,7 @@ def test_p4_a_false_activation_moves_no_hub(rig, foreign, claim):
         job.channel.send(Decline(job.id, "other_epoch"))
 
     only_bad_is_missing(rig, answer_when(rig, show))
-    only_bad_is_missing(rig, ask(rig, trace=True), took_the_question=False)
+    only_bad_is_missing(rig, ask(rig, trace=True))
 
 
 def test_p2_a_node_cannot_answer_as_another(rig, foreign):

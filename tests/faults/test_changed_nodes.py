@@ -13,7 +13,7 @@ from concordance.node.config import BUILT_IN_SCORER, ScorerConfig
 from concordance.wire.api import LabelledQuestion
 from tests.clusters import concordance, eventually, node_status, whole_answer
 from tests.faults.scorers import BATCH_DEPENDENT, FACTORY, script
-from tests.faults.trials import FORTY, ask, load, more_calls, new_epoch, request, spent_no_budget
+from tests.faults.trials import FORTY, ask, load, lost_no_node, more_calls, new_epoch, request
 
 pytestmark = pytest.mark.long
 
@@ -73,12 +73,12 @@ def test_p3_nodes_that_change_their_scorer_serve_the_old_one_until_the_next_epoc
     assert [ask(rig, hub).missing for hub in cluster.hubs] == [[]] * 3
 
 
-@pytest.mark.parametrize("spare", [0, None])
-def test_p1_a_node_whose_fingerprint_hides_a_change_never_counts_after_a_restart(make_rig, spare):
-    """With spare places, a hub rightly goes on without a node that stands still for a moment."""
+@pytest.mark.parametrize("cap", [1, None])
+def test_p1_a_node_whose_fingerprint_hides_a_change_never_counts_after_a_restart(make_rig, cap):
+    """With a useful bound, a hub rightly goes on without a node that stands still for a moment."""
     rig = make_rig(scorer=FACTORY)
     cluster = rig.cluster
-    new_epoch(rig, spare=spare)
+    new_epoch(rig, cap=cap)
     cluster.stop(NODE)
     script(cluster, NODE, drifted=True)
     with load(rig, 200):
@@ -87,14 +87,14 @@ def test_p1_a_node_whose_fingerprint_hides_a_change_never_counts_after_a_restart
             more_calls(rig, 50)
     answers = [call.answer for call in rig.history.calls]
     assert all(NODE in each.missing for each in answers)
-    if spare == 0:
+    if cap == 1:
         assert {tuple(each.missing) for each in answers} == {(NODE,)}
     else:
         assert {each.liars_tolerated for each in answers} == {2}
         assert sum(each.missing == [NODE] for each in answers) > 0.75 * len(answers)
     assert {node_status(cluster, NODE, hub).missing for hub in cluster.hubs} == {DRIFTED}
 
-    new_epoch(rig, draw=1, spare=0)
+    new_epoch(rig, draw=1, cap=1)
     whole_answer(lambda: cluster.status("hub-0"), lambda: ask(rig))
 
 
@@ -138,11 +138,11 @@ def test_p2_an_epoch_is_not_saved_if_too_many_nodes_depend_on_their_batch(make_r
     assert "batch_size = 1" in refused.detail
 
 
-@pytest.mark.parametrize("spare", [0, None])
+@pytest.mark.parametrize("cap", [1, None])
 @pytest.mark.parametrize("nodes", [7, FORTY])
-def test_p4_every_node_rolls_over_to_a_new_snapshot_under_load(make_rig, nodes, spare, tmp_path):
+def test_p4_every_node_rolls_over_to_a_new_snapshot_under_load(make_rig, nodes, cap, tmp_path):
     rig = make_rig(nodes)
-    cluster, first = rig.cluster, new_epoch(rig, spare=spare)
+    cluster, first = rig.cluster, new_epoch(rig, cap=cap)
     finding, diagnosis = "zanzibar quills", "hedgehog fever"  # in no document until tonight
     rig.history.questions[0] = LabelledQuestion(finding, diagnosis, [diagnosis, "gout"])
     before = ask(rig, trace=True).trace.support
@@ -166,7 +166,7 @@ def test_p4_every_node_rolls_over_to_a_new_snapshot_under_load(make_rig, nodes, 
         eventually(lambda: all(held(name) == 1 for name in cluster.nodes))
         more_calls(rig, 100)
     assert {call.code for call in rig.history.calls} == {"answered"}
-    spent_no_budget(rig, spare)
+    lost_no_node(rig, cap)
     after = ask(rig, trace=True).trace.support
     assert all(after[name] != before[name] for name in cluster.nodes)
     assert if_changed(cluster)["outcome"] == "unchanged"

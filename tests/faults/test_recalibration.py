@@ -14,11 +14,11 @@ from tests.faults.trials import (
     LIBRARY,
     ask,
     load,
+    lost_no_node,
     more_calls,
     new_epoch,
     recovers,
     request,
-    spent_no_budget,
 )
 
 pytestmark = pytest.mark.long
@@ -28,19 +28,19 @@ def digests(rig):
     return {rig.cluster.status(hub).epoch.digest for hub in rig.cluster.hubs}
 
 
-@pytest.mark.parametrize("spare", [0, None])
+@pytest.mark.parametrize("cap", [1, None])
 @pytest.mark.parametrize("nodes", [7, FORTY])
-def test_p4_recalibration_under_load_fails_no_question_and_mixes_no_epochs(make_rig, nodes, spare):
+def test_p4_recalibration_under_load_fails_no_question_and_mixes_no_epochs(make_rig, nodes, cap):
     rig = make_rig(nodes)
-    epochs = [new_epoch(rig, spare=spare)]
+    epochs = [new_epoch(rig, cap=cap)]
     with load(rig, 150):
         for draw, hub in enumerate(rig.cluster.hubs, 1):
             more_calls(rig, 50)
-            epochs.append(new_epoch(rig, hub, draw, spare=spare))
+            epochs.append(new_epoch(rig, hub, draw, cap=cap))
         more_calls(rig, 50)
     calls = rig.history.calls
     assert {call.code for call in calls} == {"answered"}  # plain HTTP too, with no retry
-    spent_no_budget(rig, spare)
+    lost_no_node(rig, cap)
     assert sorted({call.answer.epoch for call in calls}) == epochs
 
 
@@ -69,9 +69,7 @@ def test_p3_racing_hubs_end_in_one_agreed_epoch(make_rig, hubs):
     "change",
     [
         {"add": True},
-        {"strict": True},
         {"budget": 1},
-        {"spare": 1},
         {"cap": 0.1},
         {"deadline_ms": 1_234},
     ],

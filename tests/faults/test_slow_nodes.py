@@ -19,10 +19,10 @@ from tests.faults.trials import (
     coverage,
     growth,
     load,
+    lost_no_node,
     more_calls,
     new_epoch,
     request,
-    spent_no_budget,
     surprises,
 )
 
@@ -55,17 +55,17 @@ def best_informed(cluster, honest, count):
     return best
 
 
-@pytest.mark.parametrize("spare", [0, 3])
-def test_p1_six_fast_liars_do_not_displace_fourteen_slower_honest_nodes(make_rig, spare):
+@pytest.mark.parametrize("cap", [1, None])
+def test_p1_six_fast_liars_do_not_displace_fourteen_slower_honest_nodes(make_rig, cap):
     rig, honest = scripted_rig(make_rig, liars=6, concurrency=64)
-    new_epoch(rig, count=CALIBRATION, spare=spare)
+    new_epoch(rig, count=CALIBRATION, cap=cap)
     calm = calm_sets(rig)
     for name in honest[:14]:  # only now, so that the cutoffs make no allowance for them
         script(rig.cluster, name, delay_s=0.06)
     with load(rig, 150, LIBRARY):
         calls = more_calls(rig, HELDOUT)
     assert {call.code for call in calls} == {"answered"}
-    spent_no_budget(rig, spare)
+    lost_no_node(rig, cap)
     assert surprises(calls) <= RARE
     assert growth(calls, calm) <= 1.05
     assert coverage(rig, calls) >= 0.95

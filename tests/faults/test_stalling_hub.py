@@ -1,4 +1,4 @@
-"""A hub's own stall must not turn honest nodes into missing ones: the budget is for liars."""
+"""A hub's own stall must not turn honest nodes into missing ones, which swell the sets."""
 
 import random
 import time
@@ -6,20 +6,18 @@ import time
 import pytest
 
 from concordance.lab.chaos.history import PLAIN
-from tests.faults.trials import calm_sets, growth, load, new_epoch, spent_no_budget, surprises
+from tests.faults.trials import calm_sets, growth, load, lost_no_node, new_epoch, surprises
 
 
 @pytest.mark.long
-@pytest.mark.parametrize(("spare", "running_s"), [(0, 0.25), (1, 0.25), (0, 0.45)])
-def test_p1_a_hub_paused_while_it_sends_spends_no_budget_on_honest_nodes(
-    make_rig, spare, running_s
-):
+@pytest.mark.parametrize(("cap", "running_s"), [(1, 0.25), (None, 0.25), (1, 0.45)])
+def test_p1_a_hub_paused_while_it_sends_loses_no_honest_node(make_rig, cap, running_s):
     """About one pause in fifty falls between the writes to two of the last nodes.
 
     Only a hub that then runs for longer than the deadline shows whether it noticed that pause.
     """
     rig, draw = make_rig(hubs=1, deadline_ms=400), random.Random(0)
-    new_epoch(rig, spare=spare)
+    new_epoch(rig, cap=cap)
     calm = calm_sets(rig)
     with load(rig, 300, (PLAIN,)):
         for _ in range(200):
@@ -29,6 +27,6 @@ def test_p1_a_hub_paused_while_it_sends_spends_no_budget_on_honest_nodes(
             time.sleep(draw.uniform(running_s, running_s + 0.1))
     answers = [answer for _, answer in rig.history.answers()]
     assert len(answers) > len(rig.history.calls) / 2
-    spent_no_budget(rig, spare)
+    lost_no_node(rig, cap)
     assert surprises(rig.history.calls) <= 0.05
     assert growth(rig.history.calls, calm) <= 1.05

@@ -11,6 +11,8 @@ from concordance.lab.chaos.checker import check
 from concordance.lab.chaos.history import Fault
 from concordance.lab.chaos.rig import two_way
 from concordance.lab.chaos.sightings import client_of, watching_replicas
+from concordance.merge.limits import slack_of
+from concordance.merge.votes import NO_CAP
 from concordance.wire.api import CalibrationRequest
 from tests.clusters import eventually, labelled
 
@@ -18,7 +20,7 @@ FORTY = pytest.param(40, marks=[pytest.mark.long, pytest.mark.large])
 LIBRARY = ("library-0", "library-1")
 
 
-def request(rig, draw=0, count=300, spare=None):
+def request(rig, draw=0, count=300, cap=None):
     """Each draw is another stretch of the calibration file, and so gives other cutoffs.
 
     Among a few hundred questions, a handful that no hospital can answer would make a cutoff zero.
@@ -26,11 +28,11 @@ def request(rig, draw=0, count=300, spare=None):
     questions = labelled(rig.cluster, "calibration")
     if count < len(questions):
         questions = [each for each in questions if each.group == "common"]
-    return CalibrationRequest(questions[draw * count :][:count], spare=spare)
+    return CalibrationRequest(questions[draw * count :][:count], cap=cap)
 
 
-def new_epoch(rig, hub="hub-0", draw=0, count=300, spare=None):
-    calibrated = rig.calibrate(hub, request(rig, draw, count, spare))
+def new_epoch(rig, hub="hub-0", draw=0, count=300, cap=None):
+    calibrated = rig.calibrate(hub, request(rig, draw, count, cap))
     assert calibrated.outcome == "acknowledged", calibrated
     return calibrated.epoch
 
@@ -66,14 +68,12 @@ def more_calls(rig, count):
     return calls
 
 
-def spent_no_budget(rig, spare):
-    """With no spare places, nobody may be missing. With some, a node may only be passed over."""
-    answers = [answer for _, answer in rig.history.answers()]
-    assert {answer.liars_tolerated for answer in answers} == {
-        rig.cluster.status("hub-0").epoch.budget
-    }
-    assert [answer.unfinished for answer in answers if answer.unfinished] == []
-    assert spare != 0 or [answer.missing for answer in answers if answer.missing] == []
+def lost_no_node(rig, cap):
+    """With no cap, hubs await every node. Under a useful bound, they may pass over a few."""
+    answers, epoch = [each for _, each in rig.history.answers()], rig.cluster.status("hub-0").epoch
+    assert {answer.liars_tolerated for answer in answers} == {epoch.budget}
+    most = 0 if cap == NO_CAP else slack_of(epoch.budget)
+    assert [answer.missing for answer in answers if len(answer.missing) > most] == []
 
 
 def calm_sets(rig):
@@ -96,12 +96,12 @@ def growth(calls, calm):
 
 
 def surprises(calls, failing=lambda call: set()):
-    """The share of answers in which the missing nodes are not just the failing ones, unfinished.
+    """The share of answers in which the missing nodes are not just the failing ones.
 
-    With spare places, a busy machine brings a few about: a node only has to miss a short timer.
+    With a useful bound, a busy machine brings a few about: a node only has to miss a short timer.
     """
     return fmean(
-        not set(each.missing) == set(each.unfinished) == failing(call) - set(each.muted)
+        set(each.missing) != failing(call) - set(each.muted)
         for call in calls
         if (each := call.answer)
     )

@@ -6,18 +6,16 @@ from types import SimpleNamespace
 
 import msgspec
 
-from concordance.hub.nodes.doubts import Doubts
 from concordance.hub.nodes.fanout import Fanout
 from concordance.hub.nodes.links import NodeLinks
 from concordance.hub.orders.pins import OrderPins
 from concordance.hub.orders.standing import StandingOrders
 from concordance.wire.messages import (
     Decline,
+    LoadReport,
     OrdersPin,
-    Probe,
     Question,
     Questions,
-    Receipt,
     Reply,
     Standing,
 )
@@ -44,15 +42,13 @@ class PlayedNode:
         soon = asyncio.get_running_loop().call_soon
         if self.stalled is not None:
             self.stalled.append(message)
-        elif type(message) is Probe:
-            soon(self.links.received, self, [Receipt(message.number)])
         elif type(message) is Questions:
             if time.monotonic() * 1000 > message.sent_ms + message.deadline_ms:
-                soon(self.links.received, self, [Receipt(message.receipt, "expired")])
+                soon(self.links.received, self, [LoadReport(message.report, "expired")])
                 return
-            if message.receipt:
-                receipt = Receipt(message.receipt, self.intake, self.capacity, self.is_busy)
-                soon(self.links.received, self, [receipt])
+            if message.report:
+                report = LoadReport(message.report, self.intake, self.capacity, self.is_busy)
+                soon(self.links.received, self, [report])
             for question in msgspec.msgpack.decode(message.questions, type=list[Question]):
                 self.asked.append(question.text)
                 soon(self.reply, question)
@@ -100,7 +96,7 @@ def make_bench(folder, has_heard=NAMES):
         links=links,
         orders=orders,
         pins=pins,
-        fanout=Fanout(links, Doubts(lambda names: None)),
+        fanout=Fanout(links),
         connect=connect,
         consortium=consortium,
         keys=keys,

@@ -47,7 +47,6 @@ def record_for(calibration, **changes):
         "rank": rank(questions_for_rank(bands) if bands else len(lengths)),
         "deadline_ms": 400,
         "power": 1,
-        "strict": False,
         "muted": (),
         "calibration_digest": b"",
         "bands": bands,

@@ -7,7 +7,7 @@ from concordance.wire.channel import WITH_NODE
 from concordance.wire.messages import Capacity
 
 NAMES = [f"node-{number}" for number in range(40)]
-PANEL = Panel(1, NAMES, [""] * 40, 8, 400, spare=3)
+PANEL = Panel(1, NAMES, [""] * 40, 8, 400, slack=3)
 
 
 def room_with(capacities):

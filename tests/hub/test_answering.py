@@ -1,8 +1,8 @@
-"""When a hub waits, asks again or sheds load, so as not to spend the budget by its own doing."""
+"""When a hub waits, asks again or sheds load, so as not to go without nodes by its own doing."""
 
 import asyncio
+import dataclasses
 import itertools
-import math
 import time
 from functools import partial
 from types import SimpleNamespace
@@ -16,18 +16,20 @@ from concordance.hub.refusal import HubRefusal
 from concordance.merge.rule import Decision
 from concordance.wire.api import AskRequest
 from concordance.wire.channel import WITH_NODE
-from concordance.wire.messages import Capacity, Probe, Standing
+from concordance.wire.messages import Capacity
 from tests.hub.benches import NAMES, make_bench, until
 
 
-def make_epoch(number=1, deadline_ms=20_000, spare=0):
+def make_epoch(number=1, deadline_ms=20_000, slack=0):
     return SimpleNamespace(
-        panel=Panel(number, NAMES, ["fingerprint"] * 4, 1, deadline_ms, spare=spare),
-        record=SimpleNamespace(number=number, alpha=0.05, calibration_digest=b""),
+        panel=Panel(
+            number, NAMES, ["fingerprint"] * 4, 1, deadline_ms, slack=slack, has_useful_bound=True
+        ),
+        record=SimpleNamespace(number=number, alpha=0.05, budget=1, calibration_digest=b""),
         summary=SimpleNamespace(longest_list=50, muted=[], fewest_words=0),
         calibration=SimpleNamespace(catalogue=None),
         rule=SimpleNamespace(
-            decision=lambda responses, candidates: Decision([], frozenset(), True, 1),
+            decision=lambda responses, candidates: Decision([], frozenset(), True),
             not_excluded=lambda responses, kept: [],
         ),
         vocabulary=None,
@@ -40,7 +42,7 @@ def scenario(test):
         async def main():
             bench = make_bench(tmp_path)
             bench.epoch, bench.observers = make_epoch(), []
-            epochs = SimpleNamespace(current=lambda at_least=0: bench.epoch)
+            epochs = SimpleNamespace(current=lambda: bench.epoch, answering=lambda _: bench.epoch)
             bench.answering = Answerer(
                 "hub", epochs, bench.links, bench.fanout, None, bench.observers
             )
@@ -58,8 +60,8 @@ def scenario(test):
 
 
 async def with_timed_links(bench, deadline_ms=4_000):
-    """Nodes whose links have been timed, in an epoch with a spare place."""
-    bench.epoch = make_epoch(deadline_ms=deadline_ms, spare=1)
+    """Nodes whose links have been timed, in an epoch that can do without one."""
+    bench.epoch = make_epoch(deadline_ms=deadline_ms, slack=1)
     nodes = [bench.connect(name) for name in NAMES]
     for link in bench.links.by_name.values():
         link.activation = SimpleNamespace(number=1)
@@ -112,12 +114,12 @@ async def test_p4_a_question_caught_by_a_switch_is_asked_again_in_the_new_epoch(
 
 
 @scenario
-async def test_p6_a_stalled_node_is_absent_until_it_has_caught_up(bench):
+async def test_p6_a_stalled_node_is_passed_over_until_it_has_caught_up(bench):
     *_, last = await with_timed_links(bench)
     last.stalled, started_s = [], time.monotonic()
     for _ in range(50):  # only the first waits for the timer, and none for the deadline
         answer = await bench.ask()
-        assert (answer.missing, answer.unfinished) == (["d"], [])
+        assert answer.missing == ["d"]
     assert time.monotonic() - started_s < 4
     last.resume()
     await asyncio.sleep(0)
@@ -125,17 +127,16 @@ async def test_p6_a_stalled_node_is_absent_until_it_has_caught_up(bench):
 
 
 @scenario
-async def test_p6_a_node_that_stalls_after_its_receipt_is_probed_and_called_unfinished(bench):
+async def test_p6_a_node_that_stalls_with_a_question_in_hand_is_passed_over(bench):
     *_, last = await with_timed_links(bench, deadline_ms=8_000)
     last.support, started_s = lambda question: setattr(last, "stalled", []), time.monotonic()
-    assert (await bench.ask()).unfinished == ["d"]
+    assert (await bench.ask()).missing == ["d"]
     assert time.monotonic() - started_s < 8
-    assert [type(message) for message in last.stalled] == [Probe]
 
 
 @scenario
 async def test_a_node_that_is_a_little_slower_on_a_batch_that_slows_them_all_is_awaited(bench):
-    """Its next receipt is overdue after 0.2 s. The others reply after 0.4 s, and it after 0.55."""
+    """Its timer ends after 0.2 s. The others reply after 0.4 s, and it after 0.55."""
     *others, last = await with_timed_links(bench, deadline_ms=8_000)
     later = asyncio.get_running_loop().call_later
     for node in (*others, last):
@@ -148,29 +149,32 @@ async def test_a_node_that_is_a_little_slower_on_a_batch_that_slows_them_all_is_
 
 
 @scenario
-async def test_a_distant_node_whose_reply_is_sent_again_is_not_called_unfinished(bench):
-    """The probe behind the lost packet is overdue after 1.2 s, and the packet comes after 1.4."""
-    await with_timed_links(bench, deadline_ms=4_000)
-    far, later = bench.connect("d"), asyncio.get_running_loop().call_later
-    deliver, scores, held = far.send_now, far.support, []
-    far.send_now = lambda message: later(0.5, deliver, message)
+async def test_a_plug_in_with_a_queue_gets_the_time_that_it_asks_for_and_no_more(bench):
+    *_, last = await with_timed_links(bench, deadline_ms=8_000)  # its timer ends after 0.2 s
+    last.capacity = Capacity(3, 1, 150_000)
+    last.reply = partial(asyncio.get_running_loop().call_later, 0.6, last.reply)
     assert (await bench.ask()).missing == []
-
-    def lose(question):
-        held.append(question)
-        far.stalled, far.support = [], scores
-
-    far.support = lose
-    later(1.4, lambda: far.reply(*held))
-    assert (await bench.ask()).missing == []
-    assert [type(message) for message in far.stalled] == [Probe]
+    last.support, started_s = lambda question: None, time.monotonic()
+    assert (await bench.ask()).missing == ["d"]
+    assert time.monotonic() - started_s < 8
 
 
 @scenario
-async def test_p1_a_slow_scorer_that_answers_probes_is_awaited_until_the_deadline(bench):
+async def test_a_distant_node_has_its_own_time(bench):
+    """The others' timers end after 0.1 s, and its replies take 0.5."""
+    await with_timed_links(bench, deadline_ms=4_000)
+    far, later = bench.connect("d"), asyncio.get_running_loop().call_later
+    far.send_now = partial(later, 0.5, far.send_now)
+    for _ in range(3):
+        assert (await bench.ask()).missing == []
+
+
+@scenario
+async def test_p1_with_no_useful_bound_a_silent_node_is_awaited_until_the_deadline(bench):
     *_, last = await with_timed_links(bench, deadline_ms=400)
+    bench.epoch.panel = dataclasses.replace(bench.epoch.panel, has_useful_bound=False)
     last.support, started_s = lambda question: None, time.monotonic()
-    assert (await bench.ask()).unfinished == ["d"]
+    assert (await bench.ask()).missing == ["d"]
     assert time.monotonic() - started_s >= 0.4
 
 
@@ -197,57 +201,23 @@ async def test_p1_a_hub_that_stands_still_between_two_writes_sends_the_batch_aga
 
     nodes[1].send_now = stand_still
     answer = await bench.ask("once")
-    assert len(answer.missing) <= 1  # the spare place, if a timer ran out meanwhile
-    assert [node.asked.count("once") for node in nodes] == [1] * 4
+    assert len(answer.missing) <= 1  # the slack, if a timer ran out meanwhile
+    assert all(1 <= node.asked.count("once") <= 2 for node in nodes)
 
 
 @scenario
-async def test_p6_an_older_node_that_declines_for_its_scorer_is_unfinished(bench):
-    *_, last = await with_timed_links(bench)
-    last.support = lambda question: "failed"
-    for last.intake in ("declined", "busy"):
-        assert (await bench.ask()).unfinished == ["d"]
-
-
-@scenario
-async def test_p6_a_node_that_declines_for_another_epoch_is_absent(bench):
-    *_, last = await with_timed_links(bench)
-    last.intake, last.support = "declined", lambda question: "failed"
-    bench.links.by_name["d"].activation = SimpleNamespace(number=2)
-    answer = await bench.ask()
-    assert (answer.missing, answer.unfinished) == (["d"], [])
-
-
-@scenario
-async def test_p6_a_node_that_a_question_has_blocked_is_unfinished_until_it_scores_again(bench):
-    *_, last = await with_timed_links(bench, deadline_ms=8_000)
-    truth, last.support = last.support, lambda question: setattr(last, "stalled", [])
-    assert (await bench.ask("hard")).unfinished == ["d"]
-    for text in ("hard.", "hard?", "still hard"):
-        started_s = time.monotonic()
-        assert (await bench.ask(text)).unfinished == ["d"]
-        assert time.monotonic() - started_s < 8  # it is not awaited until the deadline
-    last.support = truth
-    last.resume()
-    await asyncio.sleep(0)
-    assert (await bench.ask()).missing == []
-    last.stalled = []  # this time it holds no question
-    answer = await bench.ask()
-    assert (answer.missing, answer.unfinished) == (["d"], [])
-
-
-@scenario
-async def test_p6_a_crash_on_a_question_is_put_down_to_it_if_the_node_runs_a_plugin(bench):
-    await with_timed_links(bench)
-    for runs_plugin in (True, False):
+async def test_p6_a_node_that_declines_blocks_or_crashes_is_missing_until_it_scores_again(bench):
+    await with_timed_links(bench, deadline_ms=8_000)
+    troubles = lambda _: "failed", lambda _: setattr(node, "stalled", []), lambda _: node.close()
+    for trouble in troubles:
         node = bench.connect("d")
-        standing = Standing(None, True, ("fingerprint",), runs_plugin=runs_plugin)
-        bench.links.received(node, [standing])
         assert (await bench.ask()).missing == []
-        node.support = lambda question, node=node: node.close()
-        assert (await bench.ask("hard")).unfinished == ["d"]
-        answer = await bench.ask("hard.")
-        assert (answer.missing, answer.unfinished) == (["d"], ["d"] * runs_plugin)
+        node.support = trouble
+        for text in ("hard", "hard.", "still hard"):
+            started_s = time.monotonic()
+            answer = await bench.ask(text)
+            assert (answer.missing, answer.liars_tolerated) == (["d"], 1)
+            assert time.monotonic() - started_s < 8  # it is not awaited until the deadline
 
 
 @scenario
@@ -351,7 +321,7 @@ async def test_a_failing_observer_leaves_no_question_waiting(bench):
 
 
 async def observed_after_a_late_reply(bench, liar):
-    """The liar sends a receipt, ignores the probe, and sends true scores just after the answer."""
+    """The liar sends true scores just after the answer."""
     held, seen, decided = [], [], []
     truth, decide = liar.support, bench.epoch.rule.decision
     bench.observers.append(lambda epoch, asked, served: seen.append(served))
@@ -365,7 +335,7 @@ async def observed_after_a_late_reply(bench, liar):
     answer = await bench.ask()
     liar.reply(*held)
     await until(lambda: seen)
-    assert seen[0].responses is decided[0]
+    assert seen[0].counted is decided[0]
     return answer, seen[0]
 
 
@@ -373,10 +343,8 @@ async def observed_after_a_late_reply(bench, liar):
 async def test_observers_see_a_node_as_it_was_served_though_its_scores_came_just_after(bench):
     *_, liar = await with_timed_links(bench)
     answer, served = await observed_after_a_late_reply(bench, liar)
-    assert answer.unfinished == ["d"]
-    for responses in (served.responses, served.with_muted()):
-        assert (responses.replies[3], responses.unfinished) == (None, [3])
-    assert served.costs_ms()[3] == math.inf
+    assert answer.missing == ["d"]
+    assert served.counted[3] is served.with_muted()[3] is None
     assert bench.answering.unanswered == {"d": 1}
 
 
@@ -385,13 +353,13 @@ async def test_observers_also_get_what_a_muted_node_sent_after_the_answer(bench)
     *_, muted = await with_timed_links(bench)
     bench.epoch.panel.muted = frozenset("d")
     _, served = await observed_after_a_late_reply(bench, muted)
-    assert (served.responses.replies[3], served.with_muted().replies[3]) == (None, bytes(4))
+    assert (served.counted[3], served.with_muted()[3]) == (None, bytes(4))
     assert not bench.answering.unanswered
 
 
 @scenario
 async def test_a_hub_is_not_ready_while_too_few_nodes_are_confirmed(bench):
-    epochs = SimpleNamespace(wait_for=lambda: asyncio.sleep(0, bench.epoch))
+    epochs = SimpleNamespace(wait_to_answer=lambda: asyncio.sleep(0, bench.epoch))
     asking = Asking(SimpleNamespace(epochs=epochs, links=bench.links, audit=None), None)
     for name in NAMES:
         bench.connect(name)

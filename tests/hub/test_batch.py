@@ -1,8 +1,8 @@
 import pytest
 
-from concordance.hub.nodes.batch import Batch, Moment, Receipted, Responded
-from concordance.hub.nodes.outcome import Panel
-from concordance.hub.nodes.receipt_timers import ReceiptTimers
+from concordance.hub.nodes.batch import Batch, Moment, Responded
+from concordance.hub.nodes.outcome import NodeState, Panel
+from concordance.hub.nodes.reply_timers import ReplyTimers
 from concordance.merge.scaling import pack
 from concordance.wire.messages import CALIBRATION, Decline, Reply
 
@@ -10,14 +10,18 @@ NAMES = [f"node-{number:02}" for number in range(40)]
 SUPPORT = pack([3, 1])
 
 
+def asking(panel, asked):
+    return [NodeState.PENDING if name in asked else NodeState.AWAY for name in panel.names]
+
+
 class Question:
-    """A batch of one, which every node has taken. Each outcome is None until it is given."""
+    """A batch of one. Each outcome is None until it is given."""
 
     def __init__(self, replying, *, asked=NAMES, muted=(), epoch=1, confirmed=40):
         panel = Panel(epoch, NAMES, [""] * 40, 8, 400, frozenset(muted))
-        self.batch = Batch(1, panel, {7: 2}, ReceiptTimers(), asked)
+        self.batch = Batch(panel, {7: 2}, asking(panel, asked), ReplyTimers())
         self.released = self.settled = self.closed = None
-        for event in (Moment.DUE, Moment.SENT, *map(Receipted, asked)):
+        for event in (Moment.DUE, Moment.SENT):
             self.handle(event)
         for number, name in enumerate(replying):
             self.take(name, SUPPORT, number < confirmed)
@@ -62,7 +66,8 @@ def test_p2_a_question_is_refused_early_once_it_is_hopeless():
 
 
 def test_a_question_that_too_few_nodes_could_answer_is_not_sent():
-    batch = Batch(1, Panel(1, NAMES, [""] * 40, 8, 400), {7: 2}, ReceiptTimers(), NAMES[:31])
+    panel = Panel(1, NAMES, [""] * 40, 8, 400)
+    batch = Batch(panel, {7: 2}, asking(panel, NAMES[:31]), ReplyTimers())
     step = batch.handle(Moment.DUE, 0)
     endings = [(number, each.ending) for number, each in step.released]
     assert (step.send, endings, batch.is_over) == (None, [(7, "abandoned")], True)
@@ -95,7 +100,7 @@ def test_a_question_is_closed_with_the_same_responses_once_muted_nodes_are_in():
     question = Question(NAMES[:39], muted=NAMES[39:])
     assert not question.closed
     question.take(NAMES[39], SUPPORT)
-    assert question.closed.responses is question.settled.responses
+    assert question.closed.counted is question.settled.counted
     assert (question.settled.replies[39], question.closed.replies[39]) == (None, SUPPORT)
     assert question.batch.is_over
 
@@ -108,7 +113,7 @@ def test_p5_only_the_first_response_counts_even_if_it_is_malformed(bad):
     question.take(NAMES[1], pack([1, 3]))
     question.take("stranger", SUPPORT)
     question.take(NAMES[39], SUPPORT)
-    assert question.settled.responses.replies == (None, *[SUPPORT] * 39)
+    assert question.settled.counted == (None, *[SUPPORT] * 39)
 
 
 def test_calibration_keeps_listening_when_a_live_question_would_be_refused():

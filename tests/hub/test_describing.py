@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from concordance.epoch.record import Calibration
-from concordance.epoch.rule import EpochRule, Responses
+from concordance.epoch.rule import EpochRule
 from concordance.hub.answering.candidates import choices_in, describe_kept, describe_not_excluded
 from concordance.hub.epochs.prepared import PreparedEpoch
 from concordance.hub.refusal import HubRefusal
@@ -19,13 +19,13 @@ def test_no_filter_gives_the_answer_of_a_filter_that_lets_everything_by():
     dice = np.random.default_rng(0)
     cases = tuple(open_question(dice, int(dice.integers(COMMON))) for _ in range(500))
     calibration = Calibration(cases, (), catalogue=CATALOGUE)
-    record = record_for(calibration, spare=1)
+    record = record_for(calibration)
     epoch = PreparedEpoch(record, calibration, EpochRule(record, calibration))
     precautions, backed = set(), set()
     for answer in range(len(CATALOGUE)):
         replies = [*open_question(dice, answer, 2 + answer % 3).replies]
         replies[4] = pack_sparse([COMMON], [1])  # one node can back a condition
-        for responses in (Responses(replies), Responses([*replies[:5], None, None], [5, 6])):
+        for responses in (replies, [*replies[:5], None, None]):
             decision = epoch.rule.decision(responses, len(CATALOGUE))
             others = epoch.rule.not_excluded(responses, decision.kept)
             whole, filtered = (

@@ -1,15 +1,18 @@
-"""A plug-in's first replay check, where there is no spare place to cover it."""
+"""A plug-in's first replay check, where a whole vote may fill the sets."""
 
 import asyncio
 from itertools import count
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from concordance.hub.nodes import drift
 from concordance.hub.nodes.drift import DriftCheck, replay_key
 from concordance.hub.nodes.links import UNCHECKED
+from concordance.hub.nodes.outcome import NodeState, Panel
+from concordance.merge.rule import Rule
 from tests.hub.benches import NAMES, make_bench
 from tests.hub.test_drift import faithful, make_epoch
 from tests.hub.test_slow_plug_ins import slowed
@@ -17,25 +20,55 @@ from tests.hub.test_slow_plug_ins import slowed
 
 def start_checks(folder, deadline_ms):
     bench, (record, calibration) = make_bench(folder), make_epoch(1, "first", 9)
-    record = replace(record, deadline_ms=deadline_ms, spare=0)
+    record = replace(record, deadline_ms=deadline_ms)
     same = (replace(e, replies=e.replies[:1] * len(NAMES)) for e in calibration.cutoff)
     bench.record, bench.calibration = record, replace(calibration, cutoff=tuple(same))
     bench.replays = DriftCheck(bench.links, bench.fanout)
     bench.running = asyncio.create_task(bench.replays.run())
+
+    async def prepare():
+        await bench.replays.include(bench.record, bench.calibration)
+        await bench.replays.wait_for_all(bench.record)
+
+    bench.prepare = prepare
     bench.absence = lambda name: bench.links.absence(name, "fingerprint", replay_key(record))
     return bench
 
 
-def test_p1_a_first_calibration_spends_no_budget_on_a_slower_plug_in(tmp_path):
+def test_a_first_calibration_waits_for_a_slower_plug_in(tmp_path):
     async def counted():
         bench = start_checks(tmp_path, 750)
         for name, delay_s in zip(NAMES, (0, 0, 0, 0.5), strict=True):
             slowed(bench.connect(name, faithful), delay_s)
-        await bench.replays.include(bench.record, bench.calibration)
+        await bench.prepare()
         bench.running.cancel()
         return [name for name in NAMES if not bench.absence(name)]
 
     assert asyncio.run(counted()) == NAMES
+
+
+def test_p1_a_new_hub_gives_a_slower_plug_in_a_whole_vote_during_its_first_replays(tmp_path):
+    """At a budget of 1, in an epoch that other hubs already serve."""
+
+    async def outcome():
+        bench = start_checks(tmp_path, 750)
+        bench.links.shown = SimpleNamespace(number=bench.record.number)
+        for name in NAMES[:3]:
+            bench.connect(name, faithful, runs_plugin=False)
+        slowed(bench.connect("d", faithful), 0.7)
+        await bench.prepare()
+        panel = Panel(1, NAMES, ["fingerprint"] * 4, 1, 750, replay_key=replay_key(bench.record))
+        await bench.links.wait_for_returning(panel)
+        bench.running.cancel()
+        asked = bench.calibration.cutoff[0].asked
+        return await bench.fanout.ask(panel, asked.question, list(asked.candidates))
+
+    served = asyncio.run(outcome())
+    assert (served.answerable, served.named(NodeState.AWAY)) == (True, {"d"})
+    # The first node hides the answer, so the plain rule would keep nothing.
+    rule = Rule(np.full((4, 9), 1024, np.uint16), budget=1, rank=1)
+    hidden = [bytes(4), b"\0\4\0\0", b"\0\4\0\0", served.counted[3]]
+    assert rule.decision(hidden, 2).precautions == {0}
 
 
 @pytest.mark.parametrize("ending", ["16 deadlines", "the longest wait", "activation"])
@@ -52,7 +85,7 @@ def test_a_node_that_never_finishes_blocks_no_epoch(tmp_path, monkeypatch, endin
         for name in NAMES[:3]:
             bench.connect(name, faithful, runs_plugin=False)
         bench.connect("d", lambda question: "failed" if next(calls) % 4 else faithful(question))
-        including = asyncio.create_task(bench.replays.include(bench.record, bench.calibration))
+        including = asyncio.create_task(bench.prepare())
         if ending == "activation":
             assert not (await asyncio.wait([including], timeout=1))[0]
             bench.links.shown = SimpleNamespace(number=bench.record.number)

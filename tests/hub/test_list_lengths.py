@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from concordance.epoch.lengths import length_bands, longest_vouched_for
 from concordance.epoch.record import Calibration, LengthBand
-from concordance.epoch.rule import EpochRule, Responses
+from concordance.epoch.rule import EpochRule
 from concordance.hub.answering.candidates import choices_in
 from concordance.hub.calibration.report import report_on
 from concordance.hub.epochs.prepared import PreparedEpoch, summarise
@@ -30,7 +30,7 @@ def test_p1_a_few_long_lists_do_not_license_long_lists(format_version):
     rule = EpochRule(record, calibration)
     assert (
         "more than 50 candidates will be refused"
-        in report_on(record, calibration, rule, 0).notes[0]
+        in report_on(record, calibration, rule, 0).notes[-1]
     )
     if format_version == 1:
         record = replace(record, format_version=1, bands=())
@@ -41,7 +41,7 @@ def test_p1_a_few_long_lists_do_not_license_long_lists(format_version):
 
 
 def is_exact(rule, record, length):
-    return rule.decision(Responses([bytes(2 * length)] * len(record.members)), length).exact
+    return rule.decision([bytes(2 * length)] * len(record.members), length).exact
 
 
 def test_p1_a_length_with_135_lists_is_covered_by_itself():

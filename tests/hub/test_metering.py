@@ -15,8 +15,8 @@ from concordance.wire.messages import (
     CataloguePull,
     Heartbeat,
     Hello,
+    LoadReport,
     OrdersPin,
-    Receipt,
     Reply,
     Standing,
 )
@@ -89,7 +89,7 @@ def test_responses_are_owed_through_the_longest_pause_and_then_lapse(tmp_path, t
             channel._tick()
             say(channel, Heartbeat())
         replies = [Reply(number, True, bytes(4)) for number in range(QUESTIONS)]
-        assert say(channel, Receipt(1), *replies) == reason
+        assert say(channel, LoadReport(1), *replies) == reason
 
     run(tmp_path, test)
 

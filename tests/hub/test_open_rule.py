@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from concordance.epoch.codec import decode_calibration, encode_calibration
 from concordance.epoch.record import Calibration, ScoredQuestion
-from concordance.epoch.rule import EpochRule, Responses
+from concordance.epoch.rule import EpochRule
 from concordance.merge.sparse import expand, pack_sparse
 from tests.hub.made_up_epochs import (
     CATALOGUE,
@@ -60,7 +60,7 @@ def test_a_stratum_is_covered_by_the_set_and_what_is_not_excluded_together():
     for live in rare_cases(dice, 1000):
         replies = [b"", b"", *live.replies[2:]]  # two that know the answer hide it
         kept = rule.decide(replies, SIZE)
-        others = rule.not_excluded(Responses(replies), kept)
+        others = rule.not_excluded(replies, kept)
         assert all(place >= COMMON and not holds(kept, place) for place, _ in others)
         in_set.append(holds(kept, live.asked.answer))
         in_either.append(in_set[-1] or holds(others, live.asked.answer))
@@ -86,7 +86,7 @@ def test_with_too_few_cases_or_a_zero_floor_the_whole_stratum_is_not_excluded(ca
     rule = EpochRule(record_for(calibration), calibration)
     replies = [pack_sparse([3], [1])] * 4 + [pack_sparse([COMMON + 5, COMMON + 6], [6, 5])] * 2
     replies.append(b"")
-    others = rule.not_excluded(Responses(replies), rule.decide(replies, SIZE))
+    others = rule.not_excluded(replies, rule.decide(replies, SIZE))
     assert not rule.can_exclude("rare")
     assert others[0] == (COMMON + 5, True)
     assert others[1:] == [(at, False) for at in range(COMMON, SIZE) if at != COMMON + 5]
@@ -106,16 +106,16 @@ def test_a_calibration_comes_back_whole_and_long_lists_take_little_room():
 
 
 @pytest.mark.parametrize("knowers", [7, 4])  # with 4, two units keep what nobody named
-def test_p6_an_open_epoch_treats_absent_and_unfinished_nodes_as_a_list_does(knowers):
+def test_p6_an_open_epoch_treats_missing_nodes_as_a_list_does(knowers):
     dice = np.random.default_rng(knowers)
     sparse = Calibration(common_cases(dice, 200, knowers=knowers), (), catalogue=CATALOGUE)
     dense = Calibration(tuple(map(over_the_whole_catalogue, sparse.cutoff)), ())
-    rules = [EpochRule(replace(record_for(each), spare=1), each) for each in (sparse, dense)]
+    rules = [EpochRule(record_for(each), each) for each in (sparse, dense)]
     precautions = 0
     for live in common_cases(dice, 30):
-        unfinished = range(int(dice.integers(3)))
+        missing = int(dice.integers(3))
         as_open, as_list = (
-            rule.decision(Responses([None, None, *scored.replies[2:]], unfinished), SIZE)
+            rule.decision([*[None] * missing, *scored.replies[missing:]], SIZE)
             for rule, scored in zip(rules, (live, over_the_whole_catalogue(live)), strict=True)
         )
         assert as_open == as_list

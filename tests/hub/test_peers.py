@@ -17,7 +17,6 @@ from concordance.wire.messages import (
     AuditBlocks,
     Confirmations,
     Consensus,
-    Heartbeat,
     Orders,
 )
 from tests.epoch.builders import make_consortium
@@ -41,13 +40,6 @@ def replica():
     peers = Peers("hub-0", CONSORTIUM)
     peers.admit(["x", "y"])
     return peers, Link(peers, "x"), Link(peers, "y")
-
-
-def test_p6_a_replica_passes_on_the_nodes_that_fell_silent_at_an_answering_hub():
-    peers, x, y = replica()
-    other = Link(peers, "hub-1")
-    peers.received(x, [Heartbeat(("north",)), Heartbeat()])
-    assert (x.sent, y.sent, other.sent) == ([], [Heartbeat(("north",))], [])
 
 
 def test_a_removed_hub_may_hand_in_its_summaries_and_draws_and_nothing_else(monkeypatch):

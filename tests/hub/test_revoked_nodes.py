@@ -1,4 +1,4 @@
-"""A node whose certificate is revoked by its serial number alone takes no spare place."""
+"""A node whose certificate is revoked by its serial number alone is turned away."""
 
 import asyncio
 
@@ -32,7 +32,7 @@ async def revoke(bench, peer):
 
 
 @pytest.mark.parametrize("was", ["linked", "away", "never seen"])
-def test_it_is_distrusted_until_it_links_with_a_good_certificate(tmp_path, was):
+def test_it_is_missing_until_it_links_with_a_good_certificate(tmp_path, was):
     async def main():
         bench = make_bench(tmp_path)
         link(bench, OTHER).close()
@@ -41,24 +41,21 @@ def test_it_is_distrusted_until_it_links_with_a_good_certificate(tmp_path, was):
             if was == "away":
                 node.close()
         await revoke(bench, OLD)
-        if was == "never seen":
-            with pytest.raises(Violation):
-                link(bench, OLD)
-        assert bench.links.distrusted == {"a"}
+        with pytest.raises(Violation):
+            link(bench, OLD)
+        assert "a" not in bench.links.by_name
 
-        link(bench, NEW).close()
+        link(bench, NEW)
         with pytest.raises(Violation):  # whoever stole the old key
             link(bench, OLD)
         await revoke(bench, OLD)
-        assert bench.links.distrusted == set()
+        assert bench.links.by_name["a"].channel.peer == NEW
 
     asyncio.run(main())
 
 
-@pytest.mark.parametrize(("valid_from_s", "distrusted"), [(50, set()), (150, {"a"})])
-def test_a_member_that_was_added_again_is_distrusted_only_for_its_new_key(
-    tmp_path, valid_from_s, distrusted
-):
+@pytest.mark.parametrize("valid_from_s", [50, 150])
+def test_a_member_that_was_added_again_is_turned_away_for_either_key(tmp_path, valid_from_s):
     """The hub has restarted, and so has seated neither key."""
 
     async def main():
@@ -68,6 +65,5 @@ def test_a_member_that_was_added_again_is_distrusted_only_for_its_new_key(
         await revoke(bench, peer)
         with pytest.raises(Violation):
             link(bench, peer)
-        assert bench.links.distrusted == distrusted
 
     asyncio.run(main())

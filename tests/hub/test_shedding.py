@@ -11,11 +11,10 @@ import pytest
 
 from concordance.hub.answering.answerer import _refusal
 from concordance.hub.nodes import fanout
-from concordance.hub.nodes.doubts import Doubts
 from concordance.hub.nodes.outcome import Panel
 from concordance.hub.nodes.relief import Relief
 from concordance.hub.refusal import HubRefusal
-from concordance.wire.messages import Capacity, Probe, Question, Receipt, Reply
+from concordance.wire.messages import Capacity, LoadReport, Question, Reply
 
 NAMES = [f"node-{number:02}" for number in range(40)]
 LONG = "\u75c5" * 20_000
@@ -29,9 +28,9 @@ class World:
 
     def __init__(self, monkeypatch, finish_s, hubs=1):
         self.now_s, self.finish_s, self.outcomes = 0.0, finish_s, {}
-        self.panel, self.absent = Panel(1, NAMES, [""] * 40, 8, 400, spare=3), set()
+        self.panel = Panel(1, NAMES, [""] * 40, 8, 400, slack=3)
         self.distance_s = self.capacity = lambda seat: None
-        self.closed, self._links = [], []
+        self.closed = []
         self._events, self._order = [], itertools.count()
         monkeypatch.setattr(fanout, "time", SimpleNamespace(monotonic=lambda: self.now_s))
         monkeypatch.setattr(fanout, "asyncio", SimpleNamespace(get_running_loop=lambda: self))
@@ -53,16 +52,8 @@ class World:
         for number in range(rate_per_s * seconds):
             self.call_later(number / rate_per_s, self._ask, token, question)
 
-    def drop(self, names):
-        """Their links close. If they had been dropped before, they had dialled in again."""
-        for links, name in itertools.product(self._links, names):
-            links.present(self.panel).pop(name, None)
-            links.on_lost(name)
-
-    def run(self, until_s=math.inf):
-        if until_s < math.inf:
-            self.call_later(until_s - self.now_s, lambda: None)
-        while self._events and self._events[0][0] <= until_s + 1e-6:
+    def run(self):
+        while self._events:
             self.now_s, _, call = heapq.heappop(self._events)
             call()
         return self.outcomes
@@ -76,20 +67,17 @@ class World:
             return
 
         def count(outcome):
-            kind = "short" if None in outcome.responses.replies else "whole"
-            self.absent |= outcome.absent
+            kind = "short" if None in outcome.counted else "whole"
             self.closed.append(outcome)
             counts[kind if outcome.answerable else "refused"] += 1
 
         hub.ask(self.panel, question, ["x"], stay, count)
 
     def _hub(self):
-        links = SimpleNamespace(without_plugin=set(NAMES), distrusted=frozenset())
+        links = SimpleNamespace(quarantined=frozenset())
         by_name = {name: self._link(links, seat) for seat, name in enumerate(NAMES)}
         links.present = lambda panel: by_name
-        links.being_checked = lambda panel, present: frozenset()
-        self._links.append(links)
-        return fanout.Fanout(links, Doubts(lambda names: None))
+        return fanout.Fanout(links)
 
     def _link(self, links, seat):
         def say(delay_s, message):
@@ -97,16 +85,14 @@ class World:
 
         def send_now(message):
             distance_s = self.distance_s(seat) or 0
-            if type(message) is Probe:
-                say(distance_s, Receipt(message.number))
-                return
-            if message.receipt:
-                say(distance_s, Receipt(message.receipt, capacity=self.capacity(seat)))
+            if message.report:
+                say(distance_s, LoadReport(message.report, capacity=self.capacity(seat)))
             for each in msgspec.msgpack.decode(message.questions, type=list[Question]):
                 if (finish_s := self.finish_s(seat, each.text)) is not None:
                     say(finish_s - self.now_s + distance_s, Reply(each.id, True, bytes(2)))
 
-        return SimpleNamespace(channel=SimpleNamespace(send_now=send_now, allow=lambda *_: None))
+        channel = SimpleNamespace(send_now=send_now, allow=lambda *_: None)
+        return SimpleNamespace(channel=channel, runs_plugin=True)
 
 
 def queueing_world(monkeypatch, long_s):
@@ -176,13 +162,13 @@ def test_liars_that_dawdle_and_then_hurry_do_not_make_slow_nodes_look_queued(
 
 
 def test_a_muted_nodes_last_report_does_not_shut_the_door(monkeypatch):
-    """Eight slow nodes are muted, and so send no more receipts. Four others then claim no room."""
+    """Eight slow nodes are muted, and so send no more reports. Four others then claim no room."""
     world = World(monkeypatch, lambda seat, text: world.now_s + 0.001)
     slow, quick = Capacity(0, 1, 100_000), Capacity(0, 8, 1_000)
     world.capacity = lambda seat: slow if seat < 8 else quick
     world.offer("ward", "why", 5, seconds=1)
     world.run()
-    world.panel = Panel(2, NAMES, [""] * 40, 8, 400, frozenset(NAMES[:8]), spare=3)
+    world.panel = Panel(2, NAMES, [""] * 40, 8, 400, frozenset(NAMES[:8]), slack=3)
     world.capacity = lambda seat: Capacity(10**6, 1, 10**6) if seat < 12 else quick
     for token in ("ward", "clinic"):
         world.offer(token, "why", 100, seconds=2)
@@ -208,9 +194,7 @@ def beside_a_flood_of_plug_ins(monkeypatch, slower, token="ward"):
     world.capacity = capacity
     world.offer("greedy", "why", 167)
     world.offer("ward", "why", 3)
-    outcomes = world.run()[token]
-    assert not world.absent  # a node that is left out for its load needs a whole vote
-    return outcomes
+    return world.run()[token]
 
 
 @pytest.mark.parametrize("slower", [9, 11])
@@ -242,22 +226,3 @@ def test_r1_a_refusal_that_relief_had_a_part_in_is_for_load(monkeypatch):
     world.offer("greedy", "why", 1, seconds=1)
     world.run()
     assert _refusal(world.closed[0]).problem.code == "overloaded"
-
-
-@pytest.mark.parametrize("is_killed", [False, True])
-@pytest.mark.parametrize("comes_back", [False, True])
-def test_p1_a_quiet_hub_knows_who_came_back_between_two_questions(
-    monkeypatch, is_killed, comes_back
-):
-    world = World(monkeypatch, lambda seat, text: world.now_s + 0.001)
-    world.offer("ward", "why", 10, seconds=1)
-    world.run()
-    for is_second in (False, True):
-        if is_killed and (comes_back or not is_second):
-            world.drop(NAMES[:4])
-        pause_s = 2 if comes_back else 1_000
-        world.distance_s = lambda seat, pause_s=pause_s: pause_s * (seat < 4)
-        world.offer("ward", "why", 1, seconds=1)
-        world.run(until_s=world.now_s + 5)
-    first, second = (bool(each.responses.unfinished) for each in world.closed[-2:])
-    assert (first, second) == (True, comes_back)

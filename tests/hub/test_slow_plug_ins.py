@@ -1,17 +1,18 @@
 """A plug-in's process counts only after its first replays, however slow, and owes them once."""
 
 import asyncio
+import math
 from functools import partial
 from itertools import count, zip_longest
 
 import pytest
 from msgspec.structs import replace
 
-from concordance.hub.nodes import doubts, drift
+from concordance.hub.nodes import drift
 from concordance.hub.nodes.drift import DRIFTED, DriftCheck, replay_key
 from concordance.hub.nodes.links import SILENT, UNCHECKED
 from concordance.hub.nodes.outcome import Panel
-from concordance.hub.nodes.suspects import read_suspects
+from concordance.hub.nodes.replay_file import read_replays
 from tests.clusters import calibrate, eventually
 from tests.faults.scorers import FACTORY
 from tests.hub.benches import NAMES, make_bench, until
@@ -72,7 +73,7 @@ def test_a_process_owes_them_at_no_later_link_calibration_or_hub(
 def test_a_new_calibration_is_not_served_before_enough_slow_plug_ins_count(tmp_path):
     async def counted():
         bench, (record, calibration) = make_bench(tmp_path), make_epoch(1, "first", 9)
-        record = replace(record, deadline_ms=750, spare=1)
+        record = replace(record, deadline_ms=750)
         same = (replace(e, replies=e.replies[:1] * len(NAMES)) for e in calibration.cutoff)
         replays = DriftCheck(bench.links, bench.fanout)
         running = asyncio.create_task(replays.run())
@@ -86,22 +87,15 @@ def test_a_new_calibration_is_not_served_before_enough_slow_plug_ins_count(tmp_p
 
 
 @pytest.mark.parametrize(
-    ("down", "verdicts", "unfinished"),
-    [
-        (0, [UNCHECKED], []),
-        (0, [UNCHECKED, SILENT], [0, 1]),
-        (1, [UNCHECKED], [0]),
-        (1, [DRIFTED], []),
-    ],
+    ("down", "verdicts"),
+    [(0, [UNCHECKED]), (0, [UNCHECKED, SILENT]), (1, [UNCHECKED]), (1, [DRIFTED])],
 )
-def test_p1_nodes_that_the_hub_is_still_checking_use_no_budget(
-    tmp_path, monkeypatch, down, verdicts, unfinished
+def test_p1_nodes_that_the_hub_is_still_checking_are_missing_and_cost_muting_nothing(
+    tmp_path, down, verdicts
 ):
-    monkeypatch.setattr(doubts, "_JUST_GONE_S", -1)  # as after a cut of some seconds
-
     async def run():
         bench, names = make_bench(tmp_path), [*"abcdefg"]
-        panel = Panel(1, names, ["fingerprint"] * 7, 2, 5_000, replay_key=b"key", spare=1)
+        panel = Panel(1, names, ["fingerprint"] * 7, 2, 5_000, replay_key=b"key", slack=1)
         await bench.fanout.ask(panel, "refused", ["flu"])
         for name, verdict in zip_longest(names[: 7 - down], verdicts):
             bench.connect(name)
@@ -110,7 +104,10 @@ def test_p1_nodes_that_the_hub_is_still_checking_use_no_budget(
         return await bench.fanout.ask(panel, "why", ["flu"])
 
     outcome = asyncio.run(run())
-    assert (outcome.answerable, [*outcome.responses.unfinished]) == (True, unfinished)
+    missing = [*range(len(verdicts)), *range(7 - down, 7)]
+    assert outcome.answerable
+    assert [seat for seat, reply in enumerate(outcome.counted) if reply is None] == missing
+    assert all(math.isnan(outcome.costs_ms()[seat]) for seat in missing)
 
 
 def test_p1_replays_that_get_no_scores_are_soon_tried_again(tmp_path, monkeypatch):
@@ -140,7 +137,7 @@ def test_a_hub_keeps_on_disk_which_process_of_a_node_has_passed(make_cluster):
     calibrate(cluster, 200)
 
     def cleared():
-        return read_suspects(cluster.processes["hub-0"].data_dir).cleared
+        return read_replays(cluster.processes["hub-0"].data_dir).cleared
 
     eventually(lambda: len(cleared()) == len(cluster.nodes))
     before, first = cleared(), cluster.nodes[0]

@@ -55,13 +55,23 @@ def test_format_2_explains_the_answers_that_were_served(tmp_path):
 
     def told(answer):
         kept = [(each.text, each.assured_support) for each in answer.answers]
-        return kept, answer.not_excluded, answer.missing, answer.muted, answer.liars_tolerated
+        return kept, answer.not_excluded, answer.liars_tolerated
 
     assert len(SERVED) == 12
     for answer in SERVED:
         explained = asyncio.run(explain(epochs, find_entry(SAMPLES / "audit-2", answer.answer_id)))
         assert explained.matches
-        assert told(explained) == told(answer)
+        assert (explained.missing, explained.muted) == (answer.missing, answer.muted)
+        assert [each.text for each in explained.answers] == [each.text for each in answer.answers]
+        assert explained.is_recomputed == (not answer.missing)
+        assert answer.missing or told(explained) == told(answer)
+
+
+def test_an_older_rules_set_that_lacks_part_of_the_plain_rules_does_not_match(tmp_path):
+    epochs = saved_epochs(tmp_path)
+    entries = [find_entry(SAMPLES / "audit-2", each.answer_id) for each in SERVED if each.missing]
+    emptied = [msgspec.structs.replace(entry, kept=[]) for entry in entries]
+    assert not all(asyncio.run(explain(epochs, entry)).matches for entry in emptied)
 
 
 def sets_of(answers):

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from concordance.epoch.codec import encode_calibration
 from concordance.epoch.record import Calibration, Mute
-from concordance.epoch.rule import EpochRule, Responses
+from concordance.epoch.rule import EpochRule
 from concordance.hub.epochs import building
 from concordance.hub.epochs.building import Builder, code_digest, key_of
 from concordance.hub.epochs.table_files import TableFiles
@@ -27,9 +27,7 @@ SECRET = b"a secret of the hubs"
 DICE = np.random.default_rng(0)
 QUESTIONS = tuple(open_question(DICE, int(DICE.integers(len(CATALOGUE)))) for _ in range(800))
 CALIBRATION = Calibration(QUESTIONS, (), catalogue=CATALOGUE)
-RECORD = replace(
-    record_for(CALIBRATION, spare=1), calibration_digest=calibration_digest(CALIBRATION)
-)
+RECORD = replace(record_for(CALIBRATION), calibration_digest=calibration_digest(CALIBRATION))
 KEY = key_of(RECORD)
 NO_DRIFT = SimpleNamespace(include=lambda *_: asyncio.sleep(0), keep_only=lambda _: None)
 
@@ -56,8 +54,8 @@ async def files_become(folder, *records):
 
 
 def outcomes(rule):
-    asked = [Responses((None, *each.replies[1:])) for each in QUESTIONS[::2]]
-    asked += [Responses(each.replies) for each in QUESTIONS[1::2]]
+    asked = [(None, *each.replies[1:]) for each in QUESTIONS[::2]]
+    asked += [each.replies for each in QUESTIONS[1::2]]
     sets = [(rule.decision(each, len(CATALOGUE)), rule.not_excluded(each, [])) for each in asked]
     return rule.checksum, rule.size_bound, sets
 
@@ -184,8 +182,8 @@ def test_tables_give_their_room_back_before_epochs_or_the_audit_lack_it(
 
 
 def test_the_key_covers_the_code_and_each_setting_but_not_the_history(tmp_path, monkeypatch):
-    settings = {"budget": 0, "rank": 2, "alpha": 0.1, "cap": 0.5, "risk_parts": 2, "spare": 0}
-    settings |= {"power": 2, "strict": True, "calibration_digest": b"other"}
+    settings = {"budget": 0, "rank": 2, "alpha": 0.1, "cap": 0.5, "risk_parts": 2}
+    settings |= {"power": 2, "calibration_digest": b"other"}
     assert KEY not in {key_of(replace(RECORD, **{name: new})) for name, new in settings.items()}
     assert key_of(replace(RECORD, number=9, parent=8, usual_size=3)) == KEY
     digests = {code_digest(tmp_path)}

@@ -184,7 +184,7 @@ def test_liars_stay_on_time_when_their_own_scorer_hangs(make_cluster, tmp_path, 
     )
     monkeypatch.chdir(tmp_path)
     cluster = make_cluster(hubs=1, scorer="hanging:Hanging")
-    calibrate(cluster, 300)
+    calibrate(cluster, 300, cap=1)  # so that the hub waits until the deadline
     for name in LIARS:
         (tmp_path / name).touch()
     cluster.restart(*LIARS, lie="flood")

@@ -5,7 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from concordance.epoch.record import Calibration, CalibrationQuestion, ScoredQuestion
-from concordance.epoch.rule import EpochRule, Responses
+from concordance.epoch.rule import EpochRule
 from concordance.lab.compare.rules import GroupRule
 from concordance.lab.compare.trial import measure
 from concordance.lab.first_epoch import first_epoch
@@ -19,9 +19,7 @@ from tests.lab.made_up_scores import BUDGET, CATALOGUE, LIARS, NODES, made_up_op
 
 KNOWN, FEW = made_up_open(700), made_up_open(30, seed=1)
 HARD = made_up_open(300, ease=1.0)  # its cutoffs are so low that a liar runs out of names
-RECORD = replace(
-    first_epoch(Calibration(KNOWN.as_records(), (), catalogue=CATALOGUE), BUDGET, cap=1), spare=0
-)
+RECORD = first_epoch(Calibration(KNOWN.as_records(), (), catalogue=CATALOGUE), BUDGET, cap=1)
 
 
 def epoch_after(band, known):
@@ -89,9 +87,7 @@ def test_a_swamp_swells_not_excluded_more_than_a_flood_does():
         rule = epoch_after(band, KNOWN)
         assert rule.can_exclude("rare")
         sets = [(each, rule.decide(each, len(CATALOGUE))) for each in sent(band, FEW)]
-        sizes[lie] = np.mean(
-            [len(rule.not_excluded(Responses(replies), kept)) for replies, kept in sets]
-        )
+        sizes[lie] = np.mean([len(rule.not_excluded(replies, kept)) for replies, kept in sets])
     assert sizes["swamp"] > 2 * sizes["flood:stratum"]
 
 
@@ -100,7 +96,7 @@ def test_an_alarm_gets_rare_conditions_shown_in_the_set_or_as_backed():
     rule = epoch_after(band, KNOWN)
     for replies in sent(band, FEW):
         kept = rule.decide(replies, len(CATALOGUE))
-        flagged = {at for at, backed in rule.not_excluded(Responses(replies), kept) if backed}
+        flagged = {at for at, backed in rule.not_excluded(replies, kept) if backed}
         named = {place for liar in LIARS for place, _ in pairs(replies[liar])}
         assert len(named) >= len(LIARS) - 1 and named <= {*CATALOGUE.strata["rare"]}
         assert named <= flagged | {place for place, _ in kept}

@@ -1,32 +1,24 @@
-"""The rule by brute force. Whatever the fast code does, it must give these answers."""
+"""The rules by brute force. Whatever the fast code does, it must give these answers."""
 
 from itertools import combinations
 
 import numpy as np
 
 
-def keep(calibration, support, budget, rank, missing=(), strict=False):
+def keep(calibration, support, budget, rank, missing=()):
+    """The plain rule."""
     calibration, support = np.array(calibration, int), np.array(support, int)
-    support[list(missing)] = 1024 if strict else 0
     replied = [node for node in range(len(support)) if node not in missing]
     kept = np.zeros(support.shape[1], bool)
     for size in range(len(support) - budget, len(replied) + 1):
-        for chosen in combinations(replied, size):
-            group = [*chosen, *missing] if strict else list(chosen)
+        for group in map(list, combinations(replied, size)):
             cutoff = np.sort(calibration[group].sum(axis=0))[rank - 1]
             kept |= support[group].sum(axis=0) >= cutoff
     return kept
 
 
-def keep_with_spare(
-    calibration, support, budget, rank, spare, absent, unfinished, quarantined, cap=1024
-):
+def served(calibration, support, budget, rank, missing=(), cap=1024):
+    """The plain rule on votes, where each missing node has a whole one."""
     calibration, support = (np.minimum(np.array(e, int), cap) for e in (calibration, support))
-    support[list(unfinished)] = cap
-    counted = [node for node in range(len(support)) if node not in [*absent, *quarantined]]
-    kept = np.zeros(support.shape[1], bool)
-    for size in range(len(support) - budget - min(spare, len(absent)), len(counted) + 1):
-        for group in map(list, combinations(counted, size)):
-            cutoff = np.sort(calibration[group].sum(axis=0))[rank - 1]
-            kept |= support[group].sum(axis=0) >= cutoff
-    return kept
+    support[list(missing)] = cap
+    return keep(calibration, support, budget, rank)

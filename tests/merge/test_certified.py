@@ -51,9 +51,8 @@ def test_p1_a_floor_is_never_too_high_and_with_enough_work_is_exact(kind):
     assert stopped_short
 
 
-@pytest.mark.parametrize("strict", [False, True])
 @pytest.mark.parametrize("kind", KINDS)
-def test_p1_a_certified_set_contains_the_exact_set(kind, strict):
+def test_p1_a_certified_set_contains_the_exact_set(kind):
     dice = np.random.default_rng(KINDS.index(kind))
     calibration = support_of(kind, dice, 14, 150)
     merger = Merger(calibration, 4, rank=50, table=False)
@@ -62,8 +61,8 @@ def test_p1_a_certified_set_contains_the_exact_set(kind, strict):
     assert not merger.keep(support).all()
     for _ in range(5):
         missing = some_nodes(dice, 14, 4)
-        exact = specification.keep(calibration, support, 4, 50, missing, strict)
-        assert merger.keep(support, missing, strict=strict)[exact].all()
+        exact = specification.keep(calibration, support, 4, 50, missing)
+        assert merger.keep(support, missing)[exact].all()
 
 
 @pytest.mark.parametrize(
@@ -100,7 +99,8 @@ def test_p1_a_large_epoch_keeps_whatever_a_group_keeps(nodes, budget):
         support[left_out] = 0
         silent = left_out[: dice.integers(0, budget + 1)]
         replies = [None if node in silent else row.tobytes() for node, row in enumerate(support)]
-        assert [index for index, _ in rule.decide(replies, 2)] == [1]
+        decision = rule.decision(replies, 2)
+        assert dict(decision.kept).keys() - decision.precautions == {1}
 
 
 @pytest.mark.usefixtures("little_work")

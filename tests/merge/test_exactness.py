@@ -28,9 +28,8 @@ def test_p1_small_cases_equal_brute_force(data):
     # A calibration question's own support ties with the cutoff of some group.
     support = np.hstack([calibration, data.draw(arrays(int, (nodes, 6), elements=values))])
     missing = data.draw(st.lists(st.integers(0, nodes - 1), max_size=budget, unique=True))
-    strict = data.draw(st.booleans())
-    kept = Merger(calibration, budget, rank=rank).keep(support, missing, strict=strict)
-    expected = specification.keep(calibration, support, budget, rank, missing, strict)
+    kept = Merger(calibration, budget, rank=rank).keep(support, missing)
+    expected = specification.keep(calibration, support, budget, rank, missing)
     assert kept.tolist() == expected.tolist()
 
 
@@ -47,18 +46,6 @@ def test_p1_boundary_cases_equal_brute_force(kind, nodes, budget):
         expected = specification.keep(calibration, support, budget, rank, missing)
         assert merger.keep(support, missing).tolist() == expected.tolist()
         assert merger.smallest_cutoff == 0 or expected[:12].tolist() == [False] * 6 + [True] * 6
-
-
-@pytest.mark.parametrize("kind", KINDS)
-def test_p1_strict_rule_equals_brute_force(kind):
-    dice = np.random.default_rng(KINDS.index(kind))
-    calibration = support_of(kind, dice, 16, 150)
-    merger = Merger(calibration, 5, rank=70)
-    support = (calibration * dice.uniform(0, 1, 150) ** 2).astype(int)
-    for silent in range(6):
-        missing = dice.permutation(16)[:silent].tolist()
-        expected = specification.keep(calibration, support, 5, 70, missing, strict=True)
-        assert merger.keep(support, missing, strict=True).tolist() == expected.tolist()
 
 
 def test_sums_past_sixteen_bits_do_not_overflow():

@@ -32,7 +32,7 @@ def replies_of(support, missing=()):
     return tuple(None if node in missing else row.tobytes() for node, row in enumerate(support))
 
 
-def epoch_of(calibration, muted, power, strict):
+def epoch_of(calibration, muted, power):
     asked = CalibrationQuestion("", tuple("abcdefgh"), 0)
     cutoff = tuple(ScoredQuestion(asked, replies_of(support)) for support in calibration)
     record = EpochRecord(
@@ -44,29 +44,30 @@ def epoch_of(calibration, muted, power, strict):
         rank=RANK,
         deadline_ms=400,
         power=power,
-        strict=strict,
         muted=tuple(Mute(f"node-{node}", "operator", "", 0, None) for node in muted),
         calibration_digest=b"",
     )
     return record, Calibration(cutoff, ())
 
 
-@pytest.mark.parametrize("strict", [False, True])
 @pytest.mark.parametrize("power", [1, 2, 4])
 @pytest.mark.parametrize("muted", [[], [2], [0, 1, 4, 5, 8, 9]])
-def test_p5_an_epochs_rule_equals_brute_force_on_the_unmuted_nodes(muted, power, strict):
+def test_p5_an_epochs_rule_equals_brute_force_on_the_unmuted_nodes(muted, power):
     dice = np.random.default_rng([len(muted), power])
     calibration = scores(dice, 100)
-    rule = EpochRule(*epoch_of(calibration, muted, power, strict))
+    rule = EpochRule(*epoch_of(calibration, muted, power))
     unmuted = [node for node in range(NODES) if node not in muted]
     answers = sharpen(calibration, power)[:, unmuted, 0].T
     for support in scores(dice, 20):
         missing = some_nodes(dice, len(unmuted), BUDGET)
         live = sharpen(support, power)[unmuted]
-        kept = specification.keep(answers, live, BUDGET, RANK, missing, strict)
-        weakest_first = np.sort(np.delete(live, missing, axis=0), axis=0)
-        assured = weakest_first[: len(unmuted) - BUDGET].sum(axis=0).tolist()
-        order = sorted(np.flatnonzero(kept).tolist(), key=lambda index: (-assured[index], index))
+        kept = specification.served(answers, live, BUDGET, RANK, missing)
+        plain = specification.keep(answers, live, BUDGET, RANK, missing)
+        live[missing] = 0
+        assured = np.sort(live, axis=0)[: len(unmuted) - BUDGET].sum(axis=0).tolist()
+        order = sorted(
+            np.flatnonzero(kept).tolist(), key=lambda at: (not plain[at], -assured[at], at)
+        )
         replies = replies_of(support, [unmuted[node] for node in missing] + muted[:2])
         assert rule.decide(replies, CANDIDATES) == [(index, assured[index]) for index in order]
 

@@ -10,10 +10,9 @@ from tests.merge.cases import KINDS
 from tests.merge.test_silence import BUDGET, NODES, QUESTIONS, RANK, case, silence
 
 
-def gaps(calibration, support, spare, absent, unfinished, quarantined):
-    counted = [node for node in range(NODES) if node not in absent + quarantined]
-    for size in range(NODES - BUDGET - min(spare, len(absent)), len(counted) + 1):
-        for group in map(list, combinations(counted, size)):
+def gaps(calibration, support):
+    for size in range(NODES - BUDGET, NODES + 1):
+        for group in map(list, combinations(range(NODES), size)):
             yield np.sort(calibration[group].sum(axis=0))[RANK - 1] - support[group].sum(axis=0)
 
 
@@ -21,17 +20,16 @@ def gaps(calibration, support, spare, absent, unfinished, quarantined):
 @pytest.mark.parametrize("kind", KINDS)
 def test_a_shortfall_is_the_nearest_groups_and_is_zero_only_for_the_set(kind, table):
     dice, calibration, support = case(kind)
-    rule = Rule(calibration, budget=BUDGET, rank=RANK, spare=2, table=table)
+    rule = Rule(calibration, budget=BUDGET, rank=RANK, table=table)
     for _ in range(4):
-        absent, unfinished, quarantined = silence(dice)
-        missing = absent + unfinished + quarantined
+        missing = silence(dice)
         replies = [None if node in missing else row.tobytes() for node, row in enumerate(support)]
-        asked = replies, QUESTIONS, unfinished, quarantined
+        asked = replies, QUESTIONS
         totals, shortfalls = np.array(rule.margins(*asked)).T
         assert set(np.flatnonzero(shortfalls == 0)) == dict(rule.decision(*asked).kept).keys()
         counted = support.astype(int)
-        counted[absent + quarantined], counted[unfinished] = 0, 1024
+        counted[missing] = 1024
         assert totals.tolist() == counted.sum(axis=0).tolist()
-        every = gaps(calibration.astype(int), counted, 2, absent, unfinished, quarantined)
+        every = gaps(calibration.astype(int), counted)
         least = np.maximum(np.min(list(every), axis=0), 0)
         assert (shortfalls == least if table else shortfalls <= least).all()

@@ -1,11 +1,14 @@
-"""The rule with spare places, and with absent, unfinished and quarantined nodes."""
+"""The served rule, in which every missing node casts a whole vote."""
 
 import numpy as np
 import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+from hypothesis.extra.numpy import arrays
 
-from concordance import ConcordanceError, Merger
+from concordance import Merger
 from concordance.merge.errors import OverBudget
-from concordance.merge.limits import default_spare
+from concordance.merge.limits import slack_of
 from concordance.merge.rule import Rule
 from concordance.merge.sharpening import sharpen
 from tests.merge import specification
@@ -21,50 +24,58 @@ def case(kind, seed=0):
 
 
 def silence(dice):
-    """Some absent, unfinished and quarantined nodes, at most the budget in all."""
-    missing = np.array(some_nodes(dice, NODES, BUDGET), int)
-    kinds = dice.choice(3, len(missing), p=[0.65, 0.2, 0.15])
-    return [missing[kinds == kind].tolist() for kind in range(3)]
+    return some_nodes(dice, NODES, BUDGET)
 
 
-def decide(rule, support, absent=(), unfinished=(), quarantined=()):
-    missing = [*absent, *unfinished, *quarantined]
+def decide(rule, support, missing=()):
     replies = [None if node in missing else row.tobytes() for node, row in enumerate(support)]
-    return rule.decision(replies, support.shape[1], unfinished, quarantined)
+    return rule.decision(replies, support.shape[1])
 
 
-def mask(decision):
-    return np.isin(np.arange(QUESTIONS), [index for index, _ in decision.kept])
+def mask(decision, candidates=QUESTIONS):
+    return np.isin(np.arange(candidates), [index for index, _ in decision.kept])
 
 
-@pytest.mark.parametrize("spare", [1, 2, 4])  # with 4, one depth also serves the one before it
 @pytest.mark.parametrize("kind", KINDS)
-def test_p6_the_rule_equals_brute_force_and_contains_the_plain_set(kind, spare):
-    dice, calibration, support = case(kind, spare)
-    rule = Rule(calibration, budget=BUDGET, rank=RANK, spare=spare)
-    plain, given = Merger(calibration, BUDGET, rank=RANK), (calibration, support, BUDGET, RANK)
-    for _ in range(8):
-        absent, unfinished, quarantined = silence(dice)
-        decision = decide(rule, support, absent, unfinished, quarantined)
-        kept = specification.keep_with_spare(*given, spare, absent, unfinished, quarantined)
-        without = specification.keep_with_spare(*given, spare, absent, [], unfinished + quarantined)
+def test_p6_the_rule_equals_brute_force_and_adds_only_precautions_to_the_plain_set(kind):
+    dice, calibration, support = case(kind)
+    rule, terms = Rule(calibration, budget=BUDGET, rank=RANK), (calibration, support, BUDGET, RANK)
+    for _ in range(12):
+        decision = decide(rule, support, missing := silence(dice))
+        kept, plain = specification.served(*terms, missing), specification.keep(*terms, missing)
         assert mask(decision).tolist() == kept.tolist()
         assert decision.exact
-        assert decision.precautions == set(np.flatnonzero(kept & ~without))
-        assert without[plain.keep(support, absent + unfinished + quarantined)].all()
-        assert kept[without].all()
+        assert kept[plain].all()
+        assert decision.precautions == set(np.flatnonzero(kept & ~plain))
+        order = [(at in decision.precautions, -assured, at) for at, assured in decision.kept]
+        assert order == sorted(order)
+
+
+@settings(deadline=None, max_examples=200)
+@given(st.data())
+def test_p6_any_small_case_equals_brute_force(data):
+    budget = data.draw(st.integers(0, 2))
+    nodes, cap = data.draw(st.integers(3 * budget + 1, 9)), data.draw(st.integers(1, 1024))
+    values = st.sampled_from([0, 1, cap - 1, cap, 1024]) | st.integers(0, 1024)
+    calibration = data.draw(arrays(np.uint16, (nodes, 8), elements=values))
+    support = np.hstack([calibration, data.draw(arrays(np.uint16, (nodes, 6), elements=values))])
+    missing = data.draw(st.lists(st.integers(0, nodes - 1), max_size=budget, unique=True))
+    rank = data.draw(st.integers(1, 8))
+    rule = Rule(calibration, budget=budget, rank=rank, cap=cap / 1024, threads=1)
+    expected = specification.served(calibration, support, budget, rank, missing, cap)
+    assert mask(decide(rule, support, missing), 14).tolist() == expected.tolist()
 
 
 @pytest.mark.parametrize("kind", KINDS)
 def test_p6_floors_contain_the_exact_set_and_claim_exactness_only_where_it_holds(kind):
     dice, calibration, support = case(kind)
-    rule = Rule(calibration, budget=BUDGET, rank=RANK, spare=2, table=False)
+    rule = Rule(calibration, budget=BUDGET, rank=RANK, table=False)
     equal = proved = 0
     for _ in range(8):
-        statuses = silence(dice)
-        exact = specification.keep_with_spare(calibration, support, BUDGET, RANK, 2, *statuses)
+        missing = silence(dice)
+        exact = specification.served(calibration, support, BUDGET, RANK, missing)
         for column, truly_kept in enumerate(exact):
-            decision = decide(rule, support[:, [column]], *statuses)
+            decision = decide(rule, support[:, [column]], missing)
             assert bool(decision.kept) >= truly_kept
             assert not decision.exact or bool(decision.kept) == truly_kept
             equal += truly_kept
@@ -72,76 +83,45 @@ def test_p6_floors_contain_the_exact_set_and_claim_exactness_only_where_it_holds
     assert proved >= 0.9 * equal > 0
 
 
-@pytest.mark.parametrize("strict", [False, True])
+@pytest.mark.parametrize("cap", [1, 1 / 16])
 @pytest.mark.parametrize("table", [False, True])
 @pytest.mark.parametrize("kind", KINDS)
-def test_p6_a_set_contains_the_honest_groups_whatever_the_tolerated_liars_send(kind, table, strict):
+def test_p6_a_set_contains_the_honest_groups_whoever_is_missing(kind, table, cap):
+    """That group is every honest node, with the replies that the missing ones would have sent."""
     dice, calibration, truth = case(kind)
-    rule = Rule(calibration, budget=BUDGET, rank=RANK, spare=2, table=table, strict=strict)
+    rule = Rule(calibration, budget=BUDGET, rank=RANK, table=table, cap=cap)
     for _ in range(30):
-        absent, unfinished, quarantined = silence(dice)
-        tolerated = decide(rule, truth, absent, unfinished, quarantined).liars_tolerated
-        left_out = quarantined + ([] if strict else absent)
-        assert tolerated == BUDGET + min(2, len(left_out) - len(quarantined)) - len(left_out)
-        honest = dice.permutation(np.delete(np.arange(NODES), left_out))[tolerated:]
+        honest = dice.permutation(NODES)[BUDGET:]
         sent = np.zeros_like(truth)
         sent[honest] = truth[honest]
-        own = truth[honest].sum(axis=0) >= np.sort(calibration[honest].sum(axis=0))[RANK - 1]
-        assert mask(decide(rule, sent, absent, unfinished, quarantined))[own].all()
+        own, known = (e[honest].clip(max=int(1024 * cap)).sum(axis=0) for e in (truth, calibration))
+        assert mask(decide(rule, sent, silence(dice)))[own >= np.sort(known)[RANK - 1]].all()
 
 
-@pytest.mark.parametrize("strict", [False, True])
-def test_without_spare_places_every_kind_of_silence_is_the_plain_rules(strict):
-    dice, calibration, support = case("realistic")
-    rule = Rule(calibration, budget=BUDGET, rank=RANK, strict=strict)
-    for _ in range(10):
-        statuses = silence(dice)
-        missing = [node for nodes in statuses for node in nodes]
-        decision = decide(rule, support, *statuses)
-        kept = specification.keep(calibration, support, BUDGET, RANK, missing, strict)
-        assert mask(decision).tolist() == kept.tolist()
-        assert decision.liars_tolerated == BUDGET - len(missing)
-
-
-def test_the_unit_is_added_after_sharpening_and_muted_nodes_take_no_place():
+def test_the_vote_is_added_after_sharpening_and_muted_nodes_cast_none():
     _, calibration, support = case("realistic")
     support //= 8
-    rule = Rule(calibration // 32, budget=BUDGET, rank=RANK, spare=2, power=2, muted=[0, 1])
-    given = (calibration[2:] // 32, sharpen(support, 2)[2:], BUDGET, RANK, 2)
-    kept = specification.keep_with_spare(*given, [3], [], [])
+    rule = Rule(calibration // 32, budget=BUDGET, rank=RANK, power=2, muted=[0, 1])
+    kept = specification.served(calibration[2:] // 32, sharpen(support, 2)[2:], BUDGET, RANK)
     assert 0 < kept.sum() < QUESTIONS
-    assert mask(decide(rule, support, [0, 5], [1])).tolist() == kept.tolist()
-    assert mask(decide(rule, support, [], [5])).all()  # a sharpened unit would be 8, and not 1024
+    assert mask(decide(rule, support, [0, 1])).tolist() == kept.tolist()
+    assert mask(decide(rule, support, [5])).all()  # a sharpened unit would be 8, and not 1024
 
 
-def test_p5_replicas_agree_on_any_threads_and_spare_places_change_the_checksum():
+def test_p5_replicas_agree_on_any_threads():
     _, calibration, _ = case("realistic")
-    one, many, plain = (
-        Rule(calibration, budget=BUDGET, rank=RANK, spare=spare, table=False, threads=threads)
-        for spare, threads in ((3, 1), (3, 4), (0, 1))
+    one, many = (
+        Rule(calibration, budget=BUDGET, rank=RANK, table=False, threads=each) for each in (1, 4)
     )
-    assert one.checksum == many.checksum != plain.checksum
-    assert plain.checksum == Merger(calibration, BUDGET, rank=RANK, table=False).checksum
+    plain = Merger(calibration, BUDGET, rank=RANK, table=False)
+    assert one.checksum == many.checksum == plain.checksum
 
 
-def test_p2_spare_places_never_let_more_nodes_be_missing():
+def test_p2_whole_votes_never_let_more_nodes_be_missing():
     _, calibration, support = case("uniform")
     with pytest.raises(OverBudget):
-        decide(Rule(calibration, budget=BUDGET, rank=RANK, spare=2), support, [0, 1, 2], [3, 4])
+        decide(Rule(calibration, budget=BUDGET, rank=RANK), support, range(BUDGET + 1))
 
 
-@pytest.mark.parametrize(
-    ("settings", "reason"),
-    [
-        ({"spare": -1}, "from 0"),
-        ({"spare": 5}, "from 0"),
-        ({"spare": 2, "muted": range(7)}, "7 un"),
-    ],
-)
-def test_impossible_spare_places_are_refused(settings, reason):
-    with pytest.raises(ConcordanceError, match=reason):
-        Rule(case("uniform")[1], budget=BUDGET, rank=RANK, **settings)
-
-
-def test_the_default_is_three_eighths_of_the_budget():
-    assert [default_spare(budget) for budget in (0, 1, 2, 3, 4, 8, 12)] == [0, 0, 1, 1, 2, 3, 5]
+def test_the_slack_is_three_eighths_of_the_budget():
+    assert [slack_of(budget) for budget in (0, 1, 2, 3, 4, 8, 12)] == [0, 0, 1, 1, 2, 3, 5]

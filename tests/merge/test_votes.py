@@ -16,31 +16,31 @@ CAPS = {0.001: 1, 0.01: 10, 0.1: 102, 0.6: 614}
 @pytest.mark.parametrize("kind", KINDS)
 def test_p1_a_capped_rule_equals_brute_force_and_contains_the_plain_set(kind, cap, most):
     dice, calibration, support = case(kind, most)
-    rule = Rule(calibration, budget=BUDGET, rank=RANK, spare=2, cap=cap)
+    rule = Rule(calibration, budget=BUDGET, rank=RANK, cap=cap)
     plain = Merger(calibration.clip(max=most), BUDGET, rank=RANK)
     assert rule.smallest_cutoff == plain.smallest_cutoff
     for _ in range(4):
-        statuses = silence(dice)
-        kept = specification.keep_with_spare(calibration, support, BUDGET, RANK, 2, *statuses, most)
-        assert mask(decide(rule, support, *statuses)).tolist() == kept.tolist()
-        assert kept[plain.keep(support.clip(max=most), [n for e in statuses for n in e])].all()
+        missing = silence(dice)
+        kept = specification.served(calibration, support, BUDGET, RANK, missing, most)
+        assert mask(decide(rule, support, missing)).tolist() == kept.tolist()
+        assert kept[plain.keep(support.clip(max=most), missing)].all()
 
 
-@pytest.mark.parametrize(("spare", "strict"), [(0, False), (0, True), (2, False), (2, True)])
 @pytest.mark.parametrize("table", [False, True])
 @pytest.mark.parametrize("kind", KINDS)
-def test_p7_no_reply_or_stall_does_more_than_a_vote_for_everything(kind, table, spare, strict):
+def test_p7_no_reply_or_stall_does_more_than_a_vote_for_everything(kind, table):
     dice, calibration, truth = case(kind)
-    settings = {"spare": spare, "strict": strict, "table": table, "cap": 0.3}
-    rule = Rule(calibration, budget=BUDGET, rank=RANK, **settings)
+    rule = Rule(calibration, budget=BUDGET, rank=RANK, table=table, cap=0.3)
     for _ in range(10):
         *liars, absent = dice.permutation(NODES)[: dice.integers(2, 5)].tolist()
         worst, sent = truth.copy(), truth.copy()
         worst[liars], sent[liars] = 307, dice.choice([0, 100, 307, 1024], (len(liars), QUESTIONS))
         bound = mask(decide(rule, worst, [absent]))
-        assert bound.tolist() == rule.kept_against(truth, liars, [absent]).tolist()
-        unfinished = liars[: dice.integers(len(liars) + 1)]
-        assert bound[mask(decide(rule, sent, [absent], unfinished))].all()
+        worst[absent] = 1024
+        assert bound.tolist() == rule.keeps(worst).tolist()
+        assert bound[
+            mask(decide(rule, sent, [absent, *liars[: dice.integers(len(liars) + 1)]]))
+        ].all()
 
 
 def test_order_uses_the_whole_support_and_margins_the_capped():
@@ -58,7 +58,8 @@ def test_a_cap_that_is_no_share_of_a_unit_is_refused(cap):
 
 def test_p7_any_number_of_candidates_is_decided_as_a_few_are():
     _, calibration, support = case("realistic")
-    rule = Rule(calibration, budget=BUDGET, rank=RANK, spare=2, table=False, cap=0.05)
-    few = rule.kept_against(support, [0], [1])
+    rule = Rule(calibration, budget=BUDGET, rank=RANK, table=False, cap=0.05)
+    support[:2] = 1024
+    few = rule.keeps(support)
     assert 0 < few.sum() < len(few)
-    assert rule.kept_against(np.tile(support, 150), [0], [1]).tolist() == few.tolist() * 150
+    assert rule.keeps(np.tile(support, 150)).tolist() == few.tolist() * 150

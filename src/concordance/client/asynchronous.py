@@ -302,7 +302,7 @@ class AsyncClient:
 
         It acts only on nodes: a hub with such a certificate stays linked.
 
-        A `member` that is named takes no spare place until it is added again. With `before_s`,
+        A `member` that is named stays revoked until it is added again. With `before_s`,
         every certificate of that member is revoked too if it was valid before that Unix time.
         """
         query = f"?member={_segment(member)}" if member else ""

@@ -29,4 +29,5 @@ class LabelledSample:
             lengths += [choices] * width
         self.support: NDArray[np.uint16] = np.concatenate(tables, axis=1)  # (members, columns)
         self.weights = np.array(counts) / len(tables)  # what each column adds to the mean size
+        self.starts = np.cumsum([0, *(each.shape[1] for each in tables[:-1])])  # of each question
         self.lengths = np.array(lengths)  # of each column's list

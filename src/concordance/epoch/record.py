@@ -5,17 +5,20 @@ is a few kilobytes, and shares its parent's calibration.
 """
 
 import hashlib
-from typing import Literal
+from typing import Final, Literal
 
 import msgspec
 
 from concordance.wire.catalogue import Catalogue
 
-FORMAT_VERSION = 3
-FORMAT_WITH_CONFIRMED = 4
+FORMAT_VERSION = 5
 CALIBRATION_FORMAT_VERSION = 2
-_FIELDS_BY_FORMAT = {1: 14, 2: 18, 3: 21, 4: 22}
+_FIELDS_BY_FORMAT = {1: 14, 2: 18, 3: 21, 4: 22, 5: 24}
 READABLE_FORMATS = tuple(_FIELDS_BY_FORMAT)
+
+# What a missing node counts for. Hubs answer only by whole votes, and read the other rule's epochs.
+RuleName = Literal["spare-places", "whole-votes"]
+WHOLE_VOTES: Final = "whole-votes"
 
 
 class Member(msgspec.Struct, frozen=True):
@@ -139,21 +142,30 @@ class EpochRecord(msgspec.Struct, frozen=True, kw_only=True):
     rank: int
     deadline_ms: int
     power: int = 1  # over 1 only in formats 1 and 2
-    strict: bool
+    strict: bool = False  # set only in formats 1 to 4
     muted: tuple[Mute, ...]
     released: tuple[Mute, ...] = ()
     calibration_digest: bytes
     # From format 2.
     bands: tuple[LengthBand, ...] = ()  # shortest first; none in an open epoch
-    spare: int = 0  # places for absent nodes, beyond the budget
+    spare: int = 0  # likewise, in formats 2 to 4
     usual_size: float = 0.0  # of the calibration's own sets. Only an alert reads it.
     promised_size: float = 0.0  # what hubs expected of this muting. Only their policy reads it.
     # From format 3.
     cap: float = 1.0  # as a share of a node's unit
     cap_is_fixed: bool = False  # by the operator, and not chosen from the scores
     risk_parts: int = 1  # a chosen cap has only one of so many parts of the risk
-    # From format 4, which only an epoch with confirmed or removed cases has.
+    # From format 4.
     confirmed: ConfirmedCases | None = None
+    # From format 5.
+    rule: RuleName = WHOLE_VOTES
+    cases_are_checked: bool = True  # not if they came with an epoch of format 1 or 2
+
+    def __post_init__(self) -> None:
+        """Gives an older format the values that it had no fields for."""
+        if self.format_version < 5:
+            msgspec.structs.force_setattr(self, "rule", "spare-places")
+            msgspec.structs.force_setattr(self, "cases_are_checked", self.format_version > 2)
 
 
 def encode_record(record: EpochRecord) -> bytes:

@@ -3,9 +3,9 @@
 import math
 from collections.abc import Iterable, Sequence
 from functools import cached_property
-from operator import itemgetter
+from itertools import islice
 from statistics import fmean
-from typing import Any, NamedTuple
+from typing import Any
 
 import numpy as np
 from msgspec.structs import replace
@@ -14,27 +14,27 @@ from numpy.typing import NDArray
 from concordance.epoch.labelled_sample import LabelledSample
 from concordance.epoch.lengths import questions_for_rank
 from concordance.epoch.record import Calibration, EpochRecord, ScoredQuestion
-from concordance.epoch.size_bound import LONG_SHOTS, mean_votes_near_cutoff, worst_cases
+from concordance.epoch.size_bound import worst_cases
 from concordance.merge.cutoffs import DEFAULT_THREADS
 from concordance.merge.rank import fewest_questions, paid_rank
-from concordance.merge.rule import Decision, Margin, Rule, answer_support, sparse_answer_support
+from concordance.merge.rule import (
+    Decision,
+    Margin,
+    Rule,
+    answer_support,
+    ordered,
+    sparse_answer_support,
+)
 from concordance.merge.scaling import UNIT
 from concordance.merge.sparse import gather
 from concordance.merge.votes import NO_CAP
 from concordance.merge.workers import BuildThreads
 
 _QUESTIONS_FOR_THE_BOUND = 2000
+_CASES_AT_ONCE = 5  # each is a copy of those questions' support
 
 Replies = Sequence[bytes | None]  # by member: dense over a list, or sparse over a catalogue
 Kept = list[tuple[int, int]]  # each candidate's index and assured support, best first
-
-
-class Responses(NamedTuple):
-    """All that a set depends on, beside its epoch. Any other member with no reply was absent."""
-
-    replies: Replies
-    unfinished: Sequence[int] = ()
-    quarantined: Sequence[int] = ()
 
 
 def questions_for_table(record: EpochRecord, calibration: Calibration) -> int:
@@ -94,7 +94,6 @@ class EpochRule:
         self._answer_support = support[:, : len(cutoff)]
         self.table = self._rule(record, self._answer_support, record.rank, table=True)
         self.smallest_cutoff = self.table.smallest_cutoff
-        self.smallest_with_spare = self.table.smallest_with_spare
         self.exact = self.table.exact
         self.checksum = self.table.checksum
 
@@ -123,29 +122,34 @@ class EpochRule:
 
     @cached_property
     def size_bound(self) -> float:
-        """The labelled questions' mean set size if the worst liars found vote for everything."""
+        """The labelled questions' mean set size with the worst liars and missing nodes found."""
         record = self._record
         sample = LabelledSample(self._calibration, record.power, _QUESTIONS_FOR_THE_BOUND)
         nodes = [seat for seat in range(len(record.members)) if seat not in self._muted]
         tables = self._answer_support[nodes], sample.support[nodes]
-        held, lifted = mean_votes_near_cutoff(*tables, record.cap, record.rank, LONG_SHOTS)
         by_length = {
             length: self._floors_for_length(length) for length in np.unique(sample.lengths)
         }
 
-        def size(liars: list[int], absent: list[int]) -> float:
-            kept = self.table.kept_against(sample.support, liars, absent)
+        def size(flooded: NDArray[np.uint16]) -> float:
+            support = np.empty_like(sample.support)  # muted members' rows are not read
+            support[nodes] = flooded
+            kept = self.table.keeps(support)
             for length, floors in by_length.items():
                 if floors:
                     own = sample.lengths == length
-                    kept[own] |= floors.kept_against(sample.support[:, own], liars, absent)
+                    kept[own] |= floors.keeps(support[:, own])
             return float(sample.weights[kept].sum())
 
+        answers, candidates = tables
         cases = worst_cases(
-            held, lifted, nodes, record.budget, 0 if record.strict else record.spare
+            answers, candidates, sample.starts, record.cap, record.rank, record.budget
         )
+        sizes: list[float] = []
         with BuildThreads(self._threads) as threads:
-            return round(max(threads.map(lambda case: size(*case), cases)), 2)
+            while some := list(islice(cases, _CASES_AT_ONCE)):
+                sizes += threads.map(size, some)
+        return round(max(sizes), 2)
 
     @property
     def useful_bound(self) -> float:
@@ -158,33 +162,31 @@ class EpochRule:
         return floors is not None and floors.smallest_cutoff > 0
 
     def decide(self, replies: Replies, candidates: int) -> Kept:
-        """The set alone, where every missing member is absent."""
-        return self.decision(Responses(replies), candidates).kept
+        """The set alone."""
+        return self.decision(replies, candidates).kept
 
-    def decision(self, responses: Responses, candidates: int) -> Decision:
+    def decision(self, replies: Replies, candidates: int) -> Decision:
         """In an open epoch, `candidates` is the size of the catalogue."""
         if self._conditions:
-            return self._decide_open(self.table, responses, range(candidates))
-        replies, statuses = responses.replies, (responses.unfinished, responses.quarantined)
-        decision = self.table.decision(replies, candidates, *statuses)
+            return self._decide_open(self.table, replies, range(candidates))
+        decision = self.table.decision(replies, candidates)
         if floors := self._floors_for_length(candidates):
-            return _union(decision, floors.decision(replies, candidates, *statuses))
+            return _union(decision, floors.decision(replies, candidates))
         return decision
 
     def margins(
-        self, responses: Responses, candidates: int, listed: Sequence[int] = ()
+        self, replies: Replies, candidates: int, listed: Sequence[int] = ()
     ) -> dict[int, Margin]:
         """By index. In an open epoch, only for conditions that were named or are `listed`."""
-        replies, statuses = responses.replies, (responses.unfinished, responses.quarantined)
         if self._conditions:
             places, dense = gather(replies, listed)
-            found = self.table.margins(dense, len(places), *statuses)
+            found = self.table.margins(dense, len(places))
             return dict(zip(places, found, strict=True))
         rules = filter(None, (self.table, self._floors_for_length(candidates)))
-        by_rule = (rule.margins(replies, candidates, *statuses) for rule in rules)
+        by_rule = (rule.margins(replies, candidates) for rule in rules)
         return dict(enumerate(map(min, zip(*by_rule, strict=True))))
 
-    def not_excluded(self, responses: Responses, kept: Kept) -> list[tuple[int, bool]]:
+    def not_excluded(self, replies: Replies, kept: Kept) -> list[tuple[int, bool]]:
         """The strata's conditions that are not `kept`, but that their own floors can't rule out.
 
         Each comes with whether it is backed, and the backed ones come first.
@@ -194,28 +196,28 @@ class EpochRule:
             if floors is None:
                 places.update(stratum)
             else:
-                decided = self._decide_open(floors, responses, stratum).kept
+                decided = self._decide_open(floors, replies, stratum).kept
                 places.update(stratum.intersection(place for place, _ in decided))
         places.difference_update(place for place, _ in kept)
-        backed = places & self._backed(responses.replies) if places else set()
+        backed = places & self._backed(replies) if places else set()
         return [(at, True) for at in sorted(backed)] + [
             (at, False) for at in sorted(places - backed)
         ]
 
-    def _decide_open(self, rule: Rule, responses: Responses, wanted: Iterable[int]) -> Decision:
+    def _decide_open(self, rule: Rule, replies: Replies, wanted: Iterable[int]) -> Decision:
         """All that nobody named have the same support, so one column of zeros decides for them."""
         unnamed = self._conditions
-        places, dense = gather(responses.replies, [unnamed])
-        decision = rule.decision(dense, len(places), responses.unfinished, responses.quarantined)
+        places, dense = gather(replies, [unnamed])
+        decision = rule.decision(dense, len(places))
         kept = [(places[at], assured) for at, assured in decision.kept]
         precautions = frozenset(places[at] for at in decision.precautions)
-        if kept and kept[-1][0] == unnamed:
+        if (unnamed, 0) in kept:
             others = frozenset(wanted).difference(places)
-            kept = sorted(kept[:-1] + [(place, 0) for place in others])
-            kept.sort(key=itemgetter(1), reverse=True)
+            kept.remove((unnamed, 0))
             if unnamed in precautions:
                 precautions = precautions - {unnamed} | others
-        return Decision(kept, precautions, decision.exact, decision.liars_tolerated)
+            kept = ordered(kept + [(place, 0) for place in others], precautions)
+        return Decision(kept, precautions, decision.exact)
 
     def _backed(self, replies: Replies) -> set[int]:
         """The conditions whose support adds up to a whole node's. Each liar can buy only one."""
@@ -241,16 +243,12 @@ class EpochRule:
             cap=record.cap,
             power=record.power,
             muted=self._muted,
-            strict=record.strict,
-            spare=record.spare,
             table=table,
             threads=self._threads,
         )
 
 
 def _union(first: Decision, second: Decision) -> Decision:
-    kept = sorted({*first.kept, *second.kept})
-    kept.sort(key=itemgetter(1), reverse=True)
     firm = {at for each in (first, second) for at, _ in each.kept if at not in each.precautions}
     precautions = (first.precautions | second.precautions) - firm
-    return Decision(kept, precautions, False, first.liars_tolerated)
+    return Decision(ordered({*first.kept, *second.kept}, precautions), precautions, False)

@@ -1,14 +1,16 @@
-"""Whom to suppose lying and absent, for the bound on the mean set size (P7).
+"""Whom to suppose lying and missing, for the bound on the mean set size (P7).
 
-Liars do most harm in place of the nodes that vote least, since a whole vote then adds most. Absence
-does most harm at the nodes that hold the cutoffs up. A long search does up to 4% better.
+Either kind casts a whole vote, which adds most in place of the nodes that vote least. Liars stay
+the same from one question to the next, but an attacker may cut off other nodes for each.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 
 import numpy as np
 from numpy.typing import NDArray
 
+from concordance.merge.limits import slack_of
+from concordance.merge.scaling import UNIT
 from concordance.merge.votes import votes
 
 _WEIGHTS_OF_ANSWERS = (0, 0.25, 0.5, 0.75, 1)
@@ -29,24 +31,52 @@ def mean_votes_near_cutoff(
     Both tables hold support, with a row for each node. Each result is a multiple of its mean.
     """
     answers, candidates = votes(answers, cap), votes(candidates, cap)
-    totals = answers.sum(axis=0, dtype=np.int32)
-    hardest = np.argsort(totals, kind="stable")[: 2 * rank]
-    cutoff, reached = totals[hardest[rank - 1]], candidates.sum(axis=0, dtype=np.int32)
-    near = candidates[:, (reached > short[0] * cutoff) & (reached <= short[1] * cutoff)]
+    hardest, is_near = _near_cutoff(answers, candidates, rank, short)
+    near = candidates[:, is_near]
     held, lifted = (each.sum(axis=1) + 1.0 for each in (answers[:, hardest], near))
     return held / held.mean(), lifted / lifted.mean()
 
 
 def worst_cases(
-    held: NDArray[np.float64],
-    lifted: NDArray[np.float64],
-    nodes: Sequence[int],
+    answers: NDArray[np.uint16],
+    candidates: NDArray[np.uint16],
+    starts: NDArray[np.intp],
+    cap: float,
+    rank: int,
     budget: int,
-    spare: int,
-) -> Iterator[tuple[list[int], list[int]]]:
-    """Yields liars and absent nodes to try, from `mean_votes_near_cutoff` of these `nodes`."""
+) -> Iterator[NDArray[np.uint16]]:
+    """Yields `candidates` with whole votes from a `budget` of liars and its slack of the rest.
+
+    `starts` has the first column of each question.
+    """
+    held, lifted = mean_votes_near_cutoff(answers, candidates, cap, rank, LONG_SHOTS)
+    cast, missing = votes(candidates, cap), slack_of(budget)
+    cast *= _near_cutoff(votes(answers, cap), cast, rank, LONG_SHOTS)[1]
+    by_question = np.add.reduceat(cast, starts, axis=1, dtype=np.int32)
+    by_question = by_question / by_question.mean(axis=0).clip(1)
+    widths = np.diff(starts, append=candidates.shape[1])
     for weight in _WEIGHTS_OF_ANSWERS:
-        liars = np.argsort(weight * held + (1 - weight) * lifted, kind="stable")[:budget]
-        others = [at for at in np.argsort(lifted - held, kind="stable") if at not in liars]
-        for absent in range(spare + 1) if weight == 0.5 else [spare]:
-            yield [nodes[at] for at in liars], [nodes[at] for at in others[:absent]]
+        order = np.argsort(weight * held + (1 - weight) * lifted, kind="stable")
+        flooded = candidates.copy()
+        flooded[order[: budget + missing]] = UNIT
+        yield flooded
+        others = order[budget:]
+        worth = weight * held[others, None] + (1 - weight) * by_question[others]
+        cut_off = others[np.argsort(worth, axis=0, kind="stable")[:missing]]
+        flooded = candidates.copy()
+        flooded[order[:budget]] = UNIT
+        np.put_along_axis(flooded, np.repeat(cut_off, widths, axis=1), UNIT, axis=0)
+        yield flooded
+
+
+def _near_cutoff(
+    answers: NDArray[np.uint16],
+    candidates: NDArray[np.uint16],
+    rank: int,
+    short: tuple[float, float],
+) -> tuple[NDArray[np.intp], NDArray[np.bool_]]:
+    """From votes: the hardest answers, and whether each candidate falls this `short`."""
+    totals = answers.sum(axis=0, dtype=np.int32)
+    hardest = np.argsort(totals, kind="stable")[: 2 * rank]
+    cutoff, reached = totals[hardest[rank - 1]], candidates.sum(axis=0, dtype=np.int32)
+    return hardest, (reached > short[0] * cutoff) & (reached <= short[1] * cutoff)

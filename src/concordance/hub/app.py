@@ -4,7 +4,6 @@ import asyncio
 import gc
 import logging
 import sys
-import time
 from collections.abc import Callable, Coroutine
 from functools import partial
 from typing import Any
@@ -19,6 +18,7 @@ from concordance.hub.answering.live_watch import LiveWatch
 from concordance.hub.audit.old_entries import summarise_old_entries
 from concordance.hub.audit.record import Audit
 from concordance.hub.calibration.calibrator import Calibrator
+from concordance.hub.calibration.new_rule import leave_old_rule
 from concordance.hub.cases.spot_checks import SpotChecks
 from concordance.hub.config import HubConfig
 from concordance.hub.consensus.lag_note import keep_note
@@ -35,11 +35,10 @@ from concordance.hub.http.tls import HttpsCertificate
 from concordance.hub.keys import read_secret, read_signing_key
 from concordance.hub.listening import LinkListener
 from concordance.hub.muting.driver import Muting
-from concordance.hub.nodes.doubts import Doubts
 from concordance.hub.nodes.drift import DriftCheck
 from concordance.hub.nodes.fanout import Fanout
 from concordance.hub.nodes.links import NodeLinks
-from concordance.hub.nodes.suspects import Suspects, keep_suspects, read_suspects
+from concordance.hub.nodes.replay_file import Replays, keep_replays, read_replays
 from concordance.hub.orders.addresses import follow_addresses
 from concordance.hub.orders.pins import OrderPins
 from concordance.hub.orders.standing import StandingOrders
@@ -75,13 +74,9 @@ class Hub:
         tokens = Tokens(config.tokens, orders)
         pins = OrderPins(orders, secret)
         peers = Peers(config.name, config.consortium, keeps_audit=config.audit is not None)
-        doubts = Doubts(peers.tell_silenced)
-        peers.on_silenced = lambda names: doubts.add(names, time.monotonic())
         links = NodeLinks(config.consortium, orders, pins)
-        fanout = Fanout(links, doubts)
-        saved = read_suspects(config.data_dir)
-        doubts.add(saved.in_doubt, time.monotonic())
-        peers.in_doubt = lambda: sorted(doubts.since_s.keys() - links.without_plugin)
+        fanout = Fanout(links)
+        saved = read_replays(config.data_dir)
         drift = DriftCheck(links, fanout, saved.caught, saved.cleared)
         signing_key = read_signing_key(config)
         replication = Replication(config.consortium, signing_key, config.data_dir, peers, orders)
@@ -137,12 +132,13 @@ class Hub:
             confirmations.run,
             drift.run,
             partial(
-                keep_suspects,
+                keep_replays,
                 config.data_dir,
                 saved,
-                lambda: Suspects(list(peers.in_doubt()), dict(drift.caught), dict(drift.cleared)),
+                lambda: Replays(dict(drift.caught), dict(drift.cleared)),
             ),
             muting.run,
+            partial(leave_old_rule, epochs),
             self.services.calibrator.latecomers.run,
             partial(follow_addresses, orders, addresses, peers.admit),
             partial(_follow_certificates, credentials, https_certificate),

@@ -4,7 +4,6 @@ from msgspec.structs import replace
 
 from concordance.epoch.record import Calibration, EpochRecord, Member
 from concordance.hub.muting.tuning import tuned
-from concordance.merge.limits import default_spare
 from concordance.merge.votes import NO_CAP
 from concordance.wire.api import DEFAULT_DEADLINE_MS
 
@@ -22,10 +21,8 @@ def first_epoch(calibration: Calibration, budget: int, cap: float | None = None)
         alpha=ALPHA,
         rank=0,
         deadline_ms=DEFAULT_DEADLINE_MS,
-        strict=False,
         muted=(),
         calibration_digest=b"",
-        spare=default_spare(budget),
         cap=cap or NO_CAP,
         cap_is_fixed=cap is not None,
     )

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from concordance.epoch.record import Calibration, EpochRecord
-from concordance.epoch.rule import EpochRule, Responses
+from concordance.epoch.rule import EpochRule
 from concordance.hub.muting.evidence import Observation, Sampler
 from concordance.hub.muting.policy import REVIEW_EVERY_S, Basis, Policy, Proposal
 from concordance.hub.muting.terms import Mutes
@@ -65,7 +65,7 @@ class SimulatedConsortium:
         self.first = first_epoch(self.calibration, budget, cap)
         self.names = [member.name for member in self.first.members]
         self.basis = Basis.of(self.first, self.calibration)
-        self._rules: dict[tuple[frozenset[int], bool], EpochRule] = {}
+        self._rules: dict[frozenset[int], EpochRule] = {}
 
     def muted_in(self, record: EpochRecord) -> frozenset[int]:
         """The places of the nodes that this record mutes."""
@@ -80,13 +80,11 @@ class SimulatedConsortium:
         mutes = Mutes().muting([self.names[node] for node in muted], "operator", "", 0)
         return mutes.applied_to(self.first, self.basis.questions)
 
-    def rule(self, muted: frozenset[int], with_spare: bool = False) -> EpochRule:
-        """Spare places take seconds to build, and matter only while nodes are missing."""
-        key = muted, with_spare
-        if (rule := self._rules.pop(key, None)) is None:
-            record = replace(self.muting(muted), spare=self.first.spare * with_spare)
-            rule = EpochRule(record, self.calibration, threads=1)
-        self._rules = dict([*self._rules.items(), (key, rule)][-_RULES_KEPT:])
+    def rule(self, muted: frozenset[int]) -> EpochRule:
+        """The rule with exactly these nodes muted."""
+        if (rule := self._rules.pop(muted, None)) is None:
+            rule = EpochRule(self.muting(muted), self.calibration, threads=1)
+        self._rules = dict([*self._rules.items(), (muted, rule)][-_RULES_KEPT:])
         return rule
 
 
@@ -96,16 +94,13 @@ def observations(
     waits_ms: NDArray[np.float64],
     caller: str = "ward",
 ) -> Iterator[Observation]:
-    """As a policy gets them. A node with a wait of NaN is absent, and a late one unfinished."""
+    """As a policy gets them. A node with a wait of NaN was not asked."""
     for number, (rows, waits) in enumerate(zip(replies.support, waits_ms, strict=True)):
         names = () if asked.catalogue else asked.questions[number].candidates
         sent = zip(asked.replies_to(number, rows), waits <= DEFAULT_DEADLINE_MS, strict=True)
         on_time = [reply if is_on_time else None for reply, is_on_time in sent]
-        responses = Responses(on_time, np.flatnonzero(waits > DEFAULT_DEADLINE_MS).tolist())
         choices = len(asked.catalogue or names)
-        yield Observation(
-            caller, int(asked.keys[number]), names, choices, responses, waits.tolist()
-        )
+        yield Observation(caller, int(asked.keys[number]), names, choices, on_time, waits.tolist())
 
 
 class Simulation:
@@ -153,8 +148,8 @@ class Simulation:
             self._band.see(record, self._consortium.calibration, missing=self._traffic.stalled)
 
     def rule(self, record: EpochRecord) -> EpochRule:
-        """The epoch's rule, with the spare places that its bound depends on."""
-        return self._consortium.rule(self._consortium.muted_in(record), with_spare=True)
+        """The epoch's rule."""
+        return self._consortium.rule(self._consortium.muted_in(record))
 
     def _round(self, hub: int, now_s: float) -> tuple[float, float, float]:
         """One hub answers its questions, and then reviews them."""

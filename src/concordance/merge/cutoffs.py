@@ -21,11 +21,8 @@ DEFAULT_THREADS = min(max(usable_cores() // 2, 2), 4)
 CUTOFFS_PER_TASK = 1 << 20
 # In percent of the fitted slope. A bound is tightest where its slope resembles the live support.
 TABLE_SLOPES = (0, 30, 60, 100)
-# For floors: each slope, with its percent of the most work. The witness starts from the last.
-PLAIN_FLOORS = ((0, 100), (100, 100))
-SPARE_FLOORS = ((0, 10), (30, 10), (60, 45), (100, 45))  # slopes tell how little the absent matter
+FLOOR_SLOPES = (0, 100)  # the witness starts from the last
 MOST_HARD_QUESTIONS = 4096
-MOST_SPARE_ENTRIES = 50_000_000  # 110 MB and 2 core-seconds, which is what floors would take
 
 # In place of a missing node's reply: it stays in the groups, with a whole vote for every candidate.
 # None leaves the node out of every group.
@@ -36,9 +33,8 @@ Row = bytes | EllipsisType | None
 class Cutoffs:
     """The exact table where it fits and `table` allows, and otherwise certified floors.
 
-    `saved` is the `values` of an earlier build from the same arguments. `floors` gives the slope
-    of each floor, and the effort spent on it. Support is capped here, at calibration and live.
-    Cutoffs never change once built, so any number of threads may call `decide`.
+    `saved` is the `values` of an earlier build from the same arguments. Support is capped here, at
+    calibration and live. Cutoffs never change once built, so any threads may call `decide`.
     """
 
     def __init__(
@@ -49,7 +45,6 @@ class Cutoffs:
         workers: BuildThreads,
         table: bool = True,
         saved: NDArray[np.integer] | None = None,
-        floors: Sequence[tuple[int, int]] = PLAIN_FLOORS,
         cap: float = NO_CAP,
     ) -> None:
         nodes, questions = support.shape
@@ -65,15 +60,13 @@ class Cutoffs:
         order = np.argsort((drops * drops).sum(axis=0), kind="stable")
         self._order: list[int] = order.tolist()
         support = support[order]
-        slopes, work_percents = zip(*floors, strict=True)
-        planes = fit_slopes(drops[:, order], TABLE_SLOPES if self.exact else slopes)
+        planes = fit_slopes(drops[:, order], TABLE_SLOPES if self.exact else FLOOR_SLOPES)
         base = int(cutoff(support.sum(axis=0, dtype=np.int32), rank))
         self.values: NDArray[np.integer]
         if saved is not None:
             self.values = saved
         elif entries is None:
-            work = [WORK * percent // 100 for percent in work_percents]
-            self.values = _certify(support, planes, budget, rank, workers, work) - base
+            self.values = _certify(support, planes, budget, rank, workers) - base
         else:
             self.values = np.empty(entries, np.int16)
         hard = np.empty((nodes, 0), np.uint16) if self.exact else _hardest(support, budget, rank)
@@ -102,56 +95,27 @@ class Cutoffs:
         replies: Sequence[Row],
         candidates: int,
         *,
-        depth: int,
-        suspects: int,
+        liars: int,
         power: int = 1,
         everything: bool = False,
     ) -> tuple[list[tuple[int, int]], bool]:
         """Returns (index, assured support) of the kept candidates, and whether that is exact.
 
-        Groups leave out at most `depth` nodes, which may be less than the budget that was built.
-        Assured support does without the `suspects` strongest supporters. With `everything`, all
-        candidates are listed.
+        Assured support does without as many of the strongest supporters as there may be `liars`.
+        With `everything`, all candidates are listed.
         """
         ordered = tuple([replies[node] for node in self._order])
-        return _kernel.decide(self._tree, ordered, candidates, power, depth, suspects, everything)
+        return _kernel.decide(
+            self._tree, ordered, candidates, power, self.budget, liars, everything
+        )
 
     def shortfalls(
-        self, replies: Sequence[Row], candidates: int, *, depth: int, power: int
+        self, replies: Sequence[Row], candidates: int, *, power: int
     ) -> list[tuple[int, int]]:
         """Returns each candidate's capped support, and how much more would have it kept."""
         ordered = tuple([replies[node] for node in self._order])
-        found = _kernel.shortfalls(self._tree, ordered, candidates, power, depth)
+        found = _kernel.shortfalls(self._tree, ordered, candidates, power, self.budget)
         return [(total // self._scale, math.ceil(more / self._scale)) for total, more in found]
-
-
-def cutoffs_by_spare_used(
-    support: NDArray[np.uint16],
-    budget: int,
-    spare: int,
-    rank: int,
-    threads: int,
-    table: bool,
-    cap: float = NO_CAP,
-) -> list[Cutoffs]:
-    """The cutoffs to use when groups may leave out 0, 1, ... `spare` more nodes than the budget.
-
-    At most three depths are built past the budget, each of which also serves those just short of
-    it. Muting waits for this build, so their tables are kept small, and their floors get less work.
-    """
-
-    def build(places: int) -> Cutoffs:
-        if not places:
-            return Cutoffs(support, budget, rank, workers, table, cap=cap)
-        entries = table_entries(len(support), budget + places)
-        fits = table and entries is not None and entries <= MOST_SPARE_ENTRIES
-        floors = [(slope, work if places == spare else work // 2) for slope, work in SPARE_FLOORS]
-        return Cutoffs(support, budget + places, rank, workers, fits, floors=floors, cap=cap)
-
-    depths = sorted({math.ceil(spare * third / 3) for third in range(4)})
-    with BuildThreads(threads) as workers:
-        built = dict(zip(depths, side_by_side(build, depths), strict=True))
-    return [built[min(each for each in depths if each >= used)] for used in range(spare + 1)]
 
 
 def _hardest(support: NDArray[np.uint16], budget: int, rank: int) -> NDArray[np.uint16]:
@@ -178,9 +142,8 @@ def _certify(
     budget: int,
     rank: int,
     workers: BuildThreads,
-    work: Sequence[int],
 ) -> NDArray[np.int32]:
     def floor_under(plane: int) -> int:
-        return certify_floor(support, planes[plane], budget, rank, work[plane], workers)
+        return certify_floor(support, planes[plane], budget, rank, WORK, workers)
 
     return np.array(side_by_side(floor_under, range(len(planes))), np.int32)

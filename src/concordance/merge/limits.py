@@ -20,15 +20,9 @@ def default_budget(nodes: int) -> int:
     return nodes // 5
 
 
-def default_spare(budget: int) -> int:
-    """Three eighths of the budget, with a half rounded up."""
+def slack_of(budget: int) -> int:
+    """How many missing nodes are an ordinary day: 3/8 of the budget, with a half rounded up."""
     return (3 * budget + 4) // 8
-
-
-def check_spare(spare: int, budget: int) -> None:
-    """Refuses spare places below zero or above the budget."""
-    if not 0 <= spare <= budget:
-        raise RuleError(f"the spare places must be from 0 to the budget of {budget}, not {spare}")
 
 
 def check_missing(missing: int, budget: int) -> None:

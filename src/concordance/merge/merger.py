@@ -9,7 +9,7 @@ from typing import Self
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from concordance.merge.cutoffs import DEFAULT_THREADS, WHOLE_VOTE, Cutoffs, Row
+from concordance.merge.cutoffs import DEFAULT_THREADS, Cutoffs
 from concordance.merge.errors import RuleError
 from concordance.merge.inputs import as_integer, as_matrix, as_nodes, as_support
 from concordance.merge.limits import check_missing, check_size
@@ -70,19 +70,13 @@ class Merger:
         """Equal for mergers that were built from the same calibration, budget and rank."""
         return self._cutoffs.checksum
 
-    # `strict` is off by default: see CalibrationRequest in wire/api.py.
-    def keep(
-        self, support: ArrayLike, missing: Iterable[int] = (), *, strict: bool = False
-    ) -> NDArray[np.bool_]:
+    def keep(self, support: ArrayLike, missing: Iterable[int] = ()) -> NDArray[np.bool_]:
         """Returns one bool for each candidate. `support` has shape (nodes, candidates).
 
-        The rows of `missing` nodes are not read. With `strict`, such nodes stay in every group,
-        with full support for every candidate, and still use up the budget.
+        The rows of `missing` nodes are not read. Each is left out, and uses up the budget.
         """
         replies, candidates = self._replies(support, missing)
-        rows: list[Row] = [WHOLE_VOTE if strict and reply is None else reply for reply in replies]
-        depth = self.budget - rows.count(WHOLE_VOTE)
-        pairs, _ = self._cutoffs.decide(rows, candidates, depth=depth, suspects=0)
+        pairs, _ = self._cutoffs.decide(replies, candidates, liars=0)
         kept = np.zeros(candidates, np.bool_)
         kept[[index for index, _ in pairs]] = True
         return kept
@@ -90,10 +84,8 @@ class Merger:
     def assured(self, support: ArrayLike, missing: Iterable[int] = ()) -> NDArray[np.int64]:
         """Each candidate's total without as many of its strongest supporters as could be lying."""
         replies, candidates = self._replies(support, missing)
-        suspects = self.budget - replies.count(None)
-        pairs, _ = self._cutoffs.decide(
-            replies, candidates, depth=self.budget, suspects=suspects, everything=True
-        )
+        liars = self.budget - replies.count(None)
+        pairs, _ = self._cutoffs.decide(replies, candidates, liars=liars, everything=True)
         return np.array([assured for _, assured in pairs], np.int64)
 
     def _replies(
@@ -104,13 +96,13 @@ class Merger:
             raise RuleError(
                 f"support must have a row for each of {self.nodes} nodes, not {len(matrix)}"
             )
-        absent = as_nodes(missing, self.nodes, "missing")
-        check_missing(len(absent), self.budget)
-        if absent:
+        left_out = as_nodes(missing, self.nodes, "missing")
+        check_missing(len(left_out), self.budget)
+        if left_out:
             matrix = matrix.copy()
-            matrix[list(absent)] = 0
+            matrix[list(left_out)] = 0
         rows = as_support(matrix, "support", "candidates")
-        replies = [None if node in absent else row.tobytes() for node, row in enumerate(rows)]
+        replies = [None if node in left_out else row.tobytes() for node, row in enumerate(rows)]
         return replies, rows.shape[1]
 
     def save(self, path: str | PathLike[str]) -> None:

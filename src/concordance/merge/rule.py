@@ -1,7 +1,7 @@
-"""The rule as an epoch applies it: to raw replies, with a cap, muting and spare places."""
+"""The rule as an epoch applies it: to raw replies, with a cap, muting and whole votes."""
 
-import hashlib
-from collections.abc import Collection, Sequence
+import math
+from collections.abc import Collection, Iterable, Sequence
 from functools import partial
 from operator import itemgetter
 from typing import NamedTuple
@@ -9,13 +9,14 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from concordance.merge.cutoffs import DEFAULT_THREADS, WHOLE_VOTE, Row, cutoffs_by_spare_used
+from concordance.merge.cutoffs import DEFAULT_THREADS, WHOLE_VOTE, Cutoffs, Row
 from concordance.merge.errors import RuleError
 from concordance.merge.inputs import as_nodes, as_support
-from concordance.merge.limits import check_missing, check_size, check_spare
+from concordance.merge.limits import check_missing, check_size
 from concordance.merge.sharpening import check_power, sharpen
 from concordance.merge.sparse import PAIR_BYTES
-from concordance.merge.votes import NO_CAP
+from concordance.merge.votes import NO_CAP, cap_in_support
+from concordance.merge.workers import BuildThreads
 
 # So that no call holds the GIL for long.
 _QUESTIONS_AT_ONCE = 64
@@ -57,10 +58,18 @@ def sparse_answer_support(
 class Decision(NamedTuple):
     """A set, and what is known about it."""
 
-    kept: list[tuple[int, int]]  # (candidate index, assured support), best first, ties by index
-    precautions: frozenset[int]  # the candidates kept only because missing nodes got a whole vote
+    kept: list[tuple[int, int]]  # (candidate index, assured support), as `ordered` puts them
+    precautions: frozenset[int]  # those that only missing nodes' whole votes keep
     exact: bool  # whether it is proved to be the rule's own set, and not a superset
-    liars_tolerated: int  # among the nodes that were not left out
+
+
+def ordered(kept: Iterable[tuple[int, int]], precautions: Collection[int]) -> list[tuple[int, int]]:
+    """Precautions come last. Each part has the most assured support first, and ties by index."""
+    by_support = sorted(sorted(kept), key=itemgetter(1), reverse=True)
+    if not precautions:
+        return by_support
+    firm = [each for each in by_support if each[0] not in precautions]
+    return firm + [each for each in by_support if each[0] in precautions]
 
 
 class Margin(NamedTuple):
@@ -73,15 +82,10 @@ class Margin(NamedTuple):
 class Rule:
     """Decides sets for one epoch. Building takes seconds and releases the GIL.
 
-    With no `spare` places this is the plain rule, in which every missing node uses up a place of
-    the budget. With some, a missing node is one of three kinds:
+    A missing node stays in every group, with a whole vote for every candidate. That is at least
+    what it would have sent, so the set contains the one that the honest nodes would give with all
+    of them replying. It doesn't matter why a node is missing, or who chose it.
 
-    - *absent*: left out of every group. For each of the first `spare`, groups may leave out one
-      more node.
-    - *unfinished*: stays in the groups, with a whole vote for every candidate.
-    - *quarantined*: left out of every group. It is a known liar, so it gets no spare place.
-
-    `strict` gives every missing node a whole vote, so it needs no assumption about absence.
     `table=False` uses certified floors even where a table fits.
     """
 
@@ -94,9 +98,6 @@ class Rule:
         cap: float = NO_CAP,
         power: int = 1,
         muted: Collection[int] = (),
-        # Off by default: see CalibrationRequest in wire/api.py.
-        strict: bool = False,
-        spare: int = 0,
         table: bool = True,
         threads: int = DEFAULT_THREADS,
     ) -> None:
@@ -104,111 +105,56 @@ class Rule:
         self._members = len(support)
         check_size(self._members, budget, support.shape[1])
         check_power(power)
-        check_spare(spare, budget)
         muted = as_nodes(muted, self._members, "muted")
         self._unmuted = [node for node in range(self._members) if node not in muted]
-        if len(self._unmuted) <= (deepest := budget + spare):
-            sizes = f"a budget of {budget}" + (f" with {spare} spare places" if spare else "")
-            raise RuleError(f"{sizes} needs at least {deepest + 1} unmuted nodes")
-        self._budget, self._spare, self._power, self._strict = budget, spare, power, strict
-        support = support[self._unmuted]
-        places = 0 if strict else spare
-        self._by_spare_used = cutoffs_by_spare_used(
-            support, budget, places, rank, threads, table, cap
-        )
-        plain, *deeper = self._by_spare_used
-        self.smallest_cutoff = plain.smallest
-        self.smallest_with_spare = self._by_spare_used[-1].smallest
-        zeros = (used for used, each in enumerate(self._by_spare_used) if each.smallest == 0)
-        self.absences_that_fill = min(zeros, default=self._members)  # every set, from so many on
-        self.exact = plain.exact  # whether every set is exact while no node is absent
-        checksums = "".join(each.checksum for each in self._by_spare_used)
-        self.checksum = hashlib.sha256(checksums.encode()).hexdigest() if deeper else checksums
+        if len(self._unmuted) <= budget:
+            raise RuleError(f"a budget of {budget} needs at least {budget + 1} unmuted nodes")
+        self._budget, self._power = budget, power
+        with BuildThreads(threads) as workers:
+            self._cutoffs = Cutoffs(support[self._unmuted], budget, rank, workers, table, cap=cap)
+        self.smallest_cutoff = self._cutoffs.smallest
+        # With fewer whole votes than this, a candidate needs some real support.
+        self.votes_that_fill = math.ceil(self.smallest_cutoff / cap_in_support(cap))
+        self.exact = self._cutoffs.exact  # whether every set is
+        self.checksum = self._cutoffs.checksum
 
     def decide(self, replies: Sequence[bytes | None], candidates: int) -> list[tuple[int, int]]:
-        """The set alone, where every missing node is absent."""
+        """The set alone."""
         return self.decision(replies, candidates).kept
 
-    def decision(
-        self,
-        replies: Sequence[bytes | None],
-        candidates: int,
-        unfinished: Collection[int] = (),
-        quarantined: Collection[int] = (),
-    ) -> Decision:
-        """`replies` holds every member's raw reply, or None. Muted members' are not read.
-
-        A member with None is absent, unless it is listed as `unfinished` or `quarantined`.
-        """
+    def decision(self, replies: Sequence[bytes | None], candidates: int) -> Decision:
+        """`replies` holds every member's raw reply, or None. Muted members' are not read."""
         if len(replies) != self._members:
             raise RuleError(f"expected replies of {self._members} members, not {len(replies)}")
         heard = [replies[node] for node in self._unmuted]
-        missing = [node for node in self._unmuted if replies[node] is None] if None in heard else []
-        check_missing(len(missing), self._budget)
-        credited, spare_used, tolerated = self._treat(missing, unfinished, quarantined)
-        cutoffs = self._by_spare_used[spare_used]
-        decide = partial(cutoffs.decide, candidates=candidates, power=self._power)
-        kept, exact = decide(heard, depth=self._budget + spare_used, suspects=tolerated)
+        check_missing(missing := heard.count(None), self._budget)
+        decide = partial(self._cutoffs.decide, candidates=candidates, power=self._power)
+        kept, exact = decide(_with_whole_votes(heard) if missing else heard, liars=self._budget)
         precautions: frozenset[int] = frozenset()
-        if credited:
-            without = {index for index, _ in kept}
-            rows, depth = self._with_credit(replies, credited, tolerated)
-            kept, exact = decide(rows, depth=depth, suspects=tolerated)
-            precautions = frozenset(index for index, _ in kept if index not in without)
-        kept.sort(key=itemgetter(1), reverse=True)  # stable, so ties stay in index order
-        return Decision(kept, precautions, exact, tolerated)
+        if missing:
+            plain, _ = decide(heard, liars=0)
+            precautions = frozenset(dict(kept).keys() - dict(plain).keys())
+        return Decision(ordered(kept, precautions), precautions, exact)
 
-    def margins(
-        self,
-        replies: Sequence[bytes | None],
-        candidates: int,
-        unfinished: Collection[int] = (),
-        quarantined: Collection[int] = (),
-    ) -> list[Margin]:
-        """Each candidate's margin, for responses that `decision` has accepted."""
-        missing = [node for node in self._unmuted if replies[node] is None]
-        credited, spare_used, tolerated = self._treat(missing, unfinished, quarantined)
-        rows, depth = self._with_credit(replies, credited, tolerated)
-        cutoffs = self._by_spare_used[spare_used]
-        found = cutoffs.shortfalls(rows, candidates, depth=depth, power=self._power)
+    def margins(self, replies: Sequence[bytes | None], candidates: int) -> list[Margin]:
+        """Each candidate's margin, for replies that `decision` has accepted."""
+        rows = _with_whole_votes([replies[node] for node in self._unmuted])
+        found = self._cutoffs.shortfalls(rows, candidates, power=self._power)
         return list(map(Margin._make, found))
 
-    def kept_against(
-        self, support: NDArray[np.uint16], liars: Collection[int], absent: Collection[int]
-    ) -> NDArray[np.bool_]:
-        """Which candidates are kept if the `liars` give each a whole vote.
-
-        `support` is sharpened, as (members, candidates). The `absent` take spare places.
-        """
-        credited, spare_used, tolerated = self._treat(list(absent), (), ())
+    def keeps(self, support: NDArray[np.uint16]) -> NDArray[np.bool_]:
+        """Which of many candidates are kept. `support` is sharpened, as (members, candidates)."""
 
         def kept(some: NDArray[np.uint16]) -> list[int]:
-            replies = [None if node in absent else row.tobytes() for node, row in enumerate(some)]
-            rows, depth = self._with_credit(replies, [*liars, *credited], tolerated)
-            decide = self._by_spare_used[spare_used].decide
-            return [at for at, _ in decide(rows, some.shape[1], depth=depth, suspects=0)[0]]
+            rows = [some[node].tobytes() for node in self._unmuted]
+            return [at for at, _ in self._cutoffs.decide(rows, some.shape[1], liars=0)[0]]
 
-        candidates = support.shape[1]
-        found = np.full(candidates, bool(kept(np.zeros_like(support[:, :1]))))
-        for first in () if found.all() else range(0, candidates, _CANDIDATES_AT_ONCE):
+        found = np.full(support.shape[1], bool(kept(support.min(axis=1, keepdims=True))))
+        for first in () if found.all() else range(0, len(found), _CANDIDATES_AT_ONCE):
             some = slice(first, first + _CANDIDATES_AT_ONCE)
             found[some][kept(support[:, some])] = True
         return found
 
-    def _with_credit(
-        self, replies: Sequence[bytes | None], credited: list[int], tolerated: int
-    ) -> tuple[list[Row], int]:
-        """The unmuted nodes' rows with whole votes put in, and how many a group may leave out."""
-        rows: list[Row] = [WHOLE_VOTE if n in credited else replies[n] for n in self._unmuted]
-        return rows, tolerated + rows.count(None)
 
-    def _treat(
-        self, missing: list[int], unfinished: Collection[int], quarantined: Collection[int]
-    ) -> tuple[list[int], int, int]:
-        """The nodes that get a whole vote, the spare places used and the liars tolerated."""
-        if not self._spare:
-            return missing if self._strict else [], 0, self._budget - len(missing)
-        silent = [node for node in missing if node not in quarantined]
-        credited = [node for node in silent if self._strict or node in unfinished]
-        spare_used = min(self._spare, len(silent) - len(credited))
-        return credited, spare_used, self._budget + spare_used - (len(missing) - len(credited))
+def _with_whole_votes(heard: Sequence[bytes | None]) -> list[Row]:
+    return [WHOLE_VOTE if reply is None else reply for reply in heard]

@@ -29,13 +29,13 @@ from concordance.wire.messages import (
     CataloguesWanted,
     Decline,
     DeclineReason,
+    LoadReport,
     NumberedTexts,
     OrdersPin,
     Preparation,
     Probe,
     Question,
     Questions,
-    Receipt,
     Standing,
     ToNode,
 )
@@ -132,7 +132,7 @@ class HubLinks:
             if type(message) is Questions:
                 self._take_questions(channel, message)
             elif type(message) is Probe:
-                channel.send(Receipt(message.number))
+                channel.send(LoadReport(message.number))
             elif type(message) is NumberedTexts:
                 self._links[channel].texts = message.texts
             elif type(message) is Announcement:
@@ -155,7 +155,7 @@ class HubLinks:
         self._tell_standing()
 
     def leave(self) -> None:
-        """Offers no scorer from now on, so that hubs stop asking, and count this node as absent."""
+        """Offers no scorer from now on, so that hubs stop asking, and wait for it no longer."""
         self._is_leaving = True
         self._tell_standing()
 
@@ -230,19 +230,19 @@ class HubLinks:
         return self._catalogues.scorer_for(preparation) if preparation else scorer
 
     def _take_questions(self, channel: Channel, batch: Questions) -> None:
-        """The receipt leaves first, so that neither it nor its timing depends on the questions."""
+        """Any load report leaves first, so that the hub can shed load before replies are late."""
         now_s = time.monotonic()
         queued_ms = self._links[channel].clock.queued_ms(batch.sent_ms, now_s * 1000)
         left_s, is_live = (batch.deadline_ms - queued_ms) / 1000, batch.epoch > CALIBRATION
         scorer = self._scorer_for(batch)
         fenced = is_live and not (batch.epoch == self._pin.number and self._agrees(channel))
-        receipt, has_time = Receipt(batch.receipt, "declined" if left_s > 0 else "expired"), False
+        report, has_time = LoadReport(batch.report, "declined" if left_s > 0 else "expired"), False
         if scorer is not None and not fenced and left_s > 0:
             has_time, capacity = self._consider(scorer, batch.deadline_ms / 1000, left_s)
             has_time |= not is_live  # a calibration sets its pace by how late the replies are
-            receipt = Receipt(batch.receipt, "taken", capacity, bool(capacity) and not has_time)
-        if batch.receipt:
-            channel.send_now(receipt)
+            report = LoadReport(batch.report, "taken", capacity, bool(capacity) and not has_time)
+        if batch.report:
+            channel.send_now(report)
         if left_s <= 0:
             return
         questions = _decode_questions(batch.questions)

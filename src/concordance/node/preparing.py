@@ -1,7 +1,7 @@
 """Keeps an inline scorer's slow first look at new candidates off the event loop.
 
 A caller can make up new candidates without end. Their questions wait for each other here, and
-neither receipts nor questions with familiar candidates wait for them.
+neither the links nor questions with familiar candidates wait for them.
 """
 
 import asyncio

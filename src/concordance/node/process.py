@@ -21,7 +21,7 @@ from concordance.wire.messages import Capacity
 from concordance.wire.tls import Credentials
 
 _LOOK_AT_CERTIFICATE_S = 0.5
-_SWITCH_INTERVAL_S = 0.0005  # a receipt waits a few of these for a scorer that holds the GIL
+_SWITCH_INTERVAL_S = 0.0005  # a link waits a few of these for a scorer that holds the GIL
 
 
 class Node:

@@ -1,7 +1,7 @@
 """Runs a scorer: a quick one on the event loop, any other in threads so that the links stay live.
 
 A call that fails is made again while there is time, since the hub must assume the worst of a node
-that took a question and gave no scores. A batch is halved each time, so that one question that the
+that gives no scores. A batch is halved each time, so that one question that the
 scorer can't bear does not fail the others.
 """
 
@@ -31,7 +31,7 @@ from concordance.wire.messages import Capacity
 log = logging.getLogger(__name__)
 
 _MAX_QUEUED = 4_096
-_INLINE_TURN_S = 0.003  # the longest that receipts wait behind an inline scorer
+_INLINE_TURN_S = 0.003  # the longest that the links wait behind an inline scorer
 _CALLS_TIMED = 15
 # Of the time that a call leaves. Hubs admit less, so only the slowest nodes get this far.
 _QUEUEING_SHARE = 0.7
@@ -116,7 +116,7 @@ class Workers:
             return
         queue.append(job)
         self._all_done.clear()
-        self._dispatch_soon()  # once the rest of its batch is in, and every receipt has left
+        self._dispatch_soon()  # once the rest of its batch is in, and every load report has left
 
     async def drain(self) -> None:
         """Wait until every job is finished or has expired."""

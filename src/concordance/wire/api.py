@@ -33,7 +33,7 @@ Rate = Annotated[float, Meta(gt=0, le=1_000_000)]  # requests a second, at each 
 ShortText = Annotated[str, Meta(min_length=1, max_length=255)]
 _SECURE_ORIGIN = r"(https://[A-Za-z0-9.-]+|http://(localhost|127\.0\.0\.1))(:[0-9]{1,5})?"
 SecureUrl = Annotated[str, Meta(pattern=rf"^{_SECURE_ORIGIN}(/[!-~]*)?(?!\n)$", max_length=1_000)]
-# An absent node never took the question. An unfinished one took it, and gave no valid scores.
+# Any other missing node is absent. Only a hub of 0.4.0 calls some of them unfinished.
 ResponseStatus = Literal["replied", "absent", "unfinished", "quarantined"]
 
 UNCHANGED = "nothing was changed"  # in the detail of a `not_saved` that can take no effect
@@ -121,7 +121,7 @@ class KeptCandidate(Struct, omit_defaults=True):
     text: str
     assured_support: float  # the floor on the honest nodes' mean support, from 0 to 1
     id: str | None = None
-    # Kept only because unfinished nodes might have supported it.
+    # Kept only because the missing nodes might have supported it. These come last.
     precaution: bool = field(default_factory=_always_sent_false)
 
 
@@ -160,8 +160,7 @@ class Answer(Struct, omit_defaults=True):
     muted: list[str]
     trace: Trace | None = None
     not_excluded: list[NotExcluded] = field(default_factory=_always_sent)
-    unfinished: list[str] = field(default_factory=_always_sent)  # those of `missing`
-    liars_tolerated: int | None = None  # among the nodes counted. None only from a 0.1.0 hub.
+    liars_tolerated: int | None = None  # the epoch's budget. None only from a 0.1.0 hub.
     # Its words are unlike the calibration's. That changes nothing in the set.
     unusual: bool = field(default_factory=_always_sent_false)
     # It was drawn at random, and the hubs want its diagnosis confirmed.
@@ -283,15 +282,9 @@ class CalibrationRequest(Struct, forbid_unknown_fields=True, omit_defaults=True)
     confirmed: ConfirmedRequest | None = None  # None: the stored period, while its questions stay
     budget: Annotated[int, Meta(ge=0)] | None = None
     deadline_ms: DeadlineMs | None = None
-    # Keeps coverage under any silence; its gain over spare places was not measured. Off at first
-    # because it costs size: in version 0.1.0, with 3 of 40 nodes silent, sets on three workloads
-    # were 6.8, 50 and 3.1, against 3.7, 9.2 and 2.5 for the best other such rule. Turn it on if an
-    # attacker could cut off different honest nodes for each question. See journal/silence.md.
-    strict: bool | None = None
     # The most of a node's unit that counts for one candidate; 1 is no cap. None: it is chosen,
     # but one that was given for the stored questions stays while they do.
     cap: Annotated[float, Meta(ge=1 / 1024, le=1)] | None = None
-    spare: Annotated[int, Meta(ge=0)] | None = None  # at first, 3/8 of the budget
     # The most questions a second. None: from 500 to 2,500, by the number of questions.
     rate_per_s: Annotated[float, Meta(ge=0.1, le=100_000)] | None = None
     # Accepts cases that name their diagnosis; the gain was not measured. Off because they make
@@ -338,13 +331,12 @@ class CalibrationReport(Struct, kw_only=True):
     lacking: int = 0  # cases that were left out, since the catalogue lacks their answers
     rank: int = 0
     budget: int = 0
-    spare: int = 0
     cap: float = 1.0  # as a share of a node's unit
     power: int = 1
     exact: bool = True
     smallest_cutoff: int = 0
     expected_set_size: float | None = None
-    size_bound: float | None = None  # the mean size if the worst liars found vote for everything
+    size_bound: float | None = None  # the mean size with the worst liars and missing nodes found
     outlook: list[Outlook] = []  # of a trial: for these questions, and for twice as many
     nodes: list[NodeCalibration] = []
     notes: list[str] = []
@@ -363,13 +355,13 @@ class EpochSummary(Struct, kw_only=True):
     rank: int
     deadline_ms: int
     power: int
-    strict: bool
+    rule: str = "spare-places"  # for missing nodes. Hubs now answer only by "whole-votes".
+    strict: bool = False  # unused. Without it, a client of 0.4.0 could not follow an upgrade.
     questions: int  # those that set the cutoffs
     longest_list: int
     default_candidates: list[str]
     conditions: int = 0  # in the catalogue, which GET /v1/catalogue gives. 0: not an open epoch.
     catalogue_digest: str | None = None
-    spare: int = 0  # places for absent nodes, beyond the budget. 0: the plain rule.
     cap: float = 1.0  # the most of a node's unit that counts for one candidate
     size_bound: float | None = None  # as in a CalibrationReport. Only a hub's status has it.
     fewest_words: int = 0  # a shorter question is refused, since the cases were cut from notes
@@ -561,7 +553,7 @@ class AuditEntry(Struct):
     kept: list[int]  # indices into `candidates` or the catalogue, in the order served
     listed: list[int] | None = None  # in an open epoch, the indices that the caller's list let by
     not_excluded: int = 0  # how many there were, before that filter
-    # Indices of members with no reply. The rest of those were absent.
+    # Indices of members with no reply. Only an epoch of spare places told them from the others.
     unfinished: list[int] = []
     quarantined: list[int] = []
 
@@ -621,8 +613,10 @@ class Explanation(Struct):
     missing: list[str]
     muted: list[str]
     not_excluded: list[NotExcluded] = []
-    unfinished: list[str] = []
     liars_tolerated: int | None = None
     # Nearest first. In an open epoch, only those that a node named or the caller listed.
     dropped: list[Dropped] = []
     filtered: list[str] = []  # in the set, but not on the caller's list
+    # False if nodes were missing in an epoch of spare places. `answers` is then the recorded set,
+    # `matches` says only that it contains the plain rule's, and all else is by whole votes.
+    is_recomputed: bool = True

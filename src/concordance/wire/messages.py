@@ -51,11 +51,8 @@ class Message(Struct, array_like=True, gc=False):
     """The base of all that follows the hello. Each kind is an array that starts with its tag."""
 
 
-class Heartbeat(Message, tag=0, omit_defaults=True):
+class Heartbeat(Message, tag=0):
     """Sent by the side that accepted the link, and echoed by the side that dialled."""
-
-    # From hub to hub: nodes that have just fallen silent over a question. Older hubs skip it.
-    silenced: tuple[str, ...] = ()
 
 
 class Announcement(Message, tag=1):
@@ -91,7 +88,7 @@ class Questions(Message, tag=2):
     # In an open epoch, the catalogue's digest. The questions then have no candidates, and each
     # reply is sparse: see merge/sparse.py.
     catalogue: bytes = b""
-    receipt: int = 0  # the number for a `Receipt` to carry, or 0 for none
+    report: int = 0  # the number for a `LoadReport` to carry, or 0 for none
 
 
 class NumberedTexts(Message, tag=18):
@@ -128,7 +125,7 @@ class Standing(Message, tag=3):
     sends_receipts: bool = True  # always. Only hubs of version 0.2.0 read it.
     snapshots: Annotated[tuple[SnapshotFacts, ...], Meta(max_length=MAX_FINGERPRINTS)] = ()
     takes_numbers: bool = True  # likewise
-    runs_plugin: bool = True  # or is too old to say. A question may then crash or block it.
+    runs_plugin: bool = True  # or is too old to say. Only then may its scorer queue.
     process: Annotated[bytes, Meta(max_length=16)] = b""  # drawn at each start
     is_preparing: bool = False  # it is at work on a catalogue, and has not yet failed at it
 
@@ -257,7 +254,7 @@ class CataloguePiece(Message, tag=10):
 class Capacity(Struct, frozen=True, array_like=True, gc=False):
     """How busy a node's scorer is, and how fast."""
 
-    held: Annotated[int, Meta(ge=0, le=1 << 30)]  # questions, just before the receipt's batch
+    held: Annotated[int, Meta(ge=0, le=1 << 30)]  # questions, just before the report's batch
     at_once: Annotated[int, Meta(ge=1, le=1 << 30)]  # that it can be scoring
     call_us: Annotated[int, Meta(ge=1, le=1 << 40)]  # how long one call usually takes
 
@@ -265,6 +262,11 @@ class Capacity(Struct, frozen=True, array_like=True, gc=False):
     def rate_per_s(self) -> float:
         """How many questions a second the scorer can finish."""
         return self.at_once * 1e6 / self.call_us
+
+    def time_for_s(self, questions: int) -> float:
+        """How long it would take to finish so many more."""
+        ahead = max(self.held + questions - self.at_once, 0)
+        return ahead / self.rate_per_s + self.call_us / 1e6
 
     def finishes_by(self, time_s: float, queueing_share: float) -> float:
         """How many it could finish in time, if they queue for this share of the time to spare."""
@@ -277,8 +279,11 @@ class Capacity(Struct, frozen=True, array_like=True, gc=False):
 Intake = Literal["taken", "declined", "busy", "expired"]
 
 
-class Receipt(Message, tag=16):
-    """Node to hub, before it reads a batch of `Questions`, and in reply to a `Probe`."""
+class LoadReport(Message, tag=16):
+    """Node to hub, before it scores a batch that asks for one. Hubs ask only plug-ins' nodes.
+
+    A hub of 0.4.0 asks every node, and leaves out one that sends none.
+    """
 
     number: int
     intake: Intake = "taken"
@@ -287,7 +292,7 @@ class Receipt(Message, tag=16):
 
 
 class Probe(Message, tag=17):
-    """Hub to a node that owes scores: show that you are still running."""
+    """Only a hub of 0.4.0 sends it, and wants a `LoadReport` with this number."""
 
     number: int
 
@@ -295,6 +300,6 @@ class Probe(Message, tag=17):
 ToNode = (
     Heartbeat | Announcement | Questions | NumberedTexts | CataloguesWanted | CataloguePiece | Probe
 )
-FromNode = Heartbeat | Standing | Reply | Decline | CataloguePull | Receipt | OrdersPin
+FromNode = Heartbeat | Standing | Reply | Decline | CataloguePull | LoadReport | OrdersPin
 AboutDisks = DiskStalled | AuditHeld | AuditBlocks
 BetweenHubs = Heartbeat | Consensus | Orders | Confirmations | AboutDisks

@@ -1,9 +1,9 @@
 """How much of a hub's time one node may take. It knows no sockets or clocks.
 
-The unit is a message. A *response* is a reply, a decline or a receipt. Each that the hub asks for
-is owed for a few seconds, and then lapses, so a node can't save them up. All other messages cost
-the hub more, and have a small allowance of their own. That belongs to the node and not to its
-link, so dialling again earns nothing.
+The unit is a message. A *response* is a reply, a decline or a load report. Each that the hub asks
+for is owed for a few seconds, and then lapses, so a node can't save them up. All other messages
+cost the hub more, and have a small allowance of their own. That belongs to the node and not to
+its link, so dialling again earns nothing.
 """
 
 from collections import Counter
@@ -11,9 +11,9 @@ from collections.abc import Sequence
 
 from concordance.wire.bucket import Bucket
 from concordance.wire.frames import Violation
-from concordance.wire.messages import Decline, Receipt, Reply
+from concordance.wire.messages import Decline, LoadReport, Reply
 
-_RESPONSES = Reply, Decline, Receipt
+_RESPONSES = Reply, Decline, LoadReport
 _BYTES_LIKE_A_MESSAGE = 4_096
 _RESPONSE_BYTES = 64  # besides its support
 _UNASKED_PER_S = 100

@@ -108,7 +108,7 @@ class Stage:
         self.serve(replace(mutes.applied_to(self.record, len(labelled())), **changes))
 
     def rule(self, record):
-        return self.consortium.rule(self.consortium.muted_in(record), with_spare=True)
+        return self.consortium.rule(self.consortium.muted_in(record))
 
     def band(self, lie, liars=LIARS):
         band = Band(lie, liars, self.labelled)
@@ -130,7 +130,7 @@ class Stage:
         for node, wait_ms in (slow or {}).items():
             waits_ms[:, node] = wait_ms
         budget, batch = self.record.budget, observations(asked, replies, waits_ms, caller)
-        return [each for each in batch if each.responses.replies.count(None) <= budget]
+        return [each for each in batch if each.responses.count(None) <= budget]
 
     def review_all(self, batch):
         self.now_s += REVIEW_EVERY_S

@@ -24,7 +24,6 @@ from tests.hub.muting.stage import (
     calibrated_on,
     each_setting,  # noqa: F401
     heldout,
-    honest_consortium,
     labelled,
     small_flood,  # noqa: F401
 )
@@ -263,17 +262,3 @@ def test_a_node_that_is_often_paused_is_charged_only_the_wait_that_it_caused(ans
         stage.review_all([each._replace(answer_ms=answer_ms) for each in batch])
         stage.fresh(1)
     assert stage.muted == muted
-
-
-def test_no_muting_takes_the_smallest_cutoff_to_zero_while_a_node_is_absent():
-    """Some answers are known to just enough nodes to bear the budget and the spare place."""
-    first = honest_consortium().first
-    support, few = labelled().support.copy(), np.arange(0, len(labelled()), 10)[:, None]
-    support[few, first.budget + first.spare + 1 :, labelled().answers[few]] = 0
-    support[few, : first.budget + first.spare + 1, labelled().answers[few]] = 100
-    stage = Stage(calibrated_on(SupportTable(labelled().questions, support)))
-    draft, seen = stage.consortium.muting(frozenset([0])), stage.observe()[0]
-    before, after = stage.rule(stage.record), stage.rule(draft)
-    assert after.smallest_cutoff > 0 == after.smallest_with_spare < before.smallest_with_spare
-    proposal = Proposal(draft, "", [(seen.responses, seen.choices)], np.ones(1), math.inf)
-    assert proposal.borne_out(before, after) is None

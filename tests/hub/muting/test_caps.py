@@ -9,7 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from concordance.epoch.record import Calibration, CalibrationQuestion, Member, ScoredQuestion
-from concordance.epoch.rule import EpochRule, Responses, rank_in
+from concordance.epoch.rule import EpochRule, rank_in
 from concordance.hub.muting.caps import CAPS, fewest_to_choose
 from concordance.hub.muting.tuning import tuned
 from concordance.lab.liars.band import Band
@@ -37,7 +37,7 @@ def scored(count=2000, seed=0, noise=0.5):
 def epoch(questions, **changes):
     calibration = Calibration(questions, ())
     members = tuple(Member(str(node), "") for node in range(NODES))
-    outline = record_for(calibration, members=members, budget=BUDGET, spare=1, **changes)
+    outline = record_for(calibration, members=members, budget=BUDGET, **changes)
     record, _ = tuned(outline, calibration, (), None, 0)
     return record, EpochRule(record, calibration)
 
@@ -115,8 +115,8 @@ def test_p1_a_stratum_too_small_to_pay_for_the_choice_keeps_its_uncapped_floors(
     calibration = Calibration(questions, (), catalogue=CATALOGUE)
 
     def not_excluded(**cap):
-        rule = EpochRule(record_for(calibration, spare=1, **cap), calibration)
-        unfinished = (Responses((None, *each.replies[1:]), [0]) for each in questions)
+        rule = EpochRule(record_for(calibration, **cap), calibration)
+        unfinished = ((None, *each.replies[1:]) for each in questions)
         return [rule.not_excluded(responses, []) for responses in unfinished]
 
     assert not_excluded(cap=0.002, risk_parts=26) == not_excluded() != not_excluded(cap=0.002)

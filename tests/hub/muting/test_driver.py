@@ -9,13 +9,13 @@ import pytest
 from msgspec.structs import replace
 
 from concordance.epoch.record import EpochRecord, encode_record
-from concordance.epoch.rule import EpochRule, Responses
+from concordance.epoch.rule import EpochRule
 from concordance.hub.consensus.archive import Epoch
 from concordance.hub.epochs.lifecycle import ProposalOutcome
 from concordance.hub.muting import by_operator, driver
 from concordance.hub.muting.caps import CAPS
 from concordance.hub.muting.terms import Mutes
-from concordance.hub.nodes.outcome import Asked, Outcome, Panel
+from concordance.hub.nodes.outcome import Asked, NodeState, Outcome, Panel
 from concordance.hub.orders.standing import StandingOrders
 from concordance.hub.refusal import HubRefusal
 from concordance.lab.simulation import SimulatedConsortium
@@ -51,7 +51,7 @@ class Epochs:
         self.tables_built += 1
         return EpochRule(record, calibration)
 
-    def current(self):
+    def answering(self):
         return self.epoch
 
     async def propose(self, change):
@@ -75,7 +75,9 @@ def flood(stage, epochs, muting):
     ):
         panel, size = Panel(1, members, members, 3, 400), asked.support.shape[2]
         heard = tuple(replies), (3.0,) * len(members)
-        outcome = Outcome(panel, size, Responses(replies), True, 3.0, *heard)
+        outcome = Outcome(
+            panel, size, replies, True, 3.0, *heard, (NodeState.REPLIED,) * len(replies)
+        )
         listed = [*question.candidates, *[""] * (size - len(question.candidates))]
         muting.observe(epochs.epoch, Asked("ward", question.question, listed), outcome)
 
@@ -98,7 +100,7 @@ def test_p1_every_muting_is_saved_with_the_rank_that_pays_for_it(tmp_path, forma
     is_capped = format_version == 3  # the earlier formats have no cap
     stage = Stage(None if is_capped else SimulatedConsortium(labelled(), 3, cap=1))
     parts = 2 * len(CAPS) if is_capped else 1
-    epochs = Epochs(stage, format_version=format_version, spare=0, cap_is_fixed=False)
+    epochs = Epochs(stage, format_version=format_version, cap_is_fixed=False)
     muting = driver.Muting(epochs, StandingOrders(tmp_path), on_by_default=True)
     if by_hand:
         for name in LIAR_NAMES:
@@ -120,17 +122,17 @@ def test_p1_an_operator_cannot_mute_more_than_the_questions_pay_for():
 
 def test_an_operator_is_told_if_absences_would_fill_the_sets_after_a_muting():
     stage = Stage(large=True)
-    epochs, scored = Epochs(stage, spare=1), stage.consortium.calibration
+    epochs, scored = Epochs(stage), stage.consortium.calibration
     # Five hospitals know these answers: with one muted and three left out, one absence is too many.
     few = (replace(e, replies=(*e.replies[:5], *[None] * 8)) for e in scored.cutoff)
     record = epochs.epoch.record
     muted = Mutes.of(record).muting([record.members[0].name], "operator", "", 0).muted
     rule = EpochRule(replace(record, muted=muted), replace(scored, cutoff=tuple(few)))
-    epochs.active = SimpleNamespace(rule=rule)
+    epochs.active = SimpleNamespace(rule=rule, panel=SimpleNamespace(slack=1))
     message, _ = asyncio.run(
         by_operator.mute(epochs, record.members[0].name, "admin", never_overtaken)
     )
-    assert "with 1 of the others absent, sets may now hold every candidate" in message
+    assert "with 1 of the others missing, sets may now hold every candidate" in message
 
 
 def test_a_muting_that_the_real_rule_does_not_bear_out_is_not_saved(tmp_path):

@@ -88,10 +88,10 @@ def test_p7_under_a_cap_hubs_stop_waiting_for_late_liars_with_no_new_epoch(make_
             return client.ask(asked.question, asked.candidates)
 
         eventually(lambda: ask().missing == [])
-        eventually(lambda: ask().unfinished == LIARS[:1], limit_s=120)
+        eventually(lambda: ask().missing == LIARS[:1], limit_s=120)
         answers = [ask() for _ in range(300)]
         assert client.status().epoch.size_bound == report.size_bound < 25
-    assert all(LIARS[0] in each.unfinished and each.epoch == report.epoch for each in answers)
+    assert all(LIARS[0] in each.missing and each.epoch == report.epoch for each in answers)
     assert sum(len(each.answers) for each in answers) / 300 <= report.size_bound
 
 

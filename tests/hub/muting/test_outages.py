@@ -1,4 +1,4 @@
-"""What muting makes of nodes that were unfinished by the hub's own choice."""
+"""What muting makes of nodes that were missing by the hub's own choice."""
 
 from types import SimpleNamespace
 
@@ -6,9 +6,9 @@ import pytest
 
 from concordance.hub.muting.driver import _Closed, _observation
 from concordance.hub.muting.stalling import Holdups
-from concordance.hub.nodes.batch import Batch, Moment, Receipted, Responded
-from concordance.hub.nodes.outcome import Asked, Panel
-from concordance.hub.nodes.receipt_timers import ReceiptTimers
+from concordance.hub.nodes.batch import Batch, Moment, Responded
+from concordance.hub.nodes.outcome import Asked, NodeState, Panel
+from concordance.hub.nodes.reply_timers import ReplyTimers
 from concordance.wire.messages import Reply
 
 NAMES = [f"node-{number:02}" for number in range(40)]
@@ -16,21 +16,23 @@ NAMES = [f"node-{number:02}" for number in range(40)]
 
 @pytest.fixture
 def holdups():
-    return Holdups(SimpleNamespace(members=NAMES, deadline_ms=400, budget=8, spare=3))
+    return Holdups(SimpleNamespace(members=NAMES, deadline_ms=400, budget=8))
 
 
-def review(gone=(), unawaited=(), late_s=0.03, **terms):
+def review(gone=(), unawaited=(), late_s=0.03, state=NodeState.AWAY):
     """Ten questions, through a hub's wait. The `unawaited` reply after `late_s`."""
-    panel = Panel(1, NAMES, [""] * 40, 8, 400, spare=3, unawaited=frozenset(unawaited))
+    panel = Panel(1, NAMES, [""] * 40, 8, 400, slack=3, unawaited=frozenset(unawaited))
     asked, seen = [name for name in NAMES if name not in gone], []
     for number in range(10):
-        batch = Batch(1, panel, {1: 1}, ReceiptTimers(), asked, **terms)
+        batch = Batch(
+            panel, {1: 1}, [state if n in gone else NodeState.PENDING for n in NAMES], ReplyTimers()
+        )
         reply = [Reply(1, True, bytes([number, 0]))]
-        events = [(Moment.DUE, 0), (Moment.SENT, 0), *((Receipted(n), 0.001) for n in asked)]
+        events = [(Moment.DUE, 0), (Moment.SENT, 0)]
         events += [(Responded(name, reply), 0.002) for name in asked if name not in unawaited]
         events += [(Moment.WOKE, 0.01), *((Responded(name, reply), late_s) for name in unawaited)]
         [outcome] = [each for event in events for _, each in batch.handle(*event).closed]
-        assert bool(outcome.responses.unfinished) == bool(gone or unawaited)
+        assert (None in outcome.counted) == bool(gone or unawaited)
         seen.append(_observation(_Closed(1, Asked("ward", str(number), ["x"]), outcome)))
     return seen
 
@@ -40,12 +42,6 @@ def test_z4_hospitals_that_restart_together_are_no_stallers(holdups):
     for number in range(1_000):  # twice a minute
         holdups.add(outage if number % 30 < 2 else calm)
         assert not holdups.stallers()
-
-
-def test_liars_that_keep_coming_and_going_are_stallers(holdups):
-    for _ in range(15):
-        holdups.add(review(gone=NAMES[:4]))
-    assert holdups.stallers() == [0, 1, 2, 3]
 
 
 @pytest.mark.parametrize(("late_s", "stallers"), [(0.03, []), (0.3, [0])])
@@ -60,5 +56,5 @@ def test_a_node_that_the_hub_does_not_wait_for_is_judged_by_its_real_wait(
 def test_a_hub_goes_on_waiting_for_a_node_that_it_has_relieved(holdups):
     """It may still mute one whose whole votes fill the sets, or liars would pose as slow."""
     for _ in range(5):
-        holdups.add(review(gone=NAMES[:1], relieved=frozenset(NAMES[:1])))
+        holdups.add(review(gone=NAMES[:1], state=NodeState.RELIEVED))
     assert (holdups.stallers(), holdups.stallers(when_asked=True)) == ([0], [])

@@ -240,11 +240,6 @@ def test_random_stragglers_and_a_slow_network_mute_nobody(stage):
     assert stage.epochs_s == []
 
 
-def test_an_absent_node_is_no_suspect(stage):
-    stage.review(stage.fresh(300), stage.band("flood", LIARS[:2]), {0: NOT_ASKED})
-    assert stage.muted == LIAR_NAMES[:2]
-
-
 def test_a_muting_promises_the_size_that_the_real_rule_gave(stage):
     asked, band = stage.fresh(100), stage.band("flood")
     stage.review(asked, band)

@@ -1,11 +1,11 @@
 """A slower node is relieved before its queue is long enough to make it a staller."""
 
 import math
+from dataclasses import replace
 from types import SimpleNamespace
 
 import pytest
 
-from concordance.epoch.rule import Responses
 from concordance.hub.muting.driver import _Closed, _observation
 from concordance.hub.muting.stalling import Holdups
 from concordance.hub.nodes.outcome import Asked, Panel
@@ -27,15 +27,15 @@ def beside_a_busy_token(monkeypatch, hubs, usual_s, slower_s, slower, rate_per_s
         return Capacity(held, 1, int(costs_s[seat] * 1e6))
 
     world = World(monkeypatch, finish_s, hubs)
-    world.capacity, world.panel.has_useful_bound = capacity, has_bound
+    world.capacity, world.panel = capacity, replace(world.panel, has_useful_bound=has_bound)
     world.offer("busy", "why", rate_per_s)
     counts = world.run()["busy"]
     seen = []
     for number, outcome in enumerate(world.closed):
         each = _observation(_Closed(1, Asked("busy", str(number), ["x"]), outcome))
-        replies = [reply and number.to_bytes(2) for reply in each.responses.replies]  # all distinct
-        seen.append(each._replace(responses=Responses(replies, each.responses.unfinished)))
-    holdups = Holdups(SimpleNamespace(members=NAMES, deadline_ms=400, budget=8, spare=3))
+        replies = [reply and number.to_bytes(2) for reply in each.responses]  # all distinct
+        seen.append(each._replace(responses=replies))
+    holdups = Holdups(SimpleNamespace(members=NAMES, deadline_ms=400, budget=8))
     for start in range(0, len(seen), 40):
         holdups.add(seen[start : start + 40])
     return holdups.stallers(when_asked=True), counts["whole"]
@@ -63,7 +63,7 @@ def test_with_no_useful_bound_a_heavy_flood_makes_no_staller_either(monkeypatch,
 
 @pytest.mark.parametrize(("has_useful_bound", "skipped"), [(True, (NAMES[0],)), (False, ())])
 def test_a_short_queue_is_skipped_only_if_that_cannot_fill_the_set(has_useful_bound, skipped):
-    panel = Panel(1, NAMES, [""] * 40, 8, 1200, spare=3, has_useful_bound=has_useful_bound)
+    panel = Panel(1, NAMES, [""] * 40, 8, 1200, slack=3, has_useful_bound=has_useful_bound)
     reports = {name: Report(Capacity(0, 1, 45_000), 0, 0) for name in NAMES}
     reports[NAMES[0]] = Report(Capacity(1, 1, 105_000), 0, 0)
     relief = Relief()

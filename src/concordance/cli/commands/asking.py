@@ -95,7 +95,12 @@ def explain(
     else:
         _say_who_asked(entry)
         verdict = "equals" if explanation.matches else "DIFFERS FROM"
-        say(f"Epoch {entry.epoch}. The recomputed set {verdict} the recorded one.")
+        if explanation.is_recomputed:
+            say(f"Epoch {entry.epoch}. The recomputed set {verdict} the recorded one.")
+        else:
+            verdict = "contains" if explanation.matches else "LACKS PART OF"
+            say(f"Epoch {entry.epoch} had an older rule for missing nodes.")
+            say(f"The recorded set, which is shown, {verdict} the plain rule's.")
         _say_uncounted(explanation)
         say()
         _say_support(explanation, candidate or [])
@@ -171,9 +176,5 @@ def _say_uncounted(answer: "Answer | Explanation") -> None:
     for label, names in (("Missing", answer.missing), ("Muted", answer.muted)):
         if names:
             say(f"{label}: {', '.join(names)}")
-    if answer.unfinished:
-        say(f"Unfinished, so taken to support everything: {', '.join(answer.unfinished)}")
     if any(kept.precaution for kept in answer.answers):
         say("A precaution is kept only because the missing nodes might have supported it.")
-    if answer.missing and answer.liars_tolerated is not None:
-        say(f"The guarantee holds if at most {answer.liars_tolerated} of the other nodes lied.")

@@ -42,16 +42,7 @@ def calibrate(
     if_changed: Annotated[
         bool, typer.Option("--if-changed", help="Only if a member or a fingerprint has changed.")
     ] = False,
-    strict: Annotated[
-        bool | None, typer.Option(help="Hold under any silence, at the price of larger sets.")
-    ] = None,
     budget: Annotated[int | None, typer.Option(help="Nodes that may lie or be missing.")] = None,
-    spare: Annotated[
-        int | None,
-        typer.Option(
-            help="Absent nodes that cost no budget. At first 3/8 of it; 0: the plain rule."
-        ),
-    ] = None,
     cap: Annotated[
         float | None,
         typer.Option(
@@ -155,10 +146,8 @@ def calibrate(
         own_lists=own_lists,
         confirmed=period if confirmed else None,
         budget=budget,
-        spare=spare,
         cap=cap,
         deadline_ms=deadline_ms,
-        strict=strict,
         rate_per_s=rate,
         allow_named_diagnoses=allow_named_diagnoses,
         force=force,
@@ -243,7 +232,6 @@ def _say_report(report: "CalibrationReport") -> None:
         [
             ("Questions", f"{report.questions:,}"),
             ("Rule", f"budget {report.budget}, rank {report.rank}, cap {report.cap:g}"),
-            ("Spare places", f"{report.spare}, for absent nodes"),
             ("Smallest cutoff", f"{report.smallest_cutoff:,}"),
             ("Expected set size", "unknown" if size is None else f"{size:.1f}"),
             (

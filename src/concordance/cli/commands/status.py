@@ -83,20 +83,18 @@ def _say_epoch(view: "Status") -> None:
     if epoch is None:
         say("No epoch is active. If none was ever made, run `concordance calibrate FILE`.")
         return
-    rule = ("strict" if epoch.strict else "standard") + ("" if view.exact else ", not exact")
+    rule = epoch.rule.replace("-", " ") + ("" if view.exact else ", not exact")
     say(
         f"Epoch {epoch.number}: {len(epoch.members)} members, {len(epoch.muted)} muted, "
-        f"coverage {(1 - epoch.alpha) * 100:g}%, deadline {epoch.deadline_ms} ms, {rule} rule"
+        f"coverage {(1 - epoch.alpha) * 100:g}%, deadline {epoch.deadline_ms} ms, {rule}"
     )
     if epoch.conditions:
         say(f"Open, with a catalogue of {epoch.conditions:,} conditions: questions need no list")
     over = ": questions are refused" if view.budget_in_use > epoch.budget else ""
     say(f"Budget in use: {view.budget_in_use} of {epoch.budget}{over}")
-    if epoch.spare and not epoch.strict:
-        say(f"With up to {epoch.spare} nodes absent, sets still hold against {epoch.budget} liars")
     if epoch.size_bound is not None:
         bound = f"{epoch.size_bound:.1f} candidates on average"
-        say(f"With a cap of {epoch.cap:g}, the worst liars found can swell sets to {bound}")
+        say(f"With a cap of {epoch.cap:g}, liars and missing nodes can swell sets to {bound}")
     if live := view.live_coverage:
         say(
             f"Live coverage is from {live.low:.1%} to {live.high:.1%}, allowing for unconfirmed "

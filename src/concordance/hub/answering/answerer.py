@@ -24,7 +24,7 @@ from concordance.hub.epochs.prepared import PreparedEpoch
 from concordance.hub.nodes.fanout import Fanout
 from concordance.hub.nodes.fence_check import FenceCheck
 from concordance.hub.nodes.links import NodeLinks
-from concordance.hub.nodes.outcome import Asked, Outcome
+from concordance.hub.nodes.outcome import Asked, NodeState, Outcome
 from concordance.hub.refusal import HubRefusal, refuse_identifiers
 from concordance.merge.sparse import gather
 from concordance.wire.api import Answer, AskRequest, AuditEntry, Trace, account_of, time_of_answer
@@ -108,7 +108,7 @@ class Answerer:
         raise HubRefusal("epoch_not_ready", "the epoch or the orders kept changing meanwhile")
 
     async def _epoch(self, at_least: int) -> PreparedEpoch:
-        epoch = self._epochs.current(at_least) or await self._epochs.wait_for(at_least)
+        epoch = self._epochs.answering(at_least) or await self._epochs.wait_to_answer(at_least)
         await self._links.wait_for_orders()
         await self._links.wait_for_returning(epoch.panel)
         return epoch
@@ -120,12 +120,12 @@ class Answerer:
             observer(epoch, asked, outcome)
 
     def _was_caught_by_switch(self, epoch: PreparedEpoch, outcome: Outcome) -> bool:
-        """Nodes that have pinned a newer epoch decline. That must not spend the budget."""
+        """Nodes that have pinned a newer epoch decline. Their whole votes would swell the set."""
         if self._epochs.current() is epoch:
             return False
         if not outcome.answerable:
             return True
-        return len(epoch.missing(outcome.responses.replies)) > epoch.panel.spare
+        return len(epoch.missing(outcome.counted)) > epoch.panel.dispensable
 
     def _decide(
         self,
@@ -137,10 +137,10 @@ class Answerer:
     ) -> Answer:
         if not outcome.answerable:
             raise _refusal(outcome)
-        responses = outcome.responses
-        decision = epoch.rule.decision(responses, outcome.candidates)
+        replies = outcome.counted
+        decision = epoch.rule.decision(replies, outcome.candidates)
         self.set_sizes.add(len(decision.kept), outcome.candidates)
-        not_excluded = epoch.rule.not_excluded(responses, decision.kept)
+        not_excluded = epoch.rule.not_excluded(replies, decision.kept)
         answer_id = self.new_id()
         if self._audit is not None:
             self._audit.add(
@@ -152,12 +152,10 @@ class Answerer:
                     epoch.summary.digest,
                     self._audit.hash_question(request.question),
                     choices.asked,
-                    list(responses.replies),
+                    list(replies),
                     [index for index, _ in decision.kept],
                     None if choices.asked or choices.named is None else sorted(choices.named),
                     len(not_excluded),
-                    list(responses.unfinished),
-                    list(responses.quarantined),
                 ),
                 [index for index, _ in not_excluded],
                 epoch.calibration.catalogue,
@@ -168,12 +166,11 @@ class Answerer:
             round(1 - epoch.record.alpha, 12),
             decision.exact,
             describe_kept(epoch, choices, decision),
-            epoch.missing(responses.replies) if None in responses.replies else [],
+            epoch.missing(replies) if None in replies else [],
             epoch.summary.muted,
             _trace(choices, outcome) if request.trace else None,
             describe_not_excluded(epoch, choices, not_excluded),
-            [epoch.panel.names[seat] for seat in responses.unfinished],
-            decision.liars_tolerated,
+            epoch.record.budget,
             epoch.vocabulary is not None and epoch.vocabulary.is_unusual(request.question),
             wording=epoch.vocabulary.wording if epoch.vocabulary else None,
         )
@@ -195,24 +192,24 @@ def _refusal(outcome: Outcome) -> HubRefusal:
         return HubRefusal("epoch_not_ready", _UNPROVEN, epoch=panel.epoch)
     missing = outcome.without_reply()
     # A refusal can come early. Nodes that still had time to reply are then not the cause.
-    certain = [name for name in missing if name not in outcome.pending]
+    pending = outcome.named(NodeState.PENDING)
+    certain = [name for name in missing if name not in pending]
     missing = certain if len(certain) > panel.budget else missing
-    if len(set(missing) - outcome.busy) <= panel.budget:
+    if len(set(missing) - outcome.named(NodeState.BUSY, NodeState.RELIEVED)) <= panel.budget:
         return HubRefusal("overloaded", "the nodes have more questions than they can score in time")
     detail = f"{len(missing)} of {len(panel.names)} nodes are missing; the budget is {panel.budget}"
     return HubRefusal("too_many_missing", detail, epoch=panel.epoch, missing=missing)
 
 
 def _trace(choices: Choices, outcome: Outcome) -> Trace:
-    responses = outcome.responses
-    candidates, replies = choices.asked, responses.replies
+    candidates, replies = choices.asked, list(outcome.counted)
     if (catalogue := outcome.panel.catalogue) is not None:
         places, replies = gather(replies, [])
         candidates = [catalogue.texts[place] for place in places]
     names = outcome.panel.names
     trace = Trace(candidates, {}, {}, dict.fromkeys(names, "absent"))
-    trace.statuses |= {names[seat]: "unfinished" for seat in responses.unfinished}
-    trace.statuses |= {names[seat]: "quarantined" for seat in responses.quarantined}
+    for name in outcome.named(NodeState.QUARANTINED):
+        trace.statuses[name] = "quarantined"
     for name, reply, wait_ms in zip(names, replies, outcome.waits_ms, strict=True):
         if reply is not None and wait_ms is not None:
             trace.statuses[name] = "replied"

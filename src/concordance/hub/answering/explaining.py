@@ -2,13 +2,14 @@
 
 import asyncio
 
-from concordance.epoch.rule import Responses
+from concordance.epoch.record import WHOLE_VOTES
 from concordance.hub.answering.candidates import Choices, describe_kept, describe_not_excluded
 from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.epochs.prepared import PreparedEpoch
 from concordance.hub.nodes.outcome import Panel
 from concordance.hub.refusal import HubRefusal
 from concordance.merge.errors import RuleError
+from concordance.merge.rule import Decision
 from concordance.merge.sparse import compact, pairs
 from concordance.wire.api import AuditEntry, Candidate, Dropped, Explanation
 from concordance.wire.catalogue import MAX_CONDITIONS
@@ -22,12 +23,18 @@ async def explain(epochs: Epochs, entry: AuditEntry) -> Explanation:
         raise HubRefusal("conflict", f"this replica's epoch {entry.epoch} has another digest")
     candidates = epoch.panel.choices(entry.candidates)
     _check_replies(epoch.panel, entry, candidates)
-    responses = Responses(entry.replies, entry.unfinished, entry.quarantined)
     try:
-        decision = epoch.rule.decision(responses, candidates)
+        decision = epoch.rule.decision(entry.replies, candidates)
     except RuleError as error:
         raise HubRefusal("invalid_request", str(error)) from error
-    not_excluded = epoch.rule.not_excluded(responses, decision.kept)
+    not_excluded = epoch.rule.not_excluded(entry.replies, decision.kept)
+    kept = [index for index, _ in decision.kept]
+    matches = (kept, len(not_excluded)) == (entry.kept, entry.not_excluded)
+    is_recomputed = record.rule == WHOLE_VOTES or not epoch.missing(entry.replies)
+    if not is_recomputed:
+        matches = set(kept) - decision.precautions <= set(entry.kept)
+        decision = _as_recorded(decision, entry.kept)
+        not_excluded = epoch.rule.not_excluded(entry.replies, decision.kept)
     choices, texts = Choices(entry.candidates), entry.candidates
     if (catalogue := epoch.calibration.catalogue) is not None:
         texts = catalogue.texts
@@ -43,24 +50,37 @@ async def explain(epochs: Epochs, entry: AuditEntry) -> Explanation:
     for name, reply in zip(epoch.panel.names, entry.replies, strict=True):
         for index, support in pairs((reply or b"") if catalogue else compact(reply or b"")):
             supporters.setdefault(texts[index], {})[name] = support
-    margins = await asyncio.to_thread(epoch.rule.margins, responses, candidates, entry.listed or ())
-    dropped = [Dropped(texts[at], *margin) for at, margin in margins.items() if margin.shortfall]
+    margins = await asyncio.to_thread(
+        epoch.rule.margins, entry.replies, candidates, entry.listed or ()
+    )
+    served = dict(decision.kept)
+    dropped = [
+        Dropped(texts[at], *margin)
+        for at, margin in margins.items()
+        if margin.shortfall and at not in served
+    ]
     return Explanation(
         entry,
-        matches=([index for index, _ in decision.kept], len(not_excluded))
-        == (entry.kept, entry.not_excluded),
+        matches=matches,
         answers=describe_kept(epoch, choices, decision),
         supporters=supporters,
         missing=epoch.missing(entry.replies),
         muted=epoch.summary.muted,
         not_excluded=describe_not_excluded(epoch, choices, not_excluded),
-        unfinished=[epoch.panel.names[seat] for seat in entry.unfinished],
-        liars_tolerated=decision.liars_tolerated,
+        liars_tolerated=record.budget if is_recomputed else None,
+        is_recomputed=is_recomputed,
         dropped=sorted(dropped, key=lambda each: (each.shortfall, each.text)),
         filtered=[
             texts[at] for at, _ in decision.kept if choices.named and at not in choices.named
         ],
     )
+
+
+def _as_recorded(now: Decision, kept: list[int]) -> Decision:
+    """An older rule's set. All that the plain rule lacks is shown as a precaution."""
+    assured = dict(now.kept)
+    firm = assured.keys() - now.precautions
+    return Decision([(at, assured.get(at, 0)) for at in kept], frozenset(kept) - firm, False)
 
 
 def _check_replies(panel: Panel, entry: AuditEntry, candidates: int) -> None:
@@ -71,8 +91,5 @@ def _check_replies(panel: Panel, entry: AuditEntry, candidates: int) -> None:
         and all(each is None or panel.is_valid(each, candidates) for each in entry.replies)
     ):
         raise HubRefusal("invalid_request", "the entry holds a reply that no hub would have taken")
-    silent = {seat for seat, reply in enumerate(entry.replies) if reply is None}
-    if not silent.issuperset(entry.unfinished + entry.quarantined):
-        raise HubRefusal(
-            "invalid_request", "the entry gives a status to a node that is not missing"
-        )
+    if not all(0 <= index < candidates for index in entry.kept):
+        raise HubRefusal("invalid_request", "the entry keeps a candidate that its question lacks")

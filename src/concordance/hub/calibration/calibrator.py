@@ -52,9 +52,7 @@ from concordance.hub.refusal import HubRefusal
 from concordance.merge.errors import RuleError
 from concordance.merge.limits import (
     check_size,
-    check_spare,
     default_budget,
-    default_spare,
     table_entries,
 )
 from concordance.merge.rank import rank
@@ -196,7 +194,7 @@ class Calibrator:
         asked = asked_at_first = newest and await self._cases_from_files(newest, request)
         if first is not newest:
             asked_at_first = first and await self._cases_from_files(first, request)
-        checked = previous is not None and previous.format_version > 2
+        checked = previous is not None and previous.cases_are_checked
         alpha = self._config.alpha
         if previous and (request.add or request.questions is None):
             alpha = min(alpha, previous.alpha)  # or one hub's setting could lower the coverage
@@ -243,8 +241,7 @@ class Calibrator:
             and previous
             and stored
             and not self._epochs.may_have_followed(previous)
-            and (outline.strict, outline.confirmed) == (previous.strict, previous.confirmed)
-            and request.spare in (None, previous.spare)
+            and (outline.rule, outline.confirmed) == (previous.rule, previous.confirmed)
             and request.cap in (None, previous.cap)
             and questions.are_those_of(removals.heeding(stored, ()))
             and not differs_from(panel, previous)
@@ -332,11 +329,9 @@ class Calibrator:
             alpha=alpha,
             rank=rank(questions_for_rank(bands) if bands else len(questions.cutoff), alpha),
             deadline_ms=panel.deadline_ms,
-            strict=bool(previous and previous.strict) if request.strict is None else request.strict,
             muted=(),
             calibration_digest=b"",
             bands=bands,
-            spare=_spare(request, previous, panel.budget),
             cap=cap or NO_CAP,
             cap_is_fixed=cap is not None,
         )
@@ -434,7 +429,7 @@ def _can_be_saved_unbuilt(draft: EpochRecord, calibration: Calibration) -> bool:
     """
     unmuted = len(draft.members) - len(draft.muted)
     return (
-        unmuted > draft.budget + draft.spare
+        unmuted > draft.budget
         and table_entries(unmuted, draft.budget) is not None
         and not may_have_zero_cutoff(draft, calibration)
     )
@@ -447,18 +442,3 @@ def _fixed_cap(
     at_first, now = (each.cap if each and each.cap_is_fixed else None for each in (first, previous))
     keeps_questions = request.questions is None or request.add
     return request.cap or (now if keeps_questions or now != at_first else None)
-
-
-def _spare(request: CalibrationRequest, previous: EpochRecord | None, budget: int) -> int:
-    """A number that the operator chose stays. The default follows the budget."""
-    spare = default_spare(budget)
-    if request.spare is not None:
-        spare = request.spare
-    elif (
-        previous
-        and previous.format_version > 1
-        and previous.spare != default_spare(previous.budget)
-    ):
-        spare = min(previous.spare, budget)
-    check_spare(spare, budget)
-    return spare

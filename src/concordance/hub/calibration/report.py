@@ -12,6 +12,7 @@ from concordance.hub.muting.caps import Forecast, expected_sizes, fewest_to_choo
 from concordance.hub.muting.tuning import most_muted
 from concordance.hub.waiting import in_turns
 from concordance.merge.errors import OverBudget
+from concordance.merge.limits import slack_of
 from concordance.merge.rank import fewest_questions
 from concordance.merge.scaling import UNIT
 from concordance.wire.api import CalibrationReport, NodeCalibration, Outlook
@@ -30,7 +31,6 @@ def report_on(
         questions=len(calibration.cutoff),
         rank=draft.rank,
         budget=draft.budget,
-        spare=draft.spare,
         cap=draft.cap,
         exact=rule.exact,
         smallest_cutoff=rule.smallest_cutoff,
@@ -38,7 +38,7 @@ def report_on(
         size_bound=rule.size_bound,
         nodes=[],
         notes=[
-            *_notes_on_spare(draft, rule),
+            *_notes_on_whole_votes(draft, rule),
             *_notes_on_lengths(draft, calibration),
             *_notes_on_strata(draft, calibration, rule),
         ],
@@ -93,11 +93,11 @@ def _sample_of(calibration: Calibration) -> Sequence[ScoredQuestion]:
     return calibration.cutoff[:: len(calibration.cutoff) // _SAMPLE + 1]
 
 
-def _notes_on_spare(draft: EpochRecord, rule: EpochRule) -> Iterator[str]:
-    if rule.smallest_with_spare <= 0 < rule.smallest_cutoff:
+def _notes_on_whole_votes(draft: EpochRecord, rule: EpochRule) -> Iterator[str]:
+    if 0 < (filling := rule.table.votes_that_fill) <= slack_of(draft.budget):
         yield (
-            f"with {draft.spare} nodes absent, sets may hold every candidate: too many answers are "
-            f"known to only {draft.budget + draft.spare} hospitals or fewer"
+            f"with {filling} of the nodes missing, sets may hold every candidate: too many answers "
+            "are known to only a few hospitals"
         )
 
 

@@ -22,7 +22,7 @@ from concordance.hub.calibration.repeatability import (
 )
 from concordance.hub.nodes.fanout import Fanout
 from concordance.hub.nodes.inflight import InflightLimit
-from concordance.hub.nodes.outcome import Outcome, Panel
+from concordance.hub.nodes.outcome import NodeState, Outcome, Panel
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import Progress
 
@@ -86,7 +86,7 @@ class Scoring:
                 self._panel, asked.question, [*asked.candidates], None, closed.set_result
             )
             outcome = await asyncio.shield(closed)
-            at_work = (outcome.pending | outcome.busy) - outcome.absent - outcome.unreceipted
+            at_work = outcome.named(NodeState.PENDING, NodeState.BUSY)
             if at_work.isdisjoint(names):
                 return
             await asyncio.sleep(pause_s)

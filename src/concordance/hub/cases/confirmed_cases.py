@@ -13,7 +13,6 @@ from msgspec.structs import replace
 
 from concordance.epoch.lengths import questions_for_rank
 from concordance.epoch.record import (
-    FORMAT_WITH_CONFIRMED,
     Calibration,
     CalibrationQuestion,
     ConfirmedCases,
@@ -133,7 +132,7 @@ def paid_for(
         return outline
     period, questions = period or ConfirmedCases(0, 0, False), len(plan.cutoff)
     paid = replace(period, unconfirmed=period.unconfirmed + plan.unasked.withheld + plan.too_broad)
-    outline = replace(outline, format_version=FORMAT_WITH_CONFIRMED, confirmed=paid)
+    outline = replace(outline, confirmed=paid)
     questions = questions_for_rank(plan.bands) if plan.bands else questions
     draft = outline if outline.cap_is_fixed else costliest(outline, questions)
     if paid.unconfirmed and not (

@@ -6,7 +6,7 @@ nobody's `names`, so it counts towards no majority.
 
 import asyncio
 import logging
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Iterable
 
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.channel import BETWEEN_HUBS, OTHER_RELEASE, Channel
@@ -19,7 +19,6 @@ from concordance.wire.messages import (
     Confirmations,
     Consensus,
     DiskStalled,
-    Heartbeat,
     Orders,
 )
 
@@ -58,8 +57,6 @@ class Peers:
         self.keeping_audit: set[str] = set()  # those that do, if this replica does
         self._keeps_audit = keeps_audit
         self.stalled: set[str] = set()  # whose disks are, so that nothing need wait for them
-        self.on_silenced: Callable[[Iterable[str]], None] = lambda names: None
-        self.in_doubt: Callable[[], Sequence[str]] = tuple  # each new link is told of these nodes
 
     def is_connected(self, peer: str) -> bool:
         """Whether the replica has a link, and has been heard on it lately."""
@@ -100,11 +97,6 @@ class Peers:
         if peer in self.keeping_audit and peer in self.channels:
             self.channels[peer].send(message)
 
-    def tell_silenced(self, names: Iterable[str]) -> None:
-        """Passes these nodes to each linked replica's `on_silenced`."""
-        for channel in self.channels.values():
-            channel.send(Heartbeat(tuple(names)))
-
     def tell_stalled(self, is_stalled: bool) -> None:
         """Tells every linked hub whether this one's disk is stalled."""
         for channel in self.channels.values():
@@ -121,8 +113,6 @@ class Peers:
         log.info("linked to hub %s, version %s", name, channel.version)
         self.channels[name] = channel
         self.turned_away.pop(name, None)
-        if in_doubt := self.in_doubt():
-            channel.send(Heartbeat(tuple(in_doubt)))
         self.keeping_audit.discard(name)
         self.stalled.discard(name)
         self.without_confirmations.discard(name)
@@ -153,11 +143,6 @@ class Peers:
                 self.order_messages[type(message)].put_nowait((channel, message))
             elif isinstance(message, AuditHeld | AuditBlocks):
                 self.audit_messages.put_nowait((name, message))
-            elif type(message) is Heartbeat:
-                self.on_silenced(message.silenced)
-                if message.silenced and name in self.answering:  # it has no link to the others
-                    for other in (self.channels.keys() & self.answering) - {name}:
-                        self.channels[other].send(message)
 
     def closed(self, channel: Channel) -> None:
         """Forgets the link, unless a newer one has replaced it."""

@@ -24,6 +24,7 @@ import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from concordance.epoch.protocol import Replica, VoteReply, VoteRequest, Votes
+from concordance.epoch.record import FORMAT_VERSION
 from concordance.epoch.state import Entry, State, entry_of, merge, named_in
 from concordance.epoch.store import DiskError, Store
 from concordance.hub import disk
@@ -55,6 +56,8 @@ class Gossip(msgspec.Struct, tag="gossip"):
     inventory: bytes  # a checksum of the names of all its blobs
     prepared: int  # the sender's highest epoch with a table
     prunes_unnamed: bool = False  # see mirror.py
+    reads_format: int = 4  # the newest of a record that the sender could store
+    voting: bool = False  # 0.4.0 never says so
 
 
 _DECODER = msgspec.msgpack.Decoder(Gossip | Pull | Piece)
@@ -92,6 +95,7 @@ class Replication:
         self._recovered = False
         self._disk_error: DiskError | None = None
         self._tables = Counter[str]()  # each hub's highest epoch with a table
+        self._last_heard: dict[str, Gossip] = {}
         self._unanswered: dict[str, VoteRequest] = {}
         self._held_back: dict[str, dict[type, Gossip]] = {peer: {} for peer in peers.names}
         self._ask_at_s = 0.0
@@ -160,8 +164,26 @@ class Replication:
     def peers_have_table(self, *, answering: bool) -> bool:
         """Whether every linked replica, or else answering-only hub, has the saved epoch's table."""
         names = self._peers.answering if answering else self._peers.names
-        linked = filter(self._peers.is_connected, set(names) - self._peers.stalled)
+        linked = filter(self._peers.is_connected, {*names} - self._peers.stalled - self._outdated())
         return all(self._tables[peer] >= self.saved.number for peer in linked)
+
+    @property
+    def blocks_new_format(self) -> list[str]:
+        """The replicas of an older release, unless a majority of newer ones votes.
+
+        They can't store a new record. Once one is written they no longer show the same state as
+        the others, so no replica could finish its recovery.
+        """
+        outdated, heard = self._outdated(), self._last_heard
+        linked = set(self._peers.linked()) & heard.keys() - outdated
+        if self.voting + sum(heard[peer].voting for peer in linked) >= self._peers.majority:
+            return []
+        return [peer for peer in self._peers.names if peer in outdated]
+
+    def _outdated(self) -> set[str]:
+        return {
+            peer for peer, each in self._last_heard.items() if each.reads_format < FORMAT_VERSION
+        }
 
     def jitter(self, wait_s: float) -> float:
         """A wait that differs between replicas, so that they don't act at the same moment."""
@@ -177,6 +199,12 @@ class Replication:
         if old := ", ".join(sorted(self._peers.too_old_to_calibrate)):
             detail = f"upgrade {old} first, since it could not read all of a new calibration"
             raise HubRefusal("conflict", detail)
+        self._require_new_format("nothing was saved")
+
+    def _require_new_format(self, outcome: str) -> None:
+        if old := ", ".join(self.blocks_new_format):
+            detail = f"an older release runs on {old}, and too few upgraded replicas vote"
+            raise HubRefusal("not_saved", f"{detail}; {outcome}")
 
     async def reserve(self, outcome: str) -> int:
         """A number that only this replica may use, or 0 if another outbid it.
@@ -186,11 +214,13 @@ class Replication:
         """
         if not self.is_replica:
             raise HubRefusal("not_saved", "an answering-only hub proposes no epochs")
+        self._require_new_format(outcome)
         replica = self._replica
         replica.reserve()
         self.changes.notify()
         if not await self.wait(lambda: replica.reserved or not replica.reserving, MAJORITY_S):
             raise self._failure(outcome)
+        self._require_new_format(outcome)  # the votes may have been the first word from some
         return replica.reserved
 
     def offer(self, entry: Entry) -> bool:
@@ -308,6 +338,7 @@ class Replication:
         while True:
             peer, payload = await self._peers.epoch_messages.get()
             if payload is None:
+                self._last_heard.pop(peer, None)  # it may have restarted, on another release
                 self._ask_soon()
                 continue
             try:
@@ -321,7 +352,7 @@ class Replication:
                 self._blobs.received(peer, message)
 
     def _take_gossip(self, peer: str, gossip: Gossip) -> None:
-        self._tables[peer] = gossip.prepared
+        self._tables[peer], self._last_heard[peer] = gossip.prepared, gossip
         if peer not in self._peers.names:  # an answering-only hub, which is told and not heeded
             self.changes.notify()
             return
@@ -442,7 +473,15 @@ class Replication:
     def _send(self, peer: str, message: VoteRequest | VoteReply) -> None:
         holds = tuple(filter(self.archive.holds, named_in(message.state)))
         prepared = self._tables[self._peers.own_name]
-        gossip = Gossip(message, holds, self._blobs.inventory, prepared, prunes_unnamed=True)
+        gossip = Gossip(
+            message,
+            holds,
+            self._blobs.inventory,
+            prepared,
+            prunes_unnamed=True,
+            reads_format=FORMAT_VERSION,
+            voting=self.voting,
+        )
         self._peers.send(peer, msgspec.msgpack.encode(gossip))
 
     def _failure(self, outcome: str) -> Exception:

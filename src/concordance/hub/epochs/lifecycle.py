@@ -23,6 +23,9 @@ If another record comes first, it calls `change` again on that one, so no change
 
 Every replica runs the later stages, whoever proposed. So a proposer may die at any step, and the
 others finish. If its number was outbid meanwhile, they propose the same record again.
+
+An epoch of an older rule goes through every stage too, so that older hubs can go on with it. This
+hub never answers in it: see hub/calibration/new_rule.py.
 """
 
 import asyncio
@@ -33,7 +36,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from concordance.epoch import fence
-from concordance.epoch.record import EpochRecord, Membership
+from concordance.epoch.record import WHOLE_VOTES, EpochRecord, Membership
 from concordance.epoch.state import Entry, entry_of, named_in
 from concordance.epoch.store import DiskError
 from concordance.errors import ConcordanceError
@@ -187,6 +190,30 @@ class Epochs:
         if active is not None and active.record.number >= max(at_least, self.newest_known):
             return active
         return None
+
+    def answering(self, at_least: int = 0) -> PreparedEpoch | None:
+        """The current epoch, unless it has another rule, by which sets would differ (P5)."""
+        current = self.current(at_least)
+        return current if current and current.record.rule == WHOLE_VOTES else None
+
+    async def wait_to_answer(self, at_least: int = 0) -> PreparedEpoch:
+        """`wait_for`, but it refuses an epoch of another rule."""
+        current = await self.wait_for(at_least)
+        if current.record.rule != WHOLE_VOTES:
+            raise HubRefusal("epoch_not_ready", self.old_rule_problem(current.record))
+        return current
+
+    def old_rule_problem(self, record: EpochRecord) -> str:
+        """Why this hub doesn't answer in the record's epoch, and what comes next."""
+        step = "the replicas are saving one with whole votes"
+        if old := ", ".join(self._replication.blocks_new_format):
+            step = f"upgrade the replicas that are left ({old}), one at a time"
+        return f"only hubs of an older release answer in epoch {record.number}; {step}"
+
+    @property
+    def can_save(self) -> bool:
+        """Whether this hub and enough other replicas seem able to store a new epoch."""
+        return self.voting and not self._replication.blocks_new_format
 
     async def wait_for(self, at_least: int = 0) -> PreparedEpoch:
         """The current epoch, after a short wait if this hub is still switching to it."""

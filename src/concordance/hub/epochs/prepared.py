@@ -13,6 +13,7 @@ from concordance.epoch.rule import EpochRule, terms_of_floors
 from concordance.hub.epochs.vocabulary import Vocabulary
 from concordance.hub.nodes.drift import replay_key
 from concordance.hub.nodes.outcome import Panel
+from concordance.merge.limits import slack_of
 from concordance.merge.scaling import UNIT
 from concordance.wire.api import (
     MAX_CANDIDATES,
@@ -51,7 +52,7 @@ class PreparedEpoch:
             frozenset(self.summary.muted),
             replay_key(record),
             calibration.catalogue,
-            0 if record.strict else record.spare,  # a strict rule pays dearly for any missing node
+            slack_of(record.budget),
             numbering,
             math.isfinite(rule.useful_bound),
         )
@@ -108,8 +109,7 @@ def summarise(record: EpochRecord, calibration: Calibration) -> EpochSummary:
         deadline_ms=record.deadline_ms,
         cap=record.cap,
         power=record.power,
-        strict=record.strict,
-        spare=record.spare,
+        rule=record.rule,
         questions=len(calibration.cutoff),
         longest_list=MAX_CANDIDATES if catalogue else longest_list,
         default_candidates=list(calibration.default_candidates),

@@ -54,7 +54,7 @@ class Tables:
         """Builds the rule, and meanwhile checks that the nodes still score as calibrated."""
         # Nodes are checked before the switch, so that none is missing because of it.
         try:
-            built, _ = await asyncio.gather(
+            built, is_new = await asyncio.gather(
                 self._built(record, calibration), self._drift.include(record, calibration)
             )
         except Exception as error:
@@ -63,7 +63,10 @@ class Tables:
         self.problem = None
         self._in_use[key_of(record)] = built
         self._changes.notify()
-        return PreparedEpoch(record, calibration, built.rule, built.vocabulary, built.numbering)
+        epoch = PreparedEpoch(record, calibration, built.rule, built.vocabulary, built.numbering)
+        if is_new and not epoch.panel.dispensable:
+            await self._drift.wait_for_all(record)
+        return epoch
 
     def keep_only(self, records: Iterable[EpochRecord]) -> None:
         """Drops any other epoch's table, and stops checking nodes against it."""

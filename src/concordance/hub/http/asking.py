@@ -84,7 +84,7 @@ class Asking:
         """Whether a question would be answered now. No token is needed, so it names no node."""
         if self._hub.audit:
             self._hub.audit.check()
-        epoch = await self._hub.epochs.wait_for()
+        epoch = await self._hub.epochs.wait_to_answer()
         await self._hub.links.wait_for_orders()
         panel = epoch.panel
         links = self._hub.links.present(panel).values()

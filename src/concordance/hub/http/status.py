@@ -5,7 +5,7 @@ import time
 
 from cryptography import x509
 
-from concordance.epoch.record import FORMAT_VERSION
+from concordance.epoch.record import WHOLE_VOTES
 from concordance.hub import disk
 from concordance.hub.epochs.prepared import PreparedEpoch
 from concordance.hub.http.services import Services
@@ -49,8 +49,9 @@ def status_of(hub: Services) -> Status:
         stored_epoch=hub.epochs.newest_stored,
         addresses_number=hub.addresses.number,
     )
-    is_old_epoch = epoch is not None and epoch.record.format_version < FORMAT_VERSION
-    status.to_do = steps_after_upgrade(status, is_old_epoch=is_old_epoch)
+    status.to_do = steps_after_upgrade(status)
+    if epoch and epoch.record.rule != WHOLE_VOTES:
+        status.to_do.insert(0, f"Here, {hub.epochs.old_rule_problem(epoch.record)}.")
     status.alerts = [
         f"{kind}: {detail}" for kind, detail in alerts_of(hub, status).items() if detail
     ]

@@ -30,9 +30,8 @@ async def mute(epochs: Epochs, name: str, operator: str, check: Check) -> tuple[
     active = epochs.active
     if active and active.rule.smallest_cutoff == 0:
         message += "; the smallest cutoff is now zero, so sets may hold every candidate"
-    elif active and active.rule.smallest_with_spare == 0:
-        absent = active.rule.table.absences_that_fill
-        message += f"; with {absent} of the others absent, sets may now hold every candidate"
+    elif active and (missing := active.rule.table.votes_that_fill) <= active.panel.slack:
+        message += f"; with {missing} of the others missing, sets may now hold every candidate"
     return message, remark
 
 

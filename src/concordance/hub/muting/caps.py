@@ -73,7 +73,6 @@ class Forecast:
         nodes: NDArray[np.intp] | None = None,
         *,
         liars: int = 0,
-        spare_used: int = 0,
     ) -> float:
         """With all nodes or only these, of which the first `liars` vote for everything.
 
@@ -82,7 +81,7 @@ class Forecast:
         nodes = np.arange(len(self._answers)) if nodes is None else nodes
         muted = len(self._answers) - len(nodes) + sum(m.cause != "down" for m in draft.muted)
         rank = max(rank_in(draft, self._questions, muted), 1)
-        depth = min(draft.budget + spare_used, len(nodes) - 1)
+        depth = min(draft.budget, len(nodes) - 1)
         estimate = Estimate(votes(self._answers[nodes], draft.cap), frozenset(), depth, rank)
         candidates = self._candidates[nodes]
         candidates[:liars] = UNIT
@@ -114,7 +113,7 @@ def with_chosen_cap(draft: EpochRecord, calibration: Calibration) -> EpochRecord
 
     def attacked(capped: EpochRecord, liars: int) -> float:
         suspects = np.argsort(-suspicion[capped])
-        return forecast.size(capped, suspects, liars=liars, spare_used=draft.spare)
+        return forecast.size(capped, suspects, liars=liars)
 
     def harm(capped: EpochRecord) -> float:
         attacks = {round(share * draft.budget) for share in _SHARES_OF_BUDGET}

@@ -5,7 +5,6 @@ Each change is an epoch derived from the active one, and saved through the major
 
 import asyncio
 import logging
-import math
 import random
 import time
 from contextlib import aclosing
@@ -17,7 +16,7 @@ from concordance.hub.epochs.lifecycle import Epochs, successor_of
 from concordance.hub.epochs.prepared import PreparedEpoch
 from concordance.hub.muting.evidence import Observation, Sampler
 from concordance.hub.muting.policy import REVIEW_EVERY_S, Basis, Policy, Proposal
-from concordance.hub.nodes.outcome import Asked, Outcome
+from concordance.hub.nodes.outcome import Asked, NodeState, Outcome
 from concordance.hub.orders.standing import StandingOrders
 from concordance.hub.refusal import HubRefusal
 from concordance.hub.waiting import in_turns
@@ -87,7 +86,9 @@ class Muting:
             if self._epochs.active:
                 self._epochs.active.panel.unawaited = frozenset()
         # A hub that is switching epochs holds its peace: its draft would be out of date.
-        elif (epoch := self._epochs.current()) and (proposal := await self._consult(epoch, closed)):
+        elif (epoch := self._epochs.answering()) and (
+            proposal := await self._consult(epoch, closed)
+        ):
             if not self._epochs.is_replica:
                 return  # it consults the policy only to learn who stalls
             rule = await self._epochs.tables.rule(proposal.draft, epoch.calibration)
@@ -109,7 +110,7 @@ class Muting:
             self._lineage = lineage
         seen = (_observation(each) for each in closed if each.epoch == record.number)
         batch = await in_turns((each.decided_by(epoch.rule) for each in seen), _DECISIONS_AT_ONCE)
-        cap_holds = epoch.panel.spare > 0 and math.isfinite(epoch.rule.useful_bound)
+        cap_holds = epoch.panel.dispensable > 0
         proposal = await self._worker.ask(Policy.review, record, batch, time.time(), cap_holds)
         stallers = await self._worker.ask(Policy.not_worth_waiting_for)
         if added := stallers - epoch.panel.unawaited - epoch.panel.muted:
@@ -127,7 +128,6 @@ def _lineage(record: EpochRecord) -> object:
         record.power,
         record.budget,
         record.deadline_ms,
-        record.spare,
     )
 
 
@@ -135,7 +135,4 @@ def _observation(closed: _Closed) -> Observation:
     _, (caller, question, candidates), served = closed
     scores = candidates, served.candidates, served.with_muted()
     seen = Observation(caller, hash(question), *scores, served.costs_ms(), served.answer_ms)
-    seats_of = served.panel.seats_of
-    return seen._replace(
-        went_together=seats_of(served.went_together), relieved=seats_of(served.relieved)
-    )
+    return seen._replace(relieved=served.panel.seats_of(served.named(NodeState.RELIEVED)))

@@ -14,7 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from concordance.epoch.record import Calibration, EpochRecord
-from concordance.epoch.rule import EpochRule, Responses
+from concordance.epoch.rule import EpochRule, Replies
 from concordance.merge.sharpening import sharpen
 from concordance.merge.sparse import gather
 from concordance.merge.votes import votes
@@ -36,12 +36,11 @@ class Observation(NamedTuple):
     key: int  # the same for each asking of a question. Its text is not kept.
     candidates: Sequence[str]  # empty in an open epoch
     choices: int  # how many a full set would hold
-    responses: Responses  # of every member, muted or not
+    responses: Replies  # of every member, muted or not
     waits_ms: Sequence[float]  # as in `Outcome.costs_ms`
     answer_ms: float = math.inf  # less than the deadline if the hub gave up on a stalled node
     served: Sequence[int] = ()  # the set, without its precautions
     precautions: int = 0
-    went_together: Sequence[int] = ()  # seats, as in `Outcome`
     relieved: Sequence[int] = ()
 
     def decided_by(self, rule: EpochRule) -> "Observation":
@@ -103,7 +102,7 @@ class Topics:
     def read(self, seen: Observation, record: EpochRecord) -> ReadObservation:
         """Finds a question's topic, and keeps the support for its most favoured candidates."""
         names: Sequence[Topic] = seen.candidates
-        replies = seen.responses.replies
+        replies = seen.responses
         if not names:
             names, replies = gather(replies, [0])  # so that there is always a candidate
         joined = b"".join([reply or bytes(2 * len(names)) for reply in replies])
@@ -137,9 +136,7 @@ class Sample:
         self.is_served = np.concatenate([each.is_served for each in readings])
         self.served_sizes = np.array([len(each.served) for each in self.seen], np.float64).clip(1)
         self.question = np.repeat(np.arange(len(readings)), [len(e.support) for e in readings])
-        self.replied = np.array(
-            [[r is not None for r in each.responses.replies] for each in self.seen]
-        )
+        self.replied = np.array([[r is not None for r in each.responses] for each in self.seen])
         self.choices = np.array([each.choices for each in self.seen], np.float64)
         self.callers = np.unique([each.caller for each in self.seen], return_inverse=True)[1]
         alike = Counter(each.topic for each in readings)

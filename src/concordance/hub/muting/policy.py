@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from concordance.epoch.record import Calibration, EpochRecord, Mute
-from concordance.epoch.rule import EpochRule, Responses, questions_for_table, support_for_answers
+from concordance.epoch.rule import EpochRule, Replies, questions_for_table, support_for_answers
 from concordance.hub.muting.estimate import Estimate, Nodes, ranked
 from concordance.hub.muting.evidence import Floats, Observation, Sample, Topics, Window
 from concordance.hub.muting.stalling import Holdups
@@ -59,7 +59,7 @@ class Proposal:
 
     draft: EpochRecord
     reason: str
-    questions: Sequence[tuple[Responses, int]]  # each with its number of candidates
+    questions: Sequence[tuple[Replies, int]]  # each with its number of candidates
     weights: Floats
     may_grow: float  # times
 
@@ -69,7 +69,7 @@ class Proposal:
         An estimate can miss a group with a low cutoff, and one is enough to fill every set. And
         if the muted nodes are honest, the liars gain by the votes that are lost.
         """
-        fills_every_set = after.table.absences_that_fill < before.table.absences_that_fill
+        fills_every_set = after.smallest_cutoff == 0 < before.smallest_cutoff
         if fills_every_set or after.useful_bound > before.useful_bound:
             return None
 
@@ -241,13 +241,7 @@ class Policy:
         return option
 
     def _estimate(self, record: EpochRecord, sample: Sample) -> Estimate:
-        muted = self._nodes(record.muted)
-        absent = ~sample.replied
-        for row, each in zip(absent, sample.seen, strict=True):
-            row[[*muted, *each.responses.unfinished]] = False
-        away = frozenset(np.flatnonzero(absent.mean(axis=0) > 0.5).tolist())
-        depth = record.budget + min(record.spare, round(absent.sum(axis=1).mean())) - len(away)
-        return Estimate(self._basis.answers, muted | away, max(depth, 0), record.rank)
+        return Estimate(self._basis.answers, self._nodes(record.muted), record.budget, record.rank)
 
     def _weigh(
         self, record: EpochRecord, sample: Sample, stallers: list[int], sizes: Floats | None = None

@@ -5,9 +5,6 @@ bad. So an overloaded hub or a slow network blames nobody. Nor do random straggl
 that some scorers choke on.
 
 A node also has a *debt*, which is slow to drain, so that short pulses of stalling add up.
-
-Nodes that go together have whole votes for a moment. That is an outage, and is held against nobody.
-But liars could fill every set that way, so it counts for a node that does so again and again.
 """
 
 from collections import Counter, deque
@@ -21,10 +18,10 @@ from concordance.epoch.record import EpochRecord
 from concordance.hub.muting.estimate import Nodes
 from concordance.hub.muting.evidence import REVIEWS_REMEMBERED, WINDOW, Observation
 from concordance.hub.nodes.relief import leeway
+from concordance.merge.limits import slack_of
 
 _FEWEST_HOLDUPS = 8  # distinct questions
 _FEWEST_REVIEWS = 3  # longer than a paused node takes to fail its heartbeats, and not be asked
-_MOST_REVIEWS_GONE = 12  # an outage spans two or three
 _DEBT_LASTS_QUESTIONS = 200_000  # sampled ones, which take half an hour at the least
 _TIMES_ITS_PEERS = 5
 _FEWEST_REMEMBERED = 2 * WINDOW  # questions, so that a few holdups are a small share of them
@@ -46,10 +43,9 @@ class Holdups:
 
     def __init__(self, record: EpochRecord) -> None:
         self._members, self._deadline_ms = len(record.members), record.deadline_ms
-        self._tolerated = record.budget + record.spare
+        self._tolerated = record.budget + slack_of(record.budget)
         self._asked: deque[Counter[str]] = deque()
         self._held: deque[list[_Holdup]] = deque()
-        self._gone: deque[set[int]] = deque()
         self._debts = np.zeros(self._members)  # reviews in which it left questions unfinished
 
     def late(self, batch: Sequence[Observation]) -> NDArray[np.bool_]:
@@ -67,14 +63,10 @@ class Holdups:
     def add(self, batch: Sequence[Observation]) -> None:
         """Notes which nodes held up each of one review's questions."""
         holdups = []
-        self._gone.append({node for each in batch for node in each.went_together})
-        reviews_gone = Counter(node for gone in self._gone for node in gone)
         for seen, row, delayed in zip(batch, *self._lateness(batch), strict=True):
-            flickering = {n for n in seen.went_together if reviews_gone[n] > _MOST_REVIEWS_GONE}
-            if nodes := frozenset(np.flatnonzero(row).tolist()) | flickering:
-                unfinished = nodes.intersection(seen.responses.unfinished)
-                unfinished = unfinished.difference(seen.went_together) | flickering
-                replies = list(map(hash, seen.responses.replies))
+            if nodes := frozenset(np.flatnonzero(row).tolist()):
+                unfinished = frozenset(node for node in nodes if seen.responses[node] is None)
+                replies = list(map(hash, seen.responses))
                 harm = unfinished, seen.precautions, delayed, frozenset(seen.relieved)
                 holdups.append(_Holdup(seen.caller, seen.key, replies, nodes, *harm))
         self._debts = (self._debts - len(batch) / _DEBT_LASTS_QUESTIONS).clip(0)
@@ -85,7 +77,7 @@ class Holdups:
             len(self._asked) > REVIEWS_REMEMBERED
             and sum(map(Counter.total, self._asked)) > _FEWEST_REMEMBERED
         ):
-            del self._asked[0], self._held[0], self._gone[0]
+            del self._asked[0], self._held[0]
 
     def stallers(self, *, when_asked: bool = False) -> list[int]:
         """The worst first. `when_asked` leaves out the questions that the hub kept from them."""

@@ -14,7 +14,7 @@ when the others have replied until it is settled, and its places then count seve
 against a fixed limit. Liars can make every question lag, so none lags for long.
 
 A slow scorer is swamped before its first late reply. So the last limit, the *room*, counts
-questions by what each receipt says that its node holds and can score.
+questions by what each load report says that its node holds and can score.
 """
 
 import math
@@ -156,7 +156,7 @@ class Admission:
             self._questions.add(stay.token, -1)
 
     def note_round_trip(self, name: str, took_s: float) -> None:
-        """A receipt came this long after it was asked for."""
+        """A response came this long after it was asked for."""
         if took_s < self._round_trips_s.get(name, math.inf):
             self._round_trips_s[name] = took_s
 
@@ -166,7 +166,7 @@ class Admission:
         self.note_capacity(name, None)
 
     def keep_reports_of(self, names: Set[str]) -> None:
-        """Only these nodes send receipts now. Another's last report would grow ever more wrong."""
+        """Only these nodes send reports now. Another's last report would grow ever more wrong."""
         for name in self._reports.keys() - names:
             self.note_capacity(name, None)
 
@@ -226,7 +226,7 @@ class Admission:
         """The budget's worth of nodes is left out of each figure, so liars can't shut the door.
 
         An answer needs all the others, so they set the pace. But with liars' help, one honest node
-        that is far slower than the rest would then set it. Spare places leave those out as well.
+        that is far slower than the rest would then set it. The slack leaves those out as well.
         """
         if len(self._reports) <= panel.tolerated:
             self.relief.follow({}, 0, panel, now_s)
@@ -240,6 +240,6 @@ class Admission:
             left.append(when_idle[-1] - held)
         usual_per_s = sorted(rates_per_s)[panel.tolerated]
         far_slower = sum(2 * rate_per_s < usual_per_s for rate_per_s in rates_per_s)
-        left_out = panel.budget + min(far_slower, panel.spare)
+        left_out = panel.budget + min(far_slower, panel.slack)
         self.relief.follow(self._reports, sorted(rates_per_s)[left_out], panel, now_s)
         return Bucket(*(sorted(each)[left_out] for each in (rates_per_s, when_idle, left)))

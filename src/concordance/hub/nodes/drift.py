@@ -22,7 +22,7 @@ from concordance.hub.nodes.fanout import Fanout
 from concordance.hub.nodes.links import SILENT, UNCHECKED, Link, NodeLinks
 from concordance.hub.nodes.outcome import Panel
 from concordance.hub.nodes.repeats import Lean, differs
-from concordance.hub.nodes.suspects import Catch
+from concordance.hub.nodes.replay_file import Catch
 from concordance.hub.orders.removed_cases import names_of
 from concordance.wire.bucket import Bucket
 from concordance.wire.catalogue import Catalogue
@@ -102,7 +102,7 @@ class DriftCheck:
     ) -> None:
         self.caught = dict(caught or {})  # by name
         # By name: the process that passed its first replays.
-        self.cleared = links.cleared = dict(cleared or {})
+        self.cleared = dict(cleared or {})
         self._links = links
         self._fanout = fanout
         self._subjects: dict[bytes, _Subject] = {}
@@ -110,11 +110,11 @@ class DriftCheck:
         # For each member, so that one that keeps changing its verdict hides no other's.
         self._log_limits: dict[str, Bucket] = defaultdict(lambda: Bucket(1 / 60, burst=6))
 
-    async def include(self, record: EpochRecord, calibration: Calibration) -> None:
-        """Check nodes against this calibration from now on, and wait for the first verdicts."""
+    async def include(self, record: EpochRecord, calibration: Calibration) -> bool:
+        """Check nodes against this calibration, and wait for the first verdicts, if it is new."""
         key = replay_key(record)
         if key in self._subjects:
-            return
+            return False
         heeded = calibration.unasked.heeded
         subject = _Subject(record, calibration.cutoff, calibration.catalogue, heeded)
         self._subjects[key] = subject
@@ -141,15 +141,20 @@ class DriftCheck:
         # Slow plug-ins that have just started need longer, and no question could do without them.
         longest_s = _MOST_ROUNDS * record.deadline_ms / 1000
         await self._links.changes.until(can_serve_or_is_checked, longest_s)
+        return True
+
+    async def wait_for_all(self, record: EpochRecord) -> None:
+        """Waits a while longer for the slowest checks, where a whole vote can fill a set."""
+        key = replay_key(record)
 
         def need_not_wait() -> bool:
             if self._links.shown and self._links.shown.number >= record.number:
                 return True  # no earlier epoch can be served, so a liar could stop this hub
-            verdicts = (link.verdicts.get(key, UNCHECKED) for _, link in self._reachable(subject))
-            return key not in self._subjects or UNCHECKED not in verdicts
+            links = self._reachable(self._subjects[key]) if key in self._subjects else ()
+            return all(link.verdicts.get(key, UNCHECKED) != UNCHECKED for _, link in links)
 
-        if not record.spare:  # then there are no whole votes, and a slower one would use the budget
-            await self._links.changes.until(need_not_wait, min(longest_s, _LONGEST_WAIT_S))
+        longest_s = _MOST_ROUNDS * record.deadline_ms / 1000
+        await self._links.changes.until(need_not_wait, min(longest_s, _LONGEST_WAIT_S))
 
     def keep_only(self, records: Iterable[EpochRecord]) -> None:
         """Stops checking nodes against any calibration but these epochs'."""
@@ -214,8 +219,7 @@ class DriftCheck:
         subject.due_s[link] = time.monotonic() + wait_s
 
     def _is_untried(self, subject: _Subject, link: Link) -> bool:
-        runs_plugin = link.channel.peer.name not in self._links.without_plugin
-        return runs_plugin and subject.repeated.get(link, 0) < _FEWEST_OWED
+        return link.runs_plugin and subject.repeated.get(link, 0) < _FEWEST_OWED
 
     async def _judge(
         self, subject: _Subject, seat: int, link: Link, has_passed: bool

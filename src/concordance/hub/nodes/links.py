@@ -5,7 +5,7 @@ import logging
 import secrets
 import time
 from collections import defaultdict, deque
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 
 from concordance.hub.nodes.catalogues import CatalogueSupply
@@ -64,7 +64,7 @@ class Link:
     wanted: tuple[Preparation, ...] = ()  # as it was last told
     # Names the node's process. If the node doesn't, each link may be another's.
     process: bytes = field(default_factory=lambda: secrets.token_bytes(16))
-    names_process: bool = False
+    runs_plugin: bool = True  # or has yet to say
     # By replay key: why the node failed the replay check, or None if it passed.
     verdicts: dict[bytes, str | None] = field(default_factory=dict)
 
@@ -77,11 +77,6 @@ class Link:
     def newest(self) -> str:
         """The fingerprint of the node's newest scorer, or empty if it offers none."""
         return self.fingerprints[-1] if self.fingerprints else ""
-
-    def has_left(self, panel: Panel) -> bool:
-        """Whether the node has moved to another epoch or scorer than the panel's."""
-        fingerprint = panel.fingerprints[panel.seats[self.channel.peer.name]]
-        return self.pinned != panel.epoch or fingerprint not in self.fingerprints
 
     def explain(self, numbering: Numbering) -> None:
         """Tells the node which candidates these numbers stand for, unless it knows."""
@@ -100,8 +95,6 @@ class NodeLinks:
         self._orders = orders
         self.pins = pins
         self._endings: dict[str, str] = {}
-        self._seated_as: dict[str, Identity] = {}  # on each node's latest link
-        self._turned_away: set[str] = set()  # whose latest certificate is revoked
         self._log_limit = Bucket(rate_per_s=2, burst=500)
         self._announced: tuple[Activation | None, bool] = None, False
         self._named_fingerprints: Mapping[str, str] = {}
@@ -110,27 +103,16 @@ class NodeLinks:
         self._meters: defaultdict[str, Meter] = defaultdict(Meter)
         self._last_opened_s = 0.0
         self._fewest = 0  # the fewest links since the last `wait_for_returning`
-        self._seen_going: set[str] = set()  # whose cleared process left while this hub was there
         self.by_name: dict[str, Link] = {}
-        self.without_plugin: set[str] = set()  # as each last said, even if its link has closed
-        self.cleared: dict[str, bytes] = {}  # the drift check's: whose process has passed
         self.shown: Activation | None = None  # the highest that any node has shown
         self.changes = Changes()
         self.on_messages: Callable[[str, list[FromNode]], None] = lambda name, messages: None
         self.on_lost: Callable[[str], None] = lambda name: None
-        self.on_return: Callable[[], None] = lambda: None  # of a quorum, after this hub had none
 
     @property
     def quarantined(self) -> frozenset[str]:
         """The nodes that an operator has cut off."""
         return self._orders.quarantined
-
-    @property
-    def distrusted(self) -> frozenset[str]:
-        """Those that take no spare place: the quarantined, and the revoked with no new key."""
-        revoked = (name for name, by in self._orders.of("revoked-member").items() if by is not None)
-        keyless = (name for name in revoked if not self._has_good_link(name))
-        return self.quarantined.union(keyless, self._turned_away)
 
     @property
     def bans(self) -> object:
@@ -143,7 +125,6 @@ class NodeLinks:
         told, could_ask = None, False
         while True:
             before, told = told, self.pins.announcement
-            self._note_revoked()
             for link in list(self.by_name.values()):
                 if self._is_revoked(link.channel.peer):
                     link.channel.close(_REVOKED)
@@ -162,21 +143,6 @@ class NodeLinks:
             if self.absence(name, fingerprint, panel.replay_key, panel.catalogue_digest) is None
         }
 
-    def being_checked(self, panel: Panel, present: Collection[str]) -> frozenset[str]:
-        """The plug-ins' nodes that lack only a verdict on their replays, which can take long.
-
-        One that this hub saw restart is not among them: it was really away, and still is. Those
-        that restarted while the hub was away may have done so one at a time, and long ago.
-        """
-        terms = panel.replay_key, panel.catalogue_digest
-        return frozenset(
-            name
-            for name in panel.seats.keys() - present - self.without_plugin
-            if self.absence(name, panel.fingerprints[panel.seats[name]], *terms)
-            in (UNCHECKED, SILENT)
-            and not self._has_restarted(name)
-        )
-
     def pinned(self, number: int) -> set[str]:
         """The linked nodes that have pinned at least this epoch."""
         return {name for name, link in self.by_name.items() if link.pinned >= number}
@@ -190,21 +156,16 @@ class NodeLinks:
             raise HubRefusal("epoch_not_ready", detail)
 
     async def wait_for_returning(self, panel: Panel) -> None:
-        """After this hub has lost its nodes, let them dial in before asking, all but the spare.
+        """After this hub has lost its nodes, let them dial in before asking.
 
-        Otherwise the first answers would spend the whole budget on honest nodes. Up to A nodes
+        Otherwise the first answers would have many whole votes. Up to A nodes
         can't cause this wait, since it needs fewer than K - A links.
         """
         if self._fewest < panel.quorum <= len(self.by_name):
-            self._seen_going.clear()  # it may be this hub that went
             left_s = self._last_opened_s + _RETURN_S - time.monotonic()
-            wanted = len(panel.names) - panel.spare
+            wanted = len(panel.names) - panel.dispensable
             await self.changes.until(lambda: len(self.present(panel)) >= wanted, left_s)
-            if not panel.spare:  # then there are no whole votes for those that are being checked
-                left_s = self._last_opened_s + _RETURN_S + panel.deadline_s - time.monotonic()
-                await self.changes.until(lambda: not self.being_checked(panel, ()), left_s)
             self._fewest = len(self.by_name)
-            self.on_return()
 
     def absence(
         self, name: str, fingerprint: str, replay_key: bytes | None, catalogue: bytes = b""
@@ -234,10 +195,6 @@ class NodeLinks:
         """Raises `Violation` if the peer's certificate is revoked, and notes why for status."""
         if self._is_revoked(peer):
             self._endings[peer.name] = _REVOKED
-            # An old key must not cost its successor the spare place.
-            is_named = self._orders.of("revoked-member").get(peer.name) is not None
-            if not (peer.name in self._seated_as or is_named or self._is_outdated(peer)):
-                self._turned_away.add(peer.name)
             raise Violation(_REVOKED)
 
     def announce(
@@ -283,8 +240,6 @@ class NodeLinks:
             self.on_lost(name)
             self.pins.forget(name)
         self.by_name[name] = Link(channel)
-        self._seated_as[name] = channel.peer
-        self._turned_away.discard(name)
         self._last_opened_s = time.monotonic()
         self._log(name, f"connected, version {channel.version}")
         self._announce_to(channel)
@@ -315,8 +270,7 @@ class NodeLinks:
         self._log(name, str(channel.close_reason))
         self._endings[name] = str(channel.close_reason)
         if name in self.by_name and self.by_name[name].channel is channel:
-            if self.by_name.pop(name).process == self.cleared.get(name):
-                self._seen_going.add(name)
+            del self.by_name[name]
             self.on_lost(name)
             self.pins.forget(name)
             self._fewest = min(self._fewest, len(self.by_name))
@@ -363,9 +317,7 @@ class NodeLinks:
         link.confirmed, link.fingerprints = standing.confirmed, standing.fingerprints
         link.snapshots, link.process = standing.snapshots, standing.process or link.process
         link.prepared = frozenset((each.fingerprint, each.catalogue) for each in standing.prepared)
-        link.is_preparing, link.names_process = standing.is_preparing, bool(standing.process)
-        name = link.channel.peer.name
-        (self.without_plugin.discard if standing.runs_plugin else self.without_plugin.add)(name)
+        link.is_preparing, link.runs_plugin = standing.is_preparing, standing.runs_plugin
         self._tell_wanted(link)
         self.changes.notify()
 
@@ -382,23 +334,6 @@ class NodeLinks:
             return True
         revoked = self._orders.of("revocation")
         return f"{peer.serial:x}" in revoked or (bool(peer.key) and f"{peer.key:x}" in revoked)
-
-    def _note_revoked(self) -> None:
-        """A member that an order names is left to that order, which `member add` ends."""
-        seated = self._seated_as.items()
-        self._turned_away.update(name for name, peer in seated if self._is_revoked(peer))
-        for name, by in self._orders.of("revoked-member").items():
-            if by is not None and name in self._turned_away:
-                self._turned_away.remove(name)
-                self._seated_as.pop(name, None)
-
-    def _has_restarted(self, name: str) -> bool:
-        link = self.by_name[name]
-        is_new = link.names_process and self.cleared.get(name, link.process) != link.process
-        return is_new and name in self._seen_going
-
-    def _has_good_link(self, name: str) -> bool:
-        return name in self.by_name and not self._is_revoked(self.by_name[name].channel.peer)
 
     def _log(self, name: str, event: str) -> None:
         if self._log_limit.take(time.monotonic()):

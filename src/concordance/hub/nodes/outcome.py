@@ -3,11 +3,11 @@
 import math
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
+from enum import Enum, auto
 from typing import NamedTuple
 
 from msgspec import Struct
 
-from concordance.epoch.rule import Responses
 from concordance.merge.scaling import fits
 from concordance.merge.sparse import MOST_NAMED, PAIR_BYTES, fits_sparse
 from concordance.wire.catalogue import Catalogue
@@ -26,7 +26,7 @@ class Panel:
     muted: frozenset[str] = frozenset()
     replay_key: bytes | None = None  # names the replay check that a node must pass to be asked
     catalogue: Catalogue | None = None  # with one, questions have no list and replies are sparse
-    spare: int = 0  # how many overdue nodes a question may go on without
+    slack: int = 0  # the missing nodes that the size bound allows for, beside the liars
     numbering: Numbering | None = None  # of the usual candidates, if questions have lists
     has_useful_bound: bool = False  # on the size of sets
     unawaited: frozenset[str] = frozenset()  # habitual stallers. Only this field ever changes.
@@ -37,7 +37,9 @@ class Panel:
         self.catalogue_digest = self.catalogue.digest if self.catalogue else b""
         self.deadline_s = self.deadline_ms / 1000
         self.quorum = len(self.names) - self.budget
-        self.tolerated = self.budget + self.spare  # bad nodes that must not count as load
+        self.tolerated = self.budget + self.slack  # bad nodes that must not count as load
+        # With no useful bound a whole vote can fill a set, so every node is worth waiting for.
+        self.dispensable = self.slack if self.has_useful_bound else 0
         self.nearly_all = len(self.names) - self.tolerated
 
     def seats_of(self, names: Iterable[str]) -> list[int]:
@@ -67,66 +69,77 @@ class Asked(NamedTuple):
     candidates: Sequence[str]  # empty in an open epoch
 
 
+class NodeState(Enum):
+    """Where one node stands with one question. The rule knows only whether it has replied."""
+
+    # Not asked.
+    AWAY = auto()  # `NodeLinks.absence` says why
+    QUARANTINED = auto()
+    RELIEVED = auto()  # it is behind, and the question's token is the cause
+    # Asked. Only the first of these ever changes, and to one of the others.
+    PENDING = auto()
+    REPLIED = auto()
+    FAILED = auto()  # it declined, or sent malformed scores
+    BUSY = auto()  # it could not have finished in time
+    LOST = auto()  # its link closed
+
+
 class Outcome(Struct, frozen=True):
-    """A settled question. Once it is closed, `replies`, `waits_ms` and `pending` may be later ones.
+    """A settled question. Once it is closed, `replies`, `waits_ms` and `states` may be later ones.
 
     Everything else stays as it was when the answer left.
     """
 
     panel: Panel
     candidates: int
-    responses: Responses  # all that the rule sees
+    counted: tuple[bytes | None, ...]  # by seat: all that the rule sees
     answerable: bool  # the replies keep within the budget, and prove that the epoch is current
     answer_ms: float  # how long the answer waited
-    # By seat, absent nodes' too. A wait without a reply is a decline or a malformed reply.
     replies: tuple[bytes | None, ...]
-    waits_ms: tuple[float | None, ...]
-    pending: frozenset[str] = frozenset()  # asked, and not heard from
-    absent: frozenset[str] = frozenset()
-    unreceipted: frozenset[str] = frozenset()  # they could still send a receipt
-    busy: frozenset[str] = frozenset()  # they failed the question for lack of time
+    waits_ms: tuple[float | None, ...]  # until each response, valid or not
+    states: tuple[NodeState, ...]
     expired: bool = False  # whether the deadline ended the wait
-    went_together: frozenset[str] = frozenset()  # absent, only just, and too many to be spared
-    relieved: frozenset[str] = frozenset()  # the hub did not ask them, as they were behind
-    excused: frozenset[str] = frozenset()  # nor these, whose replay check is not held against them
 
     @property
     def has_quorum(self) -> bool:
         """Whether all but the budget of members have valid replies."""
         return self.replies.count(None) <= self.panel.budget
 
+    def named(self, *states: NodeState) -> frozenset[str]:
+        """The members that are in any of these states."""
+        pairs = zip(self.panel.names, self.states, strict=True)
+        return frozenset(name for name, state in pairs if state in states)
+
     def without_reply(self) -> list[str]:
         """The members, muted ones too, that the question went without."""
-        replies = self.with_muted().replies if self.answerable else self.replies
+        replies = self.with_muted() if self.answerable else self.replies
         if None not in replies:
             return []
         return [name for name, each in zip(self.panel.names, replies, strict=True) if each is None]
 
-    def with_muted(self) -> Responses:
-        """`responses`, and the replies that muted nodes sent after the answer."""
-        replies = list(self.responses.replies)
-        for name in self.panel.muted:
-            replies[self.panel.seats[name]] = self.replies[self.panel.seats[name]]
-        return self.responses._replace(replies=replies)
+    def with_muted(self) -> list[bytes | None]:
+        """`counted`, and the replies that muted nodes sent after the answer."""
+        replies = list(self.counted)
+        for seat in self.panel.seats_of(self.panel.muted):
+            replies[seat] = self.replies[seat]
+        return replies
 
     def costs_ms(self) -> list[float]:
         """By seat, how long each node held the answer up, or would have if it were not muted.
 
-        It is NaN for a node that was not asked, and infinite for one that was served as unfinished,
-        unless it was absent or excused, or the hub chose not to wait for it.
+        It is infinite for a node that failed the question or ran out the deadline, and NaN for one
+        that was not asked or lost its link. One that was passed over cost the answer's own wait.
         """
-        panel = self.panel
-        costs_ms = [
-            (math.inf if name in self.pending else math.nan) if wait_ms is None else wait_ms
-            for name, wait_ms in zip(panel.names, self.waits_ms, strict=True)
-        ]
-        # An absent node cost nothing if it had a spare place, since then others set the wait.
-        most_ms = self.answer_ms if len(self.absent) > panel.spare else 0
-        for name in self.absent:
-            costs_ms[panel.seats[name]] = min(costs_ms[panel.seats[name]], most_ms)
-        for seat in self.responses.unfinished if panel.spare else ():
-            name = panel.names[seat]
-            was_cut_short = name in panel.unawaited and self.replies[seat] is not None
-            if not (was_cut_short or name in self.absent or name in self.excused):
-                costs_ms[seat] = math.inf
+        panel, costs_ms = self.panel, []
+        watched = panel.muted | panel.unawaited
+        for name, state, wait_ms in zip(panel.names, self.states, self.waits_ms, strict=True):
+            if state is NodeState.PENDING:
+                costs_ms.append(math.inf if self.expired or name in watched else self.answer_ms)
+            elif wait_ms is None:
+                costs_ms.append(math.inf if state is NodeState.RELIEVED else math.nan)
+            elif name in panel.muted or (state is NodeState.REPLIED and name in watched):
+                costs_ms.append(wait_ms)
+            else:
+                has_replied = state is NodeState.REPLIED
+                costs_ms.append(min(wait_ms, self.answer_ms) if has_replied else math.inf)
         return costs_ms

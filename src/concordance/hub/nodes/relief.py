@@ -2,7 +2,7 @@
 
 Admission leaves the slowest nodes out, since liars could pose as them. Under a flood they would
 then fail everyone's questions alike. So the token that causes it goes without them. They are
-unfinished in its answers, which liars could be anyway, and so they have time for the other tokens.
+missing from its answers, which liars could be anyway, and so they have time for the other tokens.
 
 That begins before a node's queue would hold answers up, or it would become a staller for everyone.
 """
@@ -26,7 +26,7 @@ class Report(NamedTuple):
     """A node's latest account of its scorer."""
 
     capacity: Capacity
-    sent_s: float  # of the batch whose receipt carried it
+    sent_s: float  # of the batch that it was asked for with
     admitted_before: int
 
     def queueing_s(self, now_s: float) -> float:

@@ -273,7 +273,6 @@ _TESTS: dict[str, tuple[Callable[[History], Iterator[str]], ...]] = {
         partial(coverage.too_low, with_spare=True),
         partial(coverage.honest_sets_dropped, with_spare=True),
         steering.refusals_chosen,
-        steering.failures_taken_for_absence,
     ),
     "standing orders": (_revoked_tokens_used, _quarantined_nodes_used),
     "progress": (_too_little_done, _service_stayed_away),

@@ -11,6 +11,7 @@ import numpy as np
 from concordance.lab.chaos.history import WITHHOLDING, Call, History
 from concordance.lab.chaos.silence import Silences
 from concordance.merge.binomial import binomial_at_most
+from concordance.merge.limits import slack_of
 from concordance.merge.sharpening import sharpen
 from concordance.merge.votes import cap_in_support
 from concordance.wire.api import Answer, EpochDetail, EpochSummary, Trace
@@ -54,7 +55,9 @@ def _was_withheld(history: History, call: Call) -> bool:
 def _is_judged(epoch: EpochSummary, liars: Set[str], missing: Set[str], with_spare: bool) -> bool:
     if len(liars | missing) <= epoch.budget:
         return not with_spare
-    return with_spare and len(liars) <= epoch.budget and len(missing - liars) <= epoch.spare
+    return (
+        with_spare and len(liars) <= epoch.budget and len(missing - liars) <= slack_of(epoch.budget)
+    )
 
 
 def pooled(by_epoch: dict[int, dict[int, bool]]) -> dict[int, bool]:
@@ -93,8 +96,7 @@ def honest_sets_dropped(history: History, with_spare: bool = False) -> Iterator[
             continue
         honest = sorted(unmuted - liars - missing)
         # They might have given any candidate a whole vote.
-        unknown = missing - quarantined if summary.strict else set(answer.unfinished)
-        unknown = unknown - liars if summary.spare else set()
+        unknown = missing - liars
         seats = tuple(sorted(map(summary.members.index, [*honest, *unknown])))
         cap = cap_in_support(summary.cap)
         if (key := (answer.epoch, seats)) not in cutoffs:

@@ -26,7 +26,7 @@ from concordance.lab.chaos.slack_plan import SlackEpisode, SlackPlanner
 from concordance.lab.cluster.layout import Recipe
 from concordance.lab.liars.lies import parse
 from concordance.lab.workload import PARTS
-from concordance.merge.limits import default_budget, default_spare
+from concordance.merge.limits import default_budget, slack_of
 from concordance.node import snapshots
 from concordance.node.config import NodeConfig
 from concordance.node.exclusions_file import ExclusionsFile
@@ -82,7 +82,7 @@ class _Run:
         self._random = random.Random(settings.seed)
         nodes = rig.cluster.nodes
         self._budget = default_budget(len(nodes)) if recipe.budget is None else recipe.budget
-        self._spare = default_spare(self._budget)
+        self._spare = slack_of(self._budget)
         if settings.slack and not self._spare:
             raise ConcordanceError(f"a budget of {self._budget} has no spare place to test")
         usual = self._budget if settings.slack else self._budget * 5 // 8

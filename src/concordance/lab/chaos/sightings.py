@@ -15,7 +15,6 @@ from concordance.client.errors import Refusal, Unreachable
 from concordance.client.profile import Profile
 from concordance.lab.chaos.history import History, Recomputed, Sighting
 from concordance.lab.cluster.cluster import Cluster
-from concordance.measure.load.recheck import seats_with
 from concordance.wire.api import Answer, AuditEntry, EpochSummary, Trace
 from concordance.wire.catalogue import Catalogue
 
@@ -118,8 +117,6 @@ def _as_entry(
         replies,
         kept,
         not_excluded=len(answer.not_excluded),
-        unfinished=seats_with("unfinished", trace, epoch),
-        quarantined=seats_with("quarantined", trace, epoch),
     )
 
 

@@ -31,11 +31,6 @@ class Silences:
         """Those with a fault, or not yet recovered from one, at any time during the call."""
         return self._nodes(call, call.hub, _meets)
 
-    def only_failing(self, call: Call) -> set[str]:
-        """Those that certainly failed on the question, and had no other fault."""
-        faulty = self._nodes(call, call.hub, lambda e, _: e.fault.kind != "fail")
-        return self.certain(call) - faulty
-
     def has_hub_fault(self, call: Call) -> bool:
         """Whether a fault named the call's own hub while the call was out."""
         return any(call.hub in each.fault.names for _, each in self._met(call))

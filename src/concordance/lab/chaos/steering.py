@@ -10,7 +10,6 @@ from concordance.merge.binomial import binomial_at_most
 _FALSE_ALARM_RISK = 0.0001
 # Neither is zero, since a busy machine makes sound nodes late.
 _MOST_EXTRA_REFUSED_SHARE = 0.05
-_MOST_ABSENT_SHARE = 0.2
 
 
 def refusals_chosen(history: History) -> Iterator[str]:
@@ -35,18 +34,6 @@ def refusals_chosen(history: History) -> Iterator[str]:
                 f"liars that {trick} got {sum(chosen)} of {len(chosen)} chosen questions refused, "
                 f"beside {sum(others)} of {len(others)} others"
             )
-
-
-def failures_taken_for_absence(history: History) -> Iterator[str]:
-    """A node that fails because of the question must get a full unit, and not be left out."""
-    silences = Silences(history)
-    absent = [
-        name not in answer.unfinished
-        for call, answer in history.answers()
-        for name in silences.only_failing(call).intersection(answer.missing)
-    ]
-    if _exceeds(absent, _MOST_ABSENT_SHARE):
-        yield f"{sum(absent)} of {len(absent)} nodes that failed on a question were called absent"
 
 
 def _exceeds(events: list[bool], share: float) -> bool:

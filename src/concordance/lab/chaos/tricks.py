@@ -18,9 +18,9 @@ from concordance.wire.messages import (
     Capacity,
     Decline,
     Intake,
+    LoadReport,
     Question,
     Questions,
-    Receipt,
     ToNode,
 )
 
@@ -65,8 +65,8 @@ class TrickyLinks:
         others = [each for each in questions if each.text not in script.questions]
 
         def receipt(intake: Intake = "taken", capacity: Capacity | None = None) -> None:
-            if batch.receipt:
-                channel.send_now(Receipt(batch.receipt, intake, capacity))
+            if batch.report:
+                channel.send_now(LoadReport(batch.report, intake, capacity))
 
         def decline(declined: list[Question]) -> None:
             for each in declined:
@@ -92,7 +92,7 @@ class TrickyLinks:
                     self._pass_on(channel, _part(batch, chosen), _JUST_IN_TIME)
                 if script.act == "forge":
                     receipt("declined")
-                    channel.send(Receipt(_NEVER_ASKED))
+                    channel.send(LoadReport(_NEVER_ASKED))
             case _:
                 self._pass_on(channel, batch)
 
@@ -106,4 +106,4 @@ class TrickyLinks:
 
 def _part(batch: Questions, questions: list[Question]) -> Questions:
     """Some of a batch whose receipt has been dealt with."""
-    return replace(batch, questions=msgspec.Raw(msgspec.msgpack.encode(questions)), receipt=0)
+    return replace(batch, questions=msgspec.Raw(msgspec.msgpack.encode(questions)), report=0)

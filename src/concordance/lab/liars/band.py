@@ -89,13 +89,12 @@ class Replies:
             ]
 
     def kept_by(self, rule: Rule | EpochRule) -> Mask:
-        """(questions, candidates), padding included. A node that is late counts as unfinished."""
+        """(questions, candidates), padding included. A node that is late has a whole vote."""
         questions, _, candidates = self.support.shape
         kept = np.zeros((questions, candidates), np.bool_)
         table = rule.table if isinstance(rule, EpochRule) else rule
         for question, raw in enumerate(self.on_the_wire()):
-            late = [node for node, reply in enumerate(raw) if reply is None]
-            decided = table.decision(raw, candidates, late).kept
+            decided = table.decision(raw, candidates).kept
             kept[question, [index for index, _ in decided]] = True
         return kept
 
@@ -156,11 +155,10 @@ class Band:
         rows = dict(zip(members, support_for_answers(questions, record.power), strict=True))
         support = np.stack([rows.get(name, np.zeros(len(questions), np.uint16)) for name in nodes])
         dropped = {mute.name for mute in record.muted} | (set(nodes) - set(members))
-        absent = sum(nodes[index] not in dropped for index in missing)
         target = partial(
             GroupTarget,
             liars=self.liars,
-            budget=record.budget + min(record.spare, absent),
+            budget=record.budget,
             muted=[index for index, name in enumerate(nodes) if name in dropped],
             missing=missing,
         )

@@ -10,6 +10,7 @@ from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 
 import numpy as np
 
+from concordance.epoch.record import WHOLE_VOTES
 from concordance.merge.rule import Rule
 from concordance.merge.sharpening import sharpen
 from concordance.wire.api import (
@@ -17,8 +18,6 @@ from concordance.wire.api import (
     EpochDetail,
     EpochSummary,
     LengthFloors,
-    ResponseStatus,
-    Trace,
 )
 from concordance.wire.catalogue import Catalogue
 
@@ -43,14 +42,14 @@ def recheck(
     for number in sorted(by_epoch, key=lambda each: -len(by_epoch[each]))[:_MOST_EPOCHS]:
         detail = fetch(number)
         summary = detail.summary
+        if summary.rule != WHOLE_VOTES:  # an older hub's, in an upgrade
+            continue
         if summary.catalogue_digest not in (None, catalogue and catalogue.digest.hex()):
             continue
         texts = catalogue.texts if catalogue and summary.conditions else []
-        any_missing = any(answer.missing for answer in by_epoch[number])
-        table = _rule(detail, None, any_missing)
+        table = _rule(detail, None)
         bands = [
-            (band.longest, [_rule(detail, band, any_missing)] if band.questions else [])
-            for band in detail.bands
+            (band.longest, [_rule(detail, band)] if band.questions else []) for band in detail.bands
         ]
         for answer in by_epoch[number]:
             checked += 1
@@ -62,12 +61,7 @@ def recheck(
     return checked, faults
 
 
-def seats_with(status: ResponseStatus, trace: Trace, epoch: EpochSummary) -> list[int]:
-    """The places, among the epoch's members, of those that the trace gives this status."""
-    return [seat for seat, name in enumerate(epoch.members) if trace.statuses.get(name) == status]
-
-
-def _rule(detail: EpochDetail, band: LengthFloors | None, any_missing: bool) -> Rule:
+def _rule(detail: EpochDetail, band: LengthFloors | None) -> Rule:
     """The epoch's table, or a band's floors."""
     epoch, support = detail.summary, np.array(detail.support, np.uint16)
     if band:
@@ -79,8 +73,6 @@ def _rule(detail: EpochDetail, band: LengthFloors | None, any_missing: bool) -> 
         cap=band.cap if band else epoch.cap,
         table=not band,
         muted=[epoch.members.index(name) for name in epoch.muted],
-        strict=epoch.strict,
-        spare=epoch.spare if any_missing else 0,  # which changes no other set, and takes long
     )
 
 
@@ -95,21 +87,16 @@ def _fault(
     trace = answer.trace
     if trace is None:
         return "it has no trace"
-    absent = {name for name in epoch.members if name not in trace.support}
-    if len(absent) > epoch.budget:
-        return f"it was given with {len(absent)} members silent"
-    if set(answer.missing) != absent - set(epoch.muted):
+    silent = {name for name in epoch.members if name not in trace.support}
+    if len(silent) > epoch.budget:
+        return f"it was given with {len(silent)} members silent"
+    if set(answer.missing) != silent - set(epoch.muted):
         return "its list of missing nodes is not those that gave no reply"
     replies = [
-        None if name in absent else _sharpened([*trace.support[name], 0], epoch.power)
+        None if name in silent else _sharpened([*trace.support[name], 0], epoch.power)
         for name in epoch.members
     ]
-    unfinished = seats_with("unfinished", trace, epoch)
-    quarantined = seats_with("quarantined", trace, epoch)
-    if answer.unfinished != [epoch.members[seat] for seat in unfinished]:
-        return "its list of unfinished nodes is not its trace's"
-    asked = replies, len(trace.candidates) + 1, unfinished, quarantined
-    decisions = [rule.decision(*asked) for rule in rules]
+    decisions = [rule.decision(replies, len(trace.candidates) + 1) for rule in rules]
     kept = {index for each in decisions for index, _ in each.kept}
     firm = {index for each in decisions for index, _ in each.kept if index not in each.precautions}
     columns = [*({text} for text in trace.candidates), set(conditions) - set(trace.candidates)]
@@ -122,12 +109,10 @@ def _fault(
     served = [each.text for each in answer.answers]
     if sorted(served) != sorted(expected):
         return f"it holds {len(served)} candidates, and is not the rule's set of {len(expected)}"
-    if answer.liars_tolerated is None:
-        return None  # a 0.1.0 hub says no more
     if {each.text for each in answer.answers if each.precaution} != shown(kept - firm):
         return "its precautions are not the rule's"
-    if answer.liars_tolerated != (tolerated := decisions[0].liars_tolerated):
-        return f"it tolerates {tolerated} liars, and says {answer.liars_tolerated}"
+    if answer.liars_tolerated != epoch.budget:
+        return f"it tolerates {epoch.budget} liars, and says {answer.liars_tolerated}"
     return None
 
 

@@ -4,37 +4,28 @@ import asyncio
 from contextlib import suppress
 
 import numpy as np
-import pytest
 
 from concordance.client.errors import TooManyMissing
 from concordance.epoch.record import Calibration
 from concordance.epoch.rule import EpochRule
-from concordance.hub.nodes.batch import Batch, Moment, Receipted, Responded
 from concordance.hub.nodes.outcome import Panel
-from concordance.hub.nodes.receipt_timers import ReceiptTimers
 from concordance.lab.first_epoch import first_epoch
 from concordance.wire import api
-from concordance.wire.messages import Decline, Reply
+from concordance.wire.messages import Decline
 from tests.client.scripted_hub import problem, scripted
-from tests.hub.test_cut_off import CANDIDATES, question
+from tests.hub.test_cut_off import CANDIDATES, question, through_the_wait
 
 NAMES, LIARS, KNOWING, QUESTIONS = [f"node-{number}" for number in range(10)], 2, 7, 1_000
 
 
 def hub_set(rule, panel, scored, absent, liars_decline):
     """Through a hub's wait and rule, or None if it refuses. The first nodes are the liars."""
-    seats = {name: seat for name, seat in panel.seats.items() if seat != absent}
-    batch = Batch(1, panel, {1: len(CANDIDATES)}, ReceiptTimers(), seats)
-    lie = Decline(1, "failed") if liars_decline else Reply(1, True, bytes(2 * len(CANDIDATES)))
-    settled = [*batch.handle(Moment.DUE, 0).settled]
-    for name, seat in seats.items():
-        batch.handle(Receipted(name), 0)
-        response = lie if seat < LIARS else Reply(1, True, scored.replies[seat])
-        settled += batch.handle(Responded(name, [response]), 0).settled
-    [(_, outcome)] = settled
+    lie = Decline(1, "failed") if liars_decline else bytes(2 * len(CANDIDATES))
+    sent = enumerate([lie] * LIARS + list(scored.replies[LIARS:]))
+    outcome = through_the_wait(panel, {seat: each for seat, each in sent if seat != absent})
     if not outcome.answerable:
         return None
-    return [at for at, _ in rule.decision(outcome.responses, len(CANDIDATES)).kept]
+    return [at for at, _ in rule.decision(outcome.counted, len(CANDIDATES)).kept]
 
 
 def share_missed(liars_choose):
@@ -43,10 +34,7 @@ def share_missed(liars_choose):
     cases = [question(dice, len(NAMES), KNOWING)[0] for _ in range(2_000 + QUESTIONS)]
     calibration = Calibration(tuple(cases[QUESTIONS:]), ())
     record = first_epoch(calibration, LIARS)
-    terms = (
-        EpochRule(record, calibration),
-        Panel(1, NAMES, [""] * 10, LIARS, 400, spare=record.spare),
-    )
+    terms = (EpochRule(record, calibration), Panel(1, NAMES, [""] * 10, LIARS, 400))
     absents = range(LIARS, LIARS + 3)
 
     def hub_without(absent):
@@ -77,6 +65,5 @@ def share_missed(liars_choose):
     return asyncio.run(run())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each hub's set has its own misses")
 def test_p6_liars_that_force_retries_cannot_choose_among_the_hubs_sets():
     assert share_missed(liars_choose=True) <= 0.05

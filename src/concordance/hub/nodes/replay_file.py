@@ -1,4 +1,4 @@
-"""Keeps on disk what a hub has found out about its nodes, so that a restart clears none of them."""
+"""Keeps on disk what replays have shown of the nodes, so that a restart clears none of them."""
 
 import asyncio
 import logging
@@ -14,7 +14,7 @@ from concordance.hub import disk
 
 log = logging.getLogger(__name__)
 
-SUSPECTS_FILE = "suspects.json"  # in `data_dir`
+REPLAYS_FILE = "replays.json"  # in `data_dir`
 _EVERY_S = 0.1
 
 
@@ -25,45 +25,44 @@ class Catch(msgspec.Struct, frozen=True):
     run_length: int  # of the replays that it must then get right
 
 
-class Suspects(msgspec.Struct, frozen=True):
+class Replays(msgspec.Struct, frozen=True):
     """The file's content."""
 
-    in_doubt: list[str] = []
     caught: dict[str, Catch] = {}
     cleared: dict[str, bytes] = {}  # each node's process, once it has passed its first replays
     format_version: Literal[1] = 1
 
 
-def read_suspects(data_dir: Path) -> Suspects:
+def read_replays(data_dir: Path) -> Replays:
     """A hub can find all this out again, so it starts without a file that it can't read."""
-    path = data_dir / SUSPECTS_FILE
+    path = data_dir / REPLAYS_FILE
     try:
-        return msgspec.json.decode(path.read_bytes(), type=Suspects)
+        return msgspec.json.decode(path.read_bytes(), type=Replays)
     except FileNotFoundError:
         pass
     except (OSError, ValueError) as error:
-        log.warning("starting with no node under suspicion, as %s can't be read: %s", path, error)
-    return Suspects()
+        log.warning("checking every node afresh, as %s can't be read: %s", path, error)
+    return Replays()
 
 
-async def keep_suspects(data_dir: Path, saved: Suspects, current: Callable[[], Suspects]) -> None:
+async def keep_replays(data_dir: Path, saved: Replays, current: Callable[[], Replays]) -> None:
     """Saves each change until cancelled, and then any last one."""
 
-    def save(suspects: Suspects) -> None:
+    def save(replays: Replays) -> None:
         nonlocal saved
         with suppress(OSError):  # it is tried again
-            write_durably(data_dir / SUSPECTS_FILE, msgspec.json.encode(suspects))
-            saved = suspects
+            write_durably(data_dir / REPLAYS_FILE, msgspec.json.encode(replays))
+            saved = replays
 
     writing: asyncio.Future[None] | None = None
     try:
         while True:
             await asyncio.sleep(_EVERY_S)
-            if (suspects := current()) != saved:
-                writing = asyncio.ensure_future(disk.write(save, suspects))
+            if (replays := current()) != saved:
+                writing = asyncio.ensure_future(disk.write(save, replays))
                 await asyncio.shield(writing)
     finally:
         if writing:
             await writing
-        if (suspects := current()) != saved:
-            await disk.write(save, suspects)
+        if (replays := current()) != saved:
+            await disk.write(save, replays)

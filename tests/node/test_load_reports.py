@@ -1,4 +1,4 @@
-"""What a node tells a hub before it reads a batch, and the order in which it then scores."""
+"""What a node tells a hub before it scores a batch, and the order in which it then scores."""
 
 import asyncio
 import threading
@@ -12,7 +12,7 @@ from concordance.node.config import ScorerConfig
 from concordance.node.links import HubLinks
 from concordance.node.scorer import OpenScorer
 from concordance.node.workers import Workers
-from concordance.wire.messages import Decline, Probe, Question, Questions, Receipt, Reply
+from concordance.wire.messages import Decline, LoadReport, Probe, Question, Questions, Reply
 
 EPOCH = 1
 
@@ -49,13 +49,13 @@ class Hub:
         self.queued.clear()
         self.news.set()
 
-    def ask(self, text="why", *, deadline_ms=60_000, late_ms=0, epoch=EPOCH, receipt=True):
+    def ask(self, text="why", *, deadline_ms=60_000, late_ms=0, epoch=EPOCH, report=True):
         self.asked += 1
         asked = msgspec.Raw(msgspec.msgpack.encode([Question(self.asked, text, ["a", "b"])]))
         sent_ms = int(time.monotonic() * 1000) - late_ms
-        batch = Questions(epoch, "", sent_ms, deadline_ms, asked, receipt=self.asked * receipt)
+        batch = Questions(epoch, "", sent_ms, deadline_ms, asked, report=self.asked * report)
         self.node.received(self, [batch])
-        return self.heard[-1] if receipt else None
+        return self.heard[-1] if report else None
 
     def responses(self):
         return [each for each in self.heard if type(each) in (Reply, Decline)]
@@ -67,14 +67,14 @@ class Hub:
 
 
 @pytest.mark.parametrize("inline", [True, False])
-def test_p6_every_receipt_has_left_before_a_question_is_scored_and_the_backlog_goes_last(inline):
+def test_p6_every_report_has_left_before_a_question_is_scored_and_the_backlog_goes_last(inline):
     async def run():
         scored = []
         hub = Hub(lambda text, _: scored.append((text, len(hub.heard))) or [1, 1], inline)
         hub.ask("first", deadline_ms=800_000)
         hub.ask("old", deadline_ms=800, late_ms=200)
         hub.ask("new")
-        assert hub.heard == [Receipt(1), Receipt(2), Receipt(3)]
+        assert hub.heard == [LoadReport(1), LoadReport(2), LoadReport(3)]
         await hub.until_all_answered()
         assert [text for text, _ in scored] == ["first", "new", "old"]
         assert scored[0][1] == 3
@@ -82,15 +82,15 @@ def test_p6_every_receipt_has_left_before_a_question_is_scored_and_the_backlog_g
     asyncio.run(run())
 
 
-def test_a_hub_that_asks_for_no_receipt_gets_none_and_a_probe_gets_one():
+def test_a_hub_that_asks_for_no_report_gets_none_and_a_probe_gets_one():
     async def run():
         hub = Hub(lambda *_: [1, 1])
-        hub.ask(receipt=False)
+        hub.ask(report=False)
         await hub.until_all_answered()
         hub.node.received(hub, [Probe(9)])
-        assert [type(each) for each in hub.heard] == [Reply, Receipt]
+        assert [type(each) for each in hub.heard] == [Reply, LoadReport]
         assert hub.ask(epoch=EPOCH + 1) == Decline(2, "other_epoch")
-        assert hub.heard[-2] == Receipt(2, "declined")
+        assert hub.heard[-2] == LoadReport(2, "declined")
 
     asyncio.run(run())
 
@@ -116,7 +116,7 @@ def test_a_node_that_is_leaving_says_so_before_it_declines():
         hub.ask()
         standing, *rest = hub.heard
         assert (standing.fingerprints, standing.runs_plugin) == ((), True)
-        assert rest == [Receipt(1, "declined"), Decline(1, "changed")]
+        assert rest == [LoadReport(1, "declined"), Decline(1, "changed")]
 
     asyncio.run(run())
 
@@ -132,20 +132,18 @@ def test_a_slow_scorer_reports_its_room_and_fails_at_once_what_it_could_not_fini
         for _ in range(60):
             hub.ask("held", deadline_ms=2_000)
         release.set()
-        receipts = [each for each in hub.heard if type(each) is Receipt][1:]
-        taken = [each.is_busy for each in receipts].count(False)
+        reports = [each for each in hub.heard if type(each) is LoadReport][1:]
+        taken = [each.is_busy for each in reports].count(False)
         assert 1 <= taken <= 40
-        assert [each.capacity.held for each in receipts[:taken]] == list(range(taken))
-        assert receipts[0].capacity.rate_per_s <= 20
-        assert {(each.intake, each.is_busy) for each in receipts[taken:]} == {("taken", True)}
-        assert hub.responses()[1:] == [Decline(each.number, "failed") for each in receipts[taken:]]
+        assert [each.capacity.held for each in reports[:taken]] == list(range(taken))
+        assert reports[0].capacity.rate_per_s <= 20
+        assert {(each.intake, each.is_busy) for each in reports[taken:]} == {("taken", True)}
+        assert hub.responses()[1:] == [Decline(each.number, "failed") for each in reports[taken:]]
 
     asyncio.run(run())
 
 
 def test_p6_a_hung_scorer_takes_a_reworded_question_and_fails_it_at_once():
-    """So even a hub that takes declining for absence counts the node as unfinished."""
-
     async def run():
         release = threading.Event()
         hub = Hub(lambda *_: [release.wait()] * 2)
@@ -154,6 +152,6 @@ def test_p6_a_hung_scorer_takes_a_reworded_question_and_fails_it_at_once():
         await asyncio.sleep(0.05)
         hub.ask("hard.", deadline_ms=20)
         release.set()
-        assert hub.heard == [Receipt(1), Receipt(2), Decline(2, "failed")]
+        assert hub.heard == [LoadReport(1), LoadReport(2), Decline(2, "failed")]
 
     asyncio.run(run())

@@ -1,0 +1,70 @@
+"""Replaces an epoch of an older release's rule with one of whole votes. No node is asked again.
+
+That is sound, since both rules calibrate alike: a vote is a fixed function of one node's reply, and
+silence is zero. The cap is chosen afresh and the rank pays for it, as in any calibration.
+
+Hubs of the older release answer until the nodes pin the new epoch. By then an upgraded hub has
+built its table, so a rolling upgrade has no gap.
+"""
+
+import asyncio
+import logging
+import random
+import time
+
+from msgspec.structs import replace
+
+from concordance.epoch.record import FORMAT_VERSION, WHOLE_VOTES, Calibration, EpochRecord
+from concordance.epoch.rule import questions_for_table
+from concordance.errors import ConcordanceError
+from concordance.hub.consensus.archive import Epoch
+from concordance.hub.epochs.lifecycle import Epochs
+from concordance.hub.muting.terms import Mutes
+from concordance.hub.muting.tuning import tuned
+from concordance.hub.refusal import HubRefusal
+from concordance.merge.votes import NO_CAP
+
+log = logging.getLogger(__name__)
+
+_MOST_JITTER_S = 0.5  # so that the replicas seldom propose at once
+_RETRY_S = 2.0
+
+
+def with_whole_votes(old: EpochRecord, calibration: Calibration, now_s: float) -> EpochRecord:
+    """A draft with the same members, settings and scores. Mutings stay if the rank can pay."""
+    outline = replace(old, format_version=FORMAT_VERSION, rule=WHOLE_VOTES, muted=(), released=())
+    cap = old.cap if old.cap_is_fixed else NO_CAP
+    outline = replace(
+        outline, strict=False, spare=0, power=1, promised_size=0, cap=cap, risk_parts=1
+    )
+    was_down = {mute.name for mute in old.muted if mute.cause == "down"}
+    down = [seat for seat, member in enumerate(old.members) if member.name in was_down]
+    draft, _ = tuned(outline, calibration, down, old, now_s)
+    as_muted = Mutes.of(old).applied_to(draft, questions_for_table(draft, calibration))
+    return as_muted if as_muted.rank else draft
+
+
+async def leave_old_rule(epochs: Epochs) -> None:
+    """Whenever the active epoch has an older rule and a new one can be saved, until cancelled."""
+
+    def is_due() -> bool:
+        current = epochs.current()
+        return current is not None and current.record.rule != WHOLE_VOTES and epochs.can_save
+
+    async def change(newest: Epoch | None) -> Epoch:
+        if newest is None:
+            raise HubRefusal("epoch_not_ready", "no replica within reach has an epoch")
+        if newest.record.rule == WHOLE_VOTES:
+            return newest
+        draft = await epochs.tables.study(with_whole_votes, *newest, time.time())
+        return Epoch(draft, newest.calibration)
+
+    while True:
+        await epochs.changes.until(is_due)
+        await asyncio.sleep(random.uniform(0, _MOST_JITTER_S))
+        try:
+            outcome = await epochs.propose(change)
+            log.info("epoch %d has the rule of whole votes", outcome.record.number)
+        except (ConcordanceError, EOFError, OSError) as error:  # the last two from the child
+            log.warning("cannot yet replace the epoch of an older rule: %s", error)
+        await asyncio.sleep(_RETRY_S)

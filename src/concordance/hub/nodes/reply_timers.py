@@ -1,0 +1,103 @@
+"""How long each node usually takes to reply, and which nodes are overdue. It knows no clock.
+
+A node's timer follows its own replies, so a distant hospital is not passed over, and a liar can
+lengthen no timer but its own. One that is far slower than the rest counts as stalled.
+"""
+
+import math
+from collections import defaultdict, deque
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from concordance.hub.nodes.outcome import Panel
+
+_SAMPLES = 64
+_REFRESH_S = 0.1
+_TIMES_THE_JITTER = 3
+_TIMES_THE_OTHERS = 2
+# As shares of the deadline: the least allowance over a node's best time, a timer that any node may
+# have whatever the others' are, and the most extra for an estimate.
+_LEAST_ALLOWANCE_SHARE = 1 / 40
+_ALWAYS_ALLOWED_SHARE = 1 / 3
+_MOST_GRACE_SHARE = 1 / 8
+
+
+def least_allowance_s(deadline_s: float) -> float:
+    """No timer is shorter."""
+    return _LEAST_ALLOWANCE_SHARE * deadline_s
+
+
+def with_grace_s(time_s: float, deadline_s: float) -> float:
+    """A time that is only an estimate, and up to as long again."""
+    return time_s + min(time_s, _MOST_GRACE_SHARE * deadline_s)
+
+
+class Timer(NamedTuple):
+    """One node's times, from the sending of a question."""
+
+    best_s: float
+    allowed_s: float
+
+
+@dataclass(slots=True)
+class _History:
+    times_s: deque[float] = field(default_factory=lambda: deque(maxlen=_SAMPLES))
+    sampled_s: float = -math.inf
+
+    def timer(self, least_s: float) -> Timer:
+        times_s = sorted(self.times_s)
+        jitter_s = times_s[len(times_s) * 9 // 10] - times_s[0]
+        return Timer(times_s[0], times_s[0] + max(least_s, _TIMES_THE_JITTER * jitter_s))
+
+
+class ReplyTimers:
+    """The recent replies of every link to live questions."""
+
+    def __init__(self) -> None:
+        self._histories: defaultdict[str, _History] = defaultdict(_History)
+        self._timers: Mapping[str, Timer] = {}
+        self._usual_s = 0.0  # the best time in which nearly all nodes have replied
+        self._refresh_s = -math.inf
+        self.overdue: set[str] = set()  # each has missed a timer, and met none since
+
+    def refresh(self, panel: Panel, now_s: float) -> None:
+        """Call it before a batch is sent."""
+        if now_s < self._refresh_s:
+            return
+        least_s = least_allowance_s(panel.deadline_s)
+        own = {name: history.timer(least_s) for name, history in self._histories.items()}
+        self._refresh_s = now_s + _REFRESH_S if len(own) >= panel.nearly_all else now_s
+        # The longest of each that the tolerated bad nodes can't have raised.
+        self._usual_s, others_s = (
+            max(sorted(each[at] for each in own.values())[: panel.nearly_all], default=0)
+            for at in range(2)
+        )
+        most_s = max(_ALWAYS_ALLOWED_SHARE * panel.deadline_s, _TIMES_THE_OTHERS * others_s)
+        self._timers = {n: Timer(min(a, most_s), min(b, most_s)) for n, (a, b) in own.items()}
+
+    def allowed_s(self, name: str, most_took_s: float, deadline_s: float) -> float:
+        """How long the node has for a question to which nearly all replied in `most_took_s`.
+
+        If they were slower than usual, it gets that delay twice. A new link has the usual time.
+        """
+        timer = self._timers.get(name) or Timer(self._usual_s, _ALWAYS_ALLOWED_SHARE * deadline_s)
+        delay_s = max(most_took_s - self._usual_s, 0)
+        return max(timer.allowed_s, timer.best_s + with_grace_s(delay_s, deadline_s))
+
+    def receive(self, name: str, sent_s: float, now_s: float) -> None:
+        """The node has responded to a question that was sent at `sent_s`."""
+        history = self._histories[name]
+        # A stall delays every question that is sent during it, and must count only once.
+        if sent_s > history.sampled_s:
+            history.times_s.append(now_s - sent_s)
+            history.sampled_s = now_s
+        if name in self.overdue and (
+            name not in self._timers or now_s - sent_s <= self._timers[name].allowed_s
+        ):
+            self.overdue.remove(name)
+
+    def forget(self, name: str) -> None:
+        """The node's link has closed."""
+        self._histories.pop(name, None)
+        self.overdue.discard(name)

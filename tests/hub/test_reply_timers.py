@@ -1,0 +1,43 @@
+from concordance.hub.nodes.outcome import Panel
+from concordance.hub.nodes.reply_timers import ReplyTimers
+
+NAMES = [f"n{number}" for number in range(40)]
+PANEL = Panel(1, NAMES, [""] * 40, 8, 400, slack=3)
+
+
+def timers_after(*waits_s):
+    """The last of `waits_s` is for all the other nodes too."""
+    timers = ReplyTimers()
+    for sent_s in range(100):
+        for name, wait_s in zip(NAMES, (*waits_s, *waits_s[-1:] * 40), strict=False):
+            timers.receive(name, sent_s, sent_s + wait_s)
+    timers.refresh(PANEL, 200)
+    return timers
+
+
+def in_ms(timers, seats, most_took_s=0):
+    return [round(1000 * timers.allowed_s(NAMES[seat], most_took_s, 0.4)) for seat in seats]
+
+
+def test_each_link_has_its_own_timer_and_liars_lengthen_only_theirs_and_not_far():
+    assert in_ms(timers_after(*[0.39] * 10, 0.05, 0.001), (0, 10, 11)) == [133, 60, 11]
+
+
+def test_a_consortium_that_is_far_apart_is_not_taken_for_stalled():
+    assert set(in_ms(timers_after(0.2), range(40), 0.2)) == {210}
+
+
+def test_a_question_that_is_slow_everywhere_gives_the_last_nodes_longer():
+    timers = timers_after(0.001)
+    assert [in_ms(timers, [0], each)[0] for each in (0.002, 0.021, 0.201)] == [11, 41, 251]
+
+
+def test_a_stall_counts_once_and_the_node_is_overdue_until_it_has_caught_up():
+    timers = timers_after(0.001)
+    timers.overdue.add("n0")
+    for number in range(100, 300):
+        timers.receive("n0", 200 + number / 100, 204)
+    assert timers.overdue == {"n0"}
+    timers.receive("n0", 205, 205.002)
+    timers.refresh(PANEL, 300)
+    assert (timers.overdue, in_ms(timers, [0])) == (set(), [11])
