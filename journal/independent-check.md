@@ -212,7 +212,7 @@ and shared the cores with its last steps.
 **`p2_errors_are_explicit` still fails.** 357 calls timed out at 30 s, all at the hub that the rig pauses for a whole calibration. That one took 37 s. It was slowed twice, each time
 as an honest node came back from a stall of 0.6 or 1.1 s. This is the cause that was found on `fe13a63`, and the check is unchanged. Calibrations that had to succeed took 8 to 50 s, of the 60 allowed.
 
-**`silence_is_named_truly` failed on 1,471 answers, because it held the earlier rule**: a node that never got the question is not unfinished. [Nodes that go together](../docs/silence.md#nodes-that-go-together)
+**`silence_is_named_truly` failed on 1,471 answers, because it held the earlier rule**: a node that never got the question is not unfinished. [Nodes that go together](../docs/silence.md)
 now are. That clause gave way to `together.py`, and the rest of the check keeps both its forgeries. The new check, written before the record was read, fails an answer if:
 
 - such a node is unfinished when no more than 3 nodes are, or is quarantined or revoked;
