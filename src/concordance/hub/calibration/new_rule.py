@@ -19,6 +19,7 @@ from concordance.epoch.rule import questions_for_table
 from concordance.errors import ConcordanceError
 from concordance.hub.consensus.archive import Epoch
 from concordance.hub.epochs.lifecycle import Epochs
+from concordance.hub.muting.caps import costliest
 from concordance.hub.muting.terms import Mutes
 from concordance.hub.muting.tuning import tuned
 from concordance.hub.refusal import HubRefusal
@@ -31,17 +32,18 @@ _RETRY_S = 2.0
 
 
 def with_whole_votes(old: EpochRecord, calibration: Calibration, now_s: float) -> EpochRecord:
-    """A draft with the same members, settings and scores. Mutings stay if the rank can pay."""
-    outline = replace(old, format_version=FORMAT_VERSION, rule=WHOLE_VOTES, muted=(), released=())
-    cap = old.cap if old.cap_is_fixed else NO_CAP
-    outline = replace(
-        outline, strict=False, spare=0, power=1, promised_size=0, cap=cap, risk_parts=1
-    )
+    """A draft with the same members, settings, scores and mutings.
+
+    It keeps the old cutoffs too if an operator gave the cap, or the cases can't pay for a choice.
+    """
+    same = replace(old, format_version=FORMAT_VERSION, rule=WHOLE_VOTES, strict=False, spare=0)
+    outline = replace(same, muted=(), released=(), power=1, cap=NO_CAP, risk_parts=1)
+    mutes, questions = Mutes.of(old), questions_for_table(old, calibration)
+    if old.cap_is_fixed or not mutes.applied_to(costliest(outline, questions), questions).rank:
+        return replace(same, number=0, parent=old.number)
     was_down = {mute.name for mute in old.muted if mute.cause == "down"}
     down = [seat for seat, member in enumerate(old.members) if member.name in was_down]
-    draft, _ = tuned(outline, calibration, down, old, now_s)
-    as_muted = Mutes.of(old).applied_to(draft, questions_for_table(draft, calibration))
-    return as_muted if as_muted.rank else draft
+    return mutes.applied_to(tuned(outline, calibration, down, old, now_s)[0], questions)
 
 
 async def leave_old_rule(epochs: Epochs) -> None:
