@@ -10,7 +10,7 @@ from tests.faults.trials import new_epoch
 
 TROUBLES = {
     "delay_s": 3.5 * PATIENT_DEADLINE_MS / 1000,  # past the follow-ups, which it could else score
-    "blocks_s": PATIENT_DEADLINE_MS / 1000,
+    "blocks_s": 3.5 * PATIENT_DEADLINE_MS / 1000,
     "crashes": True,
 }
 
