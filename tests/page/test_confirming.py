@@ -116,9 +116,10 @@ def test_a_save_that_fails_while_the_next_question_is_typed_is_still_reported(br
         expect(page.locator("#diagnosis")).to_have_value(first.answer)
 
 
-def test_the_page_gives_the_word_limit_and_the_hubs_reason_for_a_refusal(browser, cluster):
-    reason = "the question is too short: it has 3 words"
-
+@pytest.mark.parametrize(
+    "reason", ["the question is too short: it has 3 words", "the question or its list has a dash"]
+)
+def test_the_page_gives_the_word_limit_and_the_hubs_reason_for_a_refusal(browser, cluster, reason):
     def with_limit(route):
         status = route.fetch().json()
         status["epoch"]["fewest_words"] = 32

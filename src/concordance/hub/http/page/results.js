@@ -59,7 +59,8 @@ export function refusalText({ code, detail, identifiers, missing, epoch }, known
       "Take out whatever identifies the patient, and ask again."
     );
   }
-  if (detail?.startsWith("the question is too short:")) return `T${detail.slice(1)}.`;
+  // These say how to reword it. Other details may be a decoder's words.
+  if (code === "invalid_request" && detail?.startsWith("the question ")) return `T${detail.slice(1)}.`;
   const words = REFUSALS[code] ?? `Something went wrong. ${TRY_AGAIN}`;
   if (!missing) return words;
   const all = epoch === knownEpoch.number ? ` of ${number(knownEpoch.members.length)}` : "";
