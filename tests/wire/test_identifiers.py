@@ -5,7 +5,7 @@ import unicodedata
 
 import pytest
 
-from concordance.wire.identifiers import identifiers_in
+from concordance.wire.identifiers import identifiers_in, objection_to_identifiers
 
 IDENTIFYING = {
     "a name": [
@@ -36,13 +36,9 @@ CLINICAL = [
     "The Patient is a 54-year-old with MS. Moderate MR. No AS. QTc 450 ms. Normal axis.",
     "Chest Pain, 54 year old. Caucasian Male, a 54-year-old. Patient: Elderly Man",
     "Charles Bonnet syndrome, Marcus Gunn pupil, Austin Flint murmur, Lou Gehrig disease",
-    "PATIENT NAME:  **NAME[AAA, BBB M]  Mr. **NAME[AAA] is a **AGE[in 30s]-year-old",
-    "Patient name: [removed]\nFindings: fever",
-    "Patient name: ***\nFever. Mr. ___ Reports fever",
-    "Name: ___   Unit No: ___\nAdmission Date: ___",
     "Patient:\n- Fever\n- Cough\nPt:\nFever, Cough",
     "White cell: 14.2 (4.0-11.0) on day 3\nLow Respiratory Drive",
-    "On Ms Contin. MR Angiography on 03/04/2021. Drug name: Aspirin. Name: Unknown Male",
+    "On Ms Contin. MR Angiography on 03/04/2021. Drug name: Aspirin. Patient: Unknown Male",
     "Born at 36 weeks, born in 1961, birth weight 3.2 kg. Hep B. 12/03/2020",
     "Platelets 1200000, viral load 10000000, BP 120-80, NDC 0002-8215-01, SNOMED 84114007",
     "NM_000059.4:c.5946delT, rs80359550, OMIM 143100, +1 oedema 10 20 30 40, 5 mg@night",
@@ -52,20 +48,38 @@ CLINICAL = [
     "Subjective\nThis is a pleasant 54-year-old",
     "**Assessment**\nShe is a\n54\u2011year\u2011old",
     "Kawasaki Disease is a concern in a 3-year-old",
+    "Sex\tF\nHistory from\tPatient\nDiagnosis\tHeart Failure",
+    "54 year old patient, smoker\nHeart Failure, stable",
+    "Oriented to name, place and date.\nCannot recall her\nname",
+    "Forgets faces, name, and address",
+    "Mr. **NAME[AAA] is a **AGE[in 30s]-year-old. Mr. ___ Reports fever",
+    "DOB\tAdmitted\tDiagnosis\n\t3/4/2021\tHeart Failure",
+    "| Drug name | Dose |\n|--|--|\n| Folic Acid | 5 mg |",
+    "| Patient | |\n|--|--|\n| Blood Pressure | 120/80 |",
+]
+NAME_FIELDS = [
+    "PATIENT NAME:  **NAME[AAA, BBB M]  Mr. **NAME[AAA] is a **AGE[in 30s]-year-old",
+    "Patient name: [removed]\nFindings: fever",
+    "Patient name: ***\nFever. Mr. ___ Reports fever",
+    "Name: ___   Unit No: ___\nAdmission Date: ___",
     "Patient name: \u2014\nFever",
     "**Patient name:**\nFever",
     "| Name | |\n|--|--|\n| Blood Pressure | 120/80 |",
     "| Patient name | [removed] |\n| Findings | fever |",
     "| Name | | DOB | |\n| Blood Pressure | 120/80 | Seen | 3/4/2021 |",
     "Sex\tF\nPatient name\tP017\nAge\t54",
-    "Sex\tF\nHistory from\tPatient\nDiagnosis\tHeart Failure",
     "Name\tDOB\tAdmitted\tDiagnosis\n\t\t3/4/2021\tHeart Failure",
     "Name\tDOB\tMRN\n[removed]\t[removed]\t[removed]\nBlood Pressure\t120/80",
     "Name\tDOB\tMRN\n\t\t\nBlood Pressure\t120/80",
     "Name      DOB       Admitted   Diagnosis\n                    3/4/2021   Heart Failure",
     'name,dob,seen,diagnosis\n,,3/4/2021,"Heart Failure, Acute"',
-    "54 year old patient, smoker\nHeart Failure, stable",
     "<tr><td>Patient name</td><td></td></tr><tr><td>Findings</td><td>fever</td></tr>",
+    "Name\t\tHeart Rate\t70",
+    "Name,,Sex,F",
+    "Name\nAda Okafor",
+    "Ward, Name, Age\n7, , 54",
+    "Cough. Surname: ",
+    "| Name | Dose |\n|--|--|\n| Folic Acid | 5 mg |",
 ]
 
 
@@ -79,6 +93,12 @@ def test_each_kind_is_named(kind, text):
 @pytest.mark.parametrize("text", CLINICAL)
 def test_clinical_text_passes(text):
     assert identifiers_in(text) == []
+
+
+@pytest.mark.parametrize("text", NAME_FIELDS)
+def test_a_name_field_is_refused_even_if_it_is_blank(text):
+    assert identifiers_in(text) == ["a name"]
+    assert 'Delete any "Name" field' in objection_to_identifiers("it", identifiers_in(text))
 
 
 def test_the_whole_text_is_read_and_neighbours_in_a_list_do_not_combine():
@@ -172,28 +192,24 @@ def test_no_other_column_hides_a_row(layout, title, place, heading, cell):
     found = identifiers_in(TABLES[layout](title + rows))
     assert {"a name", "a birth date", "a record number"} <= set(found)
     rows[1] = [each if at == place else "[removed]" for at, each in enumerate(rows[1])]
+    assert identifiers_in(TABLES[layout](title + rows)) == ["a name"]
+    rows[0][rows[0].index("Name")] = "Sex"
     assert identifiers_in(TABLES[layout](title + rows)) == []
 
 
 @pytest.mark.parametrize("layout", TABLES)
-def test_a_name_is_found_though_the_next_column_has_no_heading(layout):
-    rows = [["Name", "", "Ward", "Problem"], ["Ada Okafor", "7", "East", "fever"]]
+@pytest.mark.parametrize(
+    "rows",
+    [
+        [["Name", ""], ["Ada Okafor", "7"]],
+        [["Name", "", "Ward", "Problem"], ["Ada Okafor", "7", "East", "fever"]],
+        [["Name", "", "", "Age", "Ward"], ["Ada Okafor", "7", "East", "45", "F"]],
+        [["Name", "", "Sex", "Female"], ["Blood Pressure", "120/80", "Pulse", "70"]],
+        [["Name", "", "", "Age", "45"], ["Blood Pressure", "120/80", "", "Sex", "F"]],
+    ],
+)
+def test_a_name_beside_an_empty_cell_is_refused_in_a_table_or_a_form(layout, rows):
     assert identifiers_in(TABLES[layout](rows)) == ["a name"]
-
-
-@pytest.mark.parametrize("layout", ["tabs", "commas", "markdown", "html"])
-@pytest.mark.parametrize("field", [["Sex", "Female"], ["Ward", ""], ["Seen in", "Ward"]])
-def test_a_form_whose_name_is_blank_passes(layout, field):
-    rows = [["Name", "", *field], ["Blood Pressure", "120/80", "Pulse", "70"]]
-    assert identifiers_in(TABLES[layout](rows)) == []
-
-
-@pytest.mark.parametrize("layout", ["tabs", "commas", "markdown", "html"])
-def test_a_spacer_column_makes_no_table_of_a_form(layout):
-    form = [["Name", "", "", "Age", "45"], ["Blood Pressure", "120/80", "", "Sex", "F"]]
-    assert identifiers_in(TABLES[layout](form)) == []
-    table = [["Name", "", "", "Age", "Sex"], ["Ada Okafor", "7", "East", "45", "F"]]
-    assert identifiers_in(TABLES[layout](table)) == ["a name"]
 
 
 @pytest.mark.parametrize("beside", ["", "\nDrug name: aspirin"])
@@ -226,7 +242,7 @@ def test_no_markup_space_or_accent_hides_an_identifier(text, beside):
 
 
 def test_clinical_text_passes_in_columns_too():
-    table = "| Name | Dose | Route |\n|---|---|---|\n| **Aspirin** | 75 mg | Oral |\nDOB unknown\n"
+    table = "| Drug | Dose | Route |\n|---|---|---|\n| **Aspirin** | 75 mg | Oral |\nDOB unknown\n"
     assert identifiers_in(f"{table}Seen 03/04/2021\nWBC    12000\npH: 7.35  35  120") == []
 
 

@@ -1,15 +1,16 @@
 """Finds what plainly identifies a patient. Every hospital sees a question, so it must hold none.
 
 A name or a number counts only with a label or in an unmistakable form, since clinical text is full
-of eponyms, dates and counts. RE2 reads all the patterns in one pass, in time linear in the text.
+of eponyms, dates and counts. A `Name` field counts even if it is blank, since nothing tells a name
+from the next field's label. RE2 reads all the patterns in one pass, in linear time.
 """
 
 import re
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 
 import re2
 
-from concordance.wire.layout import fields_in
+from concordance.wire.layout import WHOSE_NAME, fields_in
 
 _GAP = r"[\s\x{a0}]{1,3}"
 _LABEL_END = r'[\s\x{a0}:=#."(：-]{0,6}(?:(?:is|was|of|on)\s\s?)?'
@@ -45,11 +46,8 @@ _PATTERNS = {
     "a name": (
         rf"\b(?:(?:Mrs?|MRS|Ms|Mx|Miss)\.?{_GAP}|(?:Mrs?|Ms|Mx)\.)(?:[A-Z]\.? ?){{0,2}}{_PARTICLES}"
         rf"(?:{_NAME}|(?:[OD]['’])?[A-Z]{{4}})",
-        rf"(?i:\b(?:patient|pt|full|first|last|family|given)(?:['’]s)?[ _]?name|\bsurname)"
-        rf"{_LABEL_END}{_PARTICLES}(?:{_NAME}|[A-Z]{{3}})"
-        r"|(?i:\b(?:patient|pt)(?:.s)? name: ?[a-z]+ [a-z])",
-        rf'(?m:^|[.,;|{{(])\s{{0,3}}"?(?:Name|NAME|name)"?\s?(?:[:=]|- )[\s"]{{0,4}}'
-        rf"{_PARTICLES}(?:{_NAME}|[A-Z]{{2,}}|[A-Z]\.)(?:, ?| ){_PARTICLES}[A-ZÀ-Þ]",
+        rf"(?i:\b{WHOSE_NAME})(?:{_LABEL_END}{_PARTICLES}(?:{_NAME}|[A-Z]{{3}})|\"?\s?[:=])",
+        r'(?m:^|[.,;|{(])\s{0,3}"?(?:Name|NAME|name)"?\s?(?:[:=]|- )',
         rf"(?i:\b(?:patient|pt|man|woman|male|female|boy|girl|child),? (?:named|called)"
         rf"|\b(?:his|her|my) name is) {_NAME}{_MIDDLE}{_NAME}",
         rf"{_NAME}{_MIDDLE}{_NAME}(?: is|,) an? {_AGE}",
@@ -116,12 +114,13 @@ def identifiers_in(question: str, candidates: Iterable[str] = ()) -> list[str]:
     return [kind for kind in _KINDS if kind in found]
 
 
-def objection_to_identifiers(place: str, kinds: Iterable[str]) -> str:
+def objection_to_identifiers(place: str, kinds: Collection[str]) -> str:
     """Says what kinds were found in `place`, and what to do."""
     listed = " and ".join(", ".join(kinds).rsplit(", ", 1))
+    fields = '. Delete any "Name" field or column, even a blank one' if "a name" in kinds else ""
     return (
         f"{place} seems to hold {listed}. Every hospital would see that, so take out "
-        "whatever identifies a patient"
+        f"whatever identifies a patient{fields}"
     )
 
 

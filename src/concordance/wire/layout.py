@@ -45,12 +45,20 @@ _QUALIFIER = re.compile(r"(?<=[A-Za-z.]) ?[(\[][A-Za-z /.,-]{1,24}[)\]](?= {0,3}
 _NUMBER_IN_BRACKETS = re.compile(r"\[(\d[\w /.-]{0,24})\]")
 _BULLET = re.compile(r"^ *+(?:[-*+#>]++|\d\d?[.)]) ")
 _BETWEEN_CELLS = re.compile(r"[|\t]| {2,}|\.{3,}:?")
+WHOSE_NAME = r"(?:(?:patient|pt|full|first|last|family|given)(?:['’]s)?[ _]?name|surname)"
+_NAME_LABEL = re.compile(rf"(?i)name|{WHOSE_NAME}")
+# In a sentence, a space follows a comma.
+_NAME_IN_CSV = re.compile(
+    rf'(?i)(?:^|[,;])"?(?:name|{WHOSE_NAME})"?[,;](?=\S)|[,;]"?(?:name|{WHOSE_NAME})"?\s*$'
+)
+_NAME_FIELD = "Name:"
 
 
 def fields_in(texts: Sequence[str]) -> Iterator[str]:
     """Each cell of the texts without their markup, and each label with the cell beside or under it.
 
-    Texts with no sign of a label are given whole, and only if they have markup.
+    A `Name` field is given with no value. Texts with no sign of a label are given whole, and only
+    if they have markup.
     """
     whole = "\0\n".join(texts)
     if not _MAY_HIDE.search(encoded := whole.encode(errors="replace")):
@@ -67,7 +75,8 @@ def fields_in(texts: Sequence[str]) -> Iterator[str]:
 def _fields(text: str) -> Iterator[str]:
     tables = Tables()
     last = ""
-    for line in _without_markup(text).splitlines():
+    lines = _without_markup(text).splitlines()
+    for line in lines:
         if not line or (not line.strip(" |:=+-\t") and line.strip(" |\t")):  # blank, or ruled
             continue
         cells = _cells(_BULLET.sub("", line))
@@ -75,6 +84,11 @@ def _fields(text: str) -> Iterator[str]:
         if not cells:
             continue
         yield from cells
+        # Alone on its line, it may be the end of a wrapped sentence, or a whole candidate.
+        is_field = cells != [line.strip()] or (len(lines) > 1 and not line.islower())
+        labels = [*(cells if is_field else ()), *(label for label, _ in pairs)]
+        if _NAME_IN_CSV.search(line) or any(map(_NAME_LABEL.fullmatch, labels)):
+            yield _NAME_FIELD
         if last.endswith(":") and cells[0][:1].isdigit():
             pairs.append((last, cells[0]))
         last = cells[-1]

@@ -11,12 +11,8 @@ _LABEL = re.compile(
     r"|\b(?:patient|pt|tel|mobile|fax|no|nr|number|id|acct|mrs?|ms)\b|#"
 )
 _LONGEST_LABEL = 32
-_OF_A_PERSON = re.compile(r"(?i)(?:name|\b(?:patient|pt|mrs?|ms))\.?$")
+_OF_A_PERSON = re.compile(r"(?i)\b(?:patient|pt|mrs?|ms)\.?$")
 _BLANKED = re.compile(r"(?i)$|[^\w#]|[\d_]|xx|n/a|anon|unknown|re(?:dact|mov)ed|withheld")
-_FIELD = re.compile(  # and never a field's value
-    r"(?i)dob|date of birth|mrn|nhs n\w+|ssn|age|sex|gender|address|admitted|problems?|complaint"
-    r"|diagnos[ie]s|plan"
-)
 _SIGN_OF_VALUES = re.compile(r"\d\d|:")
 _ALIGNED_CELL = re.compile(r"[^ ]+(?: [^ ]+)*")
 _LONGEST_ROW = 100_000  # under the longest field that `csv` reads
@@ -112,36 +108,15 @@ def _rows(line: str, filled: list[str]) -> Iterator[tuple[str, list[str]]]:
                 yield separator, row
 
 
-def _fields_with_no_value(row: list[str]) -> Iterator[int]:
-    """Their places. After an empty cell, which may be a spacer, keys and values start afresh."""
-    is_key = True
-    for at, (cell, beside) in enumerate(pairwise([*row, ""])):
-        has_value = is_key and beside and not (is_label(beside) or _FIELD.fullmatch(beside))
-        if _FIELD.fullmatch(cell) and not has_value:
-            yield at
-        is_key = not (cell and is_key)
-
-
 def _labels(row: list[str], *, is_plainly_a_head: bool) -> list[str]:
     """What the row says of each column, if it is their heading.
 
-    Any two capitalised words pass for a name. So `Name` heads nothing where it seems to be the key
-    of the cell beside it, as in a form whose next key is `Blood Pressure`. A form's keys and
-    values take turns, so a row with a field where a value would stand is not a form's.
+    Any two capitalised words pass for a name. So `Patient` heads nothing where it seems to be the
+    key or the value of a form, whose next row may start with `Blood Pressure`.
     """
-    is_wide = sum(map(bool, row)) > 2
-    has_field_at = {at % 2 for at in _fields_with_no_value(row)}
 
-    def heads(at: int, cell: str, beside: str) -> bool:
-        if ":" in cell or not is_label(cell):
-            return False
-        if not _OF_A_PERSON.search(cell):
-            return True
-        if not beside:
-            return "name" in cell.lower() and (at + 1) % 2 in has_field_at
-        if _BLANKED.match(beside):
-            return False
-        return is_plainly_a_head or ("name" in cell.lower() and (is_wide or is_label(beside)))
+    def heads(cell: str, beside: str) -> bool:
+        is_sure = is_plainly_a_head and not _BLANKED.match(beside)
+        return ":" not in cell and is_label(cell) and (is_sure or not _OF_A_PERSON.search(cell))
 
-    cells = enumerate(pairwise([*row, "end"]))
-    return [cell if heads(at, cell, beside) else "" for at, (cell, beside) in cells]
+    return [cell if heads(cell, beside) else "" for cell, beside in pairwise([*row, "end"])]
