@@ -8,6 +8,8 @@ import pytest
 from concordance.files.documents import Document
 from concordance.merge.scaling import scale
 from concordance.node.plugins import labels
+from concordance.node.search import layout
+from concordance.node.search.scorer import open_scorer
 from concordance.wire.catalogue import Condition
 from tests.search.corpora import scorer_of, snapshot_of, supported
 
@@ -56,6 +58,33 @@ def test_the_work_on_a_new_candidate_does_not_show_a_rare_word(tmp_path, candida
 
     calls("Other", "B05.9")  # which fills the caches that scorers share
     assert calls("Quill", "A81.81") == calls("Smith", "B05.9")
+
+
+@pytest.mark.parametrize("features_with_pairs", [3_000_000, 1])
+@pytest.mark.parametrize("notes", [1, 8])
+@pytest.mark.parametrize(
+    ("candidate", "other"),
+    [
+        ("baker cyclist", "cyclist baker"),
+        ("baker, cyclist", "cyclist, baker"),
+        ("tall twin sailor", "tall twin. twin sailor"),  # whose pairs are both common
+    ],
+)
+def test_the_work_on_a_new_candidate_does_not_show_one_patients_phrase(
+    tmp_path, monkeypatch, candidate, other, notes, features_with_pairs
+):
+    def calls(phrase):
+        own = notes_of_one_patient(f"{phrase}. gout.", notes)
+        snapshot = snapshot_of(tmp_path, crowd() + ["tall twin. twin sailor."] * 6 + own)
+        with monkeypatch.context() as patch:  # a large hospital's index may lack some pairs
+            patch.setattr(layout, "FEATURES_WITH_PAIRS", features_with_pairs)
+            scorer = open_scorer("test", {"snapshot": snapshot})
+        with cProfile.Profile() as profile:
+            scorer.score("fever", [candidate])
+        return sum(each.callcount for each in profile.getstats())
+
+    calls("twin")  # which fills the caches that scorers share
+    assert calls(candidate) == calls(other)
 
 
 @pytest.mark.parametrize("name", ["diabetes without complications", "non-Hodgkin lymphoma"])

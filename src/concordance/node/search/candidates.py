@@ -5,6 +5,7 @@ from array import array
 from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import partial
+from itertools import compress
 from typing import NamedTuple
 
 import numpy as np
@@ -12,7 +13,7 @@ import numpy as np
 from concordance.node.reading import UNKNOWN, Reader, Step, packed, steps_of
 from concordance.node.search.index import Features, Index
 from concordance.node.search.labelling import Scope, key_terms, scope_of, spelled
-from concordance.node.search.layout import NEGATION, term_of
+from concordance.node.search.layout import term_of
 from concordance.node.search.patients import places_to_look
 from concordance.node.search.privacy import coarse
 from concordance.node.search.vectors import features_of
@@ -96,14 +97,13 @@ class CandidateReader:
 
     def _code(self, code: Code) -> Name:
         terms = key_terms(code.sought())
-        is_held = _reach_floor(self._index, terms, self._floor)
+        is_held = self._index.users_as_written(terms).sum() >= self._floor
         spellings = [[Step(term)] for term in terms if is_held]
         return Name(self._held(spellings), Scope(), b"".join(self._rarest(_ancestors(code), 1)))
 
     def _held(self, spellings: list[list[Step]]) -> bytes:
-        return b"".join(
-            packed(each) for each in spellings if len(places_to_look(self._index, each))
-        )
+        places = places_to_look(self._index, spellings, self._floor)
+        return b"".join(map(packed, compress(spellings, map(len, places))))
 
     def _wording(self, name: str) -> _Wording:
         words = name[:_WORDED_CHARACTERS].split()[:_WORDED_WORDS]
@@ -146,10 +146,4 @@ def _runs_inside(phrase: tuple[int, ...]) -> list[tuple[int, ...]]:
 
 def _indexed_term(index: Index, floor: int, stem: str) -> int:
     term = term_of(stem)
-    return term if _reach_floor(index, [term], floor) else UNKNOWN
-
-
-def _reach_floor(index: Index, terms: list[int], floor: int) -> bool:
-    """Whether so many patients may have one of these, negated or not."""
-    features = np.array([*terms, *(term ^ NEGATION for term in terms)], np.uint64)
-    return int(index.users(features).sum()) >= floor
+    return term if index.users_as_written([term])[0] >= floor else UNKNOWN

@@ -3,6 +3,7 @@
 import mmap
 import os
 from collections.abc import Sequence
+from itertools import product
 from pathlib import Path
 from typing import IO, Any
 
@@ -15,6 +16,11 @@ from concordance.node.search.manifest import Manifest, digest_of
 from concordance.node.search.seal import Seal
 
 Features = NDArray[np.uint64]
+
+_NEGATED_PARTS = np.array(
+    [layout.pair_of(*each) for each in product((0, layout.NEGATION), repeat=2)], np.uint64
+)
+_OF_A_WORD = _NEGATED_PARTS >> 32 == 0
 
 
 class Index:
@@ -48,6 +54,13 @@ class Index:
         rows = self._features.searchsorted(features)
         found: NDArray[np.uint32] = self._users[rows] * (self._features[rows] == features)
         return found
+
+    def users_as_written(self, keys: Sequence[int]) -> Integers:
+        """At most how many patients have each word or pair, whether or not it is negated."""
+        written = np.array(keys, np.uint64)[:, None]
+        found = self.users(written ^ _NEGATED_PARTS) * ((written >> 32 > 0) | _OF_A_WORD)
+        counts: Integers = found.sum(axis=1, dtype=np.int64)
+        return counts
 
     def common(self, floor: int) -> tuple[Features, NDArray[np.uint32]]:
         """The features that at least `floor` patients have, rising, and how many have each."""

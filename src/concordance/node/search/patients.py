@@ -1,7 +1,7 @@
 """Finds the patients who have a condition. The work is bounded, whatever the corpus's size."""
 
 from collections.abc import Iterator, Sequence
-from itertools import pairwise
+from itertools import compress, pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -19,6 +19,7 @@ _SAMPLED_TERMS = 50_000
 _SAMPLED_PATIENTS = 150
 _FEWEST_SAMPLED_PER_FLOOR = 4  # however long their notes are
 _USUAL_FLOOR = 5
+_NOWHERE = np.empty(0, np.uint32)
 
 
 class Group(NamedTuple):
@@ -30,15 +31,34 @@ class Group(NamedTuple):
     certainty: float  # the weight of their mentions: less for "possible" and for a history
 
 
-def places_to_look(index: Index, steps: Sequence[Step]) -> NDArray[np.uint32]:
-    """The postings of a phrase's rarest word or pair."""
-    words = [step.key for step in steps]
+def places_to_look(
+    index: Index, spellings: Sequence[Sequence[Step]], floor: int
+) -> list[NDArray[np.uint32]]:
+    """For each spelling of a name, the postings of its rarest word or pair.
+
+    The work must not show that a few notes have a phrase. So the index's table of features is asked
+    first, and a name that can't reach the floor there is treated as if no note had its rare pairs.
+    """
+    keys = list(map(_words_and_pairs, spellings))
+    users = list(map(index.users_as_written, keys))
+    # Where the index stopped taking new pairs, one that it lacks may be in any note.
+    lacking = 0 if index.has_every_pair else index.patient_count
+    is_rare = sum(np.where(each, each, lacking).min() for each in users) < floor
+    if is_rare and index.has_every_pair:
+        return [_NOWHERE] * len(spellings)
+    places = []
+    for own, counts in zip(keys, users, strict=True):
+        is_word = np.array(own, np.uint64) < 1 << 32
+        is_used = is_word | (counts >= (floor if is_rare else 1)) | index.has_every_pair
+        lists = index.postings(list(compress(own, is_used)))
+        # Of two full lists, the rarer feature's reaches further.
+        places.append(min(lists, key=lambda each: (len(each), -int(each[-1]) if len(each) else 0)))
+    return places
+
+
+def _words_and_pairs(steps: Sequence[Step]) -> list[int]:
     pairs = [layout.pair_of(a.key, b.key) for a, b in pairwise(steps) if b.forbidden & BREAK]
-    lists = index.postings(words + pairs)
-    if not index.has_every_pair:
-        lists[len(words) :] = filter(len, lists[len(words) :])
-    # Of two full lists, the rarer feature's reaches further.
-    return min(lists, key=lambda each: (len(each), -int(each[-1]) if len(each) else 0))
+    return [step.key for step in steps] + pairs
 
 
 def find_group(
@@ -53,7 +73,7 @@ def find_group(
     A mention inside one of the `longer` names doesn't count. With a `scope`, neither does one
     that is not a label.
     """
-    lists = [places_to_look(index, steps) for steps in steps_of(spelled)]
+    lists = places_to_look(index, list(steps_of(spelled)), floor)
     if sum(map(len, lists)) < floor:
         return None
     segments = (np.unique(np.concatenate(lists)) if lists[1:] else lists[0]).astype(np.int64)
@@ -61,6 +81,9 @@ def find_group(
     budget = _SEARCHED_TERMS_PER_FLOOR * max(floor, _USUAL_FLOOR)
     affordable = segments[: index.lengths(segments).cumsum().searchsorted(budget) + 1]
     notes, weights, searched = _mentions(index, Names([spelled, *longer]), affordable, floor)
+    # A phrase of common pairs may still be rare. Which notes were read did not depend on that.
+    if len(set(index.patients[notes >> 1].tolist())) < floor:
+        return None
     # Up to this segment, no mention was passed over.
     reach = min(
         [len(index.ends) if searched == len(segments) else int(segments[searched - 1])]
