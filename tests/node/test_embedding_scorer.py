@@ -9,7 +9,7 @@ from concordance.files.documents import Document
 from concordance.merge.sparse import pairs
 from concordance.node.config import NodeConfig, ScorerConfig
 from concordance.node.scorer import open_configured
-from concordance.provision.doctor.scoring import privacy_floor
+from concordance.provision.doctor.privacy import privacy_floor
 from concordance.wire.catalogue import Catalogue, Condition
 from tests.clusters import calibrate, labelled
 from tests.search.corpora import snapshot_of

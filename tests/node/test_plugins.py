@@ -7,7 +7,7 @@ from concordance.files.exclusions import Exclusions
 from concordance.node import snapshots
 from concordance.node.config import NodeConfig, ScorerConfig
 from concordance.node.plugins import Document, PrivacyFloor, stored_documents
-from concordance.provision.doctor.scoring import privacy_floor
+from concordance.provision.doctor.privacy import privacy_floor
 
 OTHERS = [Document(f"other {number}", "Seen today.") for number in range(100)]
 

@@ -4,17 +4,22 @@ import shutil
 import socket
 import time
 from datetime import timedelta
+from functools import cache
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
+from scipy.stats import binom
 
 from concordance.node import snapshots
-from concordance.node.config import ScorerConfig
-from concordance.node.plugins import Condition, labels
+from concordance.node.config import BUILT_IN_SCORER, NodeConfig, ScorerConfig
+from concordance.node.plugins import Condition, labels, stored_documents, words
 from concordance.node.search.scorer import open_scorer
 from concordance.provision import certificates
 from concordance.provision.authority import Authority
+from concordance.provision.doctor import planting
 from concordance.provision.doctor.examination import examine
+from concordance.provision.doctor.privacy import privacy_floor
 from concordance.wire.consortium import split_address
 from tests.clusters import concordance
 
@@ -91,6 +96,41 @@ class CountingNamesTogether:
     def for_catalogue(self, conditions):
         best = range(len(conditions)), self.weights(conditions)
         return SimpleNamespace(best=lambda question, count: best)
+
+
+class Retrieval:
+    """Ordinary retrieval: a condition needs the floor's patients, and its likest notes count."""
+
+    fingerprint = "retrieval"
+    counted = slice(-5, None)
+
+    def __init__(self, name, options):
+        self.notes = [words(each.text) for each in stored_documents(options["snapshot"])]
+        self.of = cache(lambda text: labels(options["snapshot"], [Condition(text)])[0])
+
+    def score(self, question, candidates):
+        likeness = np.array([len(words(question) & each) for each in self.notes])
+        groups = (np.sort(likeness[self.of(each)])[self.counted] for each in candidates)
+        return [np.exp(each.mean()) if len(each) else 1 for each in groups]
+
+
+class FifthLikest(Retrieval):
+    counted = slice(-5, -4)
+
+
+class RetrievalInOpenEpochs:
+    def __init__(self, name, options):
+        self.built_in, self.retrieval = open_scorer(name, options), Retrieval(name, options)
+        self.fingerprint = "both"
+
+    def score(self, question, candidates):
+        return self.built_in.score(question, candidates)
+
+    def for_catalogue(self, conditions):
+        texts = [each.text for each in conditions]
+        return SimpleNamespace(
+            best=lambda asked, count: (range(len(texts)), self.retrieval.score(asked, texts))
+        )
 
 
 def test_a_hub_that_has_not_started_has_no_problem(cluster):
@@ -188,21 +228,35 @@ def test_the_scorer_and_the_privacy_floor(cluster, monkeypatch):
 
 
 @pytest.mark.parametrize(
-    ("factory", "level", "words"),
+    ("factory", "level", "said"),
     [
-        ("with_floor", "ok", "applied it"),
+        (BUILT_IN_SCORER, "ok", "of 200 planted patients"),
+        ("with_floor", "ok", "of 200 planted patients"),
         ("without_floor", "problem", "only 1 of the patients"),
         ("with_low_floor", "problem", "only 4 of the patients"),
         ("CountingNamesTogether", "problem", "names together"),
-        ("Remote", "warning", "can't be confirmed"),
-        ("Failing", "warning", "can't be confirmed"),
+        ("Retrieval", "problem", "gave away the diagnoses of"),
+        ("RetrievalInOpenEpochs", "problem", "gave away the diagnoses of"),
+        ("FifthLikest", "problem", "scores single notes"),
+        ("Remote", "warning", "privacy is unchecked"),
+        ("Failing", "warning", "privacy is unchecked"),
     ],
 )
-def test_a_plug_ins_floor_is_tried_and_not_assumed(cluster, factory, level, words):
-    cluster.configure(NODE, min_patients=5, scorer=ScorerConfig(f"{__name__}:{factory}"))
-    [result] = [each for each in examine(cluster.config_path(NODE)) if each.subject == "privacy"]
-    assert result.level == level
-    assert words in result.text
+def test_a_scorers_floor_is_tried_and_not_assumed(tmp_path, factory, level, said):
+    scorer = ScorerConfig(factory if ":" in factory else f"{__name__}:{factory}")
+    config = NodeConfig(name="north", data_dir=tmp_path, scorer=scorer, tls=None, consortium=None)
+    [(found_level, text)] = privacy_floor(config)
+    assert found_level == level, text
+    assert said in text
+
+
+def test_the_command_fails_a_scorer_that_gives_patients_away(cluster):
+    cluster.configure(NODE, min_patients=5, scorer=ScorerConfig(f"{__name__}:Retrieval"))
+    assert "planted patients" in found(cluster, NODE, "privacy")
+
+
+def test_chance_alone_fails_a_scorer_under_once_in_100_000():
+    assert binom.sf(planting.MOST_RIGHT, planting.PLANTED, 1 / planting.CHOICES) < 1e-5
 
 
 def test_a_scorer_whose_results_depend_on_its_batch(cluster):

@@ -9,7 +9,7 @@ from concordance.files.questions import read_questions
 from concordance.files.settings import read_settings
 from concordance.hub.config import HubConfig
 from concordance.node.config import NodeConfig
-from concordance.provision.doctor import local, network, scoring
+from concordance.provision.doctor import local, network, privacy, scoring
 from concordance.provision.doctor.results import CheckResult, Verdicts, run_check
 from concordance.wire.addresses import AddressBook
 from concordance.wire.consortium import HubEntry
@@ -48,7 +48,7 @@ def _common_checks(config: HubConfig | NodeConfig, role: str) -> Checks:
 
 def _node_checks(config: NodeConfig) -> Checks:
     yield from _common_checks(config, "node")
-    yield "privacy", partial(scoring.privacy_floor, config)
+    yield "privacy", partial(privacy.privacy_floor, config)
     yield "scorer", partial(scoring.scorer, config)
 
 
