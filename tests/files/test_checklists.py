@@ -97,7 +97,7 @@ def test_what_only_looks_like_one_denies_nothing(note):
     assert weights(plain_text(note), "gout") == [1]
 
 
-@pytest.mark.parametrize("question", ["-wheeze +tophi", "○ Wheeze ● Tophi", "Wheeze No Tophi Yes"])
+@pytest.mark.parametrize("question", ["+tophi -wheeze", "○ Wheeze ● Tophi", "Wheeze No Tophi Yes"])
 @pytest.mark.parametrize("floor", [1, 5])
 def test_a_form_in_a_question_is_read_as_in_a_note(tmp_path, question, floor):
     notes = ["wheeze. asthma."] * 30 + ["tophi. gout."] * 30
@@ -148,8 +148,6 @@ def test_a_cross_under_a_title_is_a_bullet(title):
     "question",
     [
         "Alerts\n❌ cough",
-        "-unwell\n-cough\n+smoker",
-        "Symptoms\n-unwell\n-cough\n+smoker",
         "● Unwell ○ Cough",
     ],
 )
@@ -198,7 +196,6 @@ def test_a_list_under_a_denial_is_denied_and_what_follows_is_not(heading, items)
         "Denies\n- flu\n- has asthma\n- gout",
         "Denies\n  - flu\n- gout",
         "Denies\n- flu\n- gout - yes",
-        "Smoking\nDenies\n- gout",
         "* Denies\n* gout",
         "Problems\n❌ flu\nRuled out\n❌ gout",
     ],

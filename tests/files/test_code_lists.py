@@ -120,6 +120,8 @@ def test_a_row_keeps_its_code_and_its_system(saved, content, expected):
         ["Cardiology", "Neurology"],
         ["HEART FAILURE", "GOUT"],
         ["Prion diseases", "Liver diseases"],
+        ["Crohn disease", "flu", "gout"],
+        ["Heart failure", "Flu", "gout"],
     ],
 )
 def test_a_first_condition_is_not_taken_for_a_title(saved, names):

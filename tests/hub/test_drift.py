@@ -102,9 +102,11 @@ def test_identifiers_in_a_stored_calibration_are_not_sent_again(tmp_path):
         clean = calibration.cutoff[0]
         named = replace(clean, asked=replace(clean.asked, question="Mrs Okafor has a cough"))
         listed = replace(clean, asked=replace(clean.asked, candidates=("Mrs Okafor", "flu")))
+        unclear = replace(clean, asked=replace(clean.asked, question="-gout +crystals"))
         node, replays = bench.connect("a", faithful), DriftCheck(bench.links, bench.fanout)
         running = asyncio.create_task(replays.run())
-        await replays.include(record, replace(calibration, cutoff=(clean, *[named, listed] * 20)))
+        cases = clean, *[named, listed, unclear] * 13
+        await replays.include(record, replace(calibration, cutoff=cases))
         assert set(node.asked) == {clean.asked.question}
         assert Numbering([listed.asked.candidates]).texts == ["flu"]
         running.cancel()

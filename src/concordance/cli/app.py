@@ -51,4 +51,8 @@ NamedDiagnosesOption = Annotated[
         "--allow-named-diagnoses", help="Live questions name their diagnosis as often as these do."
     ),
 ]
+HeaderOption = Annotated[
+    bool | None,
+    typer.Option(help="Whether a plain list's first line is a title."),
+]
 JsonOption = Annotated[bool, typer.Option("--json", help="Print one JSON object.")]

@@ -12,8 +12,9 @@ from msgspec.structs import replace
 
 from concordance.files.code_lists import Entry, fhir_entries, fixed_column_entries, is_fhir
 from concordance.files.lists import list_items
-from concordance.files.rows import NULLS, CsvRows, as_name, is_json, json_objects, split_cell
+from concordance.files.rows import NULLS, CsvRows, is_json, json_objects, split_cell
 from concordance.files.streams import UnknownFile, UnreadableFile, error_at, read_text
+from concordance.files.titles import check_titles
 from concordance.wire.catalogue import MAX_CONDITIONS, BadCatalogue, Catalogue, Condition, fold
 from concordance.wire.codes import ICD_9, ICD_10, Code, is_system, read_code, system_named
 
@@ -44,37 +45,13 @@ _CHAPTER = re.compile(
     r"(CHAPTER.?)?([IVX]+|\d\d?)|[A-Z]\w{2,3}(\.\d+)?[-–][A-Z]\w{2,3}(\.\d+)?"
     r"|\d{3}(\.\d+)?[-–]\d{3}(\.\d+)?"
 )
-_TITLE = re.compile(
-    r"(?i)#.*|.*:|.*\b(catalog(ue)?|export(ed)?|list of|(condition|diagnos[ie]|code)s? list)\b.*"
-)
-# These make a title of the first line, unless another line has the same.
-_TITLE_SIGNS = [
-    r"(?i)\b(lists?|conditions|diagnoses|candidates|differentials?|codes|names|terms|icd)\b",
-    r"(?i)\bdiseases\W*$",
-    r"(?i)\b(hospital(?!.(acq|ass|ons))|clinic|department|dept|ward|registry|consortium|nhs)\b",
-    r"(?i)\b(version|draft|updated|revised|edition|v\d+\.\d+|(sheet|table|page|appendix) ?\d+)\b",
-    r"(?i)(?<!disease )(?<![\w-])(19|20)\d\d\b(?!.(ncov|novel|h1n1))",
-    r"^[=*_~<-]{2}",
-]
-
-# A line with only these words heads a list, or a part of one.
-_FIELD = re.compile(
-    r"(?i)\w{2,}(olog(y|ic|ical)|iatr(y|ics?)|p(a?e)dics|vascular|intestinal|skeletal|thoracic|urinary)"
-    r"|medicine|medical|surgery|surgical|obstetrics?|an(a?e)sthetics|genetics|ent|gi|msk|icu"
-    r"|cardiac|cardio|neuro|gastro|respiratory|pulmonary|renal|endocrine|metabolic|digestive|psych"
-    r"|hepatobiliary|circulatory|nervous|reproductive|maternity|gyn(ae)?|ob|obs|ortho|derm|peds"
-    r"|skin|eyes?|ears?|nose|throat|heart|lungs?|chest|liver|kidneys?|blood|brain|dental|infectious"
-    r"|general|internal|emergency|family|acute|chronic|primary|intensive|critical|palliative|urgent"
-    r"|mental|sexual|public|women'?s|men'?s|adults?|child(ren)?('?s)?|elderly|tropical|clinical"
-    r"|care|health|practice|systems?|unit|service|team|clinic|department|dept|ward|of|the|and"
-    r"|specialt(y|ies)|specialit(y|ies)|outpatients?|inpatients?|common|rare|conditions|diagnoses"
-)
-_FINDING = re.compile(r"(?i)\w\W+(path|a?eti|cyt|ser|morph)ology|\w\d")  # "liver pathology", GI1
 
 
-def read_catalogue(path: Path, level: int | None = None, system: str = "") -> list[Condition]:
+def read_catalogue(
+    path: Path, level: int | None = None, system: str = "", *, header: bool | None = None
+) -> list[Condition]:
     """The conditions in the file's order, checked as a hub checks them."""
-    conditions = read_conditions(path, level, system)
+    conditions = read_conditions(path, level, system, header=header)
     try:
         Catalogue(conditions)
     except BadCatalogue as error:
@@ -84,15 +61,18 @@ def read_catalogue(path: Path, level: int | None = None, system: str = "") -> li
     return conditions
 
 
-def read_conditions(path: Path, level: int | None = None, system: str = "") -> list[Condition]:
+def read_conditions(
+    path: Path, level: int | None = None, system: str = "", *, header: bool | None = None
+) -> list[Condition]:
     """Each row is checked, but not the whole.
 
     `system` is that of the rows which name none, and leaves out those that name another. `level`
-    keeps the longest codes that have at most so many characters.
+    keeps the longest codes that have at most so many characters. `header` says whether a plain
+    list's first line is one. Without it, a line that could be is refused.
     """
     rows = []
     strata: dict[str, str] = {}
-    for line, entry in _entries(path, read_text(path)):
+    for line, entry in _entries(path, read_text(path), header):
         own = _optional(entry.system) or system
         code = read_code(_optional(entry.id) or "", own)
         if system_named(system or own) != system_named(own):
@@ -112,7 +92,7 @@ def read_conditions(path: Path, level: int | None = None, system: str = "") -> l
     ]
 
 
-def _entries(path: Path, text: str) -> Iterable[tuple[int, Entry]]:
+def _entries(path: Path, text: str, header: bool | None) -> Iterable[tuple[int, Entry]]:
     if is_fhir(text):
         return [(1, entry) for entry in fhir_entries(path, text)]
     if is_json(path, text):
@@ -121,7 +101,7 @@ def _entries(path: Path, text: str) -> Iterable[tuple[int, Entry]]:
     try:
         table = CsvRows(path, io.StringIO(text), _LAYOUTS)
     except UnknownFile:
-        return fixed_column_entries(path, text) or _listed(path, text)
+        return fixed_column_entries(path, text) or _listed(path, text, header)
     table.check_distinct(*table.layout, "id", "stratum")
     if "concept_code" in table.names and table.delimiter == "\t":  # as OMOP publishes it
         table.treat_quotes_as_text()
@@ -177,36 +157,12 @@ def _entry(named: dict[str, object], synonym_cells: list[object]) -> Entry:
     return msgspec.convert(fields, Entry)
 
 
-def _listed(path: Path, text: str) -> list[tuple[int, Entry]]:
-    items = list_items(path, text, ", or add a header row that names the columns id and text")
-    advice = 'delete it, or else put the header "text" above the list'
-    is_vouched_for = re.match(r'(?i)[\s"]*text[\s",;]*\n', text)
-    if len(items) > 2 and not is_vouched_for:
-        (first, title), (second, _), (third, _) = items[:3]
-        is_set_off = first == 1 and second > 2 and third == second + 1
-        if is_set_off or _is_title(title, [item for _, item in items[1:]]):
-            raise error_at(path, first, f"{title[:80]!r} seems to be a title; {advice}")
-    headings = [each for each in items if not is_vouched_for and _is_heading(each[1])]
-    if 0 < len(headings) < len(items):  # a list of nothing else is one of specialities
-        line, heading = headings[0]
-        raise error_at(path, line, f"{heading[:80]!r} seems to be a title; {advice}")
+def _listed(path: Path, text: str, header: bool | None) -> list[tuple[int, Entry]]:
+    advice = ", or add a header row that names the columns id and text"
+    items = list_items(path, text, advice, header)
+    if not re.match(r'(?i)[\s"]*text[\s",;]*\n', text):  # which vouches for every line
+        check_titles(path, items, header)
     return [(number, Entry(item)) for number, item in items]
-
-
-def _is_heading(line: str) -> bool:
-    """Whether it ends with a colon, or only names a speciality or a part of the body."""
-    words = re.findall(r"[^\W\d_]+(?:'s)?", line.replace("’", "'"))
-    is_field = bool(words) and all(map(_FIELD.fullmatch, words))
-    return line.endswith(":") or (is_field and not _FINDING.search(line))
-
-
-def _is_title(line: str, below: list[str]) -> bool:
-    if _TITLE.fullmatch(line) or as_name(below[0]) in _TEXTS or not below[0].strip("=-_*~ "):
-        return True
-    signs = [sign for sign in map(re.compile, _TITLE_SIGNS) if sign.search(line)]
-    if line.isupper() and re.search("[A-Z]{4} [A-Z]{4}", line) and not any(map(str.isupper, below)):
-        return True
-    return any(not any(map(sign.search, below)) for sign in signs)
 
 
 def _is_chapter(code: Code | None) -> bool:

@@ -14,6 +14,7 @@ from typing import IO, TYPE_CHECKING, Literal
 import msgspec
 
 from concordance.files import plain
+from concordance.files.conventions import UNSETTLED, Ambiguous, Conventions
 from concordance.files.diagnoses import BareCodes, Note
 from concordance.files.ids import is_rounded
 from concordance.files.markup import NoText, plain_text
@@ -68,6 +69,8 @@ class ReadOptions:
     without_patient: Literal["keep", "skip", "refuse"] = "keep"
     folders_are_patients: bool | None = None  # of text files
     table_ids: Mapping[str, str | list[str]] = field(default_factory=dict)  # as in OtherNames
+    conventions: Conventions = UNSETTLED
+    sections_before_diagnosis: tuple[str, ...] | None = None  # for cases that are drawn
 
 
 def read_documents(
@@ -92,7 +95,12 @@ def read_documents(
         for origin, notes in reader.read(listed):
             for id, written, patient, diagnoses in notes:
                 try:
-                    text = plain_text(written)
+                    text = plain_text(written, options.conventions)
+                except Ambiguous as found:
+                    raise UnreadableFile(
+                        f"{origin}: the note {id!r} has {found.for_site} in the node's "
+                        "configuration, as your hospital writes it"
+                    ) from None
                 except NoText as reason:
                     omissions.add(f"notes {reason}", id)
                     continue

@@ -6,12 +6,15 @@ The reader of notes sees a few words at a time. It knows `label: answer`, boxes,
 import re
 from collections.abc import Iterator
 from enum import Enum, auto
+from itertools import groupby
 
 from concordance.files.answer_columns import with_headed_answers
-from concordance.files.denial_lists import with_denied_items
-from concordance.files.headings import ASSESSMENT
+from concordance.files.conventions import UNSETTLED, Ambiguous, Conventions
+from concordance.files.denial_lists import has_bare_denial, with_denied_items
+from concordance.files.headings import ASSESSMENT, SUMMARY_TITLE
 
-# Part of fingerprints, since questions are rewritten too. Change it with any change to a result.
+# Part of fingerprints, since questions are rewritten too. Change it with any change to the result
+# for a question that hubs take.
 FORM_RULES = "forms-3"
 
 _BOX = r"(?:[☐□☑☒✓✔]|\[[ xX]?\])"
@@ -57,7 +60,6 @@ _FORM_HEADING = re.compile(
     r"(?i)(?:^|\. )[#* ]{0,8}(?:\w+ )?(?:ros|review of systems|systems? review|symptoms|hpi"
     r"|complaints?|exam|examination|checklist)[* \r]{0,3}(?::|$)"
 )
-_TITLE = re.compile(r"(?i)\W*(?:discharge|clinical) summary[*=. \r]*(?:$|[-–—] )")
 _SUMMARY = re.compile(r"(?i)\W*(?:\w+ )?summary[* ]*:[* ]*\w")
 # Each starts with a fixed character, so a search is far quicker than one for any of them.
 _HINTS = [
@@ -71,33 +73,48 @@ _HINTS = [
 ]
 _SIGNS = "☐□☑☒✓✔○✗✘❌"
 _LONGEST_LINE = 1000
-# A node reads a question on its event loop, and a form can take microseconds a character.
 _SYSTEM = re.compile(  # a subheading in a review of systems
     r"(?i)(?:general|constitutional|denies|eyes?|h?e?ent|skin|gi|gu|msk|cvs?|endocrine|allergic"
     r"|(?:cardi|resp|pulmon|gastro|genito|uro|musculo|neuro|psych|ha?emat|derm)[a-z]*):?"
 )
+# A node reads a question on its event loop, and a form can take microseconds a character.
 _LONGEST_QUESTION, _MOST_QUESTION_LINES = 2000, 40
+_AS_WRITTEN = Conventions(refuses=False)
 
 
 class _Section(Enum):
     FORM = auto()
-    QUESTION = auto()  # outside a review of systems, where bullets are likelier than in a form
-    SUMMARY = auto()  # prose, which a form or bullets may follow
+    PROSE = auto()  # a summary, or a question outside a review of systems: bullets are likelier
     LIST = auto()  # of the patient's conditions, where what could be a bullet is one
 
 
 def question_with_plain_answers(question: str) -> str:
-    """A long one is left as it is."""
+    """A long one is left as it is, and so is a layout that hubs refuse."""
     is_short = len(question) <= _LONGEST_QUESTION and question.count("\n") < _MOST_QUESTION_LINES
-    return with_plain_answers(question, _Section.QUESTION) if is_short else question
+    return with_plain_answers(question, _AS_WRITTEN, _Section.PROSE) if is_short else question
 
 
-def with_plain_answers(note: str, usual: _Section = _Section.FORM) -> str:
-    """The note, with each answer in a form that the reader knows."""
-    return with_denied_items(_with_plain_signs(note, usual), _is_name)
+def ambiguity_in(question: str) -> str | None:
+    """What it has that can mean two things, and how to reword that."""
+    if ("+" in question and "-" in question) or has_bare_denial(question):
+        try:
+            with_plain_answers(question, UNSETTLED, _Section.PROSE)
+        except Ambiguous as found:
+            return found.for_asker
+    return None
 
 
-def _with_plain_signs(note: str, usual: _Section) -> str:
+def without_bullets(text: str) -> str:
+    """For a text that has been rewritten, in which any dash left before a word denies nothing."""
+    return _SIGNED.sub(lambda sign: sign[0].strip("-"), text)
+
+
+def with_plain_answers(note: str, conventions: Conventions, usual: _Section = _Section.FORM) -> str:
+    """The note, with each answer in a form that the reader knows. It may raise `Ambiguous`."""
+    return with_denied_items(_with_plain_signs(note, conventions, usual), _is_name, conventions)
+
+
+def _with_plain_signs(note: str, conventions: Conventions, usual: _Section) -> str:
     """A cross, an empty circle or a minus is a denial only beside its opposite."""
     if not (any(each in note for each in _SIGNS) or any(each.search(note) for each in _HINTS)):
         return note
@@ -111,17 +128,26 @@ def _with_plain_signs(note: str, usual: _Section) -> str:
     sections = list(_sections(lines, usual))
     if crosses_deny:
         lines = list(_with_empty_boxes(lines, sections))
-    rows = zip(["", *lines], lines, [*lines[1:], ""], sections, strict=False)
-    return "\n".join(_plain(*row) if len(row[1]) <= _LONGEST_LINE else row[1] for row in rows)
+    rows = zip(["", *lines], lines, [*lines[1:], ""], sections, _among_pluses(lines), strict=False)
+    return "\n".join(
+        _plain(*row, conventions) if len(row[1]) <= _LONGEST_LINE else row[1] for row in rows
+    )
+
+
+def _among_pluses(lines: list[str]) -> Iterator[bool]:
+    """For each line, whether it is in a run that starts with signs, of which one is a plus."""
+    for is_signed, group in groupby(lines, lambda e: e[:1] in "+-" and bool(_SIGNED.search(e))):
+        run = list(group)
+        yield from [is_signed and any(line[0] == "+" for line in run)] * len(run)
 
 
 def _sections(lines: list[str], usual: _Section) -> Iterator[_Section]:
     """One for each line. A list may have blank lines and subheadings, so those don't end it."""
     section = usual
     for line in lines:
-        headings = 0 if _TITLE.match(line) else len(ASSESSMENT.findall(line))
+        headings = 0 if SUMMARY_TITLE.match(line) else len(ASSESSMENT.findall(line))
         if headings == 1 and _SUMMARY.match(line) and section is not _Section.LIST:
-            section = _Section.SUMMARY
+            section = _Section.PROSE
         elif headings or _LIST_HEADING.search(line):
             section = _Section.LIST
         elif _FORM_HEADING.search(line):
@@ -187,7 +213,14 @@ def _label_first(found: re.Match[str]) -> str:
     return f"{found[2].strip().rstrip('?:')}: {found[1]}; "
 
 
-def _plain(above: str, line: str, below: str, section: _Section) -> str:
+def _plain(
+    above: str,
+    line: str,
+    below: str,
+    section: _Section,
+    is_among_pluses: bool,
+    conventions: Conventions,
+) -> str:
     is_not_nested = section is not _Section.LIST and 0 <= line.find("○") < line.find("●")
     is_not_nested &= not (re.search("○ *[a-z]", line) and re.search("● *[A-Z]", line))
     is_not_nested |= section is _Section.FORM and _has_like_choices(line)
@@ -204,7 +237,7 @@ def _plain(above: str, line: str, below: str, section: _Section) -> str:
         if _ABOUT_A_CONDITION.search(line):
             return line
         return _CHOICES_FIRST.sub(_label_first, line).rstrip("; \r")
-    if _has_signs(above, line, below, section):
+    if _has_signs(above, line, section, is_among_pluses, conventions):
         plain = _SIGNED.sub(_in_brackets, line)
         # A new clause would also end the reach of a relative who is named before the first sign.
         is_cut = plain.count(";") > line.count(";")
@@ -224,8 +257,10 @@ def _has_like_choices(line: str) -> bool:
     )
 
 
-def _has_signs(above: str, line: str, below: str, section: _Section) -> bool:
-    """A minus that comes before any plus may be a bullet or a dash, so it needs more proof."""
+def _has_signs(
+    above: str, line: str, section: _Section, is_among_pluses: bool, conventions: Conventions
+) -> bool:
+    """A dash that comes before any plus may be a bullet, and only the site knows."""
     before, *pieces = _SIGNED.split(line)
     signs, items = pieces[::2], pieces[1::2]
     if not signs:
@@ -236,22 +271,15 @@ def _has_signs(above: str, line: str, below: str, section: _Section) -> bool:
         sign == "-" and _PROSE.search(item) for sign, item in zip(signs, items[:-1], strict=False)
     ):
         return False
-    if "+" not in signs and signs[1:] and _REVIEW.search(before or above):
-        return all(_ONE_NAME.fullmatch(each.strip()) and not _says_more(each) for each in items)
-    pluses = [item for sign, item in zip(signs, items, strict=True) if sign == "+"]
-    is_later_bullet = section is _Section.QUESTION and above.startswith("-")
-    if not before and not pluses and not is_later_bullet:
-        pluses = [
-            each[1:]
-            for each in (above, below)
-            if each[:1] == "+" and _SIGNED.findall(each) == ["+"]
-        ]
-    if not any(each[0].isupper() == items[0][0].isupper() for each in pluses):
-        return False
-    if signs.count("-") > 1:
-        return True
-    is_first = before.rstrip()[-1:] in ("", ":", ".")
-    return section is not _Section.SUMMARY and is_first and "," not in items[0]
+    if signs[1:] and _REVIEW.search(before or above):
+        if "+" not in signs:
+            return all(_ONE_NAME.fullmatch(each.strip()) and not _says_more(each) for each in items)
+        is_alike = len({each[0].isupper() for each in items}) == 1
+        is_first = section is _Section.FORM and before.rstrip()[-1:] in ("", ":")
+        if is_alike and (signs.count("-") > 1 or (is_first and "," not in items[0])):
+            return True
+    is_beside_plus = "+" in signs or (is_among_pluses and not before)
+    return is_beside_plus and conventions.of_dash(re.split(r"\W", items[0])[0][:40]) == "deny"
 
 
 def _has_bare_answers(line: str) -> bool:

@@ -12,6 +12,7 @@ _TITLE = (
 ASSESSMENT = re.compile(
     rf"(?im)\b{_TITLE}[* ]{{0,3}}:|^[#*=\d. ]{{0,8}}(?:{_TITLE}[*=. \r]{{0,8}}(?:$|[-–—] )|A:)"
 )
+SUMMARY_TITLE = re.compile(r"(?i)\W*(?:discharge|clinical) summary[*=. \r]*(?:$|[-–—] )")
 _PAIN_SCORE = re.compile(r"(?i)(?<=\bpain )assessment: ?\d\d? ?/ ?10\b")
 
 

@@ -22,10 +22,13 @@ _SURELY_COLUMNS = re.compile(
 )
 
 
-def list_items(path: Path, text: str, advice: str = "") -> list[tuple[int, str]]:
+def list_items(
+    path: Path, text: str, advice: str = "", header: bool | None = None
+) -> list[tuple[int, str]]:
     """Each item with its line. A header is dropped, and so are the quotes around an item.
 
-    A file with several columns is refused: read as one, it would match nothing.
+    A file with several columns is refused: read as one, it would match nothing. `header` says
+    whether the first line is one. By default, only the usual names of a column are.
     """
     if re.match(r'\s*\[\s*["\d]', text) and text.rstrip().endswith("]"):
         try:
@@ -39,12 +42,14 @@ def list_items(path: Path, text: str, advice: str = "") -> list[tuple[int, str]]
         for number, line in enumerate(text.split("\n"), 1)
         if (trimmed := line.removeprefix(BYTE_ORDER_MARK).strip().strip(",;\t ").strip())
     ]
+    if header:  # with any rule under it, and wherever it is repeated
+        lines = [each for each in lines if each[1] != lines[0][1] and each[1].strip("=-_*~ ")]
     _refuse_columns(
         path, [each for each in lines if not _QUOTED.fullmatch(each[1])], len(lines), advice
     )
     items = [(number, item) for number, line in lines if (item := _unquoted(line))]
-    if items and _HEADER.fullmatch(header := items[0][1]):
-        items = [(number, item) for number, item in items if item != header]
+    if header is not False and items and _HEADER.fullmatch(column := items[0][1]):
+        items = [(number, item) for number, item in items if item != column]
     for number, item in items:
         if _NO_ITEM.fullmatch(item):
             cause = "is no item; delete it, and any titles above the list"

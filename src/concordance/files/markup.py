@@ -9,6 +9,7 @@ from typing import NamedTuple
 from striprtf.striprtf import rtf_to_text
 
 from concordance.files.answer_columns import ANSWER
+from concordance.files.conventions import UNSETTLED, Conventions
 from concordance.files.forms import with_plain_answers
 from concordance.files.label_cells import LabelCells
 from concordance.files.style_sheets import Names, StyleSheets, names_of
@@ -57,9 +58,9 @@ class NoText(Exception):
     """Its message completes "Left out notes ..."."""
 
 
-def plain_text(note: str) -> str:
+def plain_text(note: str, conventions: Conventions = UNSETTLED) -> str:
     """For a note whose source doesn't say how it is written. Prose comes back as it is."""
-    return with_plain_answers(_without_markup(note))
+    return with_plain_answers(_without_markup(note), conventions)
 
 
 def _without_markup(note: str) -> str:

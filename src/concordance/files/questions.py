@@ -12,6 +12,7 @@ import msgspec
 from concordance.errors import ConcordanceError
 from concordance.files.catalogue import read_conditions
 from concordance.files.copies import originals
+from concordance.files.forms import ambiguity_in
 from concordance.files.rows import NULLS, CsvRows, is_json, json_objects, split_cell
 from concordance.files.streams import UnreadableFile, error_at, read_text
 from concordance.wire.api import (
@@ -84,7 +85,7 @@ def read_questions(
     )
     questions: list[LabelledQuestion] = []
     groups: dict[str, str] = {}
-    identifying: dict[int, list[str]] = {}  # the kinds on each line
+    identifying: dict[int, str] = {}  # why hubs would refuse each of these lines
     for line, row in (
         json_objects(path, text, _Row) if is_json(path, text) else _csv_rows(path, text)
     ):
@@ -96,7 +97,9 @@ def read_questions(
         if question.group:  # "Rare" and "rare" are one group, spelt as it first was
             question.group = groups.setdefault(fold(question.group), question.group)
         if kinds := identifiers_in(question.question, question.candidates or ()):
-            identifying[line] = kinds
+            identifying[line] = objection_to_identifiers("the case", kinds)
+        elif ambiguity := ambiguity_in(question.question):
+            identifying[line] = f"the case has {ambiguity}"
         else:
             questions.append(question)
     if identifying and not skips_identifying:
@@ -133,10 +136,11 @@ def in_catalogue(
     return [each for at, each in enumerate(labelled, 1) if at not in lacking], [*lacking.values()]
 
 
-def read_candidates(path: Path) -> list[str]:
+def read_candidates(path: Path, *, header: bool | None = None) -> list[str]:
     """One candidate on each line, or the texts of a catalogue."""
     try:
-        return list(_by_folded([condition.text for condition in read_conditions(path)]).values())
+        texts = [condition.text for condition in read_conditions(path, header=header)]
+        return list(_by_folded(texts).values())
     except ValueError as error:
         raise UnreadableFile(f"{path}: {error}") from None
 
@@ -180,11 +184,12 @@ def check_new_file(path: Path) -> None:
         raise ConcordanceError(f"{path.parent}: no such folder")
 
 
-def _identifying_error(path: Path, kinds_by_line: dict[int, list[str]]) -> UnreadableFile:
-    first, *others = kinds_by_line
-    cause = objection_to_identifiers("the case", kinds_by_line[first])
+def _identifying_error(path: Path, causes: dict[int, str]) -> UnreadableFile:
+    first, *others = causes
+    cause = causes[first]
     if others:
-        cause += f". So do {len(others):,} more, from lines {', '.join(map(str, others[:10]))}"
+        lines = ", ".join(map(str, others[:10]))
+        cause += f". Hubs would refuse {len(others):,} more, from lines {lines}"
     return error_at(path, first, cause)
 
 

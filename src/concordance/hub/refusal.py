@@ -3,6 +3,7 @@
 from collections.abc import Iterable
 
 from concordance.errors import ConcordanceError
+from concordance.files.forms import ambiguity_in
 from concordance.wire.api import STATUSES, Problem
 from concordance.wire.identifiers import identifiers_in, objection_to_identifiers
 
@@ -46,8 +47,10 @@ def overloaded() -> HubRefusal:
 
 
 def refuse_identifiers(place: str, question: str, candidates: Iterable[str]) -> None:
-    """Refuses text that no node may see. `place` names it in the refusal."""
+    """Refuses text that no node may see, or can be sure to read rightly. `place` names it."""
     if kinds := identifiers_in(question, candidates):
         refusal = HubRefusal("invalid_request", objection_to_identifiers(place, kinds))
         refusal.problem.identifiers = kinds
         raise refusal
+    if ambiguity := ambiguity_in(question):
+        raise HubRefusal("invalid_request", f"{place} has {ambiguity}")

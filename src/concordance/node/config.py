@@ -7,6 +7,7 @@ from urllib.parse import urlsplit
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
+from concordance.files.conventions import BareDenies, Conventions, Dashes
 from concordance.files.documents import ReadOptions
 from concordance.wire.api import Name
 from concordance.wire.consortium import Address, Consortium, HubEntry
@@ -49,6 +50,11 @@ class NodeConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     # By a source's name, what it calls the patients of a FHIR export beside it: "id", a system of
     # identifiers, or "own". A run asks for it only if a name could mean two people.
     table_ids: dict[str, str | list[str]] | None = None
+    # These settle layouts that can mean two things. Each is unset, since either guess misreads
+    # some hospital's notes. Set one when a run stops and names it. See journal/settled-layouts.md.
+    dashes: Dashes | None = None
+    bare_denies: BareDenies | None = None
+    sections_before_diagnosis: tuple[Annotated[str, Meta(pattern=r"\w")], ...] | None = None
     support_step: Annotated[int, Meta(ge=1, le=16)] = 8  # the largest step of rounding
     proxy: Annotated[str, Meta(pattern=r"^http://.")] | None = None
     routes: dict[Name, Address] | None = None  # by hub: where this node dials it instead
@@ -89,6 +95,8 @@ class NodeConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
             without_patient="refuse" if self.needs_patients else "keep",
             folders_are_patients=self.folders_are_patients,
             table_ids=self.table_ids or {},
+            conventions=Conventions(self.dashes, self.bare_denies),
+            sections_before_diagnosis=self.sections_before_diagnosis,
         )
 
     @property

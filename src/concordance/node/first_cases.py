@@ -25,8 +25,8 @@ from concordance.files.exclusions import (
     write_exclusions,
 )
 from concordance.files.fhir_details import Details
+from concordance.files.forms import ambiguity_in, without_bullets
 from concordance.files.giveaways import names_of, words_of
-from concordance.files.headings import assessments
 from concordance.files.ids import BY_ID, loosely
 from concordance.files.omissions import Omissions
 from concordance.files.plain import KnownAs
@@ -38,6 +38,7 @@ from concordance.node.names import Names, folded_words
 from concordance.node.reading import Reader, contexts
 from concordance.node.search.cases import EARLY
 from concordance.node.search.layout import term_of
+from concordance.node.sections import Sections, is_titled
 from concordance.wire.api import MAX_QUESTION_CHARACTERS, LabelledQuestion
 from concordance.wire.catalogue import Catalogue
 from concordance.wire.codes import ICD_9, ICD_10, read_diagnosis
@@ -66,6 +67,14 @@ _BACKGROUND = re.compile(
 _HEADING_LEAD = re.compile(r"[^\W\d][ /-]\Z")  # a word that qualifies it
 _OTHER_HEADING = re.compile(r"(?i)admi|differential|ddx")
 
+_UNSETTLED_TITLE = (
+    'the note {!r} opens with a heading such as "Discharge Summary", and what follows could be its '
+    "findings or could already know the diagnosis. In the node's configuration, list the headings "
+    'of the sections that come before a diagnosis, as in `sections_before_diagnosis = ["Presenting '
+    'complaint", "Examination"]`. List the title itself only if findings come right below it, and '
+    "give [] if nothing does"
+)
+
 _Spellings = list[str]  # of one condition
 
 
@@ -93,7 +102,7 @@ def write_cases(
         raise ConcordanceError(f"{out} would be read as notes; put it outside the sources' folders")
     listing = out.with_name(f"{out.name}.exclusions.json")
     earlier_list = read_exclusions(listing, "either") if listing.exists() else Exclusions()
-    omissions, cutter = Omissions(), CaseCutter(catalogue, words)
+    omissions, cutter = Omissions(), CaseCutter(catalogue, words, options.sections_before_diagnosis)
     with snapshots.locked(data_dir) as scratch, replacing(out) as file:
         earlier = earlier_list.plus(kept.read() if kept else Exclusions())
         for newest in snapshots.listed(data_dir)[-1:]:
@@ -206,7 +215,14 @@ def draw_visits(
 class CaseCutter:
     """Makes a case of a note. `remarks` counts the cases that are less than they seem."""
 
-    def __init__(self, catalogue: Catalogue | None, words: int | None = None) -> None:
+    def __init__(
+        self,
+        catalogue: Catalogue | None,
+        words: int | None = None,
+        sections_before_diagnosis: Sequence[str] | None = None,
+    ) -> None:
+        self._sections = Sections(sections_before_diagnosis or ())
+        self._knows_titles = sections_before_diagnosis is not None
         self._catalogue = catalogue
         self._words = words
         self._reader = Reader(term_of)
@@ -223,15 +239,17 @@ class CaseCutter:
         """Unless the catalogue has it, a bare code's names are what its assessments open with."""
         for document in documents:
             if document.diagnoses:
+                if not self._knows_titles and is_titled(document.text):
+                    raise ConcordanceError(_UNSETTLED_TITLE.format(document.id))
                 openings = self._openings[_conditions(document.diagnoses)[0][0]]
                 if len(openings) < _NOTES_TO_LEARN_FROM:
-                    opening = _FAVOURED.sub("", _parts(document.text)[1] or "")
+                    opening = _FAVOURED.sub("", self._parts(document.text)[1] or "")
                     openings.append(frozenset(words_of(opening)))
             yield document
 
     def case_of(self, visit: Document) -> LabelledQuestion:
         """What was known before the assessment, with the main diagnosis as its answer."""
-        text, opening = _parts(visit.text)
+        text, opening = self._parts(visit.text)
         main = self._main(visit)
         place, names = self._place(main), self._names(main)
         answer = self._catalogue.texts[place] if self._catalogue and place is not None else main[0]
@@ -250,8 +268,9 @@ class CaseCutter:
         ]
         faithful = excerpts.self_contained(self._reader, text, kept)
         nameless = people.taken_from(excerpts.joined(faithful))
-        whole = " ".join(nameless.split()[: self._words])
-        question = excerpts.beginning(self._reader, nameless, self._words, MAX_QUESTION_CHARACTERS)
+        text = without_bullets(nameless) if ambiguity_in(nameless) else nameless
+        whole = " ".join(text.split()[: self._words])
+        question = excerpts.beginning(self._reader, text, self._words, MAX_QUESTION_CHARACTERS)
         if not question:
             raise _Unusable("with nothing to keep before their assessment")
         # A full stop that stands for a line's end may have parted an identifier from its label.
@@ -275,10 +294,15 @@ class CaseCutter:
         words = word_count(question)
         return LabelledQuestion(question, answer, fewest_words=words)
 
+    def _parts(self, text: str) -> tuple[str, str | None]:
+        """What came before the diagnosis and, if a heading shows that, the verdict's sentence."""
+        before, is_cut = self._sections.before_diagnosis(text)
+        return before, next(iter(_openings(self._sections, text)), "") if is_cut else None
+
     def _main(self, visit: Document) -> _Spellings:
         """The first, unless the assessment opens by affirming another, and no part by the first."""
         first, *others = [e for e in _conditions(visit.diagnoses) if read_diagnosis(e[0]).certain]
-        openings = _openings(visit.text) if others else []
+        openings = _openings(self._sections, visit.text) if others else []
         undenied = (self._reader.split_denied(each)[0] for each in openings)
         if not openings or any(_is_named(self._names(first), each) for each in undenied):
             return first
@@ -319,17 +343,10 @@ class CaseCutter:
         return names
 
 
-def _parts(text: str) -> tuple[str, str | None]:
-    """All before the first heading and, if there is one, the sentence that gives the verdict."""
-    if (heading := next(assessments(text), None)) is None:
-        return text, None
-    return text[: heading.start()], next(iter(_openings(text)), "")
-
-
-def _openings(text: str) -> list[str]:
+def _openings(sections: Sections, text: str) -> list[str]:
     """The sentence after each heading, but for those such as "Past diagnoses:" and "DDx:"."""
     openings = []
-    for heading in assessments(text):
+    for heading in sections.verdicts(text):
         lead = _HEADING_LEAD.search(text[max(0, heading.start() - 40) : heading.start()])
         if not (lead or _OTHER_HEADING.search(heading[0])):
             after = excerpts.sentences_of(excerpts.unwrapped(text[heading.end() :]))

@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from concordance.cli.app import JsonOption, ProfileOption, app
+from concordance.cli.app import HeaderOption, JsonOption, ProfileOption, app
 from concordance.cli.terminal import say, say_json, say_table
 from concordance.errors import ConcordanceError
 
@@ -36,12 +36,13 @@ def ask(
     ] = None,
     as_json: JsonOption = False,
     profile: ProfileOption = None,
+    header: HeaderOption = None,
 ) -> None:
     """Ask one question, and print the set of candidates that may be its answer."""
     from concordance.client.blocking import Client
     from concordance.files.questions import read_candidates
 
-    listed = (candidate or []) + (read_candidates(candidates) if candidates else [])
+    listed = (candidate or []) + (read_candidates(candidates, header=header) if candidates else [])
     with Client.from_profile(profile) as client:
         answer = client.ask(question, listed or None)
     if as_json:

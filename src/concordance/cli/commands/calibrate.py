@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from concordance.cli.app import JsonOption, NamedDiagnosesOption, ProfileOption, app
+from concordance.cli.app import HeaderOption, JsonOption, NamedDiagnosesOption, ProfileOption, app
 from concordance.cli.commands.audit import moment_ms
 from concordance.cli.terminal import progress, say, say_json, say_table
 from concordance.errors import ConcordanceError
@@ -110,6 +110,7 @@ def calibrate(
     allow_named_diagnoses: NamedDiagnosesOption = False,
     as_json: JsonOption = False,
     profile: ProfileOption = None,
+    header: HeaderOption = None,
 ) -> None:
     """Have every node score labelled questions, and save the result as a new epoch.
 
@@ -138,8 +139,8 @@ def calibrate(
     file = file or add
     request = CalibrationRequest(
         add=add is not None,
-        default_candidates=read_candidates(candidates) if candidates else None,
-        catalogue=read_catalogue(catalogue) if catalogue else None,
+        default_candidates=read_candidates(candidates, header=header) if candidates else None,
+        catalogue=read_catalogue(catalogue, header=header) if catalogue else None,
         successors=read_successors(successors) if successors else {},
         origins=read_origins(origins) if origins else {},
         no_splits=no_splits,

@@ -5,7 +5,7 @@ from typing import Annotated
 
 from typer import Argument, Option
 
-from concordance.cli.app import app, node_app
+from concordance.cli.app import HeaderOption, app, node_app
 from concordance.cli.terminal import say
 from concordance.errors import ConcordanceError
 
@@ -20,13 +20,14 @@ def catalogue(
     system: Annotated[
         str, Option(help="The codes' system, such as ICD9CM. Rows of any other are left out.")
     ] = "",
+    header: HeaderOption = None,
 ) -> None:
     """Make a catalogue from a published list of codes."""
     import msgspec
 
     from concordance.files.catalogue import read_catalogue
 
-    conditions = read_catalogue(source, level, system)
+    conditions = read_catalogue(source, level, system, header=header)
     with out.open("xb") as file:
         file.write(msgspec.json.Encoder().encode_lines(conditions))
     say(f"Wrote {len(conditions):,} conditions to {out}")
@@ -36,6 +37,7 @@ def catalogue(
 def codes(
     config: Annotated[Path, Argument(help="The node's configuration file.")],
     catalogue: Annotated[Path, Argument(help="The consortium's catalogue.")],
+    header: HeaderOption = None,
 ) -> None:
     """Show how many of the newest snapshot's codes match a catalogue, and which don't."""
     from concordance.files.catalogue import read_catalogue
@@ -49,4 +51,8 @@ def codes(
     found = snapshots.listed(read_settings(config, NodeConfig).data_dir)
     if not found:
         raise ConcordanceError("there is no snapshot; run `concordance node index`")
-    say(describe_matches(stored_documents(found[-1]), Catalogue(read_catalogue(catalogue))))
+    say(
+        describe_matches(
+            stored_documents(found[-1]), Catalogue(read_catalogue(catalogue, header=header))
+        )
+    )

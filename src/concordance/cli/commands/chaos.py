@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from concordance.cli.app import JsonOption, app
+from concordance.cli.app import HeaderOption, JsonOption, app
 from concordance.cli.signals import interrupt_on_signals
 from concordance.cli.terminal import say, say_json, say_table, warn
 from concordance.errors import ConcordanceError
@@ -50,6 +50,7 @@ def chaos(
     ] = None,
     min_patients: Annotated[int, typer.Option(min=1, help="Every node's privacy floor.")] = 1,
     as_json: JsonOption = False,
+    header: HeaderOption = None,
 ) -> None:
     """Break a test cluster under load, with seeded faults, and check P1 to P6. Linux only."""
     from concordance.files.catalogue import read_catalogue
@@ -62,7 +63,7 @@ def chaos(
     if workload:
         interrupt_on_signals()
         recipe = Recipe(workload, hubs, budget, deadline_ms, None, min_patients, answering_hubs)
-        conditions = Catalogue(read_catalogue(catalogue)) if catalogue else None
+        conditions = Catalogue(read_catalogue(catalogue, header=header)) if catalogue else None
         settings = Settings(seed, duration, rate, lie, liars, catalogue=conditions, slack=slack)
         history = run_chaos(directory, recipe, settings, warn)
     elif (directory / HISTORY_FILE).is_file():

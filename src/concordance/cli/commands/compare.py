@@ -7,7 +7,7 @@ from typing import Annotated
 
 import typer
 
-from concordance.cli.app import JsonOption, app
+from concordance.cli.app import HeaderOption, JsonOption, app
 from concordance.cli.terminal import progress, say_json
 from concordance.errors import ConcordanceError
 
@@ -40,6 +40,7 @@ def compare(
     seed: Annotated[int, typer.Option(min=0)] = 0,
     plot: Annotated[Path | None, typer.Option(help="Draw to this .png, .svg or .pdf file.")] = None,
     as_json: JsonOption = False,
+    header: HeaderOption = None,
 ) -> None:
     """Compare the rule with its rivals under every attack, with no cluster."""
     if workload and scores:
@@ -58,7 +59,7 @@ def compare(
 
     with tempfile.TemporaryDirectory(prefix="concordance-compare-") as scratch:
         if scores is None:
-            workload, scores = _score(workload, catalogue, min_patients or 1, Path(scratch))
+            workload, scores = _score(workload, catalogue, header, min_patients or 1, Path(scratch))
         loaded = load_scores(scores)
         budget = default_budget(len(loaded.nodes)) if budget is None else budget
         setup = TrialSetup(scores, budget, seed, workload)
@@ -84,14 +85,18 @@ def _check_plot(plot: Path) -> None:
 
 
 def _score(
-    workload: Path | None, catalogue: Path | None, min_patients: int, scratch: Path
+    workload: Path | None,
+    catalogue: Path | None,
+    header: bool | None,
+    min_patients: int,
+    scratch: Path,
 ) -> tuple[Path, Path]:
     from concordance.files.catalogue import read_catalogue
     from concordance.lab.scoring import score_workload
     from concordance.lab.synth.workload import write_workload
     from concordance.wire.catalogue import Catalogue
 
-    conditions = Catalogue(read_catalogue(catalogue)) if catalogue else None
+    conditions = Catalogue(read_catalogue(catalogue, header=header)) if catalogue else None
     if workload is None:
         write_workload(workload := scratch / "workload", plain=True)
     with progress("Scoring") as show:

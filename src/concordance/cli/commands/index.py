@@ -8,7 +8,7 @@ import msgspec
 import typer
 from typer import Option
 
-from concordance.cli.app import node_app
+from concordance.cli.app import HeaderOption, node_app
 from concordance.cli.terminal import say
 
 if TYPE_CHECKING:
@@ -169,6 +169,7 @@ def cases(
     diagnoses_column: DiagnosesColumn = None,
     quotes: Quotes = None,
     skip_without_patient: SkipWithoutPatient = False,
+    header: HeaderOption = None,
 ) -> None:
     """Draw labelled cases from coded visits, for review, and exclude their patients."""
     from concordance.files.catalogue import read_catalogue
@@ -182,7 +183,7 @@ def cases(
     settings = read_settings(config, NodeConfig)
     columns = Columns(id_column, text_column, patient_column, diagnoses_column)
     options = _reading(settings, columns, quotes, skip_without_patient)
-    conditions = Catalogue(read_catalogue(catalogue)) if catalogue else None
+    conditions = Catalogue(read_catalogue(catalogue, header=header)) if catalogue else None
     kept, paths = ExclusionsFile.of(settings), _paths(sources)
     write_cases(settings.data_dir, paths, out, options, conditions, count, say, words, kept)
     say(

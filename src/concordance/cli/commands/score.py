@@ -5,7 +5,7 @@ from typing import Annotated
 
 import typer
 
-from concordance.cli.app import node_app
+from concordance.cli.app import HeaderOption, node_app
 from concordance.cli.terminal import progress, say
 from concordance.errors import ConcordanceError
 
@@ -21,6 +21,7 @@ def score(
     catalogue: Annotated[
         Path | None, typer.Option(metavar="FILE", help="Score as in an open epoch, with no lists.")
     ] = None,
+    header: HeaderOption = None,
 ) -> None:
     """Score labelled questions with no hub, for `compare --scores`."""
     from concordance.files.catalogue import read_catalogue
@@ -34,8 +35,10 @@ def score(
     if candidates and catalogue:
         raise ConcordanceError("give --candidates or --catalogue, not both")
     settings = read_settings(config, NodeConfig)
-    conditions = Catalogue(read_catalogue(catalogue)) if catalogue else None
-    questions = read_labelled(file, read_candidates(candidates) if candidates else (), conditions)
+    conditions = Catalogue(read_catalogue(catalogue, header=header)) if catalogue else None
+    questions = read_labelled(
+        file, read_candidates(candidates, header=header) if candidates else (), conditions
+    )
     out.mkdir(parents=True, exist_ok=True)
     with progress("Scoring") as show:
         replies = score_questions(newest_scorer(settings, conditions), questions, show)

@@ -19,6 +19,7 @@ from concordance.epoch.record import (
     EpochRecord,
 )
 from concordance.epoch.rule import rank_in
+from concordance.files.askable import is_askable
 from concordance.files.copies import one_patients_wordings
 from concordance.hub.answering.confirmations import Draws
 from concordance.hub.cases.choices import cases_of, not_in, without_copies
@@ -30,7 +31,6 @@ from concordance.hub.muting.caps import costliest, fewest_to_choose
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import MAX_CALIBRATION_QUESTIONS, CalibrationRequest, account_of
 from concordance.wire.catalogue import Catalogue, fold
-from concordance.wire.identifiers import identifiers_in
 
 
 def from_files(epoch: Epoch) -> Calibration:
@@ -75,7 +75,7 @@ def joined(
     edition = Edition(catalogue, plan.with_replies([]), {})
     # One that was confirmed before its draw reached the replica has no question.
     confirmed = [(time_ms, e.question, e) for time_ms, e, *_ in sampled if e and e.question]
-    clean = [each for each in confirmed if not identifiers_in(each[1], ())]
+    clean = [each for each in confirmed if is_askable(each[1])]
     known = [
         CalibrationQuestion(text, (), place, id_from(text, time_ms), account_of(each.asker))
         for time_ms, text, each in clean
@@ -103,7 +103,7 @@ def joined(
     charges = {
         f"{early} were never confirmed".lstrip(): unconfirmed - excused,
         "were refused": refused,
-        "identify patients": len(confirmed) - len(clean),
+        "identify patients or are ambiguous": len(confirmed) - len(clean),
         "have a diagnosis that the catalogue lacks": len(clean) - len(known),
     }
     counts = {

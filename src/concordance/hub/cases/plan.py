@@ -14,6 +14,7 @@ from concordance.epoch.record import (
     ScoredQuestion,
     Unasked,
 )
+from concordance.files.askable import is_askable
 from concordance.files.copies import also_in, word_count
 from concordance.files.giveaways import objection_to_giveaways
 from concordance.hub.cases import stored_cases
@@ -25,7 +26,6 @@ from concordance.hub.refusal import HubRefusal, refuse_identifiers
 from concordance.merge.rank import fewest_questions
 from concordance.wire.api import CalibrationRequest
 from concordance.wire.catalogue import BadCatalogue, Catalogue, fold, without_respellings
-from concordance.wire.identifiers import identifiers_in
 
 
 class CalibrationPlan(NamedTuple):
@@ -152,7 +152,8 @@ def questions_for(
         if not (stored_was_checked and _objection_to(stored.catalogue, *scored)):
             raise HubRefusal("invalid_request", objection)
     if identifying:
-        notes.append(f"{identifying:,} stored cases were left out, as they identify patients")
+        cause = "they identify patients or are ambiguous"
+        notes.append(f"{identifying:,} stored cases were left out, as {cause}")
         if len(questions) < fewest_questions(alpha):
             raise HubRefusal("invalid_request", f"{notes[-1]}; give a file of cases that don't")
     # Removals are paid for while any of the cases stay that they were taken from.
@@ -232,7 +233,7 @@ def _fewest_words(
 
 
 def _identifies(asked: CalibrationQuestion) -> bool:
-    return bool(identifiers_in(asked.question, asked.candidates))
+    return not is_askable(asked.question, asked.candidates)
 
 
 def _from_files(stored: Calibration) -> list[CalibrationQuestion]:

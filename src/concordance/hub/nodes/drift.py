@@ -18,6 +18,7 @@ from weakref import WeakKeyDictionary
 import msgspec
 
 from concordance.epoch.record import Calibration, EpochRecord, ScoredQuestion
+from concordance.files.askable import is_askable
 from concordance.hub.nodes.fanout import Fanout
 from concordance.hub.nodes.links import SILENT, UNCHECKED, Link, NodeLinks
 from concordance.hub.nodes.outcome import Panel
@@ -26,12 +27,11 @@ from concordance.hub.nodes.replay_file import Catch
 from concordance.hub.orders.removed_cases import names_of
 from concordance.wire.bucket import Bucket
 from concordance.wire.catalogue import Catalogue
-from concordance.wire.identifiers import identifiers_in
 
 log = logging.getLogger(__name__)
 
 DRIFTED = "it no longer repeats its calibration scores"
-UNCHECKABLE = "it can't be checked, as the stored cases hold identifiers; calibrate with others"
+UNCHECKABLE = "it can't be checked, as hubs now refuse the stored cases; calibrate with others"
 
 _PROBES = 4
 _DRAWS = 64
@@ -281,7 +281,7 @@ class DriftCheck:
     def _probes(self, subject: _Subject, seat: int) -> list[ScoredQuestion]:
         """A few questions that the node answered, preferring those that it found evidence for.
 
-        Cases with identifiers, and removed ones that a restore brought back, are not sent again.
+        Cases that hubs refuse, and removed ones that a restore brought back, are not sent again.
         """
         drawn = self._random.sample(subject.questions, min(_DRAWS, len(subject.questions)))
         answered = [each for each in drawn if each.replies[seat] is not None]
@@ -292,7 +292,7 @@ class DriftCheck:
         gone = self._links.pins.removed_cases.among(names, subject.record.number, subject.heeded)
         answered = [each for each in answered if gone.isdisjoint(names_of(each.asked))]
         answered.sort(key=lambda each: not any(each.replies[seat] or b""))
-        clean = (e for e in answered if not identifiers_in(e.asked.question, e.asked.candidates))
+        clean = (e for e in answered if is_askable(e.asked.question, e.asked.candidates))
         standing = subject.standings[seat]
         again = [standing.failed] if standing.failed else []
         again += standing.lean.suspects()[: _PROBES // 2]
